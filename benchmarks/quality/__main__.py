@@ -13,7 +13,7 @@ from benchmarks.quality.report import format_report
 from benchmarks.quality.results import read_results
 from benchmarks.quality.suite import Suite, run_suite
 from mtfed.cli.output import OutputDirectoryOption, print_json
-from mtfed.coordinator.node import count_usable_cpus
+from mtfed.protocol.concurrency import count_usable_cpus
 from mtfed.protocol.configuration import read_toml
 
 SUITE_PATH = Path(__file__).with_name("suite.toml")

@@ -29,10 +29,17 @@ class Cohort:
     sites: Mapping[str, SiteDataset]
     test: Dataset
 
-    def score_model(self, model: Model) -> Scores:
+    def select_training_rows(self) -> dict[str, SiteDataset]:
+        """Return the sites without their validation rows, which cost time and affect no version."""
+        return {
+            site_id: SiteDataset.split_at(site.training, site.training.row_count)
+            for site_id, site in self.sites.items()
+        }
+
+    def score_model(self, model: Model, *, device: str = "cpu") -> Scores:
         """Score the tasks that `model` has a head for on the test set."""
         tasks = {name: task for name, task in self.settings.tasks.items() if name in model.heads}
-        metrics = evaluate_model(self.definition, model, tasks, self.test, device="cpu")
+        metrics = evaluate_model(self.definition, model, tasks, self.test, device=device)
         scores = {name: value.r2 if value.auroc is None else value.auroc for name, value in metrics.items()}
         return {name: round(score, 5) for name, score in scores.items() if score is not None}
 

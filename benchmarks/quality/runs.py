@@ -1,8 +1,8 @@
 """One run of one method on one cohort."""
 
+import contextlib
 import dataclasses
 import functools
-import multiprocessing
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, Literal
@@ -12,7 +12,7 @@ import msgspec
 from benchmarks.quality.central import CentralSettings, score_local_training, score_pooled_training
 from benchmarks.quality.cohort import Cohort, Scores, load_cohort, read_task_groups
 from benchmarks.quality.fedavg import FedAvg, ServerSettings, convert_to_sample_weighting
-from mtfed.data.dataset import SiteDataset
+from benchmarks.quality.workers import open_site_pool
 from mtfed.model.training import TrainingResult
 from mtfed.protocol.base import Struct
 from mtfed.protocol.settings import Settings
@@ -44,6 +44,8 @@ class Run(Struct, frozen=True, kw_only=True):
     fault: Fault | None = None
     process_count: int = 1
     """Trains the product's sites in this many processes. It changes no result."""
+    device: str = "cpu"
+    """Trains the sites of a federated method, and scores its versions."""
 
 
 class Evaluation(Struct, frozen=True, kw_only=True):
@@ -62,22 +64,35 @@ def execute_run(run: Run, cohort_directory: Path) -> Iterator[Evaluation]:
         yield Evaluation(round_number=0, scores=score_training(cohort, run.central))
         return
 
+    with _open_federation(run, cohort, cohort_directory) as (federation, run_round):
+        for round_number in range(1, run.round_count + 1):
+            run_round()
+            if round_number % _get_evaluation_interval(round_number) == 0 or round_number == run.round_count:
+                scores = cohort.score_model(federation.model, device=run.device)
+                yield Evaluation(round_number=round_number, scores=scores)
+
+
+@contextlib.contextmanager
+def _open_federation(
+    run: Run, cohort: Cohort, cohort_directory: Path
+) -> Iterator[tuple[InProcessFederation, Callable[[], object]]]:
+    """Yield the federation of `run`, and the function that runs its next round."""
     settings = override_settings(cohort.settings, run.settings)
     if run.method == "fedavg":
-        federation = create_federation(cohort, convert_to_sample_weighting(settings))
-        run_round = FedAvg(federation, run.server).run_round
-    else:
-        federation = create_federation(cohort, settings)
-        run_round = functools.partial(
-            federation.run_round,
-            transform_result=run.fault and _inject_fault(federation, run.fault, cohort_directory),
-            map_sites=map if run.process_count == 1 else functools.partial(_map_forked, run.process_count),
-        )
-    for round_number in range(1, run.round_count + 1):
-        run_round()
-        interval = 1 if round_number <= 30 else 2 if round_number <= 60 else 5 if round_number <= 200 else 20
-        if round_number % interval == 0 or round_number == run.round_count:
-            yield Evaluation(round_number=round_number, scores=cohort.score_model(federation.model))
+        federation = create_federation(cohort, convert_to_sample_weighting(settings), device=run.device)
+        yield federation, FedAvg(federation, run.server).run_round
+        return
+    federation = create_federation(cohort, settings, device=run.device if run.process_count == 1 else "cpu")
+    transform = run.fault and _inject_fault(federation, run.fault, cohort_directory)
+    if run.process_count == 1:
+        yield federation, functools.partial(federation.run_round, transform_result=transform)
+        return
+    with open_site_pool(cohort, process_count=run.process_count, device=run.device) as pool:
+        yield federation, functools.partial(pool.run_round, federation, transform_result=transform)
+
+
+def _get_evaluation_interval(round_number: int) -> int:
+    return 1 if round_number <= 30 else 2 if round_number <= 60 else 5 if round_number <= 200 else 20
 
 
 def override_settings(settings: Settings, overrides: Mapping[str, Mapping[str, Any]]) -> Settings:
@@ -87,15 +102,14 @@ def override_settings(settings: Settings, overrides: Mapping[str, Mapping[str, A
     )
 
 
-def create_federation(cohort: Cohort, settings: Settings) -> InProcessFederation:
+def create_federation(cohort: Cohort, settings: Settings, *, device: str = "cpu") -> InProcessFederation:
     """Return a federation whose smallest sites are on slow links."""
-    # Validation costs time and does not affect any version.
-    datasets = {
-        site_id: SiteDataset.split_at(site.training, site.training.row_count)
-        for site_id, site in cohort.sites.items()
-    }
     federation = InProcessFederation(
-        cohort.definition, cohort.initial_model, settings=settings, datasets=datasets
+        cohort.definition,
+        cohort.initial_model,
+        settings=settings,
+        datasets=cohort.select_training_rows(),
+        device=device,
     )
     site_ids = sorted(cohort.sites, key=lambda site_id: cohort.sites[site_id].training.row_count)
     for index, site_id in enumerate(site_ids):
@@ -114,29 +128,14 @@ def _inject_fault(federation: InProcessFederation, fault: Fault, cohort_director
     faulty_site = (min if fault.site == "smallest" else max)(rare_counts, key=rare_counts.__getitem__)
     for task in federation.label_counts[faulty_site]:
         federation.label_counts[faulty_site][task] *= fault.count_factor
-
-    def scale_deltas(site_id: str, result: TrainingResult) -> TrainingResult:
-        if site_id != faulty_site:
-            return result
-        return dataclasses.replace(
-            result,
-            encoder_delta=fault.delta_factor * result.encoder_delta,
-            head_deltas={task: fault.delta_factor * delta for task, delta in result.head_deltas.items()},
-        )
-
-    return scale_deltas
+    return functools.partial(_scale_deltas, faulty_site, fault.delta_factor)
 
 
-_forked_function: Callable[[str], bytes]
-
-
-def _map_forked(process_count: int, function: Callable[[str], bytes], site_ids: list[str]) -> list[bytes]:
-    """Fork for each round, so that the workers inherit `function` and the federation's state."""
-    global _forked_function
-    _forked_function = function
-    with multiprocessing.get_context("fork").Pool(process_count) as pool:
-        return pool.map(_call_forked_function, site_ids, chunksize=4)
-
-
-def _call_forked_function(site_id: str) -> bytes:
-    return _forked_function(site_id)
+def _scale_deltas(faulty_site: str, factor: float, site_id: str, result: TrainingResult) -> TrainingResult:
+    if site_id != faulty_site:
+        return result
+    return dataclasses.replace(
+        result,
+        encoder_delta=factor * result.encoder_delta,
+        head_deltas={task: factor * delta for task, delta in result.head_deltas.items()},
+    )

@@ -68,7 +68,7 @@ def record_run(run: Run, cohort_directory: Path, path: Path) -> None:
 def _call_in_parallel(
     description: str, function: Callable[..., None], calls: Sequence[tuple], process_count: int
 ) -> None:
-    """Give each call a new process, because a run may fork, which is unsafe once Polars has started."""
+    """Give each call a new process, which reads the thread limits from the environment."""
     context = multiprocessing.get_context("spawn")
     with (
         ProcessPoolExecutor(process_count, context, max_tasks_per_child=1) as executor,

@@ -4,13 +4,14 @@ It calls the planning, training, codec and aggregation code that a cluster runs,
 model hashes. It has no network, storage or signatures.
 """
 
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
 from mtfed.aggregation.aggregate import aggregate_round, create_genesis_manifest
 from mtfed.aggregation.planning import create_assignment, plan_round
 from mtfed.aggregation.updates import encode_update, validate_update
 from mtfed.codec import Model
+from mtfed.codec.parallel import map_ahead
 from mtfed.data.dataset import SiteDataset, load_site_dataset
 from mtfed.model.definition import create_definition
 from mtfed.model.training import LocalTrainer, TrainingResult
@@ -23,9 +24,6 @@ from mtfed.protocol.settings import Settings
 
 ResultTransform = Callable[[str, TrainingResult], TrainingResult]
 """Receives a site's ID and result before encoding, for example to simulate a faulty site."""
-
-SiteMap = Callable[[Callable[[str], bytes], list[str]], Iterable[bytes]]
-"""An ordered `map` from site IDs to payloads, which may run in other processes."""
 
 _PLACEHOLDER_KEY = bytes(32)
 _PLACEHOLDER_SIGNATURE = bytes(64)
@@ -115,32 +113,53 @@ class InProcessFederation:
         )
         return assignment, result
 
+    def create_payload(
+        self,
+        plan: RoundPlan,
+        site_id: str,
+        *,
+        transform_result: ResultTransform | None = None,
+        reports_metrics: bool = True,
+    ) -> bytes:
+        assignment, result = self.train_site(plan, site_id, reports_metrics=reports_metrics)
+        if transform_result is not None:
+            result = transform_result(site_id, result)
+        return encode_update(
+            self.definition,
+            assignment,
+            site_id=site_id,
+            encoder_delta=result.encoder_delta,
+            head_deltas=result.head_deltas,
+            reports=result.reports,
+        )
+
     def run_round(
         self,
         *,
         absent_sites: Collection[str] = (),
         transform_result: ResultTransform | None = None,
         reports_metrics: bool = True,
-        map_sites: SiteMap = map,
     ) -> Manifest:
         """Commit the next version from every member but `absent_sites`, or raise `RoundRefusedError`."""
         plan = self.open_round()
-
-        def create_payload(site_id: str) -> bytes:
-            assignment, result = self.train_site(plan, site_id, reports_metrics=reports_metrics)
-            if transform_result is not None:
-                result = transform_result(site_id, result)
-            return encode_update(
-                self.definition,
-                assignment,
-                site_id=site_id,
-                encoder_delta=result.encoder_delta,
-                head_deltas=result.head_deltas,
-                reports=result.reports,
+        payloads = {
+            site_id: self.create_payload(
+                plan, site_id, transform_result=transform_result, reports_metrics=reports_metrics
             )
+            for site_id in plan.members
+            if site_id not in absent_sites
+        }
+        return self.commit_round(plan, payloads)
 
-        site_ids = [site_id for site_id in plan.members if site_id not in absent_sites]
-        payloads = dict(zip(site_ids, map_sites(create_payload, site_ids), strict=True))
+    def commit_round(
+        self, plan: RoundPlan, payloads: Mapping[str, bytes], *, thread_count: int = 1
+    ) -> Manifest:
+        """Validate and aggregate `payloads`, by site. The result does not depend on `thread_count`."""
+        receipts = map_ahead(
+            lambda site_id: self._accept_update(plan, site_id, payloads[site_id]),
+            payloads,
+            thread_count=thread_count,
+        )
         aggregate = aggregate_round(
             definition=self.definition,
             plan=plan,
@@ -148,8 +167,9 @@ class InProcessFederation:
             parent_hash=hash_bytes(encode(self.manifest)),
             parent=self.model,
             optimizer_state=self._optimizer_state,
-            receipts=[self._accept_update(plan, site_id, payload) for site_id, payload in payloads.items()],
+            receipts=list(receipts),
             read_payload=lambda receipt: payloads[receipt.site_id],
+            thread_count=thread_count,
         )
         anchor_versions = {
             head.changed_version for head in aggregate.manifest.heads.values() if head.is_stale
