@@ -9,16 +9,18 @@
 """
 
 import tempfile
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
 import msgspec
+import numpy as np
 import safetensors.torch
 import torch
 from torch.utils.dlpack import from_dlpack
 
-from mtfed.codec import Model, hash_model
+from mtfed.codec import Model, Vector, hash_model
 from mtfed.protocol.base import Count, Digest, Name, Struct, T, encode, format_json, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError, FormatError, StorageError, VerificationError
@@ -102,18 +104,16 @@ def load_export(directory: Path) -> Export:
     path = directory / _TENSORS_FILE_NAME
     try:
         tensors = safetensors.torch.load_file(path)
-        encoder = torch.cat([tensors[f"encoder.{spec.name}"].flatten() for spec in definition.layout.tensors])
+        encoder = _concatenate_tensors(tensors[f"encoder.{spec.name}"] for spec in definition.layout.tensors)
         heads = {
-            task: torch.cat([tensors[f"heads.{task}.{part}"].flatten() for part in ("weight", "bias")])
+            task: _concatenate_tensors(tensors[f"heads.{task}.{part}"] for part in ("weight", "bias"))
             for task in summary.head_names
         }
     except KeyError as error:
         raise FormatError(f"{path} lacks the tensor {error}") from error
     except safetensors.SafetensorError as error:
         raise FormatError(f"{path} is not a valid safetensors file: {error}") from error
-    model = Model(
-        encoder=encoder.float().numpy(), heads={task: head.float().numpy() for task, head in heads.items()}
-    )
+    model = Model(encoder=encoder, heads=heads)
     hashes = {_TENSORS_FILE_NAME: (hash_model(model), manifest.model_hash)}
     for name in (_MANIFEST_FILE_NAME, _DEFINITION_FILE_NAME):
         hashes[name] = (hash_bytes((directory / name).read_bytes()), summary.file_hashes.get(name, "none"))
@@ -124,6 +124,11 @@ def load_export(directory: Path) -> Export:
                 f"{expected}; export the version again"
             )
     return Export(definition=definition, manifest=manifest, model=model)
+
+
+def _concatenate_tensors(tensors: Iterable[torch.Tensor]) -> Vector:
+    """Copy with NumPy, because `torch.cat` leaves one thread per core spinning."""
+    return np.concatenate([tensor.float().numpy().ravel() for tensor in tensors])
 
 
 def _write_tensors(path: Path, tensors: dict[str, torch.Tensor]) -> None:
