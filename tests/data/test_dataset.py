@@ -5,8 +5,10 @@ import sys
 
 import numpy as np
 import polars as pl
+import psutil
 import pytest
 
+from mtfed.data.cache import copy_rows
 from mtfed.data.dataset import (
     compute_fingerprint,
     list_tasks,
@@ -192,6 +194,18 @@ def test_cache_follows_the_data_and_the_schema(tmp_path):
     for options in ({}, {"features": FEATURES[::-1]}, {"tasks": {}}):
         cached = load_site(directory, cache_directory=cache_directory, **options)
         assert_datasets_equal(cached, load_site(directory, **options))
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_copying_rows_keeps_the_features_and_leaves_no_page_resident(tmp_path, is_cached):
+    directory, cache_directory = write_site(tmp_path / "site", 30), tmp_path / "cache"
+    expected, rows = load_site(directory).training.features, np.array([7, 0, 7])
+    features = load_site(directory, cache_directory=cache_directory if is_cached else None).training.features
+    np.testing.assert_equal(copy_rows(features, rows), expected[rows])
+    if sys.platform == "linux":
+        sizes = [item.rss for item in psutil.Process().memory_maps() if str(cache_directory) in item.path]
+        assert sizes == [0] * is_cached
+    np.testing.assert_equal(features, expected)
 
 
 @pytest.mark.parametrize("size", [0, 5, 40, 1000, -1])

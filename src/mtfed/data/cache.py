@@ -6,6 +6,7 @@ order. Each array has the training rows first.
 """
 
 import math
+import mmap
 from pathlib import Path
 from typing import Any, Literal
 
@@ -30,6 +31,10 @@ class _Header(Struct, frozen=True, kw_only=True):
     code_count: Count
     training_row_count: Count
     row_count: Count
+
+
+class _CacheMapping(mmap.mmap):
+    """Read-only and backed by the file, so that dropping its pages loses nothing."""
 
 
 def write_cache(cache_directory: Path, key: Digest, dataset: SiteDataset) -> None:
@@ -61,7 +66,9 @@ def write_cache(cache_directory: Path, key: Digest, dataset: SiteDataset) -> Non
 def read_cache(cache_directory: Path, key: Digest) -> SiteDataset | None:
     """Map the cached dataset. Return None if it is absent, truncated or has another `key`."""
     try:
-        content = np.asarray(np.memmap(cache_directory / _FILE_NAME, np.uint8, mode="r"))
+        with (cache_directory / _FILE_NAME).open("rb") as file:
+            mapping = _CacheMapping(file.fileno(), 0, access=mmap.ACCESS_READ)
+        content = np.ndarray(len(mapping), np.uint8, buffer=mapping)
         header_end = _LENGTH_SIZE + int.from_bytes(content[:_LENGTH_SIZE].data, "little")
         header = decode(content[_LENGTH_SIZE:header_end].data, _Header)
         if header.key != key:
@@ -69,6 +76,20 @@ def read_cache(cache_directory: Path, key: Digest) -> SiteDataset | None:
         return _map_arrays(header, content[header_end + -header_end % _ALIGNMENT :])
     except (FileNotFoundError, FormatError, ValueError):
         return None
+
+
+def copy_rows(array: NDArray[Any], rows: NDArray[np.intp]) -> NDArray[Any]:
+    """Return `array[rows]`. If `array` is in a cache, leave none of the file in the resident set.
+
+    The pages stay in the kernel's page cache. See journal/simulator-processes.md.
+    """
+    selection = array[rows]
+    owner: object = array
+    while isinstance(owner, np.ndarray):
+        owner = owner.base
+    if isinstance(owner, _CacheMapping):
+        owner.madvise(mmap.MADV_DONTNEED)
+    return selection
 
 
 def _map_arrays(header: _Header, content: NDArray[np.uint8]) -> SiteDataset:

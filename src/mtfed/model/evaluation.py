@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, get_head
+from mtfed.data.cache import copy_rows
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoder import Encoder, load_encoder
 from mtfed.model.metrics import compute_metrics
@@ -72,7 +73,7 @@ def stack_heads(layout: Layout, model: Model, task_names: Iterable[str]) -> Vect
 
 
 def gather_features(features: NDArray[Any], rows: NDArray[np.intp], device: torch.device) -> torch.Tensor:
-    return torch.from_numpy(features[rows]).to(device, torch.float32)
+    return torch.from_numpy(copy_rows(features, rows)).to(device, torch.float32)
 
 
 @contextlib.contextmanager
