@@ -196,16 +196,29 @@ def test_cache_follows_the_data_and_the_schema(tmp_path):
         assert_datasets_equal(cached, load_site(directory, **options))
 
 
-@pytest.mark.parametrize("is_cached", [False, True])
-def test_copying_rows_keeps_the_features_and_leaves_no_page_resident(tmp_path, is_cached):
-    directory, cache_directory = write_site(tmp_path / "site", 30), tmp_path / "cache"
-    expected, rows = load_site(directory).training.features, np.array([7, 0, 7])
-    features = load_site(directory, cache_directory=cache_directory if is_cached else None).training.features
-    np.testing.assert_equal(copy_rows(features, rows), expected[rows])
+def test_copying_cached_rows_equals_indexing_and_maps_no_page(tmp_path):
+    directory, cache_directory = write_site(tmp_path / "site", 60), tmp_path / "cache"
+    expected, cached = load_site(directory), load_site(directory, cache_directory=cache_directory)
+    rows = np.array([3, 0, 3])
+    for part in ("training", "validation"):
+        expected_rows = getattr(expected, part).features[rows]
+        for dataset in (expected, cached):
+            np.testing.assert_equal(copy_rows(getattr(dataset, part).features, rows), expected_rows)
     if sys.platform == "linux":
-        sizes = [item.rss for item in psutil.Process().memory_maps() if str(cache_directory) in item.path]
-        assert sizes == [0] * is_cached
-    np.testing.assert_equal(features, expected)
+        mappings = psutil.Process().memory_maps()
+        assert [item.rss for item in mappings if str(cache_directory) in item.path] == [0]
+    strided_rows = copy_rows(cached.training.features[::2], rows)
+    np.testing.assert_equal(strided_rows, expected.training.features[2 * rows])
+
+
+def test_cached_rows_outlive_a_replacement_and_refuse_a_truncation(tmp_path):
+    directory, cache_directory, rows = write_site(tmp_path / "site", 30), tmp_path / "cache", np.arange(9)
+    features = load_site(directory, cache_directory=cache_directory).training.features
+    replacement = load_site(directory, cache_directory=cache_directory, features=FEATURES[::-1])
+    np.testing.assert_equal(copy_rows(features, rows), load_site(directory).training.features[rows])
+    (cache_directory / "features.cache").write_bytes(b"")
+    with pytest.raises(DataError, match="truncated"):
+        copy_rows(replacement.training.features, rows)
 
 
 @pytest.mark.parametrize("size", [0, 5, 40, 1000, -1])

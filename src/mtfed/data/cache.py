@@ -7,8 +7,10 @@ order. Each array has the training rows first.
 
 import math
 import mmap
+import os
+import weakref
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, Self
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -16,7 +18,7 @@ from numpy.typing import DTypeLike, NDArray
 from mtfed.data.arrays import Dataset, SiteDataset
 from mtfed.data.features import CHANNEL_COUNT
 from mtfed.protocol.base import Count, Digest, Struct, decode, encode
-from mtfed.protocol.errors import FormatError
+from mtfed.protocol.errors import DataError, FormatError
 from mtfed.storage.files import write_atomically
 
 _FILE_NAME = "features.cache"
@@ -34,7 +36,16 @@ class _Header(Struct, frozen=True, kw_only=True):
 
 
 class _CacheMapping(mmap.mmap):
-    """Read-only and backed by the file, so that dropping its pages loses nothing."""
+    """A read-only mapping with a descriptor of the same file, which outlives the file's replacement."""
+
+    descriptor: int
+
+    def __new__(cls, path: Path) -> Self:
+        with path.open("rb") as file:
+            mapping = super().__new__(cls, file.fileno(), 0, access=mmap.ACCESS_READ)
+            mapping.descriptor = os.dup(file.fileno())
+        weakref.finalize(mapping, os.close, mapping.descriptor)
+        return mapping
 
 
 def write_cache(cache_directory: Path, key: Digest, dataset: SiteDataset) -> None:
@@ -64,31 +75,38 @@ def write_cache(cache_directory: Path, key: Digest, dataset: SiteDataset) -> Non
 
 
 def read_cache(cache_directory: Path, key: Digest) -> SiteDataset | None:
-    """Map the cached dataset. Return None if it is absent, truncated or has another `key`."""
+    """Map the features and copy the rest. Return None if the file is absent, short or has another `key`."""
     try:
-        with (cache_directory / _FILE_NAME).open("rb") as file:
-            mapping = _CacheMapping(file.fileno(), 0, access=mmap.ACCESS_READ)
-        content = np.ndarray(len(mapping), np.uint8, buffer=mapping)
-        header_end = _LENGTH_SIZE + int.from_bytes(content[:_LENGTH_SIZE].data, "little")
-        header = decode(content[_LENGTH_SIZE:header_end].data, _Header)
+        mapping = _CacheMapping(cache_directory / _FILE_NAME)
+        header_end = _LENGTH_SIZE + int.from_bytes(mapping[:_LENGTH_SIZE], "little")
+        header = decode(mapping[_LENGTH_SIZE:header_end], _Header)
         if header.key != key:
             return None
-        return _map_arrays(header, content[header_end + -header_end % _ALIGNMENT :])
+        content = np.ndarray(len(mapping), np.uint8, buffer=mapping)
+        dataset = _map_arrays(header, content[header_end + -header_end % _ALIGNMENT :])
     except (FileNotFoundError, FormatError, ValueError):
         return None
+    mapping.madvise(mmap.MADV_DONTNEED)
+    return dataset
 
 
 def copy_rows(array: NDArray[Any], rows: NDArray[np.intp]) -> NDArray[Any]:
-    """Return `array[rows]`. If `array` is in a cache, leave none of the file in the resident set.
+    """Return `array[rows]`, for `rows` in `range(len(array))`.
 
-    The pages stay in the kernel's page cache. See journal/simulator-processes.md.
+    A cache's rows are read from its file. Indexing the mapping would add the pages around each row to the
+    resident set, and soon the whole file. See journal/site-state.md.
     """
-    selection = array[rows]
     owner: object = array
     while isinstance(owner, np.ndarray):
         owner = owner.base
-    if isinstance(owner, _CacheMapping):
-        owner.madvise(mmap.MADV_DONTNEED)
+    if not (isinstance(owner, _CacheMapping) and array.flags.c_contiguous):
+        return array[rows]
+    start = array.ctypes.data - np.frombuffer(owner, np.uint8).ctypes.data
+    selection = np.empty((len(rows), *array.shape[1:]), array.dtype)
+    for row, destination in zip(rows.tolist(), selection, strict=True):
+        size = destination.nbytes
+        if os.preadv(owner.descriptor, [destination.data], start + row * size) != size:
+            raise DataError(f"{_FILE_NAME} was truncated while in use; restart the site to rebuild it")
     return selection
 
 
@@ -101,9 +119,9 @@ def _map_arrays(header: _Header, content: NDArray[np.uint8]) -> SiteDataset:
         return array.view(data_type).reshape(shape)
 
     dataset = Dataset(
-        subject_ids=take_array(np.int64),
-        prediction_times=take_array("datetime64[us]"),
+        subject_ids=take_array(np.int64).copy(),
+        prediction_times=take_array("datetime64[us]").copy(),
         features=take_array(np.float32, header.code_count, CHANNEL_COUNT),
-        labels={task: take_array(np.float32) for task in header.tasks},
+        labels={task: take_array(np.float32).copy() for task in header.tasks},
     )
     return SiteDataset.split_at(dataset, header.training_row_count)

@@ -31,7 +31,7 @@ def load_site_dataset(
 ) -> SiteDataset:
     """Load the training and validation rows for those of `tasks` that have training labels.
 
-    With `cache_directory`, which holds one dataset, the arrays are read-only memory maps.
+    With `cache_directory`, which holds one dataset, the features are a read-only memory map.
     """
     task_types = _select_task_types(directory, tasks)
     key = hash_bytes(encode([FEATURE_FORMAT_VERSION, compute_fingerprint(directory), features, task_types]))
