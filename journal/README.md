@@ -20,6 +20,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | Speed | [baseline](baseline.md) | The first complete commit, and its figures |
 | | [codec](codec.md) | Rotation, quantization and entropy coding |
 | | [replication-traffic](replication-traffic.md) | Moving updates between replicas |
+| | [export](export.md) | Export at ten times the size |
 | Coordinator | [coordinator](coordinator.md) | State and leadership |
 | | [safe-rejoin](safe-rejoin.md) | Starting an etcd member on an old or empty disk |
 | | [backup-and-restore](backup-and-restore.md) | Backup, restore and recovery |
