@@ -1,0 +1,1 @@
+"""FedAvg rounds of Flower and NVIDIA FLARE, each run in its own virtual environment."""
