@@ -27,11 +27,23 @@ class Dimensions:
     hidden_width: int
     block_count: int
     embedding_size: int
+    expansion_rate_factor: float = 1.0
+    projection_rate_factor: float = 1.0
+    output_rate_factor: float = 1.0
+    """These three multiply the local learning rate of their matrices. See journal/local-optimizer.md."""
 
 
 BUILTIN_DIMENSIONS = {
     "small": Dimensions(width=64, hidden_width=672, block_count=1, embedding_size=64),
-    "40m": Dimensions(width=512, hidden_width=4864, block_count=8, embedding_size=64),
+    "40m": Dimensions(
+        width=512,
+        hidden_width=4864,
+        block_count=8,
+        embedding_size=64,
+        expansion_rate_factor=0.125,
+        projection_rate_factor=0.006,
+        output_rate_factor=0.004,
+    ),
 }
 
 
@@ -48,6 +60,7 @@ class BuiltinEncoder(nn.Module):
         self.dimensions = dimensions
         self.dropout_rate = 0.0
         self.specs: dict[str, TensorSpec] = {}
+        self.rate_factors: dict[str, float] = {}
         width, hidden_width, filter_count = dimensions.width, dimensions.hidden_width, len(_FIXED_FILTERS)
         # Not a buffer: it is part of the code, not of a federation's definition.
         self._fixed_filter = torch.tensor(
@@ -64,13 +77,25 @@ class BuiltinEncoder(nn.Module):
         self.input_bias = self._add_tensor("input_bias", (width,))
         self._blocks = [
             (
-                self._add_matrix(f"block_{index}_expansion", width, hidden_width),
-                self._add_matrix(f"block_{index}_projection", hidden_width, width),
+                self._add_matrix(
+                    f"block_{index}_expansion",
+                    width,
+                    hidden_width,
+                    rate_factor=dimensions.expansion_rate_factor,
+                ),
+                self._add_matrix(
+                    f"block_{index}_projection",
+                    hidden_width,
+                    width,
+                    rate_factor=dimensions.projection_rate_factor,
+                ),
             )
             for index in range(dimensions.block_count)
         ]
         if width != dimensions.embedding_size:
-            self.output_weight = self._add_matrix("output_weight", width, dimensions.embedding_size)
+            self.output_weight = self._add_matrix(
+                "output_weight", width, dimensions.embedding_size, rate_factor=dimensions.output_rate_factor
+            )
 
     def forward(self, features: Tensor) -> Tensor:
         channels = features.reshape(-1, CHANNEL_COUNT)
@@ -84,7 +109,10 @@ class BuiltinEncoder(nn.Module):
             return hidden
         return hidden @ self.output_weight
 
-    def _add_matrix(self, name: str, input_size: int, output_size: int) -> nn.Parameter:
+    def _add_matrix(
+        self, name: str, input_size: int, output_size: int, *, rate_factor: float = 1.0
+    ) -> nn.Parameter:
+        self.rate_factors[name] = rate_factor
         bound = 1 / math.sqrt(input_size)
         return self._add_tensor(name, (input_size, output_size), bound=bound, is_quantized=True)
 

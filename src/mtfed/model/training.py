@@ -17,13 +17,10 @@ from mtfed.model.heads import LocalHeads
 from mtfed.model.metrics import MINIMUM_CELL_COUNT
 from mtfed.model.objective import Objective, create_objective
 from mtfed.model.optimizer import FlatAdam
+from mtfed.model.rates import compute_rate_factors
 from mtfed.model.validation import correlate_heads, validate_model
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import TaskReport, TrainingDirective
-
-REFERENCE_PARAMETER_COUNT = 100_000
-_RATE_EXPONENT = 0.75
-"""How fast the learning rate falls above the reference count. See journal/local-optimizer.md."""
 
 
 @dataclass(frozen=True)
@@ -40,8 +37,7 @@ class LocalTrainer:
         self._encoder = load_encoder(definition, device=device)
         self._dataset = dataset
         self._label_counts = dataset.training.get_label_counts()
-        parameter_count = definition.layout.parameter_count
-        self._learning_rate_scale = min(1.0, REFERENCE_PARAMETER_COUNT / parameter_count) ** _RATE_EXPONENT
+        self._rate_factors = compute_rate_factors(self._encoder, len(definition.features))
 
     def train(
         self,
@@ -110,7 +106,9 @@ class LocalTrainer:
             encoder.module.dropout_rate = settings.dropout_rate
         optimizer = FlatAdam(
             torch.tensor(base.encoder, device=encoder.device),
-            learning_rate=settings.learning_rate * self._learning_rate_scale,
+            learning_rates=[
+                (indexes, settings.learning_rate * factor) for indexes, factor in self._rate_factors
+            ],
         )
         with encoder.bind(optimizer.values, optimizer.gradients):
             for step in range(step_count := settings.step_count):

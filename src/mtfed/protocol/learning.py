@@ -22,7 +22,7 @@ class TrainingSettings(Struct, frozen=True, kw_only=True):
     step_count: Count = 10
     batch_size: PositiveCount = 32
     learning_rate: Positive = 4e-3
-    """The encoder's Adam rate at up to 100,000 parameters. It falls as a larger count to the -0.75."""
+    """The encoder's Adam rate at up to 100,000 parameters. Larger encoders scale it down."""
     head_learning_rate: Annotated[float, Meta(gt=0, le=1.5)] = 0.5
     """The heads' step, relative to the inverse of the trace of their curvature."""
     dropout_rate: Annotated[float, Meta(ge=0, le=0.9)] = 0.04
