@@ -14,6 +14,7 @@ from mtfed.model.architectures import BuiltinEncoder
 from mtfed.model.encoder import load_encoder, seed_generators
 from mtfed.model.evaluation import gather_features
 from mtfed.model.heads import LocalHeads
+from mtfed.model.memory import release_free_memory
 from mtfed.model.metrics import MINIMUM_CELL_COUNT
 from mtfed.model.objective import Objective, create_objective
 from mtfed.model.optimizer import FlatAdam
@@ -21,6 +22,9 @@ from mtfed.model.rates import compute_rate_factors
 from mtfed.model.validation import correlate_heads, validate_model
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import TaskReport, TrainingDirective
+
+_LARGE_BATCH_SIZE = 96
+"""Smaller batches free too little memory to be worth the page faults of the next round."""
 
 
 @dataclass(frozen=True)
@@ -78,6 +82,8 @@ class LocalTrainer:
             )
             heads = LocalHeads(encoder.layout, base, directive, objective)
             encoder_delta = self._run_steps(base, directive, objective, heads, deadline)
+        if directive.training.batch_size >= _LARGE_BATCH_SIZE:
+            release_free_memory()
 
         embeddings = heads.get_embeddings()
         if reports_metrics and len(np.unique(objective.rows[: len(embeddings)])) >= MINIMUM_CELL_COUNT:
