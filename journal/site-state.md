@@ -48,3 +48,32 @@ One process per figure, each change by itself:
 
 The dedicated thread is the only option that does not depend on glibc. It also leaves one OpenMP pool instead of one for
 each thread, which `thread_count` needs in order to be a cap.
+
+## Memory of the largest sites
+
+At 1,000 sites the median was 25 MB, but three sites were above 40 MB. The data was not copied, and validation already ran
+in batches. There were two causes. The feature cache is memory-mapped, and every page around a row that was ever drawn
+stayed resident: 7.9 MB at the largest site. And a large site trains on batches of up to 256 rows, whose freed
+activations glibc keeps.
+
+One run each, with 1,000 sites. The last column samples four to six of the largest sites every 30 to 50 ms.
+
+| Change | Rounds | Highest MB after the last round | Highest MB during the rounds |
+|---|---|---|---|
+| None | 20 | 43 | Not measured |
+| `MADV_DONTNEED` on the cache after each batch (commit 719932f) | 20 | 37.0 | 44.5 |
+| `preadv` for each row instead (commit 0d10272) | 10 | 35.1 | 35.7 |
+| The same | 20 | 40.3 | 40.3 |
+| **That, and `malloc_trim` after a round of large batches** | 9 | 28.1 | 34.7 |
+
+`MADV_DONTNEED` met the target only as the report samples it: one batch maps nearly the whole file until it is released.
+`preadv` costs 0.47 ms for 256 rows, against 0.02 ms for indexing mapped pages. The file is still in the page cache, so
+this change saves the machine nothing.
+
+The run of 10 rounds suggested that the work was done. After 20, one site was at 40.3 MB, all of it anonymous memory.
+So `malloc_trim` is used after all, where the C library has it. By itself, in 20 rounds with batches of 256, it cuts
+what training leaves resident from 15 to 17 MB to 4 to 5 MB, for 7 to 13% more CPU time. It hardly lowers the peak (under
+15 MB), and it has not been run for 20 rounds at 1,000 sites. Splitting a batch would lower the peak, but it changes the
+order of the gradient's sum, and so the trained bits.
+
+Both ways of reading the cache give the original model hash after 20 rounds of three sites that include the two largest.
