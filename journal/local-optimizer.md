@@ -54,6 +54,50 @@ kernel. `torch.optim` imports `torch._dynamo`, and `backward(gradient)` imports 
 **Wrong guess:** that the root of the count is enough. The exponent is now 0.75 (commit 95394da), which gives 4.5e-5. It also serves custom
 encoders, which the multipliers would not.
 
-**Open.** Ten rounds were too few to choose on. Over 30 rounds the chosen rate reaches only .742, against .778 for "small" (docs/quality.md).
-One rate for all tensors probably starves the filter and the input layer, which are nearly as narrow as in "small"; the multipliers or a rate per
-tensor are the next things to try. No GPU was available, and a round took 45 s.
+Ten rounds were too few to choose on. Over 30 rounds (8 sites, 120,000 subjects, seed 100) that rate stalled:
+
+| One rate for all tensors | Round 10 | Round 20 | Round 30 |
+|---|---|---|---|
+| "40m", default codec rates | .725 | .736 | .742 |
+| "40m", uncompressed | .731 | .737 | .742 |
+| "small" | .740 | .760 | .778 |
+
+So the codec was not the cause: at round 30 it cost .001 on the mean and at most .003 on a task.
+
+## A rate per tensor
+
+The filter is the same in both encoders and the input layer has the same fan-in, yet in "40m" both had a ninetieth of the rate.
+A round of "40m" takes 90 core-seconds at 24 sites, so the sweep used a proxy with its depth and its output matrix: 8 blocks of
+192 × 448, 1.4M parameters. The proxy stalls in the same way.
+
+The starting rule scales a matrix's rate by the fan-in of its counterpart in "small" over its own, and a projection's also by
+1 / the block count. The table gives further factors on that rule. Single runs on `default24-0`, with a throw-away optimizer.
+
+| Filter | Input | Expansion | Projection | Output | Round 5 | Round 10 | Round 20 |
+|---|---|---|---|---|---|---|---|
+| "small" | | | | | .734 | .767 | .788 |
+| One rate, by the count | | | | | .715 | .738 | .749 |
+| 1 | 1 | 1 | 1 | 1 | .725 | .750 | .779 |
+| 1 | 1 | 0.35 | 0.35 | 0.35 | .737 | .762 | .784 |
+| 1 | 1 | 0.12 | 0.12 | 0.12 | .736 | .759 | .778 |
+| 1 | 0.35 | 0.35 | 0.35 | 0.1 | .733 | .760 | .783 |
+| **1** | **1** | **1** | **0.35** | **0.03** | **.737** | **.769** | **.789** |
+| 0.03 | 1 | 1 | 0.35 | 0.03 | .718 | .745 | .766 |
+| 1 | 0.35 | 1 | 0.35 | 0.03 | .734 | .765 | .786 |
+| 1 | 1 | 2.5 | 0.35 | 0.03 | .729 | .769 | .789 |
+| 1 | 1 | 1 | 1 | 0.03 | .731 | .764 | .787 |
+| 1 | 1 | 1 | 0.12 | 0.03 | .738 | .770 | .789 |
+| 1 | 1 | 1 | 0.35 | 0.1 | .736 | .769 | .789 |
+| 1 | 1 | 1 | 0.35 | 0.01 | .738 | .770 | .789 |
+
+By itself, at round 20, the filter's full rate gains .023, a slow output matrix .008, the input layer's full rate .003 and
+slower projections .002. The optimum is flat, so it was applied to "40m" without a sweep at that size.
+
+**Chosen** (commit e6bcb9a): the bold row, which for "40m" is 0.125, 0.006 and 0.004 of the base rate. On seed 1 "40m" then
+reached the target at round 23, like "small". On seed 2 it led "small" at rounds 5, 10, 15, 20 and 25, and was stopped at
+round 26, short of the target; "small" needs 29 there (docs/quality.md).
+
+**Wrong guess:** that fan-in scaling is enough. It leaves the output matrix 10 times too fast.
+
+**Open.** A third seed, 240 sites and long runs at "40m". Large custom encoders still have one rate, and may stall in the same
+way. No GPU was available: `benchmarks.quality.devices` and the suite's `device` key have run only with the CPU as the device.
