@@ -40,11 +40,12 @@ def measure_rate(layout: Layout, bits: float) -> list[str]:
     parent = codec.create_initial_model(layout, 0)
     error = np.mean(np.square(codec.decode_delta(layout, payload, sign_seed=SIGN_SEED) - delta))
     copies = [(0.1, bytearray(payload)) for _ in range(SUMMED_COUNT)]
+    total = codec.DeltaSum(layout, exponent=24)
     milliseconds = [
         measure_milliseconds(encode),
         measure_milliseconds(lambda: codec.hash_model(codec.apply_step(layout, parent, step))),
         measure_milliseconds(lambda: codec.measure_delta_norm(layout, payload)),
-        measure_milliseconds(lambda: codec.sum_deltas(layout, copies, sign_seed=SIGN_SEED)) / SUMMED_COUNT,
+        measure_milliseconds(lambda: total.add_deltas(copies)) / SUMMED_COUNT,
     ]
     return [f"{value:.4g}" for value in (bits, len(payload) / 1e6, error, *milliseconds)]
 

@@ -1,11 +1,10 @@
 """The next version, as a pure function of the parent version, the optimizer state and the sealed set.
 
-The step, the model and the optimizer state use only `+ - * / sqrt` in site order, so they are
-bit-exact on any CPU. `exp`, `log` and vectorized sums affect only the learning state and the metrics.
+The step, the model and the optimizer state use only `+ - * / sqrt`, exactly or in a fixed order, so they
+are bit-exact on any CPU. `exp`, `log` and vectorized sums affect only the learning state and the metrics.
 """
 
-import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from mtfed.aggregation.affinity import update_affinity
@@ -14,31 +13,24 @@ from mtfed.aggregation.normalization import compute_loss_scales
 from mtfed.aggregation.optimizer import apply_momentum, decay_unquantized_matrices
 from mtfed.aggregation.planning import compute_quorums
 from mtfed.aggregation.schedule import compute_round_schedule
-from mtfed.aggregation.weights import compute_clipped_weights, compute_task_shares
+from mtfed.aggregation.update_sum import HeadUpdates, ReadPayload, UpdateSum, compute_site_weight
+from mtfed.aggregation.weights import compute_clipped_weights
 from mtfed.aggregation.whitening import whiten_step
 from mtfed.codec import (
     Model,
-    Vector,
     apply_step,
     derive_sign_seed,
     encode_step,
     get_head,
     hash_model,
-    sum_deltas,
 )
-from mtfed.codec.parallel import map_ahead
-from mtfed.protocol.base import Buffer, Digest, decode, encode, hash_bytes
+from mtfed.protocol.base import Buffer, Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import HeadRecord, IncludedUpdate, Manifest
-from mtfed.protocol.rounds import HeadUpdate, Receipt, RoundPlan, Update
+from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.settings import Settings
-
-_MAXIMUM_READER_COUNT = 4
-
-HeadUpdates = dict[str, dict[str, HeadUpdate]]
-"""By task, then by site."""
 
 
 @dataclass(frozen=True)
@@ -81,20 +73,21 @@ def aggregate_round(
     parent: Model,
     optimizer_state: Buffer | None,
     receipts: Sequence[Receipt],
-    read_payload: Callable[[Receipt], Buffer],
+    read_payload: ReadPayload,
+    early_sum: UpdateSum | None = None,
     thread_count: int = 1,
 ) -> Aggregate:
     """Aggregate the validated updates of `receipts`, or raise `RoundRefusedError`.
 
-    `read_payload` is called once per receipt, from several threads if `thread_count` is above 1.
-    An `optimizer_state` of None resets the momentum.
+    An `optimizer_state` of None resets the momentum. `early_sum` saves time and does not change the result.
     """
     if (plan.base_version, plan.base_model_hash) != (parent_manifest.version, parent_manifest.model_hash):
         raise ValueError(f"version {parent_manifest.version} is not the base of round {plan.round_number}")
     layout, settings = definition.layout, plan.settings.aggregation
     schedule = compute_round_schedule(definition, plan)
     updates = _weigh_updates(plan, receipts)
-    encoder_delta, head_updates = _sum_updates(definition, plan, updates, read_payload, thread_count)
+    update_sum = early_sum or UpdateSum(definition, plan, thread_count=thread_count)
+    encoder_delta, head_updates = update_sum.finish(receipts, read_payload)
     next_optimizer_state = apply_momentum(
         encoder_delta,
         optimizer_state,
@@ -162,44 +155,12 @@ def _weigh_updates(plan: RoundPlan, receipts: Sequence[Receipt]) -> tuple[Includ
             f"{len(receipts)} of {len(plan.members)} sites delivered an update; "
             f"the encoder quorum is {plan.quorums.encoder}",
         )
-    site_weights = {}
-    for site_id, receipt in by_site.items():
-        label_counts = plan.members[site_id].label_counts
-        shares = compute_task_shares(label_counts, plan.task_weights, plan.total_label_counts)
-        site_weights[site_id] = math.fsum(shares[task] for task in receipt.summary.tasks)
+    site_weights = {site_id: compute_site_weight(plan, receipt) for site_id, receipt in by_site.items()}
     norms = {site_id: receipt.summary.encoder_norm for site_id, receipt in by_site.items()}
     weights = compute_clipped_weights(site_weights, norms, plan.settings.aggregation.clip_factor)
     return tuple(
         IncludedUpdate(receipt=by_site[site_id], weight=weights[site_id]) for site_id in sorted(by_site)
     )
-
-
-def _sum_updates(
-    definition: Definition,
-    plan: RoundPlan,
-    updates: Sequence[IncludedUpdate],
-    read_payload: Callable[[Receipt], Buffer],
-    thread_count: int,
-) -> tuple[Vector, HeadUpdates]:
-    """Stream the payloads into the weighted sum of encoder deltas, and collect their head updates."""
-    head_updates: HeadUpdates = {}
-
-    def iterate_encoder_deltas() -> Iterator[tuple[float, Buffer]]:
-        receipts = (included.receipt for included in updates)
-        payloads = map_ahead(read_payload, receipts, thread_count=min(thread_count, _MAXIMUM_READER_COUNT))
-        for included, payload in zip(updates, payloads, strict=True):
-            update = decode(payload, Update)
-            for task, head in update.heads.items():
-                head_updates.setdefault(task, {})[update.site_id] = head
-            yield included.weight, update.encoder_delta
-
-    encoder_delta = sum_deltas(
-        definition.layout,
-        iterate_encoder_deltas(),
-        sign_seed=derive_sign_seed(definition.seed, plan.round_number, "uplink"),
-        thread_count=thread_count,
-    )
-    return encoder_delta, head_updates
 
 
 def _advance_learning_state(plan: RoundPlan, head_updates: HeadUpdates) -> LearningState:

@@ -79,16 +79,19 @@ def compute_median_bound(values: Iterable[float], factor: float) -> float:
     return factor * median_low(positive_values) if positive_values else 0.0
 
 
-def compute_clipped_weights(
-    weights: Mapping[str, float], norms: Mapping[str, float], clip_factor: float
-) -> dict[str, float]:
-    """Return the coefficients of a weighted mean in which an outlier is scaled to the median norm.
+def compute_clip_factors(norms: Mapping[str, float], clip_factor: float) -> dict[str, float]:
+    """Return the factors that scale each outlier to the median norm, and 1 for the others.
 
     An outlier has over `clip_factor` times the median. Scaling it only to that bound would multiply its
     site's weight by `clip_factor` (journal/faulty-sites.md).
     """
     median = compute_median_bound(norms.values(), 1.0)
-    return {
-        site_id: weight * (median / norms[site_id]) if norms[site_id] > clip_factor * median else weight
-        for site_id, weight in normalize_weights(weights).items()
-    }
+    return {site_id: median / norm if norm > clip_factor * median else 1.0 for site_id, norm in norms.items()}
+
+
+def compute_clipped_weights(
+    weights: Mapping[str, float], norms: Mapping[str, float], clip_factor: float
+) -> dict[str, float]:
+    """Return the coefficients of a weighted mean in which an outlier is scaled to the median norm."""
+    factors = compute_clip_factors(norms, clip_factor)
+    return {site_id: weight * factors[site_id] for site_id, weight in normalize_weights(weights).items()}

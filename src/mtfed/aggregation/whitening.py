@@ -62,6 +62,11 @@ def whiten_step(
         list(executor.map(lambda block: _whiten_block(block, gain, fraction), _iterate_blocks(layout, step)))
 
 
+def compile_whitening_kernels() -> None:
+    """Compile or load the kernels now, and not between a seal and its commit."""
+    _whiten_block(np.eye(2, dtype=np.float32), 1.0, 1.0)
+
+
 def _iterate_blocks(layout: Layout, step: Vector) -> Iterator[Vector]:
     """Yield views that have a matrix's longer side as rows, and at most `BLOCK_WIDTH` columns."""
     for tensor, indexes in layout.iterate_slices():

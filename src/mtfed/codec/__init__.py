@@ -1,6 +1,6 @@
 """Rotation, quantization, entropy coding and step application. Pure; docs/codec.md has the formats."""
 
-from mtfed.codec.delta import encode_delta, get_maximum_delta_size, measure_delta_norm
+from mtfed.codec.delta import decode_delta, encode_delta, get_maximum_delta_size, measure_delta_norm
 from mtfed.codec.geometry import Vector
 from mtfed.codec.hash_stream import derive_sign_seed
 from mtfed.codec.snapshot import (
@@ -14,9 +14,10 @@ from mtfed.codec.snapshot import (
     serialize_model,
 )
 from mtfed.codec.step import apply_step, apply_verified_step, encode_step
-from mtfed.codec.summation import compile_kernels, decode_delta, sum_deltas
+from mtfed.codec.summation import DeltaSum, compile_kernels
 
 __all__ = [
+    "DeltaSum",
     "Model",
     "Vector",
     "apply_step",
@@ -35,5 +36,4 @@ __all__ = [
     "measure_snapshot_size",
     "parse_model",
     "serialize_model",
-    "sum_deltas",
 ]

@@ -1,17 +1,26 @@
-"""The encoding and the validation of an encoder delta."""
+"""The encoding, the validation and the decoding of an encoder delta."""
 
 import functools
 import math
 import struct
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from mtfed.codec import kernels
+from mtfed.codec import kernels, word_kernels
 from mtfed.codec.entropy import MAXIMUM_RADIUS, Dictionary, build_dictionary, compress_words, decompress_words
 from mtfed.codec.framing import Reader
-from mtfed.codec.geometry import BLOCK_SIZE, Geometry, Vector, check_finite, convert_vector, get_geometry
+from mtfed.codec.geometry import (
+    BLOCK_SIZE,
+    Geometry,
+    Vector,
+    check_finite,
+    convert_vector,
+    get_chunk_blocks,
+    get_geometry,
+)
 from mtfed.codec.hash_stream import generate_sign_bits
 from mtfed.codec.kernels import Bytes
 from mtfed.codec.parallel import open_thread_pool
@@ -36,6 +45,9 @@ class RotatedBlocks:
     word_offsets: NDArray[np.int64]
     """The start of each chunk in `words`, followed by the size of `words`."""
     words: Bytes
+
+    def get_chunk_words(self, chunk_index: int) -> Bytes:
+        return self.words[self.word_offsets[chunk_index] : self.word_offsets[chunk_index + 1]]
 
 
 @dataclass(frozen=True)
@@ -101,11 +113,53 @@ def measure_delta_norm(layout: Layout, payload: Buffer) -> float:
     if (blocks := delta.blocks) is not None:
         energies = np.empty(blocks.scales.size, np.int32)
         table, lengths = blocks.dictionary.table, blocks.dictionary.lengths
-        check_words(kernels.measure_energies(blocks.words, blocks.word_offsets, table, lengths, energies))
+        check_words(
+            word_kernels.measure_energies(blocks.words, blocks.word_offsets, table, lengths, energies)
+        )
         squared_norm += BLOCK_SIZE * math.fsum(
             (np.square(blocks.scales, dtype=np.float64) * energies).tolist()
         )
     return math.sqrt(squared_norm)
+
+
+def decode_delta(layout: Layout, payload: Buffer, *, sign_seed: bytes, thread_count: int = 1) -> Vector:
+    """Return the values of a delta, bit for bit on any CPU, or raise `FormatError`."""
+    geometry = get_geometry(layout)
+    delta = parse_delta(geometry, payload)
+    values = delta.values + np.float32(0)  # A copy in which -0 is +0.
+    if (blocks := delta.blocks) is None:
+        return values
+
+    def dequantize_chunk(chunk_index: int, rotated: Vector) -> None:
+        words, scales = blocks.get_chunk_words(chunk_index), blocks.scales[get_chunk_blocks(chunk_index)]
+        table, lengths = blocks.dictionary.table, blocks.dictionary.lengths
+        check_words(word_kernels.dequantize_chunk(words, table, lengths, scales, rotated))
+
+    return assemble_delta(geometry, values, dequantize_chunk, sign_seed=sign_seed, thread_count=thread_count)
+
+
+def assemble_delta(
+    geometry: Geometry,
+    unquantized: Vector,
+    fill_chunk: Callable[[int, Vector], None],
+    *,
+    sign_seed: bytes,
+    thread_count: int,
+) -> Vector:
+    """Return the vector of `unquantized` and of the rotated chunks that `fill_chunk(index, out)` stores."""
+    delta = np.empty(geometry.parameter_count, np.float32)
+    geometry.unquantized.scatter(unquantized, delta)
+
+    def invert_chunk(chunk_index: int) -> None:
+        selection = geometry.chunks[chunk_index]
+        values = np.empty(selection.block_count * BLOCK_SIZE, np.float32)
+        fill_chunk(chunk_index, values)
+        kernels.invert_rotation(values, generate_sign_bits(sign_seed, chunk_index, values.size))
+        selection.scatter(values, delta)
+
+    with open_thread_pool(thread_count, len(geometry.chunks)) as map_tasks:
+        list(map_tasks(invert_chunk, range(len(geometry.chunks))))
+    return delta
 
 
 def parse_delta(geometry: Geometry, payload: Buffer) -> Delta:
@@ -156,4 +210,4 @@ def _encode_chunk(
     kernels.quantize_blocks(values, sign_bits, quantizer.step, quantizer.radius, symbols, scales)
     check_finite(scales, "the list of block scales")
     transitions = build_dictionary(quantizer.frequencies).transitions
-    return scales, words[: kernels.encode_words(symbols, quantizer.radius, transitions, words)].copy()
+    return scales, words[: word_kernels.encode_words(symbols, quantizer.radius, transitions, words)].copy()

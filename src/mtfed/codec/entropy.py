@@ -7,8 +7,8 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-from mtfed.codec import kernels
-from mtfed.codec.kernels import MAXIMUM_WORD_LENGTH, WORD_COUNT, Bytes, Symbols
+from mtfed.codec.kernels import Bytes, Symbols
+from mtfed.codec.word_kernels import MAXIMUM_WORD_LENGTH, WORD_COUNT, build_tunstall_code
 from mtfed.protocol.errors import FormatError
 
 MAXIMUM_RADIUS = 127
@@ -43,7 +43,7 @@ def build_dictionary(frequencies: tuple[int, ...]) -> Dictionary:
         transitions=np.zeros(2 * WORD_COUNT, np.uint32),
     )
     probabilities = np.array(symbol_frequencies, np.float64) / sum(symbol_frequencies)
-    kernels.build_tunstall_code(probabilities, dictionary.table, dictionary.lengths, dictionary.transitions)
+    build_tunstall_code(probabilities, dictionary.table, dictionary.lengths, dictionary.transitions)
     return dictionary
 
 

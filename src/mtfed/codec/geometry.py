@@ -80,6 +80,10 @@ def _create_selection(ranges: list[slice]) -> Selection:
     return Selection(tuple(ranges), sum(part.stop - part.start for part in ranges))
 
 
+def get_chunk_blocks(chunk_index: int) -> slice:
+    return slice(chunk_index * CHUNK_BLOCK_COUNT, (chunk_index + 1) * CHUNK_BLOCK_COUNT)
+
+
 def check_finite(values: Vector, name: str) -> None:
     """Raise `FormatError` if `values` has a NaN or an infinity. Allocates no temporary array."""
     if values.size and not (np.isfinite(values.min()) and np.isfinite(values.max())):

@@ -3,12 +3,11 @@
 from collections.abc import Mapping
 
 from mtfed.codec import kernels
-from mtfed.codec.delta import encode_delta
+from mtfed.codec.delta import decode_delta, encode_delta
 from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import Selection, Vector, check_finite, convert_vector, get_geometry
 from mtfed.codec.parallel import open_thread_pool
 from mtfed.codec.snapshot import Model, get_head, hash_model
-from mtfed.codec.summation import decode_delta
 from mtfed.protocol.base import Buffer, Fraction, Name, Struct, hash_bytes
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError, VerificationError

@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 
 from mtfed import codec
 from mtfed.aggregation.aggregate import Aggregate, aggregate_round
+from mtfed.aggregation.update_sum import UpdateSum
 from mtfed.codec import Model
 from mtfed.coordinator import records
 from mtfed.coordinator.alerts import AlertKind, Alerts
@@ -54,6 +55,16 @@ class Aggregator:
         self._version: _Version | None = None
         self._aggregate: Aggregate | None = None
         """The result for a sealed round, until that round is seen to be committed."""
+        self._early_sum: UpdateSum | None = None
+        """The updates of the open round that are already added. Losing it costs only time."""
+
+    async def add_early(self, record: RoundRecord, receipts: Sequence[Receipt]) -> None:
+        """Add the updates of the open round `record` that this replica holds, to shorten its `aggregate`."""
+        async with self._lock:
+            plan = await self._history.get_plan(record)
+            early_sum = self._take_early_sum(plan)
+            await asyncio.to_thread(early_sum.add_early, receipts, self._read_payload)
+            self._early_sum = early_sum
 
     async def aggregate(self, record: RoundRecord, receipts: Sequence[Receipt]) -> Aggregate:
         """Aggregate the sealed round `record`, or raise `RoundRefusedError`."""
@@ -151,14 +162,6 @@ class Aggregator:
                 RefusalReason.UNRECOVERABLE_UPDATE,
                 f"no reachable replica has an intact copy of {lost_keys[0]}",
             )
-
-        def read_payload(receipt: Receipt) -> bytes:
-            # `get` removes a corrupt copy, so the next attempt fetches the payload from a peer.
-            payload = self._replicator.blobs.get(records.get_update_key(receipt))
-            if payload is None:
-                raise UnavailableError(f"the local copy of the update of site {receipt.site_id} is corrupt")
-            return payload
-
         return await asyncio.to_thread(
             aggregate_round,
             definition=self._history.definition,
@@ -168,9 +171,24 @@ class Aggregator:
             parent=parent.model,
             optimizer_state=None if is_optimizer_reset else parent.optimizer_state,
             receipts=receipts,
-            read_payload=read_payload,
+            read_payload=self._read_payload,
+            early_sum=self._take_early_sum(plan),
             thread_count=self._thread_count,
         )
+
+    def _take_early_sum(self, plan: RoundPlan) -> UpdateSum:
+        """The caller owns the result, because a failed or cancelled computation leaves it inconsistent."""
+        early_sum, self._early_sum = self._early_sum, None
+        if early_sum is not None and early_sum.plan == plan:
+            return early_sum
+        return UpdateSum(self._history.definition, plan, thread_count=self._thread_count)
+
+    def _read_payload(self, receipt: Receipt) -> bytes:
+        # `get` removes a corrupt copy, so the next attempt fetches the payload from a peer.
+        payload = self._replicator.blobs.get(records.get_update_key(receipt))
+        if payload is None:
+            raise UnavailableError(f"the local copy of the update of site {receipt.site_id} is corrupt")
+        return payload
 
     async def _read_optimizer_state(self, manifest: Manifest) -> bytes | None:
         key = records.get_optimizer_key(manifest)

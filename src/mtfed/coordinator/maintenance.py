@@ -9,13 +9,15 @@ from typing import NoReturn
 
 from cryptography import x509
 
-from mtfed.coordinator import repair, retention
+from mtfed.codec.summation import BATCH_LENGTH
+from mtfed.coordinator import records, repair, retention
 from mtfed.coordinator.alerts import AlertKind
 from mtfed.coordinator.ingest import Ingest
 from mtfed.coordinator.node import Node
-from mtfed.coordinator.records import RoundState
+from mtfed.coordinator.records import RoundRecord, RoundState
 from mtfed.protocol.errors import ConfigurationError, RoundRefusedError, UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL
+from mtfed.protocol.rounds import Receipt
 from mtfed.storage.tls import load_certificates
 
 SCRUB_SECONDS = 24 * 3600.0
@@ -58,9 +60,26 @@ class Maintenance:
         record = self._view.round
         if record.state is not RoundState.SEALED:
             await self._node.aggregator.advance(record.latest)
+            if record.state is RoundState.OPEN:
+                await self._add_arriving_updates(record)
         elif not self._node.election.is_leader:
             with contextlib.suppress(RoundRefusedError):
                 await self._node.aggregator.aggregate(record, self._view.get_sorted_receipts())
+
+    async def _add_arriving_updates(self, record: RoundRecord) -> None:
+        """Add the updates in batches until the round is sealed, so that few remain to be added then."""
+        node, view = self._node, self._view
+        stored: dict[str, Receipt] = {}
+        added_count = 0
+        while view.round is record:
+            for site_id in view.receipts.keys() - stored.keys():
+                if node.blobs.contains(records.get_update_key(view.receipts[site_id])):
+                    stored[site_id] = view.receipts[site_id]
+            if len(stored) - added_count >= BATCH_LENGTH:
+                await node.aggregator.add_early(record, list(stored.values()))
+                added_count = len(stored)
+            else:
+                await view.wait_for_change(view.revision, _RETRY_SECONDS)
 
     async def _maintain_blobs(self) -> None:
         node, record = self._node, self._view.round

@@ -18,6 +18,7 @@ import uvloop
 from aiohttp import web
 
 from mtfed import codec
+from mtfed.aggregation.whitening import compile_whitening_kernels
 from mtfed.coordinator import peer_api, serving
 from mtfed.coordinator.admin_routes import AdminReads, AdminRoutes
 from mtfed.coordinator.dashboard.routes import create_dashboard_routes
@@ -58,6 +59,12 @@ def serve_replica(directory: Path) -> None:
     uvloop.run(run_until_signal())
 
 
+def compile_kernels() -> None:
+    """Compile or load every kernel of a replica. It starts no thread, so the process can fork afterwards."""
+    codec.compile_kernels()
+    compile_whitening_kernels()
+
+
 async def run_replica(directory: Path) -> None:
     """Run the replica in `directory` until it is cancelled."""
     paths = ReplicaPaths(directory.absolute())
@@ -69,7 +76,7 @@ async def run_replica(directory: Path) -> None:
             node = Node(paths, configuration, session)
             executor = ThreadPoolExecutor(node.thread_count + _IO_THREAD_COUNT)
             asyncio.get_running_loop().set_default_executor(executor)
-            await asyncio.to_thread(codec.compile_kernels)
+            await asyncio.to_thread(compile_kernels)
             try:
                 await _run_node(node, session, client_context)
             except* (MtfedError, OSError) as errors:

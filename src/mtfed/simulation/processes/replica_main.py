@@ -4,8 +4,7 @@ from pathlib import Path
 
 import psutil
 
-from mtfed import codec
-from mtfed.coordinator.replica import serve_replica
+from mtfed.coordinator.replica import compile_kernels, serve_replica
 from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.logs import configure_logging
@@ -15,7 +14,7 @@ from mtfed.simulation.processes.disk import emulate_disk
 
 
 def prepare_fork() -> None:
-    codec.compile_kernels()
+    compile_kernels()
 
 
 def run_process(argument: bytes) -> None:
