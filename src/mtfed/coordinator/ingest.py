@@ -168,7 +168,7 @@ class Ingest:
             self._discard_upload(site_id, upload)
             raise
         upload.offset += len(data)
-        upload.transfer.forward_prefix(upload.path, upload.offset)
+        upload.transfer.forward_prefix(upload.path, upload.offset, total_size=upload.size)
         self._node.metrics.uploaded_bytes.inc(len(data))
         reach_step(Step.INGEST_PIECE_RECEIVED, upload.key.round_number)
 

@@ -20,9 +20,9 @@ from mtfed.protocol.errors import UnavailableError
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.files import translate_write_errors, write_with_writeback
 
-MINIMUM_FORWARDED_SIZE = 256 * 1024
-_MAXIMUM_PIECE_SIZE = 1024**2
-_PIECES_IN_FLIGHT = 16
+MINIMUM_FORWARDED_SIZE = 128 * 1024
+_MAXIMUM_PIECE_SIZE = 1536 * 1024
+_PIECES_IN_FLIGHT = 12
 """For each peer. It bounds memory."""
 _PIECE_TIMEOUT_SECONDS = 4 * TIMEOUT_SECONDS
 
@@ -61,12 +61,17 @@ class OutgoingTransfer:
         self.transfer_id = uuid.uuid4().hex
         self._sender = sender
         self._available_size = 0
+        self._due_size = 0
         self._offsets = defaultdict[str, int](int)
         self._forwarding: dict[str, asyncio.Task[None]] = {}
 
-    def forward_prefix(self, path: Path, available_size: int) -> None:
-        """Send the first `available_size` bytes of the append-only `path` in the background. Best effort."""
+    def forward_prefix(self, path: Path, available_size: int, *, total_size: int) -> None:
+        """Send the first `available_size` bytes of the append-only `path` in the background. Best effort.
+
+        Large pieces cost less CPU. They shrink toward the end, so that `complete` has little left to send.
+        """
         self._available_size = available_size
+        self._due_size = min(max(total_size - available_size, MINIMUM_FORWARDED_SIZE), _MAXIMUM_PIECE_SIZE)
         for name in self._sender.peers.get_names():
             if self._is_piece_due(name) and (name not in self._forwarding or self._forwarding[name].done()):
                 self._forwarding[name] = asyncio.create_task(self._forward_pieces(name, path))
@@ -88,7 +93,7 @@ class OutgoingTransfer:
             self._offsets[name] = response.offset
 
     def _is_piece_due(self, name: str) -> bool:
-        return self._available_size - self._offsets[name] >= MINIMUM_FORWARDED_SIZE
+        return self._available_size - self._offsets[name] >= self._due_size
 
     async def _forward_pieces(self, name: str, path: Path) -> None:
         with contextlib.suppress(UnavailableError):

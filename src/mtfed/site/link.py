@@ -6,8 +6,9 @@ from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE
 
 MINIMUM_SAMPLE_SIZE = 32 * 1024
 """A smaller transfer measures latency and a shaper's burst allowance instead of bandwidth."""
-_PIECE_SECONDS = 1.5
-"""Long enough to hide the round trip between pieces, and the most that a broken connection loses."""
+_SHORT_PIECE_SECONDS = 1.5
+_LONG_PIECE_SECONDS = 5.0
+"""The most that a broken connection loses. The link is idle for a round trip after each piece."""
 _SAMPLE_DECAY = 0.6
 _ASSUMED_BYTES_PER_SECOND = 125_000.0
 _SAFETY_FACTOR = 1.25
@@ -43,13 +44,19 @@ class LinkEstimator:
         return max(1, round(self.bytes_per_second / 125)) if self._seconds else None
 
     @property
-    def piece_size(self) -> int:
-        return max(MINIMUM_SAMPLE_SIZE, min(MAXIMUM_PIECE_SIZE, int(_PIECE_SECONDS * self.bytes_per_second)))
-
-    @property
     def maximum_burst_size(self) -> int:
-        """The most that one download request may ask for, as socket buffers fill regardless of the cap."""
-        return max(MINIMUM_SAMPLE_SIZE, int(_PIECE_SECONDS * self._maximum_bytes_per_second))
+        """The most that one request may send or ask for, as socket buffers fill regardless of the cap."""
+        return max(MINIMUM_SAMPLE_SIZE, int(_SHORT_PIECE_SECONDS * self._maximum_bytes_per_second))
+
+    def get_piece_size(self, *, acknowledged_size: int, unsent_size: int) -> int:
+        """Pieces grow with `acknowledged_size`, the bytes since the last failure, and shrink at the end.
+
+        The receipt waits until the last piece has been forwarded to a peer, so that one should be short.
+        """
+        seconds = self.get_transfer_seconds(min(3 * acknowledged_size, 2 * unsent_size / 3))
+        size = min(max(seconds, _SHORT_PIECE_SECONDS), _LONG_PIECE_SECONDS) * self.bytes_per_second
+        size = min(int(size), MAXIMUM_PIECE_SIZE, self.maximum_burst_size)
+        return max(MINIMUM_SAMPLE_SIZE, size)
 
     def get_transfer_seconds(self, size: float) -> float:
         return size / self.bytes_per_second

@@ -85,6 +85,7 @@ class _Upload:
     async def _send_remainder(
         self, url: str, response: UploadResponse, should_abandon: Callable[[int], bool]
     ) -> Receipt | None:
+        acknowledged_size = 0
         while response.receipt is None:
             offset = response.offset
             if offset >= len(self._payload):
@@ -93,7 +94,10 @@ class _Upload:
             unsent_size = len(self._payload) - offset
             if not self._has_sent_last_piece and should_abandon(unsent_size):
                 return None
-            piece = self._payload[offset : offset + self._client.link.piece_size]
+            size = self._client.link.get_piece_size(
+                acknowledged_size=acknowledged_size, unsent_size=unsent_size
+            )
+            piece = self._payload[offset : offset + size]
             self._holder_url = url
             self._has_sent_last_piece |= len(piece) >= unsent_size
             response = await self._send_piece(url, offset, piece)
@@ -103,6 +107,7 @@ class _Upload:
             if response.offset > self._highest_offsets[url]:
                 self._highest_offsets[url], self._return_counts[url] = response.offset, 0
             self._failure_count = 0
+            acknowledged_size += len(piece)
         if response.receipt.digest != self._digest or response.receipt.round_number != self._round_number:
             raise VerificationError(f"{url} returned the receipt of another update")
         return response.receipt
