@@ -87,8 +87,8 @@ class Federation:
     def create_payloads(self, plan, site_ids=None):
         return {site_id: self.create_payload(plan, site_id) for site_id in site_ids or plan.members}
 
-    def aggregate_payloads(self, plan, payloads, *, thread_count=1):
-        receipts = [
+    def create_receipts(self, plan, payloads):
+        return [
             Receipt(
                 site_id=site_id,
                 round_number=plan.round_number,
@@ -100,6 +100,8 @@ class Federation:
             )
             for site_id, payload in payloads.items()
         ]
+
+    def aggregate_payloads(self, plan, payloads, *, thread_count=1):
         unread_payloads = dict(payloads)
         return aggregate_round(
             definition=DEFINITION,
@@ -108,7 +110,7 @@ class Federation:
             parent_hash=hash_bytes(encode(self.manifest)),
             parent=self.model,
             optimizer_state=self.optimizer_state,
-            receipts=receipts,
+            receipts=self.create_receipts(plan, payloads),
             read_payload=lambda receipt: unread_payloads.pop(receipt.site_id),
             thread_count=thread_count,
         )

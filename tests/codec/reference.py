@@ -37,8 +37,7 @@ def build_words(frequencies):
     return [word for word, _ in words]
 
 
-def read_rotated_blocks(stream, block_count, weight):
-    factors = (read_floats(stream, block_count).astype(np.float64) * weight).astype(np.float32)
+def read_symbols(stream, block_count):
     word_counts = read_fields(stream, f"<{-(-block_count // CHUNK_BLOCK_COUNT)}I")
     (radius,) = read_fields(stream, "<B")
     words = build_words(read_fields(stream, f"<{radius + 1}H"))
@@ -47,9 +46,18 @@ def read_rotated_blocks(stream, block_count, weight):
     for word_count in word_counts:
         chunk = [symbol for index in word_stream.read(word_count) for symbol in words[index]]
         symbols += chunk[: CHUNK_BLOCK_COUNT * BLOCK_SIZE]
-    return (
-        np.array(symbols[: block_count * BLOCK_SIZE], np.float32).reshape(block_count, -1) * factors[:, None]
-    )
+    return np.array(symbols[: block_count * BLOCK_SIZE], np.int8).reshape(block_count, -1)
+
+
+def read_delta(mask, payload):
+    """Return the values, then the scales as a column and the symbols, which are None in a plain delta."""
+    stream, block_count = io.BytesIO(payload), -(-mask.sum() // BLOCK_SIZE)
+    magic, version, mode, parameter_count = read_fields(stream, "<4sBB2xQ")
+    assert (magic, version, parameter_count) == (b"MTFD", 2, mask.size)
+    if mode == 0:
+        return read_floats(stream, mask.size), None, None
+    values, scales = read_floats(stream, (~mask).sum()), read_floats(stream, block_count)
+    return values, scales[:, None], read_symbols(stream, block_count)
 
 
 def transform_blocks(blocks):
@@ -59,27 +67,41 @@ def transform_blocks(blocks):
     return blocks.reshape(-1, BLOCK_SIZE)
 
 
-def sum_deltas(layout, weighted_payloads, sign_seed):
-    mask = get_quantized_mask(layout)
-    block_count = -(-mask.sum() // BLOCK_SIZE)
-    rotated = np.zeros((block_count, BLOCK_SIZE), np.float32)
-    total, plain = np.zeros((2, mask.size), np.float32)
-    for weight, payload in weighted_payloads:
-        stream = io.BytesIO(payload)
-        magic, version, mode, parameter_count = read_fields(stream, "<4sBB2xQ")
-        assert (magic, version, parameter_count) == (b"MTFD", 2, mask.size)
-        if mode == 0:
-            plain += np.float32(weight) * read_floats(stream, mask.size)
-        else:
-            total[~mask] += np.float32(weight) * read_floats(stream, (~mask).sum())
-            rotated += read_rotated_blocks(stream, block_count, weight)
-        assert stream.read() == b""
-    indexes = np.arange(2 * rotated.size).reshape(block_count, 2, BLOCK_SIZE)
+def assemble_delta(mask, unquantized, rotated, sign_seed):
+    indexes = np.arange(2 * rotated.size).reshape(-1, 2, BLOCK_SIZE)
     sign_bytes = np.frombuffer(blake3.blake3(sign_seed).digest(indexes.size // 8), np.uint8)
     signs = (1 - 2 * ((sign_bytes[indexes // 8] >> (indexes % 8)) & 1)).astype(np.float32)
     values = transform_blocks(transform_blocks(rotated) * (signs[:, 1] / 64)) * signs[:, 0]
-    total[mask] = values.ravel()[: mask.sum()]
-    return total + plain
+    delta = np.empty(mask.size, np.float32)
+    delta[mask], delta[~mask] = values.ravel()[: mask.sum()], unquantized
+    return delta
+
+
+def decode_delta(layout, payload, sign_seed):
+    mask = get_quantized_mask(layout)
+    values, scales, symbols = read_delta(mask, payload)
+    if symbols is None:
+        return 0 + values
+    return assemble_delta(mask, 0 + values, 0 + scales * symbols, sign_seed)
+
+
+def average_deltas(layout, weighted_payloads, sign_seed, *, exponent, total_weight):
+    """The sums are int64, which shows that the product's float64 sums are exact."""
+    mask, unit = get_quantized_mask(layout), 2.0 ** (exponent - 52)
+    rotated = unquantized = plain = 0
+    for weight, payload in weighted_payloads:
+        values, scales, symbols = read_delta(mask, payload)
+        integers = np.rint(weight / unit * values.astype(np.float64)).astype(np.int64)
+        if symbols is None:
+            plain += integers
+        else:
+            unquantized += integers
+            rotated += np.rint(64 * weight / unit * scales.astype(np.float64)).astype(np.int64) * symbols
+    factor = unit / total_weight
+    mean = assemble_delta(
+        mask, np.float32(unquantized * factor), np.float32(rotated * (factor / 64)), sign_seed
+    )
+    return mean + np.float32(plain * factor)
 
 
 def apply_step(layout, encoder, heads, step):
@@ -92,7 +114,7 @@ def apply_step(layout, encoder, heads, step):
         parent_head = heads.get(task, np.zeros(layout.head_size, np.float32))
         heads[task] = np.float32(header["head_decay"]) * parent_head + read_floats(stream, layout.head_size)
     decays = np.where(get_quantized_mask(layout), np.float32(header["encoder_decay"]), np.float32(1))
-    return decays * encoder + sum_deltas(layout, [(1.0, stream.read())], header["sign_seed"]), heads
+    return decays * encoder + decode_delta(layout, stream.read(), header["sign_seed"]), heads
 
 
 def create_initial_encoder(layout, seed):

@@ -1,5 +1,4 @@
 import multiprocessing
-import weakref
 
 import numpy as np
 import pytest
@@ -131,40 +130,11 @@ def test_norm_is_that_of_the_decoded_delta():
         assert codec.measure_delta_norm(layout, payload) == pytest.approx(expected, rel=1e-5)
 
 
-def test_sum_matches_the_reference_for_any_thread_count_and_batch_size(monkeypatch):
-    weighted_payloads = [
-        (0.1 * (index + 1), encode_delta(LARGE_LAYOUT, create_delta(LARGE_LAYOUT, index), bits))
-        for index, bits in enumerate([0.24, 32, 0.57, 2, 32, 4, *[0.1] * 10])
-    ]
-    expected = reference.sum_deltas(LARGE_LAYOUT, weighted_payloads, SIGN_SEED).tobytes()
-    for thread_count, batch_size in [(1, 1), (1, 2**30), (2, 1), (8, 100_000)]:
-        monkeypatch.setattr("mtfed.codec.summation._BATCH_SIZE", batch_size)
-        total = codec.sum_deltas(
-            LARGE_LAYOUT, weighted_payloads, sign_seed=SIGN_SEED, thread_count=thread_count
-        )
-        assert total.tobytes() == expected
-
-
-@pytest.mark.parametrize("thread_count", [1, 3])
-def test_sum_releases_payloads_as_it_proceeds(thread_count):
-    payload = encode_delta(LARGE_LAYOUT, create_delta(LARGE_LAYOUT))
-    references, live_counts = [], []
-
-    def generate_payloads():
-        for _ in range(30):
-            copy = np.frombuffer(payload, np.uint8).copy()
-            references.append(weakref.ref(copy))
-            live_counts.append(sum(reference() is not None for reference in references))
-            yield 1.0, copy.data
-
-    codec.sum_deltas(LARGE_LAYOUT, generate_payloads(), sign_seed=SIGN_SEED, thread_count=thread_count)
-    assert len(live_counts) == 30
-    assert max(live_counts) <= 3 + thread_count
-
-
-def test_overflowing_sum_is_not_finite():
-    payload = encode_delta(SMALL_LAYOUT, create_delta(SMALL_LAYOUT) * np.float32(1e36))
-    assert not np.isfinite(codec.sum_deltas(SMALL_LAYOUT, [(1e10, payload)], sign_seed=SIGN_SEED)).all()
+@pytest.mark.parametrize("bits", [0.1, 0.57, 2, 7, 32])
+def test_decoding_matches_the_reference(bits):
+    payload = encode_delta(LARGE_LAYOUT, create_delta(LARGE_LAYOUT), bits)
+    expected = reference.decode_delta(LARGE_LAYOUT, payload, SIGN_SEED)
+    assert decode_delta(LARGE_LAYOUT, payload).tobytes() == expected.tobytes()
 
 
 def encode_before_and_after_fork():

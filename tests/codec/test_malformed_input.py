@@ -72,7 +72,9 @@ def test_error_in_a_later_chunk_is_reported_from_a_thread():
     with pytest.raises(FormatError, match="do not decode"):
         codec.measure_delta_norm(LARGE_LAYOUT, payload)
     with pytest.raises(FormatError, match="do not decode"):
-        codec.sum_deltas(LARGE_LAYOUT, [(1, payload)], sign_seed=b"", thread_count=3)
+        codec.decode_delta(LARGE_LAYOUT, payload, sign_seed=b"", thread_count=3)
+    with pytest.raises(FormatError, match="do not decode"):
+        codec.DeltaSum(LARGE_LAYOUT, exponent=12, thread_count=3).add_deltas([(1, payload)])
 
 
 def test_delta_of_another_layout_is_refused():

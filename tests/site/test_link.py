@@ -101,3 +101,14 @@ def test_sites_spread_evenly_over_the_replicas_and_over_the_survivors():
 
     counts = Counter(tuple(urls[:2]) for urls in rankings)
     assert len(counts) == 6 and all(70 < count < 130 for count in counts.values())
+
+
+def test_pieces_start_short_then_grow_and_end_short():
+    link, sizes = create_link(1), []
+    while (unsent_size := 2_840_000 - sum(sizes)) > 0:
+        sizes.append(
+            min(unsent_size, link.get_piece_size(acknowledged_size=sum(sizes), unsent_size=unsent_size))
+        )
+    seconds = [link.get_transfer_seconds(size) for size in sizes]
+    assert (seconds[0], max(seconds), len(seconds)) == (1.5, 5, 7)
+    assert seconds[-1] <= 1.5

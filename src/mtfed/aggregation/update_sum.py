@@ -4,6 +4,7 @@ The sum is exact, so the mean depends only on the sealed set: not on the order o
 on what was added early. journal/accumulation.md has the alternatives.
 """
 
+import functools
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
@@ -42,6 +43,7 @@ class UpdateSum:
         self._terms: dict[str, tuple[Receipt, float]] = {}
         """By site, each update in `_sum` and its weight."""
         self._heads: dict[str, Mapping[str, HeadUpdate]] = {}
+        self._get_weight = functools.cache(functools.partial(compute_site_weight, plan))
 
     def add_early(self, receipts: Sequence[Receipt], read_payload: ReadPayload) -> None:
         """Add the updates so far, except outliers, whose weights change with the median of each set."""
@@ -59,7 +61,7 @@ class UpdateSum:
         self._sum = None
         mean = total.decode_mean(
             sign_seed=derive_sign_seed(self._definition.seed, self.plan.round_number, "uplink"),
-            total_weight=math.fsum(compute_site_weight(self.plan, receipt) for receipt in receipts),
+            total_weight=math.fsum(self._get_weight(receipt) for receipt in receipts),
         )
         return mean, head_updates
 
@@ -74,7 +76,7 @@ class UpdateSum:
         terms = {
             receipt.site_id: (
                 receipt,
-                compute_site_weight(self.plan, receipt) * clip_factors[receipt.site_id],
+                self._get_weight(receipt) * clip_factors[receipt.site_id],
             )
             for receipt in receipts
         }

@@ -54,13 +54,6 @@ class Ingest:
 
     async def receive_piece(self, site_id: str, public_key: bytes, request: UploadRequest) -> UploadResponse:
         started_at = time.monotonic()
-        statement = create_update_statement(
-            self._node.configuration.federation_id,
-            site_id=site_id,
-            round_number=request.round_number,
-            digest=request.digest,
-        )
-        verify_signature(public_key, signature=request.signature, statement=statement, subject="the update")
         offset, receipt = await self._advance_upload(site_id, public_key, request)
         return UploadResponse(
             offset=offset, receipt=receipt, processing_seconds=time.monotonic() - started_at
@@ -99,6 +92,7 @@ class Ingest:
             if upload.offset < upload.size:
                 return upload.offset, None
             if upload.completion is None:
+                self._verify_signature(site_id, public_key, request)
                 upload.completion = create_shared_task(
                     self._complete_upload(site_id, public_key, request, plan, upload)
                 )
@@ -134,6 +128,16 @@ class Ingest:
             )
         if request.offset + len(request.data) > request.size:
             raise RequestError(ErrorCode.BAD_REQUEST, f"the piece ends after size {request.size}")
+
+    def _verify_signature(self, site_id: str, public_key: bytes, request: UploadRequest) -> None:
+        """Check the signature that goes into the receipt. Each piece is authenticated as a request."""
+        statement = create_update_statement(
+            self._node.configuration.federation_id,
+            site_id=site_id,
+            round_number=request.round_number,
+            digest=request.digest,
+        )
+        verify_signature(public_key, signature=request.signature, statement=statement, subject="the update")
 
     def _get_upload(self, site_id: str, request: UploadRequest) -> _Upload:
         key = BlobKey(kind=BlobKind.UPDATE, round_number=request.round_number, digest=request.digest)

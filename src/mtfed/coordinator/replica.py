@@ -6,6 +6,7 @@ serve_replica(Path("cluster/replica-1"))
 import asyncio
 import contextlib
 import functools
+import gc
 import logging
 import signal
 import ssl
@@ -56,6 +57,8 @@ def serve_replica(directory: Path) -> None:
             await task
 
     raise_open_file_limit()
+    compile_kernels()
+    gc.freeze()  # A full collection stops the event loop, and Numba alone adds 300,000 objects to it.
     uvloop.run(run_until_signal())
 
 
@@ -76,7 +79,6 @@ async def run_replica(directory: Path) -> None:
             node = Node(paths, configuration, session)
             executor = ThreadPoolExecutor(node.thread_count + _IO_THREAD_COUNT)
             asyncio.get_running_loop().set_default_executor(executor)
-            await asyncio.to_thread(compile_kernels)
             try:
                 await _run_node(node, session, client_context)
             except* (MtfedError, OSError) as errors:

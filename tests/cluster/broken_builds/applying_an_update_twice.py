@@ -1,11 +1,11 @@
 """A replica that adds one update to the encoder twice, and lists it once."""
 
-from mtfed.aggregation import aggregate
+from mtfed.codec import DeltaSum
 from tests.cluster.broken_builds.patching import wrap
 
 
 def prepare_fork():
-    @wrap(aggregate, "sum_deltas")
-    def sum_deltas(original, layout, weighted_payloads, **options):
+    @wrap(DeltaSum, "add_deltas")
+    def add_deltas(original, self, weighted_payloads):
         payloads = list(weighted_payloads)
-        return original(layout, [payloads[0], *payloads], **options)
+        original(self, [*payloads[:1], *payloads])

@@ -78,7 +78,9 @@ class Launcher:
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
-            env={},  # ETCD_* and proxy variables would change its configuration.
+            # Inherited ETCD_* and proxy variables would change its configuration. With a thread for
+            # every core, Go's scheduler spends more CPU on finding work than this load needs.
+            env={"GOMAXPROCS": "2"},
             limit=_LINE_SIZE_LIMIT,
         )
         process = EtcdProcess(shell)
