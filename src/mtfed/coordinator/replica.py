@@ -58,7 +58,7 @@ def serve_replica(directory: Path) -> None:
 
     raise_open_file_limit()
     compile_kernels()
-    gc.freeze()  # A full collection stops the event loop, and Numba alone adds 300,000 objects to it.
+    gc.freeze()  # A full collection stops the event loop, and Numba alone adds 50,000 objects to it.
     uvloop.run(run_until_signal())
 
 
