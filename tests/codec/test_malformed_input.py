@@ -74,7 +74,7 @@ def test_error_in_a_later_chunk_is_reported_from_a_thread():
     with pytest.raises(FormatError, match="do not decode"):
         codec.decode_delta(LARGE_LAYOUT, payload, sign_seed=b"", thread_count=3)
     with pytest.raises(FormatError, match="do not decode"):
-        codec.DeltaSum(LARGE_LAYOUT, exponent=12, thread_count=3).add_deltas([(1, payload)])
+        codec.DeltaSum(LARGE_LAYOUT, exponent=12).add_deltas([(1, payload)], thread_count=3)
 
 
 def test_delta_of_another_layout_is_refused():

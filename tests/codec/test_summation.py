@@ -24,9 +24,9 @@ def get_lowest_exponent(terms):
 
 
 def compute_mean(terms, exponent, *, thread_count=1):
-    total = codec.DeltaSum(LARGE_LAYOUT, exponent=exponent, thread_count=thread_count)
-    total.add_deltas(terms)
-    return total.decode_mean(sign_seed=SIGN_SEED, total_weight=0.7)
+    total = codec.DeltaSum(LARGE_LAYOUT, exponent=exponent)
+    total.add_deltas(terms, thread_count=thread_count)
+    return total.decode_mean(sign_seed=SIGN_SEED, total_weight=0.7, thread_count=thread_count)
 
 
 def test_the_mean_matches_the_reference_for_any_order_thread_count_and_batch_size(terms, monkeypatch):

@@ -86,8 +86,8 @@ def aggregate_round(
     layout, settings = definition.layout, plan.settings.aggregation
     schedule = compute_round_schedule(definition, plan)
     updates = _weigh_updates(plan, receipts)
-    update_sum = early_sum or UpdateSum(definition, plan, thread_count=thread_count)
-    encoder_delta, head_updates = update_sum.finish(receipts, read_payload)
+    update_sum = early_sum or UpdateSum(definition, plan)
+    encoder_delta, head_updates = update_sum.finish(receipts, read_payload, thread_count=thread_count)
     next_optimizer_state = apply_momentum(
         encoder_delta,
         optimizer_state,

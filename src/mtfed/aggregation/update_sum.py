@@ -35,25 +35,30 @@ def compute_site_weight(plan: RoundPlan, receipt: Receipt) -> float:
 class UpdateSum:
     """The validated updates of the round `plan`. After an exception it must be discarded."""
 
-    def __init__(self, definition: Definition, plan: RoundPlan, *, thread_count: int = 1) -> None:
+    def __init__(self, definition: Definition, plan: RoundPlan) -> None:
         self.plan = plan
         self._definition = definition
-        self._thread_count = thread_count
         self._sum: DeltaSum | None = None
         self._terms: dict[str, tuple[Receipt, float]] = {}
         """By site, each update in `_sum` and its weight."""
         self._heads: dict[str, Mapping[str, HeadUpdate]] = {}
         self._get_weight = functools.cache(functools.partial(compute_site_weight, plan))
 
-    def add_early(self, receipts: Sequence[Receipt], read_payload: ReadPayload) -> None:
+    def add_early(
+        self, receipts: Sequence[Receipt], read_payload: ReadPayload, *, thread_count: int = 1
+    ) -> None:
         """Add the updates so far, except outliers, whose weights change with the median of each set."""
         factors = self._compute_clip_factors(receipts)
         regular_receipts = [receipt for receipt in receipts if factors[receipt.site_id] == 1]
-        self._replace_terms(regular_receipts, factors, read_payload)
+        self._replace_terms(regular_receipts, factors, read_payload, thread_count)
 
-    def finish(self, receipts: Sequence[Receipt], read_payload: ReadPayload) -> tuple[Vector, HeadUpdates]:
+    def finish(
+        self, receipts: Sequence[Receipt], read_payload: ReadPayload, *, thread_count: int = 1
+    ) -> tuple[Vector, HeadUpdates]:
         """Return the mean of the encoder deltas of the sealed set, and its head updates. Free the sum."""
-        total = self._replace_terms(receipts, self._compute_clip_factors(receipts), read_payload)
+        total = self._replace_terms(
+            receipts, self._compute_clip_factors(receipts), read_payload, thread_count
+        )
         head_updates: HeadUpdates = {}
         for site_id in sorted(self._terms):
             for task, head in self._heads[site_id].items():
@@ -62,6 +67,7 @@ class UpdateSum:
         mean = total.decode_mean(
             sign_seed=derive_sign_seed(self._definition.seed, self.plan.round_number, "uplink"),
             total_weight=math.fsum(self._get_weight(receipt) for receipt in receipts),
+            thread_count=thread_count,
         )
         return mean, head_updates
 
@@ -70,7 +76,11 @@ class UpdateSum:
         return compute_clip_factors(norms, self.plan.settings.aggregation.clip_factor)
 
     def _replace_terms(
-        self, receipts: Sequence[Receipt], clip_factors: Mapping[str, float], read_payload: ReadPayload
+        self,
+        receipts: Sequence[Receipt],
+        clip_factors: Mapping[str, float],
+        read_payload: ReadPayload,
+        thread_count: int,
     ) -> DeltaSum:
         """Make the sum hold exactly `receipts`. Only an update whose weight changed is read again."""
         terms = {
@@ -85,7 +95,7 @@ class UpdateSum:
         )
         if self._sum is None or self._sum.exponent != exponent:
             self._terms = {}
-            self._sum = DeltaSum(self._definition.layout, exponent=exponent, thread_count=self._thread_count)
+            self._sum = DeltaSum(self._definition.layout, exponent=exponent)
         # Removals come first, so that the sum stays within its bound.
         changes = [
             (receipt, -weight)
@@ -93,15 +103,17 @@ class UpdateSum:
             if terms.get(site_id) != (receipt, weight)
         ]
         changes += [term for site_id, term in terms.items() if self._terms.get(site_id) != term]
-        self._sum.add_deltas(self._read_deltas(changes, read_payload))
+        self._sum.add_deltas(
+            self._read_deltas(changes, read_payload, thread_count), thread_count=thread_count
+        )
         self._terms = terms
         return self._sum
 
     def _read_deltas(
-        self, terms: Sequence[tuple[Receipt, float]], read_payload: ReadPayload
+        self, terms: Sequence[tuple[Receipt, float]], read_payload: ReadPayload, thread_count: int
     ) -> Iterator[tuple[float, Buffer]]:
         """Stream the encoder deltas, and keep the head updates."""
-        reader_count = min(self._thread_count, _MAXIMUM_READER_COUNT)
+        reader_count = min(thread_count, _MAXIMUM_READER_COUNT)
         payloads = map_ahead(read_payload, (receipt for receipt, _ in terms), thread_count=reader_count)
         for (receipt, weight), payload in zip(terms, payloads, strict=True):
             update = decode(payload, Update)

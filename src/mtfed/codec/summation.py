@@ -50,32 +50,31 @@ class DeltaSum:
     It is exact while `weight * norm`, summed over the deltas that it holds, is at most `2 ** exponent`.
     """
 
-    def __init__(self, layout: Layout, *, exponent: int, thread_count: int = 1) -> None:
+    def __init__(self, layout: Layout, *, exponent: int) -> None:
         self.exponent = exponent
         self._geometry = geometry = get_geometry(layout)
-        self._thread_count = min(thread_count, len(geometry.chunks))
         self._unit = math.ldexp(1, exponent - _INTEGER_BITS)
         self._rotated = np.zeros((geometry.block_count, BLOCK_SIZE))
         """In multiples of `_unit / _ROTATED_RATIO`. The other sums are in multiples of `_unit`."""
         self._unquantized = np.zeros(geometry.unquantized.value_count)
         self._plain: _Integers | None = None
 
-    def add_deltas(self, weighted_payloads: Iterable[tuple[float, Buffer]]) -> None:
+    def add_deltas(self, weighted_payloads: Iterable[tuple[float, Buffer]], *, thread_count: int = 1) -> None:
         """The iterable is consumed in the calling thread, and only a bounded part is held at a time."""
+        chunk_count = len(self._geometry.chunks)
         deltas = map_ahead(
             lambda item: (item[0], parse_delta(self._geometry, item[1])),
             weighted_payloads,
-            thread_count=min(self._thread_count, _MAXIMUM_PARSER_COUNT),
+            thread_count=min(thread_count, chunk_count, _MAXIMUM_PARSER_COUNT),
         )
-        chunk_count = len(self._geometry.chunks)
-        with open_thread_pool(self._thread_count, chunk_count) as map_tasks:
+        with open_thread_pool(thread_count, chunk_count) as map_tasks:
             pending: Iterable[None] = ()
             for batch in _create_batches(self._add_unrotated_values(deltas)):
                 list(pending)  # The threads added the previous batch while this one was being parsed.
                 pending = map_tasks(self._prepare_batch(batch), range(chunk_count))
             list(pending)
 
-    def decode_mean(self, *, sign_seed: bytes, total_weight: float) -> Vector:
+    def decode_mean(self, *, sign_seed: bytes, total_weight: float, thread_count: int = 1) -> Vector:
         """Return the sum divided by `total_weight`, bit for bit on any CPU."""
         factor = self._unit / total_weight
 
@@ -85,7 +84,7 @@ class DeltaSum:
 
         unquantized = (self._unquantized * factor).astype(np.float32)
         mean = assemble_delta(
-            self._geometry, unquantized, scale_chunk, sign_seed=sign_seed, thread_count=self._thread_count
+            self._geometry, unquantized, scale_chunk, sign_seed=sign_seed, thread_count=thread_count
         )
         if self._plain is not None:
             mean += (self._plain * factor).astype(np.float32)

@@ -63,7 +63,11 @@ class Aggregator:
         async with self._lock:
             plan = await self._history.get_plan(record)
             early_sum = self._take_early_sum(plan)
-            await asyncio.to_thread(early_sum.add_early, receipts, self._read_payload)
+            # More threads would contend with the event loop, which is receiving the other updates.
+            thread_count = max(1, self._thread_count // 4)
+            await asyncio.to_thread(
+                early_sum.add_early, receipts, self._read_payload, thread_count=thread_count
+            )
             self._early_sum = early_sum
 
     async def aggregate(self, record: RoundRecord, receipts: Sequence[Receipt]) -> Aggregate:
@@ -181,7 +185,7 @@ class Aggregator:
         early_sum, self._early_sum = self._early_sum, None
         if early_sum is not None and early_sum.plan == plan:
             return early_sum
-        return UpdateSum(self._history.definition, plan, thread_count=self._thread_count)
+        return UpdateSum(self._history.definition, plan)
 
     def _read_payload(self, receipt: Receipt) -> bytes:
         # `get` removes a corrupt copy, so the next attempt fetches the payload from a peer.

@@ -76,8 +76,8 @@ class Maintenance:
                 if node.blobs.contains(records.get_update_key(view.receipts[site_id])):
                     stored[site_id] = view.receipts[site_id]
             if len(stored) - added_count >= BATCH_LENGTH:
-                await node.aggregator.add_early(record, list(stored.values()))
-                added_count = len(stored)
+                added_count += BATCH_LENGTH  # One batch at a time, because a seal waits for this call.
+                await node.aggregator.add_early(record, list(stored.values())[:added_count])
             else:
                 await view.wait_for_change(view.revision, _RETRY_SECONDS)
 

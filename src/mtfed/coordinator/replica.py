@@ -14,6 +14,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import aiofastnet
 import aiohttp
 import uvloop
 from aiohttp import web
@@ -59,7 +60,9 @@ def serve_replica(directory: Path) -> None:
     raise_open_file_limit()
     compile_kernels()
     gc.freeze()  # A full collection stops the event loop, and Numba alone adds 50,000 objects to it.
-    uvloop.run(run_until_signal())
+    # uvloop's own server accepts one connection per iteration, so under load new ones would time out.
+    with asyncio.Runner(loop_factory=aiofastnet.loop_factory(uvloop.new_event_loop)) as runner:
+        runner.run(run_until_signal())
 
 
 def compile_kernels() -> None:

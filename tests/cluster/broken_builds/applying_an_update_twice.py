@@ -6,6 +6,6 @@ from tests.cluster.broken_builds.patching import wrap
 
 def prepare_fork():
     @wrap(DeltaSum, "add_deltas")
-    def add_deltas(original, self, weighted_payloads):
+    def add_deltas(original, self, weighted_payloads, **options):
         payloads = list(weighted_payloads)
-        original(self, [*payloads[:1], *payloads])
+        original(self, [*payloads[:1], *payloads], **options)
