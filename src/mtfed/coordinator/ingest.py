@@ -49,7 +49,7 @@ class Ingest:
         self._view = node.view
         self._uploads: dict[str, _Upload] = {}
         self._locks: dict[str, asyncio.Lock] = {}
-        # Threads of its own, because malloc retains update-sized buffers for each thread that used one.
+        # Threads of its own, which bound the number of whole updates in memory.
         self._validation_executor = ThreadPoolExecutor(node.thread_count, thread_name_prefix="validation")
 
     async def receive_piece(self, site_id: str, public_key: bytes, request: UploadRequest) -> UploadResponse:

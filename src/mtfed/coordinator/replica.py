@@ -32,6 +32,7 @@ from mtfed.coordinator.node import Node
 from mtfed.coordinator.peer_routes import create_peer_routes
 from mtfed.coordinator.repair import catch_up
 from mtfed.coordinator.site_routes import SiteRoutes
+from mtfed.protocol.allocator import reuse_large_buffers
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.errors import ConfigurationError, MtfedError
@@ -58,6 +59,7 @@ def serve_replica(directory: Path) -> None:
             await task
 
     raise_open_file_limit()
+    reuse_large_buffers()
     compile_kernels()
     gc.freeze()  # A full collection stops the event loop, and Numba alone adds 50,000 objects to it.
     # uvloop's own server accepts one connection per iteration, so under load new ones would time out.

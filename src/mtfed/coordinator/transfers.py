@@ -22,7 +22,7 @@ from mtfed.storage.files import translate_write_errors, write_with_writeback
 
 MINIMUM_FORWARDED_SIZE = 128 * 1024
 _MAXIMUM_PIECE_SIZE = 1536 * 1024
-_PIECES_IN_FLIGHT = 12
+_PIECES_IN_FLIGHT = 24
 """For each peer. It bounds memory."""
 _PIECE_TIMEOUT_SECONDS = 4 * TIMEOUT_SECONDS
 

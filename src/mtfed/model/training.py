@@ -14,12 +14,12 @@ from mtfed.model.architectures import BuiltinEncoder
 from mtfed.model.encoder import load_encoder, seed_generators
 from mtfed.model.evaluation import gather_features
 from mtfed.model.heads import LocalHeads
-from mtfed.model.memory import release_free_memory
 from mtfed.model.metrics import MINIMUM_CELL_COUNT
 from mtfed.model.objective import Objective, create_objective
 from mtfed.model.optimizer import FlatAdam
 from mtfed.model.rates import compute_rate_factors
 from mtfed.model.validation import correlate_heads, validate_model
+from mtfed.protocol.allocator import release_free_memory
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import TaskReport, TrainingDirective
 
