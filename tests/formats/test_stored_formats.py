@@ -19,9 +19,10 @@ from mtfed.coordinator.replica import run_replica
 from mtfed.data.features import CHANNEL_COUNT
 from mtfed.model.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
-from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
+from mtfed.protocol.rounds import RoundPlan
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.audit import audit_site
 from mtfed.site.configuration import BUILTIN_ENCODERS, NetworkSettings, Policy
@@ -68,7 +69,9 @@ def move_replica(sample, address):
 
 async def test_a_backup_passes_the_audit_and_its_last_version_is_recomputed(sample):
     report = await audit_federation(open_backup(sample / "backup"))
-    assert (report.violations, report.recomputed_versions) == ((), (SAMPLE_VERSION,))
+    plan = decode(next((sample / "backup").rglob("plan/*")).read_bytes(), RoundPlan)
+    expected_versions = () if plan.format_version == 1 else (SAMPLE_VERSION,)
+    assert (report.violations, report.recomputed_versions) == ((), expected_versions)
     assert (report.rebuilt_version_count, report.refused_round_count) == (SAMPLE_VERSION + 1, 1)
 
 

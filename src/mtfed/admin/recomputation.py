@@ -26,7 +26,7 @@ from mtfed.storage.blobs import BlobStore
 async def recompute_version(
     archive: Archive, result: RoundResult, parent: VersionRecord, report_progress: ProgressCallback
 ) -> list[BlobKey]:
-    """Return the inputs that reproduce the version, or none if one is no longer retained.
+    """Return the inputs that reproduce the version, or none if one is gone or its plan is outdated.
 
     Raise `VerificationError` if they give another manifest. The inputs are first copied to a temporary
     directory, which bounds memory and the time in which retention could delete one.
@@ -50,6 +50,8 @@ async def recompute_version(
             return inputs.get_path(get_update_key(receipt)).read_bytes()
 
         plan = decode(inputs.get_path(get_plan_key(result)).read_bytes(), RoundPlan)
+        if plan.format_version == 1:
+            return []
         try:
             await asyncio.to_thread(_check_summaries, definition, plan, receipts, read_payload)
             aggregate = await asyncio.to_thread(

@@ -30,7 +30,8 @@ class Member(Struct, frozen=True, kw_only=True):
 class RoundPlan(Struct, frozen=True, kw_only=True):
     """Everything that is frozen when a round opens."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    """It identifies the arithmetic of aggregation. Version 1 rounded after each update, in site order."""
     epoch: PositiveCount
     round_number: PositiveCount
     base_version: Count
