@@ -1,5 +1,11 @@
 """Updates that are added while their round is open give the same version as those added at the seal."""
 
+import asyncio
+import itertools
+import ssl
+
+import aiohttp
+
 from mtfed.admin.audit import audit_federation
 from mtfed.codec.summation import BATCH_LENGTH
 from mtfed.protocol.cluster import BlobKind
@@ -7,31 +13,44 @@ from mtfed.protocol.failpoints import Step
 from tests.coordinator.clusters import apply_settings, list_blob_paths
 from tests.support.system import corrupt_file
 
-
-async def test_the_audit_reproduces_rounds_whose_updates_were_added_early(start_cluster):
-    cluster = await start_cluster(replica_count=3, site_count=BATCH_LENGTH + 2, last_version=3)
-    with cluster.breakpoints.arm(Step.SUM_EXTENDED, lambda _: True) as arrival:
-        await cluster.supervise(arrival, "an early sum")
-    await cluster.wait_for_version(3)
-
-    report = await audit_federation(cluster.admin)
-    assert (report.violations, report.recomputed_versions[-1]) == ((), 3)
-    assert not [alert for replica in (await cluster.admin.get_status()).replicas for alert in replica.alerts]
+SITE_COUNT = BATCH_LENGTH + 2
 
 
-async def test_a_corrupt_update_discards_the_early_sum_and_is_repaired(start_cluster):
-    site_count = BATCH_LENGTH + 2
-    cluster = await start_cluster(replica_count=3, site_count=site_count, last_version=1)
+async def count_early_updates(replica):
+    context = ssl.create_default_context(cafile=replica.paths.ca_certificate)
+    async with (
+        aiohttp.ClientSession() as session,
+        session.get(f"{replica.url}/metrics", ssl=context) as reply,
+    ):
+        lines = (await reply.text()).splitlines()
+    return next(float(line.split()[1]) for line in lines if line.startswith("mtfed_early_updates_total"))
+
+
+async def wait_for_early_sums(cluster):
+    for replica in cluster.replicas.values():
+        while not await count_early_updates(replica):
+            await asyncio.sleep(0.1)
+
+
+async def test_early_sums_give_the_audited_version_although_one_update_is_corrupt(
+    start_cluster, small_cohort
+):
+    cluster = await start_cluster(replica_count=3, minimum_site_count=SITE_COUNT + 1, last_version=1)
+    data_directories = itertools.cycle(sorted((small_cohort / "sites").iterdir()))
+    await cluster.add_sites({f"site-{index}": next(data_directories) for index in range(SITE_COUNT)})
+    with (
+        cluster.breakpoints.arm(Step.SITE_TRAINED, lambda _: True),  # One site keeps the round open.
+        cluster.breakpoints.arm(Step.SITE_RECEIPT_RECEIVED, lambda _: True) as first_receipt,
+    ):
+        await apply_settings(cluster, minimum_site_count=SITE_COUNT)
+        await cluster.supervise(first_receipt, "the first receipt")
+        replica = cluster.replicas["replica-1"]
+        await cluster.wait_until(lambda: list_blob_paths(replica, BlobKind.UPDATE), "a stored update")
+        corrupt_file(list_blob_paths(replica, BlobKind.UPDATE)[0])
+        await cluster.supervise(wait_for_early_sums(cluster), "the early sums")
     await cluster.wait_for_version(1)
-    with cluster.breakpoints.arm(Step.SUM_STARTED, lambda arrival: arrival.round_number == 2) as hold:
-        await apply_settings(cluster, last_version=2)
-        replica = cluster.replicas[(await cluster.supervise(hold, "an early sum")).arrival.name]
-        # The paused replica is about to read `BATCH_LENGTH` of its updates, so one of any three is among them.
-        for path in list_blob_paths(replica, BlobKind.UPDATE)[-3:]:
-            corrupt_file(path)
-    await cluster.wait_for_version(2)
 
-    assert cluster.rounds[2].update_count == site_count
-    report = await audit_federation(cluster.admin)
-    assert (report.violations, report.recomputed_versions[-1]) == ((), 2)
+    assert cluster.rounds[1].update_count == SITE_COUNT
+    report = await audit_federation(cluster.admin)  # It adds all updates at once.
+    assert (report.violations, report.recomputed_versions) == ((), (1,))
     assert not [alert for replica in (await cluster.admin.get_status()).replicas for alert in replica.alerts]

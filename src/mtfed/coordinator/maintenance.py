@@ -78,6 +78,7 @@ class Maintenance:
             if len(stored) - added_count >= BATCH_LENGTH:
                 added_count += BATCH_LENGTH  # One batch at a time, because a seal waits for this call.
                 await node.aggregator.add_early(record, list(stored.values())[:added_count])
+                node.metrics.early_updates.inc(BATCH_LENGTH)
             else:
                 await view.wait_for_change(view.revision, _RETRY_SECONDS)
 

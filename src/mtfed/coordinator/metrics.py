@@ -14,6 +14,9 @@ class Metrics:
         self.downloaded_bytes = Counter(
             "mtfed_downloaded_bytes", "Blob bytes sent to sites", registry=registry
         )
+        self.early_updates = Counter(
+            "mtfed_early_updates", "Updates added before their round was sealed", registry=registry
+        )
         self.finished_rounds = Counter(
             "mtfed_finished_rounds",
             "Rounds that this replica finished as leader",

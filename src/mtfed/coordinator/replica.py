@@ -9,12 +9,12 @@ import functools
 import gc
 import logging
 import signal
+import socket
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import aiofastnet
 import aiohttp
 import uvloop
 from aiohttp import web
@@ -43,6 +43,8 @@ from mtfed.storage.supervisor import EtcdSupervisor
 
 _IO_THREAD_COUNT = 32
 _CONNECTION_BACKLOG = 4096
+_LISTENER_COUNT = 16
+"""uvloop accepts one connection per listener and iteration, which under load would time out new sites."""
 _IDLE_CONNECTION_SECONDS = 120.0
 
 _logger = logging.getLogger(__name__)
@@ -62,9 +64,7 @@ def serve_replica(directory: Path) -> None:
     reuse_large_buffers()
     compile_kernels()
     gc.freeze()  # A full collection stops the event loop, and Numba alone adds 50,000 objects to it.
-    # uvloop's own server accepts one connection per iteration, so under load new ones would time out.
-    with asyncio.Runner(loop_factory=aiofastnet.loop_factory(uvloop.new_event_loop)) as runner:
-        runner.run(run_until_signal())
+    uvloop.run(run_until_signal())
 
 
 def compile_kernels() -> None:
@@ -167,12 +167,21 @@ async def _listen(
     )
     await runner.setup()
     address = node.configuration.get_listen_address()
-    host, port = address.host, address.port + service
     try:
-        try:
-            await web.TCPSite(runner, host, port, ssl_context=context, backlog=_CONNECTION_BACKLOG).start()
-        except OSError as error:
-            raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+        await _start_listeners(runner, address.host, address.port + service, context)
         yield
     finally:
         await runner.cleanup()
+
+
+async def _start_listeners(runner: web.AppRunner, host: str, port: int, context: ssl.SSLContext) -> None:
+    """Bind every address of `host`, and listen on duplicates of each socket."""
+    loop = asyncio.get_running_loop()
+    try:
+        binding = await loop.create_server(asyncio.Protocol, host, port, start_serving=False)
+        with contextlib.closing(binding):
+            for bound in list(binding.sockets) * _LISTENER_COUNT:
+                listener = socket.fromfd(bound.fileno(), bound.family, bound.type)
+                await web.SockSite(runner, listener, ssl_context=context, backlog=_CONNECTION_BACKLOG).start()
+    except OSError as error:
+        raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from error
