@@ -58,7 +58,7 @@ class Replicator:
             self._pushes.add(push)
             push.add_done_callback(self._pushes.discard)
         errors: list[str] = []
-        while pending or len(acknowledgements) < self._peers.majority:
+        while len(acknowledgements) < self._peers.majority:
             if not pending:
                 raise UnavailableError(f"blob {transfer.key} is not on a majority: {'; '.join(errors)}")
             finished, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
