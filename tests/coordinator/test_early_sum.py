@@ -2,9 +2,11 @@
 
 import asyncio
 import itertools
+import shutil
 import ssl
 
 import aiohttp
+import pytest
 
 from mtfed.admin.audit import audit_federation
 from mtfed.codec.summation import BATCH_LENGTH
@@ -32,12 +34,24 @@ async def wait_for_early_sums(cluster):
             await asyncio.sleep(0.1)
 
 
-async def test_early_sums_give_the_audited_version_although_one_update_is_corrupt(
-    start_cluster, small_cohort
-):
+@pytest.fixture
+async def cluster(start_cluster, small_cohort):
+    """Three replicas, and one site too few to open a round."""
     cluster = await start_cluster(replica_count=3, minimum_site_count=SITE_COUNT + 1, last_version=1)
     data_directories = itertools.cycle(sorted((small_cohort / "sites").iterdir()))
     await cluster.add_sites({f"site-{index}": next(data_directories) for index in range(SITE_COUNT)})
+    return cluster
+
+
+async def check_first_version(cluster):
+    await cluster.wait_for_version(1)
+    assert cluster.rounds[1].update_count == SITE_COUNT
+    report = await audit_federation(cluster.admin)  # It adds all updates at once.
+    assert (report.violations, report.recomputed_versions) == ((), (1,))
+    assert not [alert for replica in (await cluster.admin.get_status()).replicas for alert in replica.alerts]
+
+
+async def test_early_sums_give_the_audited_version_although_one_update_is_corrupt(cluster):
     with (
         cluster.breakpoints.arm(Step.SITE_TRAINED, lambda _: True),  # One site keeps the round open.
         cluster.breakpoints.arm(Step.SITE_RECEIPT_RECEIVED, lambda _: True) as first_receipt,
@@ -48,9 +62,20 @@ async def test_early_sums_give_the_audited_version_although_one_update_is_corrup
         await cluster.wait_until(lambda: list_blob_paths(replica, BlobKind.UPDATE), "a stored update")
         corrupt_file(list_blob_paths(replica, BlobKind.UPDATE)[0])
         await cluster.supervise(wait_for_early_sums(cluster), "the early sums")
-    await cluster.wait_for_version(1)
+    await check_first_version(cluster)
 
-    assert cluster.rounds[1].update_count == SITE_COUNT
-    report = await audit_federation(cluster.admin)  # It adds all updates at once.
-    assert (report.violations, report.recomputed_versions) == ((), (1,))
-    assert not [alert for replica in (await cluster.admin.get_status()).replicas for alert in replica.alerts]
+
+async def test_replicas_that_rejoin_in_an_open_round_add_its_updates_again(cluster):
+    with cluster.breakpoints.arm(Step.SITE_TRAINED, lambda _: True):  # One site keeps the round open.
+        await apply_settings(cluster, minimum_site_count=SITE_COUNT)
+        await cluster.supervise(wait_for_early_sums(cluster), "the early sums")
+        # Every replica restarts, so the version comes from a rebuilt sum whichever of them leads.
+        for name, replica in cluster.replicas.items():
+            await replica.kill()
+            if name == "replica-1":
+                shutil.rmtree(replica.paths.data_directory)
+            await replica.start()
+            await cluster.wait_until_ready(name)
+        await cluster.supervise(wait_for_early_sums(cluster), "the early sums of the new processes")
+        assert cluster.last_round == 0
+    await check_first_version(cluster)
