@@ -101,7 +101,7 @@ def average_deltas(layout, weighted_payloads, sign_seed, *, exponent, total_weig
     mean = assemble_delta(
         mask, np.float32(unquantized * factor), np.float32(rotated * (factor / 64)), sign_seed
     )
-    return mean + np.float32(plain * factor)
+    return mean + np.float32(plain * factor) if np.ndim(plain) else mean
 
 
 def apply_step(layout, encoder, heads, step):

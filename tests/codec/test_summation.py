@@ -1,11 +1,14 @@
 import math
 import random
+import struct
 import weakref
 
 import numpy as np
 import pytest
 
 from mtfed import codec
+from mtfed.codec.delta import parse_delta
+from mtfed.codec.geometry import get_geometry
 from mtfed.codec.summation import BATCH_LENGTH
 from tests.codec import reference
 from tests.codec.samples import LARGE_LAYOUT, SIGN_SEED, create_delta, decode_delta, encode_delta
@@ -77,3 +80,27 @@ def test_a_sum_releases_payloads_as_it_proceeds(thread_count):
     compute_mean(generate_terms(), 24, thread_count=thread_count)
     assert len(live_counts) == 30
     assert max(live_counts) <= 3 + thread_count
+
+
+@pytest.mark.parametrize("weight", [0.5, 0.0])
+def test_a_removed_plain_delta_does_not_change_the_sign_of_a_zero(weight):
+    """The inverse rotation of a zero block has negative zeros, and adding +0 makes them positive."""
+    kept = [(0.5, encode_delta(LARGE_LAYOUT, np.zeros(LARGE_LAYOUT.parameter_count, np.float32)))]
+    plain = encode_delta(LARGE_LAYOUT, create_delta(LARGE_LAYOUT), 32)
+    mean = compute_mean([(weight, plain), *kept, (-weight, plain)], 12)
+    expected = reference.average_deltas(LARGE_LAYOUT, kept, SIGN_SEED, exponent=12, total_weight=0.7)
+    assert np.array_equal(mean.view(np.uint32), expected.view(np.uint32))
+
+
+def test_the_scale_of_a_block_without_nonzero_symbols_has_no_effect():
+    """The norm does not bound such a scale. Denormal values make the unit of the sum as small as possible."""
+    delta = np.zeros(LARGE_LAYOUT.parameter_count, np.float32)
+    delta[~reference.get_quantized_mask(LARGE_LAYOUT)] = 1e-45
+    payload = encode_delta(LARGE_LAYOUT, delta)
+    modified = bytearray(payload)
+    struct.pack_into("<f", modified, 16 + 4 * np.count_nonzero(delta), -3.4e38)
+    assert parse_delta(get_geometry(LARGE_LAYOUT), modified).blocks.scales[0] < -1e38
+    exponent = get_lowest_exponent([(0.7, modified)])
+    mean = compute_mean([(0.7, modified)], exponent)
+    assert np.array_equal(mean, delta)
+    assert mean.tobytes() == compute_mean([(0.7, payload)], exponent).tobytes()

@@ -58,9 +58,14 @@ class DeltaSum:
         """In multiples of `_unit / _ROTATED_RATIO`. The other sums are in multiples of `_unit`."""
         self._unquantized = np.zeros(geometry.unquantized.value_count)
         self._plain: _Integers | None = None
+        self._plain_count = 0
+        """The plain deltas in the sum. With none, adding `_plain` would still turn -0 into +0."""
 
     def add_deltas(self, weighted_payloads: Iterable[tuple[float, Buffer]], *, thread_count: int = 1) -> None:
-        """The iterable is consumed in the calling thread, and only a bounded part is held at a time."""
+        """Add each payload, or remove it if its weight is negative.
+
+        The iterable is consumed in the calling thread, and only a bounded part is held at a time.
+        """
         chunk_count = len(self._geometry.chunks)
         deltas = map_ahead(
             lambda item: (item[0], parse_delta(self._geometry, item[1])),
@@ -86,7 +91,7 @@ class DeltaSum:
         mean = assemble_delta(
             self._geometry, unquantized, scale_chunk, sign_seed=sign_seed, thread_count=thread_count
         )
-        if self._plain is not None:
+        if self._plain is not None and self._plain_count:
             mean += (self._plain * factor).astype(np.float32)
         return mean
 
@@ -101,6 +106,7 @@ class DeltaSum:
             else:
                 self._plain = np.zeros(delta.values.size) if self._plain is None else self._plain
                 kernels.add_rounded(self._plain, weight / self._unit, delta.values)
+                self._plain_count += int(math.copysign(1, weight))
 
     def _prepare_batch(self, batch: _Batch) -> Callable[[int], None]:
         """Return a function that adds `batch` to the chunk at an index."""
