@@ -1,4 +1,4 @@
-"""How a replica starts with corrupt local files, or with a low limit on open files."""
+"""How a replica starts with corrupt local files, a port in use, or a low limit on open files."""
 
 import contextlib
 import resource
@@ -6,12 +6,14 @@ import socket
 import ssl
 
 import pytest
+import uvloop
+from aiohttp import web
 
 from mtfed.admin.provisioning import initialize_cluster
-from mtfed.coordinator.replica import run_replica
+from mtfed.coordinator.replica import _start_listeners, run_replica
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaPaths
-from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.simulation.ports import HOST, reserve_ports
 from tests.admin.commands import are_replicas_ready, run_replicas, wait_for_status
 
@@ -59,3 +61,34 @@ async def test_the_replica_accepts_more_connections_than_its_inherited_soft_limi
             connection = socket.create_connection((address.host, address.port))
             stack.enter_context(context.wrap_socket(connection, server_hostname=address.host))
         assert (await wait_for_status(tmp_path / "admin", are_replicas_ready)).latest.version == 0
+
+
+async def list_listening_addresses(host, port):
+    runner = web.AppRunner(web.Application())
+    await runner.setup()
+    try:
+        await _start_listeners(runner, host, port, None)
+        return set(runner.addresses)
+    finally:
+        await runner.cleanup()
+
+
+def test_a_port_that_is_taken_between_bind_and_listen_is_reported(address, monkeypatch):
+    """With `SO_REUSEADDR` two processes can bind one port on Linux, and only the second `listen` fails."""
+    duplicate_socket = socket.fromfd
+    with socket.socket() as competitor:
+        competitor.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        competitor.bind((address.host, address.port))
+
+        def listen_and_duplicate(*arguments):
+            competitor.listen()
+            return duplicate_socket(*arguments)
+
+        monkeypatch.setattr(socket, "fromfd", listen_and_duplicate)
+        with pytest.raises(ConfigurationError, match=f"cannot listen on {address.host}:{address.port}"):
+            uvloop.run(list_listening_addresses(address.host, address.port))
+
+
+def test_an_address_that_the_resolver_repeats_is_served(address):
+    addresses = uvloop.run(list_listening_addresses([address.host] * 2, address.port))
+    assert addresses == {(address.host, address.port)}

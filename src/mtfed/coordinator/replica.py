@@ -180,8 +180,13 @@ async def _start_listeners(runner: web.AppRunner, host: str, port: int, context:
     try:
         binding = await loop.create_server(asyncio.Protocol, host, port, start_serving=False)
         with contextlib.closing(binding):
-            for bound in list(binding.sockets) * _LISTENER_COUNT:
-                listener = socket.fromfd(bound.fileno(), bound.family, bound.type)
-                await web.SockSite(runner, listener, ssl_context=context, backlog=_CONNECTION_BACKLOG).start()
+            # The resolver can repeat an address, and only one socket can listen on it.
+            for bound in {bound.getsockname(): bound for bound in binding.sockets}.values():
+                with socket.fromfd(bound.fileno(), bound.family, bound.type) as listener:
+                    listener.listen(_CONNECTION_BACKLOG)  # uvloop would ignore an error of its own call.
+                    for _ in range(_LISTENER_COUNT):
+                        await web.SockSite(
+                            runner, listener.dup(), ssl_context=context, backlog=_CONNECTION_BACKLOG
+                        ).start()
     except OSError as error:
         raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from error
