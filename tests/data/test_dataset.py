@@ -196,7 +196,8 @@ def test_cache_follows_the_data_and_the_schema(tmp_path):
         assert_datasets_equal(cached, load_site(directory, **options))
 
 
-def test_copying_cached_rows_equals_indexing_and_maps_no_page(tmp_path):
+def test_copying_cached_rows_equals_indexing_and_maps_no_page(tmp_path, monkeypatch):
+    monkeypatch.delattr("os.preadv", raising=False)  # As in some builds of Python for macOS.
     directory, cache_directory = write_site(tmp_path / "site", 60), tmp_path / "cache"
     expected, cached = load_site(directory), load_site(directory, cache_directory=cache_directory)
     rows = np.array([3, 0, 3])
@@ -207,6 +208,7 @@ def test_copying_cached_rows_equals_indexing_and_maps_no_page(tmp_path):
     if sys.platform == "linux":
         mappings = psutil.Process().memory_maps()
         assert [item.rss for item in mappings if str(cache_directory) in item.path] == [0]
+    assert len(copy_rows(cached.training.features, rows[:0])) == 0
     strided_rows = copy_rows(cached.training.features[::2], rows)
     np.testing.assert_equal(strided_rows, expected.training.features[2 * rows])
 

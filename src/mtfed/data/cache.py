@@ -103,10 +103,12 @@ def copy_rows(array: NDArray[Any], rows: NDArray[np.intp]) -> NDArray[Any]:
         return array[rows]
     start = array.ctypes.data - np.frombuffer(owner, np.uint8).ctypes.data
     selection = np.empty((len(rows), *array.shape[1:]), array.dtype)
-    for row, destination in zip(rows.tolist(), selection, strict=True):
-        size = destination.nbytes
-        if os.preadv(owner.descriptor, [destination.data], start + row * size) != size:
+    destination, size = selection.reshape(-1).view(np.uint8).data, array[:1].nbytes
+    for index, row in enumerate(rows.tolist()):
+        data = os.pread(owner.descriptor, size, start + row * size)  # Not every macOS build has `preadv`.
+        if len(data) != size:
             raise DataError(f"{_FILE_NAME} was truncated while in use; restart the site to rebuild it")
+        destination[index * size : (index + 1) * size] = data
     return selection
 
 
