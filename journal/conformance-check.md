@@ -54,3 +54,31 @@ to P5. Faults were reproduced on loopback, on one overloaded machine.
 - The changelog has two relevant fixes after 3.5.30: a received snapshot's directory was not flushed
   (3.5.35), and a leader that removed itself could serve a stale read (3.5.36), which could occur if a
   replica is replaced while it still leads. Neither was reproduced. Prefer 3.5.36 or newer.
+
+## Second pass, after the work on speed
+
+Another model that wrote none of the code read the changes since e87826e, and spot-checked the etcd gateway
+and store, the MEDS reader and writer, and both sides of range requests. The spot checks were by reading, and
+found nothing new. Nothing was run on macOS or musl.
+
+| Subject | Source or experiment | Result |
+|---|---|---|
+| Duplicated listeners | `loop.pyx`, `server.pyx` and `streamserver.pyx` of uvloop 0.24, `web_runner.py` of aiohttp 3.14.5; loopback runs on libuv 1.53 | 16 connections are accepted per iteration. IPv6, two addresses and a port in use work. Clean-up leaves no listener open. All listeners survive `EMFILE`, without spinning. One mismatch, below |
+| `mallopt`, `malloc_trim` | `malloc.h` of glibc 2.36, return values, `malloc_stats` | The constants match and each call succeeds. 20 threads share two arenas, also after a fork |
+| `GOMAXPROCS` | The start-up log of etcd 3.5.30 | `max-cpu-set` is 2 |
+| Numba's typing | The signatures before and after compressed and plain rounds | `compile_kernels` covers every signature, so nothing compiles after a seal |
+| Longer upload pieces | By reading | The maximum is still 768 KiB, below the 1 MiB that the site guide requires of a proxy |
+| The word kernels | A differential fuzz against 968053d, with random dictionaries, and truncated, extended and invalid words | The same verdicts, energies and sums on 192,939 streams, of which 24,800 were refused. Half ran with `NUMBA_BOUNDSCHECK=1`. That does not cover `_copy_bytes`: by reading, its last byte is at index 4,350 of 4,352 |
+| The exact sum | Random early and sealed sets: norms from 0 and 1e-45 to 9e8, scales of ±3.4e38 on zero blocks, negative scales, weights down to 1e-10, plain deltas, layouts with one kind of tensor, clip factors from 1 to infinity | 35 of 2,562 means depended on what was added early. After the fix below, 0 of 4,120 did |
+
+| Fault | Observation | Fix |
+|---|---|---|
+| A plain delta that was added and removed left its zeroed sum behind | Adding that sum turned -0 into +0. No replica could reach this, because an open round never loses a receipt | The sum counts its plain deltas. The reference in the tests had the same fault |
+| uvloop discards an `OSError` of `listen` | If another process took the port between `bind` and `listen`, the replica ran without a listener and without an error | The replica calls `listen` itself, once for each distinct address |
+| `os.preadv` is not in every build of Python for macOS | From the review of python/typeshed pull request 8743; not reproduced | `os.pread`. Reading 32 rows takes 66 µs instead of 63 at 40 codes, and 170 instead of 125 at 1,000 |
+
+Left as it is:
+
+- The sum is exact, but its terms are rounded before the division by the total weight. With a sealed weight of
+  7e-10, which needed a `count_cap_factor` of 1e9, a whole mean was rounded away. docs/codec.md gives the limit.
+- aiohttp emits a `ResourceWarning`, hidden by default, for each piece above 1 MiB that is sent to a peer.
