@@ -78,6 +78,15 @@ def test_the_cap_grows_with_the_root_of_the_site_count(site_count, expected_coun
     )
 
 
+@pytest.mark.parametrize("factor", [1, 2])
+def test_a_low_cap_leaves_each_site_one_label(factor):
+    federation = Federation(
+        Settings(tasks=TASKS, aggregation=AggregationSettings(count_cap_factor=factor)),
+        label_counts={site_id: {"common": 100, "rare": 1} for site_id in SITE_IDS},
+    )
+    assert federation.plan_round().total_label_counts["rare"] == len(SITE_IDS)
+
+
 @settings(derandomize=True, deadline=None)
 @given(LABEL_COUNTS)
 def test_any_label_counts_give_a_valid_plan_whose_shares_sum_to_the_task_weights(label_counts):

@@ -40,7 +40,8 @@ def cap_label_counts(
     caps = {}
     for task, task_counts in counts_by_task.items():
         median = min(median_low(task_counts), factor * overall_median)
-        caps[task] = int(min(factor * _compute_cap_fraction(len(task_counts)) * median, MAXIMUM_LABEL_COUNT))
+        cap = factor * _compute_cap_fraction(len(task_counts)) * median
+        caps[task] = max(1, int(min(cap, MAXIMUM_LABEL_COUNT)))
     return {
         site_id: {task: min(count, caps[task]) for task, count in counts.items()}
         for site_id, counts in label_counts.items()
