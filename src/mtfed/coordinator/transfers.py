@@ -21,7 +21,7 @@ from mtfed.storage.blobs import BlobStore
 from mtfed.storage.files import translate_write_errors, write_with_writeback
 
 MINIMUM_FORWARDED_SIZE = 128 * 1024
-_MAXIMUM_PIECE_SIZE = 1536 * 1024
+_MAXIMUM_FORWARDED_SIZE = 1536 * 1024
 _PIECES_IN_FLIGHT = 24
 """For each peer. It bounds memory."""
 _PIECE_TIMEOUT_SECONDS = 4 * TIMEOUT_SECONDS
@@ -71,7 +71,8 @@ class OutgoingTransfer:
         Large pieces cost less CPU. They shrink toward the end, so that `complete` has little left to send.
         """
         self._available_size = available_size
-        self._due_size = min(max(total_size - available_size, MINIMUM_FORWARDED_SIZE), _MAXIMUM_PIECE_SIZE)
+        missing_size = total_size - available_size
+        self._due_size = min(max(missing_size, MINIMUM_FORWARDED_SIZE), _MAXIMUM_FORWARDED_SIZE)
         for name in self._sender.peers.get_names():
             if self._is_piece_due(name) and (name not in self._forwarding or self._forwarding[name].done()):
                 self._forwarding[name] = asyncio.create_task(self._forward_pieces(name, path))
@@ -166,7 +167,7 @@ def _read_piece(path: Path, offset: int) -> tuple[bytes, int]:
     try:
         with path.open("rb", buffering=0) as file:
             file_size = os.fstat(file.fileno()).st_size
-            size = max(0, min(_MAXIMUM_PIECE_SIZE, file_size - offset))
+            size = max(0, min(_MAXIMUM_FORWARDED_SIZE, file_size - offset))
             return os.pread(file.fileno(), size, offset), file_size
     except OSError as error:
         raise UnavailableError(f"cannot read {path}: {error.strerror}") from error

@@ -5,7 +5,7 @@ import itertools
 from mtfed.model.architectures import BuiltinEncoder
 from mtfed.model.encoder import Encoder
 
-REFERENCE_PARAMETER_COUNT = 100_000
+_REFERENCE_PARAMETER_COUNT = 100_000
 _RATE_EXPONENT = 0.75
 """How fast the learning rate falls above the reference count."""
 
@@ -21,7 +21,7 @@ def compute_rate_factors(encoder: Encoder, code_count: int) -> list[tuple[slice,
     if isinstance(encoder.module, BuiltinEncoder):
         tensor_factors = encoder.module.rate_factors
         parameter_count = Encoder("small", code_count).layout.parameter_count
-    size_factor = min(1.0, REFERENCE_PARAMETER_COUNT / parameter_count) ** _RATE_EXPONENT
+    size_factor = min(1.0, _REFERENCE_PARAMETER_COUNT / parameter_count) ** _RATE_EXPONENT
     ranges = []
     for factor, group in itertools.groupby(
         layout.iterate_slices(), key=lambda item: tensor_factors.get(item[0].name, 1.0)
