@@ -62,6 +62,20 @@ async def test_a_round_whose_update_is_lost_everywhere_is_refused_with_its_recei
     assert (await cluster.admin.get_version(2)).round_number == 3
 
 
+async def test_a_leader_whose_updates_are_all_corrupt_needs_one_retry(start_cluster):
+    cluster = await start_cluster(replica_count=3, site_count=10, last_version=1)
+    await cluster.wait_for_version(1)
+    with cluster.breakpoints.arm(Step.SEAL_DECIDED, lambda _: True) as hold:
+        await apply_settings(cluster, last_version=2)
+        leader = cluster.replicas[(await cluster.supervise(hold, "the seal")).arrival.name]
+        for path in list_blob_paths(leader, BlobKind.UPDATE):
+            corrupt_file(path)
+    await cluster.wait_for_version(2)
+
+    assert cluster.rounds[2].version.version == 2
+    assert leader.control.log_path.read_text().count("the local copy of the update") <= 1
+
+
 async def test_replicas_repair_each_other_and_alert_on_a_blob_that_none_has(start_cluster):
     cluster = await start_cluster(replica_count=3, site_count=2, last_version=6)
     await cluster.wait_for_version(6)

@@ -13,8 +13,8 @@ from mtfed.aggregation.normalization import compute_loss_scales
 from mtfed.aggregation.optimizer import apply_momentum, decay_unquantized_matrices
 from mtfed.aggregation.planning import compute_quorums
 from mtfed.aggregation.schedule import compute_round_schedule
-from mtfed.aggregation.update_sum import HeadUpdates, ReadPayload, UpdateSum, compute_site_weight
-from mtfed.aggregation.weights import compute_clipped_weights
+from mtfed.aggregation.update_sum import HeadUpdates, ReadPayload, UpdateSum
+from mtfed.aggregation.weights import compute_clipped_weights, compute_site_weight
 from mtfed.aggregation.whitening import whiten_step
 from mtfed.codec import (
     Model,

@@ -8,7 +8,7 @@ import functools
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
-from mtfed.aggregation.weights import compute_clip_factors, compute_task_shares
+from mtfed.aggregation.weights import compute_clip_factors, compute_site_weight
 from mtfed.codec import DeltaSum, Vector, derive_sign_seed
 from mtfed.codec.parallel import map_ahead
 from mtfed.protocol.base import Buffer, decode
@@ -23,13 +23,6 @@ HeadUpdates = dict[str, dict[str, HeadUpdate]]
 """By task, then by site."""
 ReadPayload = Callable[[Receipt], Buffer]
 """Called from several threads if the thread count is above 1."""
-
-
-def compute_site_weight(plan: RoundPlan, receipt: Receipt) -> float:
-    """Return the weight of an update before clipping. Over all members, these add up to at most 1."""
-    label_counts = plan.members[receipt.site_id].label_counts
-    shares = compute_task_shares(label_counts, plan.task_weights, plan.total_label_counts)
-    return math.fsum(shares[task] for task in receipt.summary.tasks)
 
 
 class UpdateSum:

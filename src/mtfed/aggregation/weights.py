@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping
 from statistics import median_low
 
 from mtfed.protocol.learning import AggregationSettings
+from mtfed.protocol.rounds import Receipt, RoundPlan
 
 MAXIMUM_LABEL_COUNT = 10**8
 
@@ -69,6 +70,13 @@ def compute_task_shares(
     return {
         task: task_weights[task] * count / total_label_counts[task] for task, count in label_counts.items()
     }
+
+
+def compute_site_weight(plan: RoundPlan, receipt: Receipt) -> float:
+    """Return the weight of an update before clipping. Over all members, these add up to at most 1."""
+    label_counts = plan.members[receipt.site_id].label_counts
+    shares = compute_task_shares(label_counts, plan.task_weights, plan.total_label_counts)
+    return math.fsum(shares[task] for task in receipt.summary.tasks)
 
 
 def compute_median_bound(values: Iterable[float], factor: float) -> float:

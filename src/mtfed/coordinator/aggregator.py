@@ -6,7 +6,7 @@ and to be ready for a failover.
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, replace
 
 from mtfed import codec
@@ -65,9 +65,10 @@ class Aggregator:
             early_sum = self._take_early_sum(plan)
             # More threads would contend with the event loop, which is receiving the other updates.
             thread_count = max(1, self._thread_count // 4)
-            await asyncio.to_thread(
-                early_sum.add_early, receipts, self._read_payload, thread_count=thread_count
-            )
+            async with self._repair_on_corruption(receipts):
+                await asyncio.to_thread(
+                    early_sum.add_early, receipts, self._read_payload, thread_count=thread_count
+                )
             self._early_sum = early_sum
 
     async def aggregate(self, record: RoundRecord, receipts: Sequence[Receipt]) -> Aggregate:
@@ -166,19 +167,29 @@ class Aggregator:
                 RefusalReason.UNRECOVERABLE_UPDATE,
                 f"no reachable replica has an intact copy of {lost_keys[0]}",
             )
-        return await asyncio.to_thread(
-            aggregate_round,
-            definition=self._history.definition,
-            plan=plan,
-            parent_manifest=parent.manifest,
-            parent_hash=parent.record.manifest_hash,
-            parent=parent.model,
-            optimizer_state=None if is_optimizer_reset else parent.optimizer_state,
-            receipts=receipts,
-            read_payload=self._read_payload,
-            early_sum=self._take_early_sum(plan),
-            thread_count=self._thread_count,
-        )
+        async with self._repair_on_corruption(receipts):
+            return await asyncio.to_thread(
+                aggregate_round,
+                definition=self._history.definition,
+                plan=plan,
+                parent_manifest=parent.manifest,
+                parent_hash=parent.record.manifest_hash,
+                parent=parent.model,
+                optimizer_state=None if is_optimizer_reset else parent.optimizer_state,
+                receipts=receipts,
+                read_payload=self._read_payload,
+                early_sum=self._take_early_sum(plan),
+                thread_count=self._thread_count,
+            )
+
+    @contextlib.asynccontextmanager
+    async def _repair_on_corruption(self, receipts: Sequence[Receipt]) -> AsyncIterator[None]:
+        """A sum stops at its first corrupt update. Verify all of them, so that one retry suffices."""
+        try:
+            yield
+        except UnavailableError:
+            await self._replicator.repair(map(records.get_update_key, receipts))
+            raise
 
     def _take_early_sum(self, plan: RoundPlan) -> UpdateSum:
         """The caller owns the result, because a failed or cancelled computation leaves it inconsistent."""
@@ -188,7 +199,6 @@ class Aggregator:
         return UpdateSum(self._history.definition, plan)
 
     def _read_payload(self, receipt: Receipt) -> bytes:
-        # `get` removes a corrupt copy, so the next attempt fetches the payload from a peer.
         payload = self._replicator.blobs.get(records.get_update_key(receipt))
         if payload is None:
             raise UnavailableError(f"the local copy of the update of site {receipt.site_id} is corrupt")
