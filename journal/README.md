@@ -20,6 +20,8 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | Speed | [baseline](baseline.md) | The first complete commit, and its figures |
 | | [codec](codec.md) | Rotation, quantization and entropy coding |
 | | [replication-traffic](replication-traffic.md) | Moving updates between replicas |
+| | [accumulation](accumulation.md) | Adding updates on arrival, or after the seal |
+| | [replica-cpu](replica-cpu.md) | The event loop at 1,000 sites, and CPU time |
 | | [export](export.md) | Export at ten times the size |
 | Coordinator | [coordinator](coordinator.md) | State and leadership |
 | | [safe-rejoin](safe-rejoin.md) | Starting an etcd member on an old or empty disk |

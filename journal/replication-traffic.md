@@ -30,9 +30,8 @@ not validated yet. Those stay temporary files, one per sender, site and round.
 
 ## A receipt after a majority, or after every replica
 
-Both designs send to all peers at once. Waiting for all of them changes one line of `55de6e0`, so it has no
-commit of its own: the loop in `Replicator.replicate` also continues while `pending` is not empty. Round 1,
-on one instance:
+Both designs send to all peers at once. Waiting for all of them changes one line, which `3b8cf9b` holds. It
+was measured on top of `55de6e0`, in round 1, on one instance:
 
 | | Runs | To the seal | Seal to commit | p99 sync |
 |---|---|---|---|---|
@@ -49,29 +48,4 @@ On separate machines with 1,000 sites and 3 replicas, one replica built up a for
 of 16 pieces in flight to each peer looked like the cause. It was not: with 64, and nothing else changed,
 the p99 sync time rose from 98 to 117 s, and the memory to 2.1 GB (one run each).
 
-## Accumulating on arrival, or after the seal
-
-Accumulating on arrival would take the sum out of the time from seal to commit. I measured its arithmetic
-only, as a sum in batches of one update (`39f035a`, 8 threads, from memory):
-
-| | Wall time | CPU time |
-|---|---|---|
-| After the seal: 240 updates in batches | 1.2 s | 7.3 s |
-| One at a time: 240 updates | 2.8 s | 13.1 s |
-| One at a time: only the 144 slow sites, which arrive last and together | 2.0 s | 6.5 s |
-
-One at a time, the 160 MB sum passes through memory for every update. With simultaneous arrivals that is
-slower than adding everything after the seal. These figures flatter it: a sum that is independent of the
-arrival order needs integers of twice the width, and clipping needs the median of the sealed set. So it
-was not built into the coordinator. It would win if training times were spread out, but then a round is
-not short of time.
-
-## What is left
-
-- Seal to commit is 2.4 s: 1.6 s to read, verify and add 1.2 GB, and 0.7 s for momentum, whitening,
-  encoding, applying and hashing. The 2-bit updates are about half of the sum, and arrive 15 s before the
-  seal. Adding them early in a fixed order, and starting again if one is clipped or missing, is untried.
-- About 11 of a replica's 34 to 43 CPU-seconds per round are in its event loop (sockets and TLS), and about
-  6 in etcd. At 1,000 sites requests exceed the sites' 4 s timeout, and those sites send their update again
-  to another replica. The one event loop is the likely limit.
-- Each round allocates three model-sized arrays. Their first touch is slow in a virtual machine.
+[accumulation.md](accumulation.md) and [replica-cpu.md](replica-cpu.md) continue from here.

@@ -23,6 +23,11 @@ calculated 0.06 s at 100 Mbps, 6 s at 1 Mbps and 25 s at 0.25 Mbps.
 | 100 Mbps falls to 0.25 Mbps | 73.4 s, no byte sent twice (74.6 s) |
 | The replica goes silent during a piece | The next replica is asked after 6.1 s |
 
+Pieces later grew to 5 s, because the link is idle for a round trip after each. The first piece after a failure still
+lasts 1.5 s, so a link that breaks every few seconds makes progress, and the last ones shrink again, because the receipt
+waits for their forwarding. A silent replica is now left after up to 11 s (calculated). [replica-cpu.md](replica-cpu.md)
+has the gain.
+
 Each attempt starts with an empty piece that asks for the offset. It costs one round trip, and it finds a receipt whose
 acknowledgement was lost, a closed round and a silently dropped connection before any data moves.
 
