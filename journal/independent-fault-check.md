@@ -1,8 +1,10 @@
-# Independent check on separate machines
+# Independent check of the promises
 
 The simulator emulates power loss, full disks and partitions, and its checker was written with the product.
 This check used real faults on separate machines. A model that had written none of the product code wrote its
 clients and its checking script, which are tied to those machines and are not in the repository.
+Runs 1 to 3 came before the exact sum and the larger pieces. [Runs 4 to 6](#repeated-after-the-optimizations)
+cover those, and 5 and 6 used the final source.
 
 ## Set-up
 
@@ -31,7 +33,7 @@ The record was each site's `egress.jsonl`, kept on a disk that power loss did no
 The script imports nothing from `mtfed`; the rebuild used its codec. It reported each of four edits to the record:
 a dropped update, a repeated update, a changed version and a wrong stale flag.
 
-## Faults in each run
+## Faults in runs 1 to 3
 
 | Kind | Instances |
 |---|---|
@@ -45,7 +47,7 @@ a dropped update, a repeated update, a changed version and a wrong stale flag.
 | Lossy network, runs 2 and 3 | 10% loss, 5% duplicates and 10% reordering. These runs had 40 ms between the replicas throughout |
 | A destroyed machine, runs 1 and 3 | `coordinator replace`: at the same address in run 1, at a new one in run 3 |
 
-## Results
+## Results of runs 1 to 3
 
 Each cell gives 3 replicas, then 5.
 
@@ -76,8 +78,91 @@ Seen and left:
   interval between commits was 83 s, across two consecutive power losses of site machines.
 - A replica without a quorum logs "cannot write the leader record" about twice a second.
 
+## Repeated after the optimizations
+
+Another model, which had written none of the product code either, read the scripts and extended them. The small
+model's updates are too short to be forwarded in pieces, and honest sites' norms are too similar to exercise the
+removal of an update from the early sum. Each run therefore had three federations:
+
+| Replicas | Model | Real sites | Scripted sites | Deadline |
+|---|---|---|---|---|
+| 3 | small | 24 | 13 | `round_seconds = 10` in run 4, otherwise 600 |
+| 5 | small | 24 | 13 | 600 in run 4, otherwise 10 |
+| 3 | `40m`, updates of 2.8 MB or more | 5, or 4 in run 6 | 30 | 600 |
+
+Two real `40m` sites were slow: `maximum_kilobits_per_second = 4000` in runs 4 and 5, and links of 1 Mbps, later 3,
+in run 6. A scripted site sends pieces of random sizes and changes replicas during an upload. Its norms are
+log-normal, with a median that varies 20-fold between rounds. One upload in ten first has a wrong signature or a
+changed byte, and must get `unauthorized` or `digest_mismatch`. The script now also verifies the signature of each
+listed update, and records each replica's alerts and `mtfed_early_updates_total`.
+
+**Runs 4 and 5, on one machine.** Each fault waited for a random number of receipts, from 3 to all, and chose the
+leader with probability 0.65. The kinds took turns: kill one replica, a minority, all, only etcd, or several sites;
+pause a replica with or without its etcd; wipe a minority; roll one back; corrupt the updates, the optimizer state
+and the newest steps and manifests of a running replica, or these and etcd's log of a stopped one.
+
+**Run 6, on 10 machines**, with 40 ms between three groups of replicas. Each of its 26 faults was applied to machines
+that the three federations shared:
+
+| Kind | Instances |
+|---|---|
+| Power loss of one machine | 4 of replicas, one returning rolled back and one wiped; 2 of sites |
+| Power loss of all replicas | 4. One at the last receipt of a `40m` round, one about 1 s after a `40m` commit, and one with a rolled-back disk, a wiped disk and an intact replica returning last |
+| Partitions, 15 to 22 s | A minority; a minority with half the sites; one-way; between two replicas; three sides |
+| Pauses and kills | The leaders paused; the leaders killed, twice; one machine paused |
+| Full disk | 1 replica; all replicas; 1 site machine |
+| Other | A disk at 20 operations a second; a clock step of 2 h and back; a lossy link; a destroyed and replaced machine |
+
+Each cell gives the three federations in the order above. Early updates are summed over the replicas.
+
+| Run | Commit | Faults | Versions | Acknowledged updates | Early updates | Stale heads | Reads of "latest" |
+|---|---|---|---|---|---|---|---|
+| 4 | bf763c9 | 79, 75, 17 | 442, 513, 26 | 16,352, 18,981, 910 | 33,552, 68,208, 2,608 | 0, 0, 208 | 49,594, 73,355, 49,960 |
+| 5 | e7eec64 | 83, 76, 18 | 456, 545, 24 | 16,872, 20,165, 840 | 34,624, 71,552, 2,432 | 0, 0, 192 | 49,591, 73,196, 45,440 |
+| 6 | e7eec64 | 26 | 826, 892, 18 | 30,511, 32,850, 612 | 70,256, 131,024, 1,792 | 32, 99, 162 | 62,113, 81,608, 28,658 |
+
+No promise was violated, no round was refused, no optimizer state was reset and no `mtfed` process exited by itself.
+The only alert was `disk_space`, on the full disks, so no follower's sum differed from its leader's. Every
+`mtfed audit` passed; it recomputes the last two versions without an early sum. The script has no aggregation of
+its own. The `40m` federation's stale heads are the tasks that fewer than two of its sites label.
+
+**One finding, which cost only time.** In run 4 an aggregation stopped at the first corrupt local update, and
+started again from an empty sum. A `40m` follower with 20 corrupt updates failed 8 times, and a leader with the
+small model 9 times. The replica now verifies and repairs all of the round's updates after one failure. In
+run 5 no leader failed more than once in a round, and a `40m` replica with 19 corrupt updates failed once.
+
+**One rule of the script was wrong.** It took every refusal of an upload as final, and reported three updates in
+run 4. Each had been corrupted on the replica's disk during its upload, got `digest_mismatch`, was sent again as the
+protocol requires, and got a receipt. After that code, the script now accepts a listed update only if its site holds
+the receipt. It still reports each of the four edits to the record.
+
+Seen and left, in run 6:
+
+- With 5 replicas and the leader's disk at 20 operations a second, two rounds took 26 s together, and another replica
+  became the leader after 18 s.
+- A replica on the minority side of a partition served again 7 to 16 s after it healed. After a power loss of all
+  replicas a majority served within 11 s, unless one was held back, and the others up to 14 s later.
+- One round waited 20 s during the partition of a minority. Every real site had its receipt after 7 s. The rest fits
+  six timeouts of a scripted site, which chooses replicas at random.
+- On the 1 Mbps link the longest piece took 7.3 s. The limit of 5 s is relative to the site's estimate of its link.
+
+The product's own campaign also passed at both commits: 456 faults at bf763c9 (seeds 301 to 304), and the runs in
+`docs/guarantees.md` at e7eec64. They replace those at 076f9ed, which had 1,140 faults and no violation. In the long
+run a replica's memory levels off at 286 MB, against 206 MB before the optimizations, with about 75 open files
+against 39.
+
+### The relay's handshake timeout
+
+The same model reviewed commit 0eb30bd ([fault-injection.md](fault-injection.md#the-relay-hid-a-paused-replica)).
+The tests are as strict as before. No test, limit or seed changed. The timeout covers only the connection to the
+replica, which precedes the point where a partition holds data, and established connections still deliver late.
+10 s is the `TLSHandshakeTimeout` in etcd's `client/pkg/transport/transport.go`. The old relay did, by accident,
+emulate a peer that freezes between its handshake and its answer. No test injects that on purpose. It can delay a
+learner's start, and affects no promise.
+
 ## Speed on separate machines
 
+These figures precede the optimizations.
 `mtfed load run` with `sites_240.toml` and `sites_1000.toml`, 40M parameters, 3 real sites among the emulated ones,
 commit 9da923d. Replicas had 8 AMD EPYC cores and 1 Gbit/s each, with 40 ms between them. Each row is one run:
 rounds 2 to 4, and round 5 for the kill. Every eligible update was included. Times are in seconds.
