@@ -34,7 +34,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [link-shaping](link-shaping.md) | Link shaping and the load generator |
 | | [fault-injection](fault-injection.md) | Injecting faults without root |
 | | [history-checker](history-checker.md) | Judging the promises from the clients' side |
-| Reviews | [independent-fault-check](independent-fault-check.md) | The promises under faults on separate machines |
+| Reviews | [independent-fault-check](independent-fault-check.md) | The promises under real faults |
 | | [conformance-check](conformance-check.md) | The code against the documentation of etcd, HTTP, MEDS and its libraries |
 | | [new-user-check](new-user-check.md) | Setting up a federation from the manual alone |
 | | [design-review](design-review.md) | Layout, names, duplicated logic and stored formats |

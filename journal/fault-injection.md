@@ -81,4 +81,5 @@ learner's start until it resumes; that was not reproduced.
 
 The first campaign (commit `5b5c3d4`, seeds 1 to 16) had 1,824 faults and 18,633 updates, with no violation
 and no refused round. Two of the checker's rules were then found to be weaker than intended, and restored.
-The campaign was therefore repeated at `076f9ed` with new seeds. `docs/guarantees.md` has those figures.
+The campaign was therefore repeated at `076f9ed` with new seeds: 1,140 faults and 14,043 updates, with the
+same result. `docs/guarantees.md` has the latest figures.

@@ -62,6 +62,9 @@ One slow replica delays the seal for all, because its sites stay with it while i
 
 - The CPU goal is missed. The work is nearly proportional to the bytes, of which the fast sites' 2-bit updates are two
   thirds. A lower `ingest_budget_megabytes` would meet it, at a cost in rounds that is not measured.
+- At the fixed pace the figure is 0.42 to 0.48 s, so idle time is most of the cost there. Late in that run each etcd had
+  averaged 8 to 9% of a core. The emulated sites poll every 5 s, each time with a linearizable read, whereas real sites
+  lengthen their wait. Idle time was not profiled.
 - At 1,000 sites a replica needs 24 s to receive a round at 1 Gbps, and takes 36. Moving the traffic between replicas to a
   second process would free most of the loop. It was not built.
 - At 1,000 sites about one download in 200 stalls for 4 s or more, and sets the maximum. The test network retransmitted

@@ -65,6 +65,7 @@ One run each, with 1,000 sites. The last column samples four to six of the large
 | `preadv` for each row instead (commit 0d10272) | 10 | 35.1 | 35.7 |
 | The same | 20 | 40.3 | 40.3 |
 | **That, and `malloc_trim` after a round of large batches** | 9 | 28.1 | 34.7 |
+| The same, with `pread` for portability (commit e7eec64) | 20 | 28.6 | Not measured |
 
 `MADV_DONTNEED` met the target only as the report samples it: one batch maps nearly the whole file until it is released.
 `preadv` costs 0.47 ms for 256 rows, against 0.02 ms for indexing mapped pages. The file is still in the page cache, so
@@ -73,7 +74,7 @@ this change saves the machine nothing.
 The run of 10 rounds suggested that the work was done. After 20, one site was at 40.3 MB, all of it anonymous memory.
 So `malloc_trim` is used after all, where the C library has it. By itself, in 20 rounds with batches of 256, it cuts
 what training leaves resident from 15 to 17 MB to 4 to 5 MB, for 7 to 13% more CPU time. It hardly lowers the peak (under
-15 MB), and it has not been run for 20 rounds at 1,000 sites. Splitting a batch would lower the peak, but it changes the
+15 MB). Splitting a batch would lower the peak, but it changes the
 order of the gradient's sum, and so the trained bits.
 
 Both ways of reading the cache give the original model hash after 20 rounds of three sites that include the two largest.
