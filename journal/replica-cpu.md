@@ -56,7 +56,7 @@ One slow replica delays the seal for all, because its sites stay with it while i
 | The update's signature is checked once, not for each piece | 0.7 s of the loop at 1,000 sites (calculated from the profile) |
 | `gc.freeze` after start-up | At most the 1 s that collections took at 1,000 sites; not measured alone |
 | `GOMAXPROCS=2` for etcd | Not measured alone |
-| A download verifies its blob without flushing the directory | I blamed the flush for the few downloads that stall at 1,000 sites. They still do |
+| A download verifies its blob without flushing the directory | I blamed the flush for the few downloads that stall at 1,000 sites. They still do, and each download then hashed the blob by itself, so it was removed again |
 
 ## What is left
 

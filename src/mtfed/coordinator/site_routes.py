@@ -1,6 +1,5 @@
 """The handlers of `mtfed.protocol.site_api`."""
 
-import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -211,10 +210,7 @@ class SiteRoutes:
             await self._synchronize(site)
         key = _get_artifact_key(await node.history.get_version(version), artifact)
         # Hashing a snapshot for each segment is quadratic. A site that gets a corrupt copy restarts at 0.
-        if not serving.is_resumed_download(request):
-            # After a commit the disk is busy with the optimizer state, so a flush would take seconds.
-            await asyncio.to_thread(node.blobs.verify, key, flushes=False)
-        if await node.replicator.repair([key], verifies=False):
+        if await node.replicator.repair([key], verifies=not serving.is_resumed_download(request)):
             if artifact == "snapshot":
                 raise RequestError(ErrorCode.NOT_FOUND, f"snapshot {key} is not retained")
             raise UnavailableError(f"no reachable replica has blob {key}")

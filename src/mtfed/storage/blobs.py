@@ -84,15 +84,14 @@ class BlobStore:
             self._handle_read_error(key, error)
             return None
 
-    def verify(self, key: BlobKey, *, flushes: bool = True) -> bool:
-        """Whether the blob is intact and, if `flushes`, durable. It removes a corrupt file."""
+    def verify(self, key: BlobKey) -> bool:
+        """Whether the blob is intact and durable, in constant memory. A corrupt file is removed."""
         path = self.get_path(key)
         try:
             with path.open("rb") as file:
                 is_intact = self._keep_if_intact(key, file, hash_file(file))
             # A concurrent or crashed writer may have renamed the file but not flushed the directory.
-            if flushes:
-                synchronize_path(path.parent)
+            synchronize_path(path.parent)
         except OSError as error:
             self._handle_read_error(key, error)
             return False
