@@ -1,0 +1,15 @@
+"""The `mtfed site` commands."""
+
+import typer
+
+from mtfed.cli.site import audit, check, dry_run, enrollment, run, status
+
+app = typer.Typer(help="Enroll, check and run a hospital's site.", no_args_is_help=True)
+app.command("enroll")(enrollment.enroll_site)
+app.command("run")(run.run_site)
+app.command("check")(check.check_site)
+app.command("status")(status.show_status)
+app.command("dry-run")(dry_run.show_dry_run)
+app.command("audit")(audit.audit_site)
+app.command("import-snapshot")(run.import_snapshot)
+app.command("accept-epoch")(enrollment.accept_epoch)

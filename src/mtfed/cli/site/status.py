@@ -1,0 +1,40 @@
+"""`mtfed site status`."""
+
+import asyncio
+from datetime import datetime
+
+from mtfed.cli.output import JsonOption, print_json, print_line, print_table
+from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption
+
+
+def show_status(
+    state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY, as_json: JsonOption = False
+) -> None:
+    """Show whether the site runs and whether its last updates counted, and if not, why."""
+    from mtfed.site.status import get_site_status
+
+    status = asyncio.run(get_site_status(state_directory))
+    if as_json:
+        print_json(status)
+        return
+    print_line(f"Site {status.site_id} is {'running' if status.is_running else 'not running'}.")
+    installed = "none" if status.installed_version is None else status.installed_version
+    latest = "unknown" if status.latest_version is None else status.latest_version
+    print_line(f"Installed version: {installed}. Latest version: {latest}. Epoch: {status.epoch}.")
+    if status.problem:
+        print_line(f"Problem: {status.problem}", style="red")
+    if status.coordinator_error:
+        print_line(f"Coordinator: {status.coordinator_error}. Run `mtfed site check`.", style="red")
+    rows = [
+        (
+            entry.round_number,
+            f"{datetime.fromtimestamp(entry.unix_time):%F %T}",
+            entry.counted,
+            entry.explanation,
+        )
+        for entry in status.rounds
+    ]
+    if rows:
+        print_table(["Round", "Time", "Counted", "Why"], rows)
+    else:
+        print_line("The site has not taken part in a round yet.")
