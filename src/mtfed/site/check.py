@@ -5,22 +5,19 @@ import shutil
 import time
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
-from typing import Literal
 
 from msgspec.structs import replace
 
-from mtfed.data.dataset import list_tasks
-from mtfed.data.inspection import inspect_events
 from mtfed.protocol import site_api
-from mtfed.protocol.base import Struct
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.endpoint import PROTOCOL_VERSION, Empty
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
 from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE, FederationResponse, ProbeRequest
+from mtfed.site.check_result import CheckResult
 from mtfed.site.client import SiteClient, connect_site
+from mtfed.site.data_check import check_data
 from mtfed.site.egress import Egress, get_host_and_port
 from mtfed.site.state import SiteState, check_epoch, verify_definition
-from mtfed.site.training import DeclineError, SiteTrainer, load_permitted_data
 from mtfed.site.versions import MAXIMUM_ANCHOR_COUNT, read_installed_version
 
 _MAXIMUM_SKEW_SECONDS = 60
@@ -31,13 +28,6 @@ _IDENTITY_FIXES = {
     ErrorCode.REVOKED: "ask the administrator for a new invitation, and run `mtfed site enroll` with it",
     ErrorCode.PROTOCOL_MISMATCH: "install the mtfed release that the coordinator runs",
 }
-
-
-class CheckResult(Struct, frozen=True):
-    name: str
-    status: Literal["ok", "warning", "failed"]
-    detail: str
-    fix: str | None = None
 
 
 async def check_site(state_directory: Path) -> AsyncIterator[CheckResult]:
@@ -79,7 +69,7 @@ async def check_site(state_directory: Path) -> AsyncIterator[CheckResult]:
         yield await _check_link(client)
     if versions.status == "ok":
         yield _check_disk(state, federation.definition)
-        for result in await asyncio.to_thread(list, _check_data(state, federation)):
+        for result in await asyncio.to_thread(list, check_data(state, federation)):
             yield result
 
 
@@ -156,8 +146,8 @@ async def _check_versions(
 
 async def _check_link(client: SiteClient) -> CheckResult:
     try:
-        uplink = await _measure_kilobits(client, is_uplink=True)
-        downlink = await _measure_kilobits(client, is_uplink=False)
+        uplink = await _measure_kilobits_per_second(client, is_uplink=True)
+        downlink = await _measure_kilobits_per_second(client, is_uplink=False)
     except MtfedError as error:
         return CheckResult(
             "link", "failed", str(error), "have the proxy allow bodies of 1 MiB in both directions"
@@ -171,7 +161,7 @@ async def _check_link(client: SiteClient) -> CheckResult:
     return CheckResult("link", "warning", detail, "provide 1 Mbit/s each way, or the site may miss deadlines")
 
 
-async def _measure_kilobits(client: SiteClient, *, is_uplink: bool) -> float:
+async def _measure_kilobits_per_second(client: SiteClient, *, is_uplink: bool) -> float:
     """Time growing transfers until one takes a second or has the size of the largest piece."""
     for size in (MAXIMUM_PIECE_SIZE // 16, MAXIMUM_PIECE_SIZE // 4, MAXIMUM_PIECE_SIZE):
         request = ProbeRequest(
@@ -197,44 +187,3 @@ def _check_disk(state: SiteState, definition: Definition) -> CheckResult:
         return CheckResult("disk", "ok", detail)
     fix = f"free space under {state.directory}, or lower egress_log_megabytes in site.toml"
     return CheckResult("disk", "warning" if free_size >= model_size else "failed", detail, fix)
-
-
-def _check_data(state: SiteState, federation: FederationResponse) -> Iterator[CheckResult]:
-    configuration, definition = state.read_configuration(), federation.definition
-    try:
-        data = load_permitted_data(state, configuration, definition, federation.tasks)
-        findings = inspect_events(configuration.data_directory, definition.features)
-    except (MtfedError, OSError) as error:
-        yield CheckResult("data", "failed", str(error), "correct the data, or data_directory in site.toml")
-        return
-    if data.label_counts:
-        counts = ", ".join(f"{task} ({count} labels)" for task, count in sorted(data.label_counts.items()))
-        yield CheckResult("data", "ok", f"trains {counts}")
-    else:
-        fix = f"add labels/<task>/ for one of {', '.join(federation.tasks)}, or review [policy] in site.toml"
-        yield CheckResult("data", "failed", "the policy and the data admit no task", fix)
-    for task in sorted(data.subject_counts.keys() - data.label_counts.keys()):
-        detail = f"task {task} has {data.subject_counts[task]} training subjects and is left out"
-        fix = f"add labels; minimum_subject_count is {configuration.policy.minimum_subject_count}"
-        yield CheckResult("data", "warning", detail, fix)
-    known_names = {task.casefold() for task in federation.tasks}  # labels/ matches in any letter case.
-    unknown_tasks = sorted(
-        {task for task in list_tasks(configuration.data_directory) if task.casefold() not in known_names}
-        | {task for task in configuration.policy.allowed_tasks or () if task not in federation.tasks}
-    )
-    if unknown_tasks:
-        detail = f"allowed_tasks or labels/ names {', '.join(unknown_tasks)}, which the federation lacks"
-        fix = f"none, unless one is meant to be a task of the federation: {', '.join(federation.tasks)}"
-        yield CheckResult("data", "warning", detail, fix)
-    for finding in findings:
-        detail = f"code {finding.code}: {finding.kind.replace('_', ' ')}"
-        yield CheckResult("data", "warning", detail, finding.message)
-    try:
-        SiteTrainer(configuration, definition, data)
-    except DeclineError as error:
-        fix = "install the encoder package that the administrator uses, and review site.toml"
-        yield CheckResult("model", "failed", str(error), fix)
-    else:
-        yield CheckResult(
-            "model", "ok", f"encoder {definition.encoder}, {definition.layout.parameter_count:,} parameters"
-        )

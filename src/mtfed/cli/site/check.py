@@ -9,7 +9,7 @@ from mtfed.cli.output import JsonOption, print_json, print_line
 from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption, limit_threads
 
 if TYPE_CHECKING:
-    from mtfed.site.check import CheckResult
+    from mtfed.site.check_result import CheckResult
 
 _STATUS_STYLES = {"ok": "green", "warning": "yellow", "failed": "bold red"}
 

@@ -1,0 +1,52 @@
+"""The part of `mtfed site check` that loads the data and the encoder."""
+
+from collections.abc import Iterator
+
+from mtfed.data.dataset import list_tasks
+from mtfed.data.inspection import inspect_events
+from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.site_api import FederationResponse
+from mtfed.site.check_result import CheckResult
+from mtfed.site.state import SiteState
+from mtfed.site.training import DeclineError, SiteTrainer, load_permitted_data
+
+
+def check_data(state: SiteState, federation: FederationResponse) -> Iterator[CheckResult]:
+    configuration, definition = state.read_configuration(), federation.definition
+    try:
+        data = load_permitted_data(state, configuration, definition, federation.tasks)
+        findings = inspect_events(configuration.data_directory, definition.features)
+    except (MtfedError, OSError) as error:
+        yield CheckResult("data", "failed", str(error), "correct the data, or data_directory in site.toml")
+        return
+    if data.label_counts:
+        counts = ", ".join(f"{task} ({count} labels)" for task, count in sorted(data.label_counts.items()))
+        yield CheckResult("data", "ok", f"trains {counts}")
+    else:
+        fix = f"add labels/<task>/ for one of {', '.join(federation.tasks)}, or review [policy] in site.toml"
+        yield CheckResult("data", "failed", "the policy and the data admit no task", fix)
+    for task in sorted(data.subject_counts.keys() - data.label_counts.keys()):
+        detail = f"task {task} has {data.subject_counts[task]} training subjects and is left out"
+        fix = f"add labels; minimum_subject_count is {configuration.policy.minimum_subject_count}"
+        yield CheckResult("data", "warning", detail, fix)
+    known_names = {task.casefold() for task in federation.tasks}  # labels/ matches in any letter case.
+    unknown_tasks = sorted(
+        {task for task in list_tasks(configuration.data_directory) if task.casefold() not in known_names}
+        | {task for task in configuration.policy.allowed_tasks or () if task not in federation.tasks}
+    )
+    if unknown_tasks:
+        detail = f"allowed_tasks or labels/ names {', '.join(unknown_tasks)}, which the federation lacks"
+        fix = f"none, unless one is meant to be a task of the federation: {', '.join(federation.tasks)}"
+        yield CheckResult("data", "warning", detail, fix)
+    for finding in findings:
+        detail = f"code {finding.code}: {finding.kind.replace('_', ' ')}"
+        yield CheckResult("data", "warning", detail, finding.message)
+    try:
+        SiteTrainer(configuration, definition, data)
+    except DeclineError as error:
+        fix = "install the encoder package that the administrator uses, and review site.toml"
+        yield CheckResult("model", "failed", str(error), fix)
+    else:
+        yield CheckResult(
+            "model", "ok", f"encoder {definition.encoder}, {definition.layout.parameter_count:,} parameters"
+        )
