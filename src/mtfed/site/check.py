@@ -16,7 +16,7 @@ from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE, FederationResponse, Prob
 from mtfed.site.check_result import CheckResult
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.data_check import check_data
-from mtfed.site.egress import Egress, get_host_and_port
+from mtfed.site.egress import Egress
 from mtfed.site.state import SiteState, check_epoch, verify_definition
 from mtfed.site.versions import MAXIMUM_ANCHOR_COUNT, read_installed_version
 
@@ -74,21 +74,28 @@ async def check_site(state_directory: Path) -> AsyncIterator[CheckResult]:
 
 
 def _check_connection(egress: Egress, url: str) -> Iterator[CheckResult]:
-    proxy = egress.get_proxy(url)
+    try:
+        proxy = egress.get_proxy(url)
+    except MtfedError as error:
+        yield CheckResult("proxy", "failed", f"{url}: the proxy's URL is malformed", str(error))
+        return
     try:
         yield CheckResult("dns", "ok", f"{url}: {egress.resolve_first_hop(url)}")
     except MtfedError as error:
         fix = "correct the DNS server or /etc/hosts; behind a proxy, set HTTPS_PROXY or proxy under [network]"
         yield CheckResult("dns", "failed", f"{url}: {error}", fix + " in site.toml")
         return
-    route = f"through the proxy {get_host_and_port(proxy)}" if proxy else "without a proxy"
+    route = f"through the proxy {proxy.address}" if proxy else "without a proxy"
+    if proxy and proxy.ignored_networks:
+        route += f" ({', '.join(proxy.ignored_networks)} in NO_PROXY does not apply to host names)"
+    address = url.removeprefix("https://")
     try:
         certificate, distrust_reason = egress.inspect_certificate(url)
     except MtfedError as error:
         fix = (
-            f"have the proxy allow CONNECT to {get_host_and_port(url)}, and check its address and credentials"
+            f"have the proxy allow CONNECT to {address}, and check its address and credentials"
             if proxy
-            else f"allow outbound TCP to {get_host_and_port(url)}, or set HTTPS_PROXY or proxy under "
+            else f"allow outbound TCP to {address}, or set HTTPS_PROXY or proxy under "
             "[network] in site.toml; otherwise ask the administrator whether the replica is running"
         )
         yield CheckResult("proxy" if proxy else "connection", "failed", f"{error}, {route}", fix)

@@ -9,11 +9,10 @@ import http.client
 import secrets
 import socket
 import ssl
-import urllib.request
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import Any, Self
-from urllib.parse import unquote, urlsplit
+from urllib.parse import urlsplit
 
 import aiohttp
 from cryptography import x509
@@ -23,6 +22,7 @@ from mtfed.protocol.base import Digest, decode, encode, hash_file
 from mtfed.protocol.client import call_endpoint, download_file
 from mtfed.protocol.endpoint import Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ConfigurationError, RequestError, UnavailableError
+from mtfed.protocol.proxy import Proxy, select_proxy
 from mtfed.protocol.signing import create_request_statement, create_update_statement
 from mtfed.protocol.site_api import Artifact, Caller, KnownVersion
 from mtfed.site.configuration import NetworkSettings
@@ -132,26 +132,12 @@ class Egress:
             result["message"] = {"digest": digest, "size": path.stat().st_size}
         return digest
 
-    def get_proxy(self, url: str) -> str | None:
-        # aiohttp's `trust_env` is not used, because it would also send credentials from ~/.netrc.
-        proxy = self.network.proxy
-        if proxy is None and not urllib.request.proxy_bypass(urlsplit(url).netloc):
-            proxy = urllib.request.getproxies().get("https")
-        if not proxy:
-            return None
-        proxy = proxy if "://" in proxy else f"http://{proxy}"
-        with contextlib.suppress(ValueError):
-            parts = urlsplit(proxy)
-            if parts.scheme == "http" and parts.hostname and parts.port != 0:
-                return proxy
-        raise ConfigurationError(  # The value is not shown, because it may contain a password.
-            "the proxy in site.toml or HTTPS_PROXY must have the form http://[user:password@]host:port, "
-            "with special characters percent-encoded"
-        )
+    def get_proxy(self, url: str) -> Proxy | None:
+        return select_proxy(url, self.network.proxy)
 
     def resolve_first_hop(self, url: str) -> str:
         """Resolve the host that the site connects to for `url`, or raise `UnavailableError`. Blocks."""
-        host = urlsplit(self.get_proxy(url) or url).hostname
+        host = urlsplit(proxy.url if (proxy := self.get_proxy(url)) else url).hostname
         try:
             return f"{host} is {socket.getaddrinfo(host, None)[0][4][0]}"
         except OSError as error:
@@ -169,17 +155,15 @@ class Egress:
 
     def _fetch_certificate(self, url: str, context: ssl.SSLContext) -> x509.Certificate:
         proxy = self.get_proxy(url)
-        first_hop = urlsplit(proxy or url)
         connection = http.client.HTTPSConnection(
-            first_hop.hostname or "",
-            first_hop.port or (80 if proxy else 443),
+            proxy.address if proxy else urlsplit(url).netloc,
             timeout=_DIAGNOSIS_TIMEOUT_SECONDS,
             context=context,
         )
         with contextlib.closing(connection):
             try:
                 if proxy:
-                    connection.set_tunnel(urlsplit(url).netloc, headers=_create_proxy_headers(proxy))
+                    connection.set_tunnel(urlsplit(url).netloc, headers=proxy.headers)
                 connection.connect()
             except ssl.SSLCertVerificationError:
                 raise
@@ -189,9 +173,11 @@ class Egress:
 
     def _get_session(self, url: str) -> aiohttp.ClientSession:
         if url not in self._sessions:
+            proxy = self.get_proxy(url)
             self._sessions[url] = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(ssl=self._context, keepalive_timeout=_KEEPALIVE_SECONDS),
-                proxy=self.get_proxy(url),
+                proxy=proxy.url if proxy else None,
+                middlewares=[proxy.add_credentials] if proxy else [],
                 headers={"User-Agent": "mtfed"},
                 cookie_jar=aiohttp.DummyCookieJar(),
             )
@@ -240,11 +226,6 @@ class Egress:
             self.log.append(ResponseRecord, request_id=request_id, **result)
 
 
-def get_host_and_port(url: str) -> str:
-    """Return the address in `url` without its credentials."""
-    return urlsplit(url).netloc.rpartition("@")[2]
-
-
 def _create_tls_context(identity: Identity, network: NetworkSettings) -> ssl.SSLContext:
     """Trust the federation's authority and the configured one, but not the system's."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -263,11 +244,3 @@ def _create_tls_context(identity: Identity, network: NetworkSettings) -> ssl.SSL
                 f"ca_certificate {network.ca_certificate} is not a readable PEM file: {error}"
             ) from error
     return context
-
-
-def _create_proxy_headers(proxy: str) -> dict[str, str]:
-    parts = urlsplit(proxy)
-    if parts.username is None:
-        return {}
-    credentials = unquote(f"{parts.username}:{parts.password or ''}").encode()
-    return {"Proxy-Authorization": f"Basic {base64.b64encode(credentials).decode()}"}
