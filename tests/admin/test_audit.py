@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from mtfed.admin.audit import audit_federation
 from mtfed.admin.backup import open_backup, write_backup_metadata
-from mtfed.coordinator import records
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import BlobKind, MetadataDump
 from mtfed.protocol.errors import ConfigurationError, FormatError, VerificationError
+from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
 from tests.admin.federation import BACKUP_VERSION
 from tests.support.commands import invoke_command

@@ -10,14 +10,14 @@ from cryptography import x509
 from mtfed.admin.backup import open_backup
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.revocations import Revocation, reapply_revocations, record_revocation
-from mtfed.coordinator.records import SITE_PREFIX, SiteRecord
-from mtfed.coordinator.seed import ROUNDS_PER_EPOCH
 from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import BlobKind, ReplicaPaths, Service
 from mtfed.protocol.errors import ConfigurationError, VerificationError
 from mtfed.simulation.cluster import run_cluster
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.storage.blobs import BlobStore
+from mtfed.storage.records import SITE_PREFIX, SiteRecord
+from mtfed.storage.seed import ROUNDS_PER_EPOCH
 from mtfed.storage.tls import create_client_context
 from tests.admin.commands import are_replicas_ready, read_json, run_command, run_replicas, wait_for_status
 from tests.admin.federation import BACKUP_VERSION, get_site_directories, write_federation

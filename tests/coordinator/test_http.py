@@ -8,12 +8,12 @@ import aiohttp
 import pytest
 
 from mtfed.admin.directory import AdminDirectory
-from mtfed.coordinator import records
 from mtfed.coordinator.authentication import RateLimiter
 from mtfed.protocol import admin_api, site_api
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.endpoint import PROTOCOL_HEADER, Empty, ErrorResponse
 from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.storage import records
 from tests.coordinator.clusters import get_replica_blob_path
 from tests.support.system import corrupt_file
 

@@ -1,11 +1,11 @@
 """What replicas do when their blobs or their own results cannot be trusted."""
 
 from mtfed.admin.audit import audit_federation
-from mtfed.coordinator import records
 from mtfed.protocol.cluster import BlobKind
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.failpoints import Step
 from mtfed.simulation.cluster import ClusterOptions
+from mtfed.storage import records
 from tests.coordinator.clusters import (
     apply_settings,
     get_replica_blob_path,

@@ -2,10 +2,10 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.coordinator import round_logic
-from mtfed.coordinator.records import RoundRecord, RoundState, SettingsRecord
 from mtfed.protocol.learning import LearningState, TaskSettings
 from mtfed.protocol.rounds import Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings
+from mtfed.storage.records import RoundRecord, RoundState, SettingsRecord
 from tests.support.records import DIGEST, create_receipt, create_version_record
 
 SETTINGS = Settings(

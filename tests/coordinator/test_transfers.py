@@ -6,13 +6,13 @@ import pytest
 
 from mtfed.admin.audit import audit_federation
 from mtfed.coordinator.peer_api import StoreBlobRequest
-from mtfed.coordinator.records import get_update_key
 from mtfed.coordinator.transfers import MINIMUM_FORWARDED_SIZE, Receiver
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.settings import CodecSettings
 from mtfed.storage.blobs import BlobStore
+from mtfed.storage.records import get_update_key
 from tests.coordinator.clusters import get_replica_blob_path, train_until
 
 DATA = os.urandom(30)

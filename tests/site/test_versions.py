@@ -10,7 +10,6 @@ import pytest
 from aiohttp import web
 
 from mtfed.codec import hash_model, serialize_model
-from mtfed.coordinator.records import get_snapshot_key
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.cluster import ReplicaPaths
@@ -27,6 +26,7 @@ from mtfed.site.records import UpdateRecord
 from mtfed.site.snapshot_import import import_snapshot
 from mtfed.site.versions import VersionStore, read_installed_version
 from mtfed.storage.blobs import get_blob_path
+from mtfed.storage.records import get_snapshot_key
 from tests.site.encoders import MEDIUM_ENCODER
 from tests.site.federation import list_installations, wait_for_installation, wait_until
 from tests.site.inspecting_proxy import TruncatedResponse

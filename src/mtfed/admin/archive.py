@@ -5,7 +5,6 @@ import asyncio
 from collections.abc import Container, Sequence
 
 from mtfed import codec
-from mtfed.coordinator.records import get_manifest_key, get_snapshot_key, get_step_key
 from mtfed.protocol.admin_api import MAXIMUM_ROUND_COUNT
 from mtfed.protocol.base import Digest, Struct, decode
 from mtfed.protocol.cluster import BlobKey, BlobKind
@@ -16,6 +15,7 @@ from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, RoundResult, Ve
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
+from mtfed.storage.records import get_manifest_key, get_snapshot_key, get_step_key
 
 
 class SiteContribution(Struct, frozen=True, kw_only=True):

@@ -7,7 +7,6 @@ from mtfed import codec
 from mtfed.admin import invariants
 from mtfed.admin.archive import Archive
 from mtfed.admin.recomputation import recompute_version
-from mtfed.coordinator import records
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.concurrency import map_concurrently
@@ -19,6 +18,7 @@ from mtfed.protocol.errors import (
 from mtfed.protocol.manifest import Refusal, RoundResult, VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.signing import verify_version
+from mtfed.storage import records
 
 _MISMATCH_ERRORS = (VerificationError, FormatError)
 

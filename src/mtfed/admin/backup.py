@@ -12,13 +12,13 @@ from pathlib import Path
 
 from mtfed.admin.archive import Archive
 from mtfed.admin.client import AdminClient
-from mtfed.coordinator import records, seed
 from mtfed.protocol.base import Struct, decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind, MetadataDump
 from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.errors import ConfigurationError, FormatError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, RoundResult, VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore, get_blob_path, list_blob_keys
 from mtfed.storage.files import lock_directory, write_atomically
 

@@ -18,7 +18,6 @@ import msgspec
 from mtfed.admin.archive import Archive
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.revocations import Revocation, record_revocation
-from mtfed.coordinator.records import get_update_key
 from mtfed.protocol import admin_api
 from mtfed.protocol.base import Name, T, hash_bytes
 from mtfed.protocol.client import call_endpoint, fetch_bytes
@@ -28,6 +27,7 @@ from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, U
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import Invitation, VersionsRequest
+from mtfed.storage.records import get_update_key
 
 _MAXIMUM_RESPONSE_SIZE = 16 * 1024**3
 _RETRY_INTERVAL_SECONDS = 0.25

@@ -5,13 +5,13 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from mtfed import codec
-from mtfed.coordinator.seed import ROUNDS_PER_EPOCH
 from mtfed.protocol.base import Digest
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.signing import create_update_statement, verify_signature
+from mtfed.storage.seed import ROUNDS_PER_EPOCH
 
 
 def check_round_sequence(results: Sequence[RoundResult]) -> Iterator[str]:

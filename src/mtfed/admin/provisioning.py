@@ -13,13 +13,13 @@ from mtfed.admin.addresses import select_listen_host, validate_addresses
 from mtfed.admin.certificates import REPLICA_VALIDITY_DAYS, CertificateAuthority
 from mtfed.admin.directory import ADMIN_DIRECTORY_NAME, AdminConfiguration, AdminDirectory
 from mtfed.aggregation.aggregate import create_genesis_manifest
-from mtfed.coordinator.seed import write_genesis
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import MetadataStoreKind, ReplicaAddress, ReplicaConfiguration, ReplicaPaths
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.storage.etcd.disk import mark_for_bootstrap
 from mtfed.storage.files import create_directory, lock_directory, replace_durably, write_atomically
+from mtfed.storage.seed import write_genesis
 
 
 def initialize_cluster(

@@ -11,7 +11,6 @@ from mtfed.admin.archive import Archive
 from mtfed.admin.backup import copy_blobs
 from mtfed.aggregation.aggregate import aggregate_round
 from mtfed.aggregation.updates import validate_update
-from mtfed.coordinator.records import get_optimizer_key, get_plan_key, get_update_key
 from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition
@@ -21,6 +20,7 @@ from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.progress import ProgressCallback
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.storage.blobs import BlobStore
+from mtfed.storage.records import get_optimizer_key, get_plan_key, get_update_key
 
 
 async def recompute_version(

@@ -11,7 +11,6 @@ from mtfed.admin.backup import OfflineArchive, copy_blobs, list_temporary_blobs,
 from mtfed.admin.directory import AdminConfiguration, AdminDirectory
 from mtfed.admin.provisioning import select_metadata_store, stage_directories, write_replica_directory
 from mtfed.admin.revocations import reapply_revocations
-from mtfed.coordinator import records, seed
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import MetadataDump, ReplicaAddress, ReplicaConfiguration, ReplicaPaths
 from mtfed.protocol.concurrency import map_concurrently
@@ -19,6 +18,7 @@ from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.errors import ConfigurationError, VerificationError
 from mtfed.protocol.manifest import RoundResult
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.dump import dump_stopped_member
 from mtfed.storage.etcd.disk import mark_for_bootstrap

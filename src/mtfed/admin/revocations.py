@@ -3,12 +3,12 @@
 from typing import Literal
 
 from mtfed.admin.directory import AdminDirectory
-from mtfed.coordinator.records import SITE_PREFIX, SiteRecord
-from mtfed.coordinator.seed import get_round
 from mtfed.protocol.base import Count, Name, Struct, decode, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.storage.files import write_atomically
+from mtfed.storage.records import SITE_PREFIX, SiteRecord
+from mtfed.storage.seed import get_round
 
 
 class Revocation(Struct, frozen=True, kw_only=True):

@@ -4,10 +4,9 @@ import functools
 
 from aiohttp import web
 
-from mtfed.coordinator import records, registry, serving
+from mtfed.coordinator import registry, serving
 from mtfed.coordinator.authentication import authorize_admin
 from mtfed.coordinator.node import Node
-from mtfed.coordinator.records import RoundRecord
 from mtfed.coordinator.status import get_cluster_status
 from mtfed.protocol import admin_api
 from mtfed.protocol.base import decode
@@ -15,6 +14,8 @@ from mtfed.protocol.cluster import BlobKey, MetadataDump
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.site_api import VersionsRequest, VersionsResponse
+from mtfed.storage import records
+from mtfed.storage.records import RoundRecord
 
 
 class AdminReads:

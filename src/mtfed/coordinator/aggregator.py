@@ -13,16 +13,16 @@ from mtfed import codec
 from mtfed.aggregation.aggregate import Aggregate, aggregate_round
 from mtfed.aggregation.update_sum import UpdateSum
 from mtfed.codec import Model
-from mtfed.coordinator import records
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.history import History
-from mtfed.coordinator.records import RoundRecord
 from mtfed.coordinator.replication import Replicator
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError, StorageError, UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, VersionRecord
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
+from mtfed.storage import records
+from mtfed.storage.records import RoundRecord
 
 
 class OptimizerStateLostError(UnavailableError):

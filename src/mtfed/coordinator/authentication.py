@@ -7,11 +7,11 @@ import time
 from aiohttp import web
 
 from mtfed.coordinator.node import Node
-from mtfed.coordinator.records import SiteRecord
 from mtfed.protocol.base import Digest, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError, VerificationError
 from mtfed.protocol.signing import create_request_statement, verify_signature
 from mtfed.protocol.site_api import CALLER_HEADER, SIGNATURE_HEADER, Caller
+from mtfed.storage.records import SiteRecord
 
 REQUESTS_PER_SECOND = 200.0
 REQUEST_BURST = 1000.0

@@ -10,10 +10,9 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.planning import plan_round, select_label_counts
 from mtfed.codec import measure_snapshot_size
-from mtfed.coordinator import records, round_logic
+from mtfed.coordinator import round_logic
 from mtfed.coordinator.aggregator import OptimizerStateLostError
 from mtfed.coordinator.node import Node
-from mtfed.coordinator.records import ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
 from mtfed.coordinator.view import RETRY_SECONDS
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
@@ -21,6 +20,8 @@ from mtfed.protocol.errors import RoundRefusedError, UnavailableError
 from mtfed.protocol.failpoints import Step, reach_step
 from mtfed.protocol.manifest import Refusal, RoundResult
 from mtfed.protocol.rounds import Receipt
+from mtfed.storage import records
+from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
 
 _TICK_SECONDS = 0.1
 

@@ -6,10 +6,10 @@ import random
 import time
 from typing import NoReturn
 
-from mtfed.coordinator.records import LEADER_KEY, LeaderRecord
 from mtfed.coordinator.view import ClusterView
 from mtfed.protocol.base import encode
 from mtfed.protocol.errors import UnavailableError
+from mtfed.storage.records import LEADER_KEY, LeaderRecord
 
 _HEARTBEATS_PER_TIMEOUT = 6
 

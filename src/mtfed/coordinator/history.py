@@ -4,8 +4,6 @@ import asyncio
 from collections.abc import AsyncIterator
 from typing import Any
 
-from mtfed.coordinator import records
-from mtfed.coordinator.records import RoundRecord
 from mtfed.coordinator.replication import Replicator
 from mtfed.coordinator.view import ClusterView
 from mtfed.protocol.base import T, decode
@@ -14,6 +12,8 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
 from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.storage import records
+from mtfed.storage.records import RoundRecord
 
 _PAGE_SIZE = 1000
 _CACHE_SIZE = 12

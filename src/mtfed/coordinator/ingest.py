@@ -12,9 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from mtfed.aggregation.updates import get_maximum_update_size, validate_update
-from mtfed.coordinator import records
 from mtfed.coordinator.node import Node
-from mtfed.coordinator.records import ROUND_KEY, RoundState
 from mtfed.coordinator.transfers import OutgoingTransfer
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
@@ -24,7 +22,9 @@ from mtfed.protocol.failpoints import Step, reach_step
 from mtfed.protocol.rounds import Receipt, RoundPlan, UpdateSummary
 from mtfed.protocol.signing import create_update_statement, verify_signature
 from mtfed.protocol.site_api import DeclineReason, DeclineRequest, UploadRequest, UploadResponse
+from mtfed.storage import records
 from mtfed.storage.files import translate_write_errors, write_with_writeback
+from mtfed.storage.records import ROUND_KEY, RoundState
 
 _RECEIPT_WAIT_SECONDS = 2.0
 """After this long the response reports a complete upload without a receipt, and the site asks again."""

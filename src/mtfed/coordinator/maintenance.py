@@ -10,14 +10,15 @@ from typing import NoReturn
 from cryptography import x509
 
 from mtfed.codec.summation import BATCH_LENGTH
-from mtfed.coordinator import records, repair, retention
+from mtfed.coordinator import repair, retention
 from mtfed.coordinator.alerts import AlertKind
 from mtfed.coordinator.ingest import Ingest
 from mtfed.coordinator.node import Node
-from mtfed.coordinator.records import RoundRecord, RoundState
 from mtfed.protocol.errors import ConfigurationError, RoundRefusedError, UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL
 from mtfed.protocol.rounds import Receipt
+from mtfed.storage import records
+from mtfed.storage.records import RoundRecord, RoundState
 from mtfed.storage.tls import load_certificates
 
 SCRUB_SECONDS = 24 * 3600.0

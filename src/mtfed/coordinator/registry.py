@@ -4,12 +4,12 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from mtfed.coordinator.records import SETTINGS_KEY, SITE_PREFIX, SettingsRecord, SiteRecord
 from mtfed.coordinator.view import ClusterView
 from mtfed.protocol.base import Digest, Struct, encode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import EnrollRequest
+from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, SettingsRecord, SiteRecord
 
 MAXIMUM_SITE_COUNT = 4096
 

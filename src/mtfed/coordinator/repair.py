@@ -4,16 +4,16 @@ import asyncio
 import contextlib
 import logging
 
-from mtfed.coordinator import records
 from mtfed.coordinator.alerts import AlertKind
 from mtfed.coordinator.node import Node
-from mtfed.coordinator.records import RoundState
-from mtfed.coordinator.seed import apply_seed
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.cluster import BlobKey, MetadataDump
 from mtfed.protocol.errors import ConfigurationError, FormatError, UnavailableError
 from mtfed.protocol.manifest import RoundResult
+from mtfed.storage import records
 from mtfed.storage.metadata import MetadataStore
+from mtfed.storage.records import RoundState
+from mtfed.storage.seed import apply_seed
 
 _VERIFIED_ROUND_COUNT = 64
 """A rejoin hashes the blobs of this many recent rounds. The scrub that follows it hashes all."""

@@ -4,7 +4,6 @@ import asyncio
 import logging
 from collections.abc import Iterable
 
-from mtfed.coordinator import records
 from mtfed.coordinator.peer_api import Acknowledgement, StoreBlobRequest, StoreBlobResponse
 from mtfed.coordinator.peers import Peers
 from mtfed.coordinator.transfers import OutgoingTransfer, Receiver, Sender
@@ -12,6 +11,7 @@ from mtfed.protocol.base import Buffer, hash_bytes
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.concurrency import create_shared_task
 from mtfed.protocol.errors import ErrorCode, StorageError, UnavailableError
+from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
 
 _FETCH_COUNT = 16

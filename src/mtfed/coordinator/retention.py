@@ -3,10 +3,10 @@
 import asyncio
 from collections.abc import Callable, Iterable
 
-from mtfed.coordinator import records
 from mtfed.coordinator.node import Node
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL
+from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
 
 

@@ -3,8 +3,8 @@
 from collections import Counter
 from collections.abc import Iterable, Mapping, Set
 
-from mtfed.coordinator.records import RoundRecord, SettingsRecord
 from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.storage.records import RoundRecord, SettingsRecord
 
 
 def is_next_round_due(previous: RoundRecord, record: SettingsRecord, *, age_seconds: float) -> bool:

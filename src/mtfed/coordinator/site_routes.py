@@ -8,11 +8,10 @@ from typing import get_args
 from aiohttp import web
 
 from mtfed.aggregation.planning import create_assignment
-from mtfed.coordinator import records, registry, round_logic, serving
+from mtfed.coordinator import registry, round_logic, serving
 from mtfed.coordinator.authentication import SiteAuthenticator, parse_caller
 from mtfed.coordinator.ingest import Ingest
 from mtfed.coordinator.node import Node
-from mtfed.coordinator.records import RoundState
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import BlobKey, Service
@@ -21,6 +20,8 @@ from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import KnownVersion
+from mtfed.storage import records
+from mtfed.storage.records import RoundState
 
 _READINESS_CHECK_SECONDS = 2.0
 

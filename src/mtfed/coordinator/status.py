@@ -4,12 +4,12 @@ import asyncio
 
 from mtfed.coordinator import peer_api, round_logic
 from mtfed.coordinator.node import Node
-from mtfed.coordinator.records import RoundState
 from mtfed.protocol.admin_api import ClusterStatus, ReplicaStatus, RoundStatus, SiteOutcome, SiteStatus
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.storage.records import RoundState
 
 _PEER_TIMEOUT_SECONDS = 1.0
 

@@ -7,20 +7,20 @@ import time
 from collections.abc import Mapping, Sequence
 from typing import NoReturn
 
-from mtfed.coordinator import records
-from mtfed.coordinator.records import (
+from mtfed.protocol.base import T, decode
+from mtfed.protocol.cluster import ReplicaAddress
+from mtfed.protocol.concurrency import create_shared_task
+from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.rounds import Receipt
+from mtfed.storage import records
+from mtfed.storage.metadata import ABSENT, MetadataStore
+from mtfed.storage.records import (
     FederationRecord,
     LeaderRecord,
     RoundRecord,
     SettingsRecord,
     SiteRecord,
 )
-from mtfed.protocol.base import T, decode
-from mtfed.protocol.cluster import ReplicaAddress
-from mtfed.protocol.concurrency import create_shared_task
-from mtfed.protocol.errors import UnavailableError
-from mtfed.protocol.rounds import Receipt
-from mtfed.storage.metadata import ABSENT, MetadataStore
 
 RETRY_SECONDS = 0.2
 

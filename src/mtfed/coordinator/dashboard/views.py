@@ -7,13 +7,13 @@ from typing import Protocol
 
 import msgspec
 
-from mtfed.coordinator import records
 from mtfed.protocol.admin_api import ClusterStatus
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.learning import MetricSummary
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
+from mtfed.storage import records
 
 MAXIMUM_POINT_COUNT = 128
 RECENT_ROUND_COUNT = 60

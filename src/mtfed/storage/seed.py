@@ -6,17 +6,17 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from mtfed.codec import Model, iterate_snapshot_parts, measure_snapshot_size
-from mtfed.coordinator import records
-from mtfed.coordinator.records import FederationRecord, RoundRecord, RoundState, SettingsRecord
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, MetadataDump, ReplicaPaths
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult
 from mtfed.protocol.rounds import Receipt
+from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.files import write_atomically
 from mtfed.storage.metadata import ABSENT, MAXIMUM_OPERATION_COUNT, MetadataStore
+from mtfed.storage.records import FederationRecord, RoundRecord, RoundState, SettingsRecord
 
 ROUNDS_PER_EPOCH = 10_000_000
 """Each epoch has its own range of round numbers, so none is reused after a restore."""
