@@ -9,11 +9,11 @@ import math
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
 from mtfed.codec import Vector
+from mtfed.protocol.compilation import compile_kernel
 from mtfed.protocol.definition import Layout
 
 BLOCK_WIDTH = 128
@@ -27,7 +27,7 @@ _ROW_CHUNK_SIZE = 256
 _MINIMUM_TRACE = 1e-24
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel
 def _multiply_matrices(left: Vector, right: Vector) -> Vector:
     """`left @ right` in float32, summed in index order. Never enable `fastmath` here."""
     row_count, inner_size = left.shape
@@ -94,7 +94,7 @@ def _whiten_block(block: Vector, gain: float, fraction: float) -> None:
     block[:] = _multiply_matrices(copy, root)
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel
 def _compute_gram(block: Vector) -> NDArray[np.float64]:
     """`block.T @ block`, summed in float32 within nearly equal chunks of rows and in float64 across them."""
     row_count, width = block.shape
@@ -121,7 +121,7 @@ def _compute_inverse_root(unit_gram: Vector) -> Vector:
     return _iterate_newton_schulz(unit_gram + np.float32(DAMPING / len(unit_gram)) * identity, identity)
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel
 def _iterate_newton_schulz(root: Vector, inverse_root: Vector) -> Vector:
     for _ in range(_ITERATION_COUNT):
         factor = _multiply_matrices(inverse_root, root)

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from mtfed.cli import admin, coordinator, data, history, load, model, simulation, site, status
+from mtfed.cli import admin, coordinator, data, data_import, history, load, model, simulation, site, status
 from mtfed.cli.output import create_console
 from mtfed.protocol.endpoint import PROTOCOL_VERSION
 from mtfed.protocol.errors import MtfedError
@@ -19,6 +19,7 @@ app.command("init")(admin.initialize_federation)
 app.add_typer(coordinator.app, name="coordinator")
 app.add_typer(admin.app, name="admin")
 app.add_typer(site.app, name="site")
+data.app.command("import")(data_import.import_data)
 app.add_typer(data.app, name="data")
 app.add_typer(load.app, name="load")
 app.command("status")(status.show_status)

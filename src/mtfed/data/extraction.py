@@ -8,7 +8,6 @@ import math
 from collections.abc import Sequence
 from typing import Any
 
-import numba
 import numpy as np
 import polars as pl
 import psutil
@@ -31,6 +30,7 @@ from mtfed.data.features import (
     SUMMARY_CHANNEL_COUNT,
     VALUE_LIMIT,
 )
+from mtfed.protocol.compilation import compile_kernel
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 
@@ -84,7 +84,7 @@ def _to_array(series: pl.Series) -> NDArray[Any]:
     return array
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel
 def _fill_channels(
     events: tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.float32]],
     row_offsets: NDArray[np.int64],
@@ -149,7 +149,7 @@ def _fill_channels(
         start = stop
 
 
-@numba.njit(cache=True, nogil=True)
+@compile_kernel
 def _is_repeat(times: NDArray[np.int64], values: NDArray[np.float32], index: int) -> bool:
     value, previous = values[index], values[index - 1]
     is_same_value = value == previous or (math.isnan(value) and math.isnan(previous))
