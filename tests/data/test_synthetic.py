@@ -35,7 +35,7 @@ def test_label_allocation(site_count, distribution):
             minimum_size=80,
             distribution=distribution,
         )
-        counts = allocate_labels(generator, sizes)
+        counts = allocate_labels(generator, sizes, VARIANTS["default"])
         task_site_counts = np.count_nonzero(counts, axis=0)
         assert sizes.sum() == subject_count
         assert sizes.min() >= 80
@@ -60,7 +60,7 @@ def test_stated_correlations_hold_on_new_subjects(variant):
     mortality_correlations = correlations[0]
     assert mortality_correlations[GROUPS == "negative"] < -0.4
     assert correlations[GROUPS == "scarce", GROUPS == "common"].max() > 0.5
-    assert not mortality_correlations[GROUPS == "unrelated"].any()
+    assert np.abs(mortality_correlations[GROUPS == "unrelated"]).max() <= (0.05 if variant.diagnoses else 0)
 
 
 def test_written_cohort_matches_its_description(small_cohort):

@@ -33,7 +33,9 @@ def synthesize_data(
     output_directory: OutputDirectoryOption,
     site_count: SiteCountOption = 240,
     seed: SeedOption = 0,
-    variant: Annotated[str, typer.Option(help="default, nonlinear, sparse or holdout.")] = "default",
+    variant: Annotated[
+        str, typer.Option(help="default, nonlinear, sparse, holdout, hospital or hospital-holdout.")
+    ] = "default",
     subject_count: Annotated[
         int | None, typer.Option(help="The total over all sites. The default is 120,000 at 240 sites.")
     ] = None,

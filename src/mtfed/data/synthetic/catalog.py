@@ -1,6 +1,6 @@
 """The codes, tasks and variants of the synthetic cohort. A change here invalidates all quality figures."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 
@@ -50,7 +50,7 @@ CODES = (
 )
 
 SHARED_FACTORS = ("severity", "infection", "renal", "respiratory", "frailty", "circulation")
-TaskGroup = Literal["common", "uncommon", "negative", "unrelated", "rare", "scarce"]
+TaskGroup = Literal["common", "uncommon", "negative", "unrelated", "rare", "scarce", "hourly"]
 
 
 @dataclass(frozen=True)
@@ -84,6 +84,36 @@ TASKS = (
 )
 
 
+def _define_hospital_tasks(**prevalences: float) -> tuple[Task, ...]:
+    """Return `TASKS` with `prevalences`, an hourly task, and a rare task that shares no factor."""
+    tasks = {task.name: replace(task, center=prevalences.get(task.name, task.center)) for task in TASKS}
+    tasks["icu_transfer"] = replace(tasks["icu_transfer"], name="icu_transfer_hourly", group="hourly")
+    tasks["pulmonary_embolism"] = replace(
+        tasks["pulmonary_embolism"], loadings=(0,) * len(SHARED_FACTORS), own_fraction=1.0
+    )
+    return tuple(tasks.values())
+
+
+@dataclass(frozen=True, kw_only=True)
+class Diagnoses:
+    """Sparse codes without a value, whose frequencies follow Zipf's law."""
+
+    code_count: int = 200
+    zipf_exponent: float = 1.0
+    signal_fraction: float = 0.15
+    """The fraction of a risk score's variance that the codes cause, except for the rare task."""
+    combination: Literal["sum", "maximum"] = "sum"
+    """How the effects of a subject's codes on one factor combine."""
+    cluster_effect: float = 0.0
+    """The effect of unobserved comorbidity clusters on the logarithm of a code's frequency."""
+    recorded_fraction: float = 1.0
+    repeat_rate: float = 0.3
+    """The mean number of a recorded code's events after the first."""
+
+    def list_codes(self) -> list[str]:
+        return [f"DIAGNOSIS//D{index:03d}" for index in range(self.code_count)]
+
+
 @dataclass(frozen=True, kw_only=True)
 class Variant:
     """The structure of one generator. Amounts are in standard deviations of the affected quantity."""
@@ -112,6 +142,17 @@ class Variant:
     loading_noise: float = 0.0
     """Perturbs the nonzero entries of `Task.loadings`, which changes the task correlations."""
     size_distribution: Literal["lognormal", "pareto"] = "lognormal"
+    """The distribution of the site sizes, and of the number of hourly rows per stay."""
+    tasks: tuple[Task, ...] = TASKS
+    """The tasks correspond to `TASKS` by index. The prevalence of an hourly task is per stay."""
+    logit_scale: float = 2.8
+    horizon_hours: float = 6.0
+    diagnoses: Diagnoses | None = None
+    has_low_prevalences: bool = False
+    """Whether the less common tasks and the test set are enlarged, so that they have enough positives."""
+
+    def list_codes(self) -> list[str]:
+        return [code.name for code in CODES] + (self.diagnoses.list_codes() if self.diagnoses else [])
 
 
 VARIANTS = {
@@ -152,5 +193,66 @@ VARIANTS = {
         assay_gain=0.15,
         prevalence_shift=0.25,
         loading_noise=2.5,
+    ),
+    "hospital": Variant(
+        tasks=_define_hospital_tasks(
+            mortality=0.02,
+            sepsis=0.012,
+            readmission=0.05,
+            kidney_injury=0.035,
+            icu_transfer=0.09,
+            respiratory_failure=0.025,
+            delirium=0.04,
+            hypoglycemia=0.045,
+            drug_reaction=0.04,
+            pulmonary_embolism=0.045,
+        ),
+        logit_scale=2.2,
+        diagnoses=Diagnoses(),
+        has_low_prevalences=True,
+        missing_lab_fraction=0.08,
+        prevalence_shift=0.2,
+    ),
+    # Reserved for final evaluation: never tune on this variant.
+    "hospital-holdout": Variant(
+        tasks=_define_hospital_tasks(
+            mortality=0.011,
+            sepsis=0.03,
+            readmission=0.04,
+            kidney_injury=0.02,
+            icu_transfer=0.08,
+            respiratory_failure=0.035,
+            delirium=0.025,
+            discharge_home=0.8,
+            hypoglycemia=0.04,
+            drug_reaction=0.05,
+            pulmonary_embolism=0.04,
+        ),
+        logit_scale=2.4,
+        horizon_hours=8,
+        diagnoses=Diagnoses(
+            code_count=210,
+            zipf_exponent=0.9,
+            signal_fraction=0.25,
+            combination="maximum",
+            cluster_effect=0.8,
+            recorded_fraction=0.9,
+            repeat_rate=1.5,
+        ),
+        has_low_prevalences=True,
+        latent="mixture",
+        trajectory="exponential",
+        nonlinearity="network",
+        history_days=60,
+        measurement_rate=0.8,
+        informative_sampling=0.4,
+        missing_lab_fraction=0.12,
+        outlier_fraction=0.001,
+        label_noise=0.02,
+        case_mix_shift=0.35,
+        assay_gain=0.1,
+        prevalence_shift=0.3,
+        loading_noise=2.0,
+        size_distribution="pareto",
     ),
 }

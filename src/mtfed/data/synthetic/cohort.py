@@ -20,7 +20,8 @@ from mtfed.data.output import (
 )
 from mtfed.data.site_sizes import draw_site_sizes
 from mtfed.data.synthetic.allocation import allocate_labels
-from mtfed.data.synthetic.catalog import CODES, TASKS, VARIANTS
+from mtfed.data.synthetic.catalog import VARIANTS
+from mtfed.data.synthetic.hourly import expand_hourly_labels
 from mtfed.data.synthetic.outcomes import OutcomeModel
 from mtfed.data.synthetic.population import Population, Subjects
 from mtfed.protocol.definition import FeatureSpec
@@ -34,6 +35,8 @@ MINIMUM_SITE_SIZE = 80
 
 _REFERENCE_SUBJECT_COUNT = 20_000
 _MAXIMUM_TEST_SUBJECT_COUNT = 30_000
+_ENLARGED_TEST_SUBJECT_COUNT = 48_000
+_HOURLY_TEST_SUBJECT_COUNT = 4000
 _TUNING_PERIOD = 7
 _THREAD_COUNT = 4
 
@@ -50,7 +53,8 @@ def synthesize_cohort(
     """Write sites/<site>/, test/, features.csv, federation.toml, scenario.toml and cohort.json.
 
     `subject_count` is the total over the sites. It defaults to 120,000 at 240 sites and grows with the
-    square root of `site_count`. The test directory has a quarter as many subjects, at most 30,000.
+    square root of `site_count`. The test directory has a quarter as many subjects, at most 30,000. In
+    the hospital variants it has as many, at most 48,000.
     """
     if not 2 <= site_count <= MAXIMUM_SITE_COUNT:
         raise ConfigurationError(f"site_count is {site_count}; it must be from 2 to {MAXIMUM_SITE_COUNT}")
@@ -81,7 +85,7 @@ def synthesize_cohort(
 class _Cohort:
     def __init__(self, variant_name: str, seed: int, site_count: int, subject_count: int) -> None:
         self._variant_name, self._seed = variant_name, seed
-        variant = VARIANTS[variant_name]
+        self._variant = variant = VARIANTS[variant_name]
         generator = self._create_generator(0)
         self._site_sizes = draw_site_sizes(
             generator,
@@ -90,7 +94,7 @@ class _Cohort:
             minimum_size=MINIMUM_SITE_SIZE,
             distribution=variant.size_distribution,
         )
-        self._label_counts = allocate_labels(generator, self._site_sizes)
+        self._label_counts = allocate_labels(generator, self._site_sizes, variant)
         self._population = Population(variant, site_count, generator)
         self._reference = self._draw_pooled_subjects(generator, _REFERENCE_SUBJECT_COUNT)
         self._outcomes = OutcomeModel(variant, site_count, generator, self._reference)
@@ -111,8 +115,11 @@ class _Cohort:
     def write_test_set(self, directory: Path) -> None:
         generator = self._create_generator(1)
         size = min(int(self._site_sizes.sum()) // 4, _MAXIMUM_TEST_SUBJECT_COUNT)
+        if self._variant.has_low_prevalences:
+            size = min(int(self._site_sizes.sum()), _ENLARGED_TEST_SUBJECT_COUNT)
         subjects = self._draw_pooled_subjects(generator, size)
         labels = self._outcomes.draw_labels(generator, subjects, is_noisy=False)
+        labels[_HOURLY_TEST_SUBJECT_COUNT:, [task.group == "hourly" for task in self._variant.tasks]] = np.nan
         self._write_subjects(directory, generator, subjects, labels, np.full(size, HELD_OUT_SPLIT))
 
     def write_description(self, directory: Path) -> None:
@@ -124,20 +131,24 @@ class _Cohort:
             task.name: TaskSettings(
                 type=task.type, mean=float(f"{values.mean():.3g}"), std=float(f"{values.std():.3g}")
             )
-            for task, values in zip(TASKS, labels.T, strict=True)
+            for task, values in zip(self._variant.tasks, labels.T, strict=True)
         }
         name = f"synthetic-{self._variant_name}"
         write_federation_files(
-            directory, name=name, seed=self._seed, features=_derive_features(events), tasks=tasks
+            directory,
+            name=name,
+            seed=self._seed,
+            features=_derive_features(events, self._variant.list_codes()),
+            tasks=tasks,
         )
         description = json.dumps(self._describe_cohort(), indent=2)
         (directory / "cohort.json").write_text(description + "\n", encoding="utf-8")
 
     def _describe_cohort(self) -> dict[str, object]:
         groups: dict[str, list[str]] = {}
-        for task in TASKS:
+        for task in self._variant.tasks:
             groups.setdefault(task.group, []).append(task.name)
-        names = [task.name for task in TASKS]
+        names = [task.name for task in self._variant.tasks]
         correlations = self._outcomes.get_correlations().round(4).tolist()
         return {
             "format_version": COHORT_FORMAT_VERSION,
@@ -178,25 +189,27 @@ class _Cohort:
         rows = pl.DataFrame(
             {"subject_id": subjects.subject_ids, "prediction_time": subjects.prediction_times}
         )
-        for task, values in zip(TASKS, labels.T, strict=True):
+        for task, values in zip(self._variant.tasks, labels.T, strict=True):
             table = rows.with_columns(label=values).filter(~np.isnan(values))
+            if task.group == "hourly":
+                table = expand_hourly_labels(generator, table, self._variant)
             write_labels(directory, task.name, table, is_binary=task.type == "binary")
         write_metadata(
             directory,
             name=directory.name,
-            codes=pl.Series([code.name for code in CODES]),
+            codes=pl.Series(self._variant.list_codes()),
             splits=pl.DataFrame({"subject_id": subjects.subject_ids, "split": splits}),
         )
 
 
-def _derive_features(events: pl.DataFrame) -> list[FeatureSpec]:
+def _derive_features(events: pl.DataFrame, codes: list[str]) -> list[FeatureSpec]:
     features = []
-    for code in CODES:
-        values = events.filter(code=code.name)["numeric_value"].drop_nulls().to_numpy()
+    for code in codes:
+        values = events.filter(code=code)["numeric_value"].drop_nulls().to_numpy()
         if len(values):
             values = np.clip(values, *np.quantile(values, [0.01, 0.99]))
             mean, std = float(f"{values.mean():.4g}"), float(f"{values.std():.4g}")
-            features.append(FeatureSpec(code=code.name, mean=mean, std=std))
+            features.append(FeatureSpec(code=code, mean=mean, std=std))
         else:
-            features.append(FeatureSpec(code=code.name))
+            features.append(FeatureSpec(code=code))
     return features

@@ -2,7 +2,8 @@
 
 A task's risk score mixes the shared factors with a factor of its own. Each factor has a linear part,
 along its own direction of the latent space. The shared factors, and the own factors of the rare and
-unrelated tasks, add a nonlinear function of a level and a trend, or of two levels.
+unrelated tasks, add a nonlinear function of a level and a trend, or of two levels. In a variant with
+diagnoses, each factor also has a part that depends on them, and the rare task has only that part.
 """
 
 import numpy as np
@@ -17,13 +18,13 @@ from mtfed.data.synthetic.population import (
     draw_orthonormal_columns,
 )
 
-_LOGIT_SCALE = 2.8
+_RARE_DIAGNOSIS_SCALE = 0.6
 _REGRESSION_SIGNAL = 0.42
 _REGRESSION_NOISE = 0.18
 _HIDDEN_UNIT_COUNT = 3
 _FACTOR_COUNT = len(SHARED_FACTORS) + len(TASKS)
 _IS_BINARY = np.array([task.type == "binary" for task in TASKS])
-_CENTERS = np.array([task.center for task in TASKS])
+_IS_RARE = np.array([task.group == "rare" for task in TASKS])
 
 
 class OutcomeModel:
@@ -32,6 +33,7 @@ class OutcomeModel:
     ) -> None:
         """Draw the model, and calibrate its scales and prevalences on `reference`."""
         self._variant = variant
+        self._centers = np.array([task.center for task in variant.tasks])
         self._directions = draw_orthonormal_columns(generator, LATENT_COUNT, _FACTOR_COUNT)
         self._task_loadings = _draw_task_loadings(variant, generator)
         has_nonlinear_part = [True] * len(SHARED_FACTORS) + [
@@ -56,27 +58,45 @@ class OutcomeModel:
         self._factor_means = factors.mean(axis=0)
         eigenvalues, eigenvectors = np.linalg.eigh(np.cov(factors.T))
         self._whitening = eigenvectors / np.sqrt(eigenvalues) @ eigenvectors.T
-        noisy_logits = _LOGIT_SCALE * self.compute_scores(reference)
+        self._correlations = self._task_loadings @ self._task_loadings.T
+        if variant.diagnoses:
+            effects = reference.diagnosis_factors @ self._task_loadings.T
+            self._effect_means, self._effect_scales = effects.mean(axis=0), effects.std(axis=0)
+            self._correlations = np.asarray(np.corrcoef(self.compute_scores(reference).T))
+        noisy_logits = self._variant.logit_scale * self.compute_scores(reference)
         noisy_logits += generator.logistic(size=noisy_logits.shape)
-        prevalences = np.where(_IS_BINARY, _CENTERS, 0.5)
+        prevalences = np.where(_IS_BINARY, self._centers, 0.5)
         self._thresholds = np.diag(np.quantile(noisy_logits, 1 - prevalences, axis=0))
 
     def get_correlations(self) -> Matrix:
         """Return the correlation matrix of the risk scores, in the order of `TASKS`."""
-        return self._task_loadings @ self._task_loadings.T
+        return self._correlations
 
     def compute_scores(self, subjects: Subjects) -> Matrix:
-        """Return [subject_count, task_count] noise-free risk scores of unit variance."""
+        """Return [subject_count, task_count] noise-free risk scores with a variance of at most about 1."""
         factors = (self._compute_factors(subjects.latents) - self._factor_means) @ self._whitening
-        return np.asarray(factors @ self._task_loadings.T)
+        scores = factors @ self._task_loadings.T
+        if diagnoses := self._variant.diagnoses:
+            effects = subjects.diagnosis_factors @ self._task_loadings.T
+            effects = (effects - self._effect_means) / self._effect_scales
+            scores = (
+                np.sqrt(1 - diagnoses.signal_fraction) * scores + np.sqrt(diagnoses.signal_fraction) * effects
+            )
+            scores = np.where(_IS_RARE, _RARE_DIAGNOSIS_SCALE * effects, scores)
+        return np.asarray(scores)
 
     def draw_labels(self, generator: np.random.Generator, subjects: Subjects, *, is_noisy: bool) -> Matrix:
-        scores = self.compute_scores(subjects) + self._site_intercepts[subjects.site_indexes] / _LOGIT_SCALE
-        is_positive = _LOGIT_SCALE * scores + generator.logistic(size=scores.shape) > self._thresholds
+        scores = (
+            self.compute_scores(subjects)
+            + self._site_intercepts[subjects.site_indexes] / self._variant.logit_scale
+        )
+        is_positive = (
+            self._variant.logit_scale * scores + generator.logistic(size=scores.shape) > self._thresholds
+        )
         exponents = _REGRESSION_SIGNAL * np.clip(scores, -3, 3) + generator.normal(
             0, _REGRESSION_NOISE, scores.shape
         )
-        labels = np.where(_IS_BINARY, is_positive, (_CENTERS * np.exp(exponents)).round(2))
+        labels = np.where(_IS_BINARY, is_positive, (self._centers * np.exp(exponents)).round(2))
         if is_noisy:
             is_replaced = generator.random(labels.shape) < self._variant.label_noise
             labels = np.where(is_replaced, generator.permuted(labels, axis=0), labels)
@@ -112,8 +132,8 @@ def _append_constant(latents: Matrix) -> Matrix:
 
 def _draw_task_loadings(variant: Variant, generator: np.random.Generator) -> Matrix:
     """Return unit rows, one per task, over the shared factors and then each task's own factor."""
-    shared = np.array([task.loadings for task in TASKS], np.float64)
+    shared = np.array([task.loadings for task in variant.tasks], np.float64)
     shared = np.sign(shared) * np.abs(shared + generator.normal(0, variant.loading_noise, shared.shape))
     shared /= np.maximum(np.linalg.norm(shared, axis=1, keepdims=True), 1e-9)
-    own_fractions = np.array([task.own_fraction for task in TASKS])
+    own_fractions = np.array([task.own_fraction for task in variant.tasks])
     return np.hstack([shared * np.sqrt(1 - own_fractions)[:, None], np.diag(np.sqrt(own_fractions))])

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from mtfed.data.meds import TIME_TYPE
 from mtfed.data.synthetic.catalog import CODES, Variant
+from mtfed.data.synthetic.diagnoses import DiagnosisModel
 
 Matrix = NDArray[np.float64]
 
@@ -39,6 +40,10 @@ class Subjects:
     prediction_times: NDArray[np.datetime64]
     latents: Matrix
     """[subject_count, LATENT_COUNT]: the levels, then the trends. Level 0 drives informative sampling."""
+    diagnoses: NDArray[np.bool_]
+    """[subject_count, diagnosis code count]."""
+    diagnosis_factors: Matrix
+    """The result of `DiagnosisModel.compute_factors`. Both have no columns in a variant without diagnoses."""
 
 
 def draw_orthonormal_columns(generator: np.random.Generator, row_count: int, column_count: int) -> Matrix:
@@ -60,6 +65,11 @@ class Population:
         is_recorded = ~_IS_LAB | (generator.random(shape) >= variant.missing_lab_fraction)
         base_rates = variant.measurement_rate * np.array([_EVENTS_PER_STAY[code.kind] for code in CODES])
         self._event_rates = base_rates * generator.lognormal(0, 0.25, shape) * is_recorded
+        self._diagnoses = (
+            DiagnosisModel(variant.diagnoses, site_count, LATENT_COUNT, generator)
+            if variant.diagnoses
+            else None
+        )
 
     def draw_subjects(
         self, generator: np.random.Generator, site_indexes: NDArray[np.int64], first_subject_id: int
@@ -72,14 +82,30 @@ class Population:
         elif self._variant.latent == "student":
             latents *= np.sqrt(6 / generator.chisquare(8, latents.shape))
         minutes = generator.integers(5 * 365 * 24 * 60, size=count).astype("timedelta64[m]")
+        latents = (latents + self._case_mixes[site_indexes]) / np.hypot(1, self._variant.case_mix_shift)
+        diagnoses, diagnosis_factors = np.zeros((count, 0), bool), np.zeros((count, 0))
+        if self._diagnoses:
+            diagnoses = self._diagnoses.draw_diagnoses(generator, site_indexes, latents)
+            diagnosis_factors = self._diagnoses.compute_factors(diagnoses)
         return Subjects(
             subject_ids=first_subject_id + np.arange(count),
             site_indexes=site_indexes,
             prediction_times=_FIRST_PREDICTION_TIME + minutes,
-            latents=(latents + self._case_mixes[site_indexes]) / np.hypot(1, self._variant.case_mix_shift),
+            latents=latents,
+            diagnoses=diagnoses,
+            diagnosis_factors=diagnosis_factors,
         )
 
     def draw_events(self, generator: np.random.Generator, subjects: Subjects) -> pl.DataFrame:
+        events = self._draw_measurements(generator, subjects)
+        if self._diagnoses is None:
+            return events
+        diagnoses = self._diagnoses.draw_events(
+            generator, subjects.diagnoses, subjects.subject_ids, subjects.prediction_times
+        )
+        return pl.concat([events, diagnoses], how="diagonal")
+
+    def _draw_measurements(self, generator: np.random.Generator, subjects: Subjects) -> pl.DataFrame:
         variant = self._variant
         levels = subjects.latents[:, :LEVEL_COUNT] @ self._level_loadings.T
         trends = subjects.latents[:, LEVEL_COUNT:] @ self._trend_loadings.T
