@@ -112,3 +112,85 @@ class WrongOutput(Plain):
 class WrongInput(Plain):
     def forward(self, features):
         return self.input(features)
+
+
+class SequenceFirst(nn.Module):
+    def __init__(self, code_count, channel_count):
+        super().__init__()
+        self.recurrence = nn.GRU(channel_count, 8)
+
+    def forward(self, features):
+        return self.recurrence(features)[0].mean(1)
+
+
+class BatchCentered(Plain):
+    def forward(self, features):
+        return super().forward(features - features.mean(0))
+
+
+class RowPositions(Plain):
+    """A positional encoding on the wrong dimension."""
+
+    def forward(self, features):
+        return super().forward(features) + 0.01 * torch.arange(len(features)).sin()[:, None]
+
+
+class GatedBatchMean(Plain):
+    """Mixes rows only once its gate has been trained."""
+
+    def __init__(self, code_count, channel_count):
+        super().__init__(code_count, channel_count)
+        self.gate = nn.Parameter(torch.zeros(8))
+
+    def forward(self, features):
+        hidden = super().forward(features)
+        return hidden + self.gate * hidden.mean(0)
+
+
+class PermanentDropout(Plain):
+    def forward(self, features):
+        return nn.functional.dropout(super().forward(features), 0.1)
+
+
+class Squeezing(Plain):
+    def forward(self, features):
+        return super().forward(features).squeeze()
+
+
+class MeanOverPresentCodes(Plain):
+    def forward(self, features):
+        present_count = features.ne(0).any(2).sum(1)
+        return super().forward(features / present_count[:, None, None])
+
+
+class RootOfZero(Plain):
+    def forward(self, features):
+        return (features.flatten(1) @ self.input.weight.T).square().sqrt()
+
+
+class LateLayer(Plain):
+    def forward(self, features):
+        if isinstance(self.middle, nn.Identity):
+            self.middle = nn.Linear(8, 8)
+        return super().forward(features)
+
+
+class WithMaximumNorm(Plain):
+    def __init__(self, code_count, channel_count):
+        super().__init__(code_count, channel_count)
+        self.table = nn.Embedding(2, 8, max_norm=0.5)
+
+    def forward(self, features):
+        return super().forward(features.mul_(2)) + self.table(features[:, 0, -1].gt(0).long())
+
+
+class Flattening(Plain):
+    """Moves its parameters into one buffer unless they are there, as `flatten_parameters` does on CUDA."""
+
+    buffer = torch.empty(0)
+
+    def forward(self, features):
+        if self.input.weight.data_ptr() != self.buffer.data_ptr():
+            self.buffer = nn.utils.parameters_to_vector(self.parameters()).detach()
+            nn.utils.vector_to_parameters(self.buffer, self.parameters())
+        return super().forward(features)

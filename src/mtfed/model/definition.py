@@ -9,6 +9,7 @@ from mtfed.codec import Model, create_initial_model
 from mtfed.data.schema import read_features
 from mtfed.model.architectures import BUILTIN_DIMENSIONS
 from mtfed.model.encoder import Encoder
+from mtfed.model.encoder_checks import check_initial_encoder
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import Definition, Layout
@@ -56,7 +57,9 @@ def create_definition(
         constants=constants if is_embedded else b"",
     )
     if has_initial_snapshot:
-        return definition, create_initial_snapshot(encoder)
+        model = create_initial_snapshot(encoder)
+        check_initial_encoder(definition, model.encoder)
+        return definition, model
     return definition, create_initial_model(encoder.layout, configuration.seed)
 
 

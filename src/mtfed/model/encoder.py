@@ -12,6 +12,7 @@ from torch import Tensor, nn
 
 from mtfed.data.features import CHANNEL_COUNT, VALUE_LIMIT
 from mtfed.model.architectures import BUILTIN_DIMENSIONS, BuiltinEncoder
+from mtfed.model.device import select_device
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.definition import Definition, Layout, TensorSpec
 from mtfed.protocol.errors import ConfigurationError
@@ -29,6 +30,7 @@ class Encoder:
 
     def __init__(self, name: str, code_count: int, *, seed: int = 0) -> None:
         self.device = _CPU
+        self._bound_views: list[tuple[nn.Parameter, Tensor]] = []
         with seed_generators(seed, _CPU):
             self.module = _create_module(name, code_count)
         self.uses_bfloat16 = any(
@@ -70,9 +72,16 @@ class Encoder:
 
     @contextlib.contextmanager
     def bind(self, values: Tensor, gradients: Tensor | None = None) -> Iterator[None]:
-        """Run the module on `values`: in training mode if `gradients` is given, else without autograd."""
+        """Run the module on `values`: in training mode if `gradients` is given, else without autograd.
+
+        Without `gradients`, `values` stays unchanged even if the module writes to its parameters, as
+        `nn.Embedding(max_norm=...)` does.
+        """
+        if gradients is None and not isinstance(self.module, BuiltinEncoder):
+            values = values.clone()
         parameters = self.parameters.values()
-        for parameter, view in zip(parameters, self.split_vector(values), strict=True):
+        self._bound_views = list(zip(parameters, self.split_vector(values), strict=True))
+        for parameter, view in self._bound_views:
             parameter.data = view
         if gradients is not None:
             for parameter, view in zip(parameters, self.split_vector(gradients), strict=True):
@@ -82,6 +91,7 @@ class Encoder:
             with torch.set_grad_enabled(gradients is not None):
                 yield
         finally:
+            self._bound_views = []
             placeholder = values.new_zeros(())
             for parameter in parameters:
                 parameter.grad = None
@@ -89,10 +99,19 @@ class Encoder:
 
     def embed(self, features: Tensor) -> Tensor:
         """Map `[row_count, code_count, CHANNEL_COUNT]` to float32 `[row_count, embedding_size]`."""
-        if not self.uses_bfloat16:
-            return cast(Tensor, self.module(features))
-        with torch.autocast(self.device.type, dtype=torch.bfloat16):
-            return cast(Tensor, self.module(features)).float()
+        if self.uses_bfloat16:
+            with torch.autocast(self.device.type, dtype=torch.bfloat16):
+                embeddings = cast(Tensor, self.module(features)).float()
+        else:
+            embeddings = self.module(features)
+        self._restore_views()
+        return embeddings
+
+    def _restore_views(self) -> None:
+        """Move back each parameter that the module gave new storage, as `flatten_parameters` does on CUDA."""
+        for parameter, view in self._bound_views:
+            if parameter.data_ptr() != view.data_ptr():
+                parameter.data = view.copy_(parameter.data)
 
     def _probe_module(self, name: str, code_count: int) -> int:
         """Run one training batch, refuse constants that it changes, and return the embedding size."""
@@ -104,6 +123,17 @@ class Encoder:
                 output = self.embed(VALUE_LIMIT * torch.rand(shape))
         except Exception as error:
             raise ConfigurationError(f"encoder {name!r} fails on a float32 input {shape}: {error}") from error
+        known_ids = {id(value) for value in self.parameters.values()}
+        new_names = [
+            key
+            for key, value in self.module.named_parameters()
+            if value.requires_grad and id(value) not in known_ids
+        ]
+        if new_names:
+            raise ConfigurationError(
+                f"encoder {name!r} creates {', '.join(new_names)} in forward, too late to train them; "
+                "create every parameter in __init__"
+            )
         changed_names = [
             key
             for key, value in self.get_constants().items()
@@ -139,7 +169,7 @@ def load_encoder(definition: Definition, *, device: str = "auto") -> Encoder:
             f"({', '.join(constants) or 'none'}) have hash {constants_hash} here, but "
             f"{definition.constants_hash} in the federation; install the federation's version of the encoder"
         )
-    encoder.device = _select_device(device)
+    encoder.device = select_device(device)
     encoder.module.to(encoder.device)
     return encoder
 
@@ -153,15 +183,6 @@ def seed_generators(seed: int, device: torch.device) -> Iterator[None]:
         if is_cuda:
             torch.cuda.default_generators[device.index].manual_seed(seed)
         yield
-
-
-def _select_device(name: str) -> torch.device:
-    if name == "auto":
-        name = "cuda" if torch.cuda.is_available() else "cpu"
-    try:
-        return torch.empty(0, device=name).device
-    except (RuntimeError, AssertionError, ImportError) as error:
-        raise ConfigurationError(f"device {name!r} is not available: {error}") from error
 
 
 def _create_module(name: str, code_count: int) -> nn.Module:

@@ -71,6 +71,8 @@ async def check_site(state_directory: Path) -> AsyncIterator[CheckResult]:
         yield _check_disk(state, federation.definition)
         for result in await asyncio.to_thread(list, check_data(state, federation)):
             yield result
+        for result in await asyncio.to_thread(list, _check_device(state)):
+            yield result
 
 
 def _check_connection(egress: Egress, url: str) -> Iterator[CheckResult]:
@@ -182,6 +184,14 @@ async def _measure_kilobits_per_second(client: SiteClient, *, is_uplink: bool) -
         if seconds >= 1:
             break
     return size / 125 / seconds
+
+
+def _check_device(state: SiteState) -> Iterator[CheckResult]:
+    from mtfed.model.device import get_cpu_fallback_reason  # Imports PyTorch.
+
+    if state.read_configuration().resources.device == "auto" and (reason := get_cpu_fallback_reason()):
+        fix = 'install a PyTorch build that supports the GPU, or set device = "cpu" in site.toml'
+        yield CheckResult("device", "warning", f"the site trains on the CPU, because {reason}", fix)
 
 
 def _check_disk(state: SiteState, definition: Definition) -> CheckResult:

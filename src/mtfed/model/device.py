@@ -1,0 +1,41 @@
+"""Choosing the device on which an encoder runs."""
+
+import logging
+
+import torch
+
+from mtfed.protocol.errors import ConfigurationError
+
+_logger = logging.getLogger(__name__)
+
+
+def select_device(name: str) -> torch.device:
+    """Return the device `name`, or raise `ConfigurationError`. "auto" is a working GPU, or else the CPU."""
+    if name != "auto":
+        return _probe_device(name)
+    if reason := get_cpu_fallback_reason():
+        _logger.warning("using the CPU, because %s", reason)
+    return _probe_device("cuda" if torch.cuda.is_available() and not reason else "cpu")
+
+
+def get_cpu_fallback_reason() -> str | None:
+    """Return why "auto" selects the CPU although the machine has a GPU, if it does."""
+    if torch.cuda.is_available():
+        try:
+            _probe_device("cuda")
+        except ConfigurationError as error:
+            return str(error)
+    return None
+
+
+def _probe_device(name: str) -> torch.device:
+    """Run kernels, because an allocation succeeds even on a GPU that the PyTorch build does not support."""
+    try:
+        matrix = torch.ones(2, 2, device=name)
+        (matrix @ matrix).sum().item()
+    except (RuntimeError, AssertionError, ImportError) as error:
+        summary = str(error).strip().partition("\n")[0]
+        raise ConfigurationError(
+            f"device {name!r} is not available to PyTorch {torch.__version__}: {summary}"
+        ) from error
+    return matrix.device
