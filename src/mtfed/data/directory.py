@@ -14,6 +14,8 @@ CODES_FILE = "metadata/codes.parquet"
 METADATA_FILE = "metadata/dataset.json"
 IDENTIFIERS_FILE = "metadata/subject_identifiers.parquet"
 """Not part of MEDS: the original identifier of each `subject_id`, written by `mtfed data import`."""
+MAPPING_FILE = "metadata/code_mapping.csv"
+"""Not part of MEDS: the hospital's mapping of its local codes and units to the schema."""
 
 TRAIN_SPLIT = "train"
 TUNING_SPLIT = "tuning"
@@ -72,10 +74,9 @@ def select_labelled_tasks(directory: Path, tasks: Iterable[str]) -> list[str]:
 
 
 def compute_fingerprint(directory: Path) -> str:
-    """Hash the name, size and modification time of each event, label and split file."""
+    """Hash the name, size and modification time of each event, label, split and mapping file."""
     paths = list_event_files(directory) + list_parquet_files(directory / LABELS_DIRECTORY)
-    if (directory / SPLITS_FILE).exists():
-        paths.append(directory / SPLITS_FILE)
+    paths += [directory / name for name in (SPLITS_FILE, MAPPING_FILE) if (directory / name).exists()]
     entries = []
     for path in paths:
         status = path.stat()

@@ -2,12 +2,12 @@
 
 import csv
 import io
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from mtfed.data.csv_input.conventions import ConventionResolver, Conventions, Readings
 from mtfed.data.csv_input.numbers import DECIMAL_MARKS, parse_number
-from mtfed.data.csv_input.table import MISSING_MARKERS, open_table
+from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, open_table
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 from mtfed.storage.files import write_atomically
@@ -23,35 +23,58 @@ _CONVENTIONS = Conventions(
 _ESCAPED_PREFIXES = ("=", "+", "-", "@", "'")
 
 
+class NumberColumns:
+    """The numeric cells of a small table, which share one decimal mark."""
+
+    def __init__(self, table: CsvTable) -> None:
+        self._path = table.path
+        self._resolver = ConventionResolver(table, _CONVENTIONS)
+        self._rows: dict[int, list[Readings[float]]] = {}
+
+    def add_row(self, line_number: int, cells: Mapping[str, str]) -> None:
+        self._rows[line_number] = [parse_number(cell) for cell in cells.values()]
+        for (column, cell), readings in zip(cells.items(), self._rows[line_number], strict=True):
+            if readings == (None, None) and cell.lower() not in MISSING_MARKERS:
+                raise DataError(f"{self._path}, line {line_number}: {column} {cell!r} is not a finite number")
+            self._resolver.observe_cell(line_number, cell, readings)
+
+    def resolve_rows(self) -> dict[int, list[float | None]]:
+        """Return the numbers by line number. An empty cell gives None."""
+        index = self._resolver.resolve_index()
+        return {
+            line_number: [
+                readings[1 - index] if readings[index] is None else readings[index] for readings in row
+            ]
+            for line_number, row in self._rows.items()
+        }
+
+
+def unescape_code(cell: str) -> str:
+    """Remove the apostrophe that stops a spreadsheet from evaluating `cell`."""
+    return cell[1:] if cell.startswith("'") and cell[1:].startswith(_ESCAPED_PREFIXES) else cell
+
+
 def read_features(path: Path) -> tuple[FeatureSpec, ...]:
     """Read features.csv, or raise `DataError`. The row order is the model's feature order."""
-    rows: dict[str, tuple[int, list[Readings[float]]]] = {}
+    line_numbers: dict[str, int] = {}
     with open_table(path, COLUMNS) as (table, _):
-        resolver = ConventionResolver(table, _CONVENTIONS)
-        for line_number, (code, *cells) in table.iterate_rows(COLUMNS):
-            location = f"{path}, line {line_number}"
-            if code.startswith("'") and code[1:].startswith(_ESCAPED_PREFIXES):
-                code = code[1:]
+        numbers = NumberColumns(table)
+        for line_number, (cell, *cells) in table.iterate_rows(COLUMNS):
+            code, location = unescape_code(cell), f"{path}, line {line_number}"
             if not code:
                 raise DataError(f"{location}: the code is empty")
-            if code in rows:
-                raise DataError(f"{location}: code {code!r} is already on line {rows[code][0]}")
-            if len(rows) == MAXIMUM_CODE_COUNT:
+            if code in line_numbers:
+                raise DataError(f"{location}: code {code!r} is already on line {line_numbers[code]}")
+            if len(line_numbers) == MAXIMUM_CODE_COUNT:
                 raise DataError(f"{path} has more than {MAXIMUM_CODE_COUNT} codes")
-            numbers = [parse_number(cell) for cell in cells]
-            for column, cell, readings in zip(COLUMNS[1:], cells, numbers, strict=True):
-                if readings == (None, None) and cell.lower() not in MISSING_MARKERS:
-                    raise DataError(f"{location}: {column} {cell!r} is not a finite number")
-                resolver.observe_cell(line_number, cell, readings)
-            rows[code] = line_number, numbers
-    if not rows:
+            numbers.add_row(line_number, dict(zip(COLUMNS[1:], cells, strict=True)))
+            line_numbers[code] = line_number
+    if not line_numbers:
         raise DataError(f"{path} lists no code")
-    index = resolver.resolve_index()
+    scalings = numbers.resolve_rows()
     features = []
-    for code, (line_number, numbers) in rows.items():
-        mean, std = (
-            readings[1 - index] if readings[index] is None else readings[index] for readings in numbers
-        )
+    for code, line_number in line_numbers.items():
+        mean, std = scalings[line_number]
         if (mean is None) != (std is None) or (std is not None and std <= 0):
             raise DataError(
                 f"{path}, line {line_number}: code {code!r} has mean {mean} and std {std}; "

@@ -1,0 +1,98 @@
+"""Reading code_mapping.csv, which maps a hospital's local codes and units to the schema."""
+
+import unicodedata
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from mtfed.data.csv_input.table import open_table
+from mtfed.data.directory import MAPPING_FILE
+from mtfed.data.schema import NumberColumns, unescape_code
+from mtfed.protocol.errors import DataError
+
+_REQUIRED_COLUMNS = ("local_code", "code")
+_OPTIONAL_COLUMNS = ("unit", "factor", "offset", "verified", "comment")
+_BOOLEANS = {"yes": True, "true": True, "1": True, "no": False, "false": False, "0": False, "": False}
+
+
+@dataclass(frozen=True, kw_only=True)
+class MappingRule:
+    """The schema's value is `local value * factor + offset`."""
+
+    code: str | None
+    """The schema's code. None discards the events."""
+    factor: float = 1.0
+    offset: float = 0.0
+    is_verified: bool = False
+    """Whether the hospital confirms its data for `code`, which exempts the code from the inspection."""
+
+
+@dataclass(frozen=True)
+class CodeMapping:
+    rules: Mapping[tuple[str, str], Mapping[str, MappingRule]] = field(default_factory=dict)
+    """By normalized local code and unit, then by the local code's spelling. An empty unit is any unit."""
+
+    def find_rule(self, local_code: str, unit: str | None = None) -> MappingRule | None:
+        """Return the rule for `local_code` in `unit`, or else its rule without a unit, or else None.
+
+        Letter case is ignored, unless two rules differ only in it.
+        """
+        for unit_key in (normalize_unit(unit or ""), ""):
+            spellings = self.rules.get((normalize_code(local_code), unit_key), {})
+            if len(spellings) == 1:
+                return next(iter(spellings.values()))
+            if rule := spellings.get(local_code.strip()):
+                return rule
+        return None
+
+    def list_rules(self) -> list[MappingRule]:
+        return [rule for spellings in self.rules.values() for rule in spellings.values()]
+
+
+def normalize_code(code: str) -> str:
+    return code.strip().casefold()
+
+
+def normalize_unit(unit: str) -> str:
+    """Make units equal that differ only in letter case, spaces or the spelling of the prefix micro."""
+    return "".join(unicodedata.normalize("NFKC", unit).casefold().replace("\u03bc", "u").split())
+
+
+def read_directory_mapping(directory: Path) -> CodeMapping:
+    """Read the mapping of the MEDS `directory`. The result is empty without a mapping file."""
+    path = directory / MAPPING_FILE
+    return read_mapping(path) if path.exists() else CodeMapping()
+
+
+def read_mapping(path: Path) -> CodeMapping:
+    """Read a mapping file, or raise `DataError`."""
+    with open_table(path, _REQUIRED_COLUMNS) as (table, _):
+        indexes = {name: table.find_column(name) for name in (*_REQUIRED_COLUMNS, *_OPTIONAL_COLUMNS)}
+        for index, name in enumerate(table.header):
+            if name.strip() and index not in indexes.values():
+                raise DataError(f"{path} has the unknown column {name!r}; it may have {', '.join(indexes)}")
+        columns = [name for name, index in indexes.items() if index is not None]
+        rows = {line: dict(zip(columns, cells, strict=True)) for line, cells in table.iterate_rows(columns)}
+        numbers = NumberColumns(table)
+        for line_number, row in rows.items():
+            numbers.add_row(line_number, {name: row.get(name, "") for name in ("factor", "offset")})
+    rules: dict[tuple[str, str], dict[str, MappingRule]] = {}
+    for line_number, (factor, offset) in numbers.resolve_rows().items():
+        row, location = rows[line_number], f"{path}, line {line_number}"
+        local_code, verified = unescape_code(row["local_code"]), row.get("verified", "").lower()
+        if not local_code:
+            raise DataError(f"{location}: local_code is empty")
+        if factor == 0:
+            raise DataError(f"{location}: factor is 0; leave it empty for values that need no conversion")
+        if verified not in _BOOLEANS:
+            raise DataError(f"{location}: verified is {row['verified']!r}; it must be yes, no or empty")
+        rule = MappingRule(
+            code=unescape_code(row["code"]) or None,
+            factor=factor or 1.0,
+            offset=offset or 0.0,
+            is_verified=_BOOLEANS[verified],
+        )
+        spellings = rules.setdefault((normalize_code(local_code), normalize_unit(row.get("unit", ""))), {})
+        if spellings.setdefault(local_code, rule) != rule:
+            raise DataError(f"{location}: an earlier line maps {local_code!r} in the same unit differently")
+    return CodeMapping(rules)
