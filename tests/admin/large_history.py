@@ -6,9 +6,10 @@ from mtfed.protocol.admin_api import ClusterStatus, ReplicaStatus, SiteStatus
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import BlobKind, ReplicaAddress
 from mtfed.protocol.errors import RefusalReason
-from mtfed.protocol.learning import LearningState, MetricSummary, TaskSettings
+from mtfed.protocol.learning import LearningState, TaskSettings
 from mtfed.protocol.manifest import HeadRecord, IncludedUpdate, Manifest, Refusal, RoundResult
 from mtfed.protocol.settings import Settings
+from mtfed.protocol.validation import MetricSummary
 from tests.support.records import DIGEST, create_receipt, create_version_record
 
 LATEST_VERSION = 52_560

@@ -13,9 +13,10 @@ from mtfed.codec import apply_step, hash_model
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.definition import Layout, TensorSpec
 from mtfed.protocol.errors import FormatError, RefusalReason, RoundRefusedError
-from mtfed.protocol.learning import AggregationSettings, TaskReport, TaskSettings, ValidationMetrics
+from mtfed.protocol.learning import AggregationSettings, TaskReport, TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.settings import Settings
+from mtfed.protocol.validation import SUM_NAMES, ValidationReport
 from tests.aggregation.federation import (
     DEFINITION,
     LAYOUT,
@@ -217,10 +218,9 @@ def test_extreme_valid_updates_always_commit_a_finite_version_and_a_valid_manife
     for site_id in SITE_IDS:
         magnitudes = [0, 1e-44, 1e-20, MAXIMUM_DELTA_NORM / 200]
         value = magnitudes[seed] if seed < len(magnitudes) else generator.choice(magnitudes)
-        metrics = ValidationMetrics(
-            row_count=generator.choice([1, 10**12]), r2=-1e30, mean_absolute_error=1e30
-        )
-        report = TaskReport(squared_gradient_norm=generator.choice([0, 5e-324, 1e30]), metrics=metrics)
+        sums = {name: generator.choice([-1e30, 0, 5e-324, 1e30]) for name in SUM_NAMES}
+        validation = ValidationReport(subject_count=generator.choice([1, 10**12]), is_perturbed=True, **sums)
+        report = TaskReport(squared_gradient_norm=generator.choice([0, 5e-324, 1e30]), validation=validation)
         tasks = plan.members[site_id].label_counts
         payloads[site_id] = federation.create_payload(
             plan,

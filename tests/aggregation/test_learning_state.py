@@ -1,10 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.metrics import summarize_metrics
 from mtfed.aggregation.normalization import MAXIMUM_LOSS_SCALE, MINIMUM_LOSS_SCALE, compute_loss_scales
 from mtfed.aggregation.planning import create_assignment
-from mtfed.protocol.learning import LearningState, TaskReport, ValidationMetrics
+from mtfed.protocol.learning import LearningState, TaskReport
 from tests.aggregation.federation import DEFINITION, RARE_SITE_IDS, SITE_IDS, Federation
 
 
@@ -42,17 +41,3 @@ def test_a_task_without_a_positive_report_keeps_its_loss_scale():
     plan = replace(Federation().plan_round(), learning_state=LearningState(loss_scales={"rare": 2.0}))
     assert compute_loss_scales(plan, create_reports(1.0, 0.0)) == {"common": 1.0, "rare": 2.0}
     assert compute_loss_scales(plan, {}) == {"common": 1.0, "rare": 2.0}
-
-
-def test_metric_summaries_weight_by_capped_row_count_and_skip_suppressed_values():
-    site_metrics = [
-        ValidationMetrics(row_count=100, auroc=0.9),
-        ValidationMetrics(row_count=100, auroc=0.7),
-        ValidationMetrics(row_count=10**9, auroc=0.6),
-        ValidationMetrics(row_count=12),
-        None,
-    ]
-    reports = [TaskReport(squared_gradient_norm=1, metrics=metrics) for metrics in site_metrics]
-    ((name, summary),) = summarize_metrics(reports, count_cap_factor=2).items()
-    assert (name, summary.site_count) == ("auroc", 3)
-    assert (summary.mean, summary.percentile_10, summary.percentile_90) == pytest.approx((0.7, 0.62, 0.86))

@@ -8,8 +8,9 @@ import pytest
 
 from mtfed.aggregation.updates import get_maximum_update_size, validate_update
 from mtfed.protocol.errors import ErrorCode, RequestError
-from mtfed.protocol.learning import TaskReport, TaskSettings, ValidationMetrics
+from mtfed.protocol.learning import TaskReport, TaskSettings
 from mtfed.protocol.settings import CodecSettings, Settings
+from mtfed.protocol.validation import SUM_NAMES, ValidationReport
 from tests.aggregation.federation import DEFINITION, LAYOUT, SITE_IDS, TASKS, UNCOMPRESSED, Federation
 
 SITE_ID = SITE_IDS[0]
@@ -45,10 +46,8 @@ def test_the_size_limit_allows_the_longest_names_and_every_metric(bits):
     settings = Settings(tasks={task: TaskSettings(type="binary")}, codec=CodecSettings(uplink_bits=bits))
     federation = Federation(settings, {site_id: {task: 1}})
     plan = federation.plan_round()
-    metrics = ValidationMetrics(
-        **dict.fromkeys(ValidationMetrics.__struct_fields__, 0.5) | {"row_count": 10**12}
-    )
-    reports = {task: TaskReport(squared_gradient_norm=1.0, metrics=metrics)}
+    validation = ValidationReport(subject_count=10**12, is_perturbed=True, **dict.fromkeys(SUM_NAMES, 0.5))
+    reports = {task: TaskReport(squared_gradient_norm=1.0, validation=validation)}
     payload = federation.create_payload(plan, site_id, reports=reports)
     assert len(payload) <= get_maximum_update_size(DEFINITION, plan, site_id)
 

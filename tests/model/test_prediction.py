@@ -16,7 +16,7 @@ from msgspec.structs import replace
 import mtfed
 from mtfed.codec import hash_model
 from mtfed.model.export import export_model, load_export
-from mtfed.model.metrics import compute_metrics
+from mtfed.model.task_types import create_task_type
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, read_toml
 from mtfed.protocol.errors import ConfigurationError, DataError, FormatError, VerificationError
@@ -149,7 +149,9 @@ def test_predict_writes_the_closed_schema_of_meds_evaluation(export_directory, s
     model = mtfed.load_model(export_directory)
     expected = model.evaluate(small_cohort / "test", tasks=["mortality", "length_of_stay"])
     probabilities, targets = table["predicted_boolean_probability"], table["boolean_value"].cast(pl.Float32)
-    actual = compute_metrics(probabilities.to_numpy(), targets.to_numpy(), model.tasks["mortality"])
+    actual = create_task_type(model.tasks["mortality"]).compute_metrics(
+        probabilities.to_numpy(), targets.to_numpy()
+    )
     assert actual.auroc == pytest.approx(expected["mortality"].auroc, abs=1e-4)
     days = pl.read_parquet(tmp_path / "predictions.parquet").filter(task="length_of_stay")
     error = (days["prediction"] - days["label"]).abs().mean()

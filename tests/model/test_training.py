@@ -5,6 +5,7 @@ import sys
 import numpy as np
 import pytest
 
+from mtfed.aggregation.metrics import summarize_reports
 from mtfed.codec import Model, get_maximum_delta_size, hash_model
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.definition import build_layout
@@ -12,7 +13,6 @@ from mtfed.model.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs, evaluate_model
 from mtfed.model.sampling import draw_sample
 from mtfed.model.training import LocalTrainer
-from mtfed.protocol.base import encode
 from tests.model.training_setup import (
     TASKS,
     create_dataset,
@@ -135,8 +135,8 @@ def test_reports_describe_the_base_version(trained):
     reports = trainer.train(model, create_directive()).reports
     expected = evaluate_model(definition, model, TASKS, create_site_dataset().validation)
     for name, report in reports.items():
-        assert report.metrics.auroc == pytest.approx(expected[name].auroc)
-        assert report.metrics.r2 == pytest.approx(expected[name].r2)
+        summary = summarize_reports(TASKS[name], [report.validation])
+        assert (summary.auroc, summary.r2) == pytest.approx((expected[name].auroc, expected[name].r2))
         assert report.correlations.keys() == TASKS.keys() - {name}
 
 
@@ -150,16 +150,15 @@ def test_correlations_are_those_of_the_heads_outputs(trained):
 def test_metrics_can_be_turned_off_without_changing_the_deltas(trained):
     _, trainer, model = trained
     result = trainer.train(model, create_directive(), reports_metrics=False)
-    assert all(report.metrics is None and not report.correlations for report in result.reports.values())
+    assert all(report.validation is None and not report.correlations for report in result.reports.values())
     assert np.array_equal(result.encoder_delta, trainer.train(model, create_directive()).encoder_delta)
 
 
-def test_reports_over_ten_rows_are_suppressed(trained):
+def test_correlations_over_ten_rows_are_suppressed(trained):
     definition, _, model = trained
     trainer = LocalTrainer(definition, SiteDataset.split_at(create_dataset(20), 10))
     reports = trainer.train(model, create_directive()).reports
-    assert all(report.metrics is None and not report.correlations for report in reports.values())
-    assert b"row_count" not in encode(reports)
+    assert reports and not any(report.correlations for report in reports.values())
 
 
 def test_an_anchor_keeps_a_stale_heads_outputs(trained):

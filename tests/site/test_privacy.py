@@ -75,6 +75,7 @@ def test_no_outbound_field_is_free_text():
     text_paths = {path for path, kind in list_outbound_fields() if isinstance(kind, msgspec.inspect.StrType)}
     assert all(path.endswith(("site_id", "[task]", "_hash", "digest")) for path in text_paths)
     scalar_kinds = {
+        "BoolType",
         "BytesType",
         "MemoryViewType",
         "StrType",
@@ -141,7 +142,7 @@ async def test_the_policy_holds_when_the_coordinator_asks_for_more(start_federat
     await federation.wait_for_version(1)
 
     (update,) = list_sent_updates(federation)
-    assert list(update.heads) == ["sepsis"] and update.heads["sepsis"].report.metrics is None
+    assert list(update.heads) == ["sepsis"] and update.heads["sepsis"].report.validation is None
     assert list((await federation.admin.get_status()).sites[0].label_counts) == ["sepsis"]
 
 
@@ -256,7 +257,7 @@ async def test_a_dry_run_shows_a_value_for_every_reported_field(start_federation
     preview, _ = await perform_dry_run((await federation.enroll(registers_tasks=False)).directory)
     report = preview.heads["sepsis"].report
     assert report.squared_gradient_norm > 0 and list(report.correlations) == ["mortality"]
-    assert report.metrics.auroc != 0.5
+    assert report.validation.is_perturbed and report.validation.label_sum % 1 != 0
 
 
 def test_the_log_is_bounded_and_survives_a_truncated_line(tmp_path):

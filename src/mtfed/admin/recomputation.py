@@ -89,5 +89,5 @@ def _check_summaries(
 
 def _keep_exact_fields(manifest: Manifest) -> Manifest:
     """Clear the fields whose last bits depend on the CPU's `exp`, `log` and vectorized sums."""
-    heads = {task: replace(head, metrics={}) for task, head in manifest.heads.items()}
+    heads = {task: replace(head, metrics={}, parent_validation=None) for task, head in manifest.heads.items()}
     return replace(manifest, heads=heads, learning_state=LearningState())

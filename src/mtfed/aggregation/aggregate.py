@@ -7,8 +7,11 @@ are bit-exact on any CPU. `exp`, `log` and vectorized sums affect only the learn
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from mtfed.aggregation.affinity import update_affinity
 from mtfed.aggregation.heads import add_head_decay, aggregate_head
+from mtfed.aggregation.metrics import summarize_validation
 from mtfed.aggregation.normalization import compute_loss_scales
 from mtfed.aggregation.optimizer import apply_momentum, decay_unquantized_matrices
 from mtfed.aggregation.planning import compute_quorums
@@ -125,6 +128,7 @@ def aggregate_round(
     )
     del encoder_delta  # Frees one model-sized array before `apply_step` allocates the next.
     model = apply_step(layout, parent, step, thread_count=thread_count)
+    validation, _ = summarize_validation(plan, head_updates, {})
     manifest = Manifest(
         epoch=plan.epoch,
         version=plan.base_version + 1,
@@ -138,7 +142,10 @@ def aggregate_round(
         settings=plan.settings,
         encoder_quorum=plan.quorums.encoder,
         updates=updates,
-        heads={task: record for task, (record, _) in heads.items()},
+        heads={
+            task: replace(record, parent_validation=validation.get(task))
+            for task, (record, _) in heads.items()
+        },
         learning_state=_advance_learning_state(plan, head_updates),
     )
     return Aggregate(manifest=manifest, step=step, model=model, optimizer_state=next_optimizer_state)

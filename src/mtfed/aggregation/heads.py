@@ -5,7 +5,6 @@ from collections.abc import Mapping
 import numpy as np
 
 from mtfed.aggregation.affinity import select_lending_tasks
-from mtfed.aggregation.metrics import summarize_metrics
 from mtfed.aggregation.updates import measure_head_norm, parse_head_delta
 from mtfed.aggregation.weights import compute_clipped_weights
 from mtfed.codec import Vector
@@ -21,16 +20,12 @@ def aggregate_head(
     settings = plan.settings.aggregation
     quorum = plan.quorums.heads[task]
     site_ids = sorted(updates)
-    metrics = summarize_metrics(
-        (updates[site_id].report for site_id in site_ids), count_cap_factor=settings.count_cap_factor
-    )
     if len(updates) < quorum:
         stale_record = HeadRecord(
             quorum=quorum,
             is_stale=True,
             changed_version=parent.changed_version if parent else 0,
             withheld_sites=tuple(site_ids),
-            metrics=metrics,
         )
         return stale_record, None
 
@@ -50,7 +45,6 @@ def aggregate_head(
         changed_version=plan.base_version + 1,
         site_weights=weights,
         lending_tasks=lending_tasks if plan.settings.training.lending_strength else (),
-        metrics=metrics,
     )
     return record, mean_delta.astype(np.float32)
 

@@ -1,30 +1,186 @@
-"""Summaries of the validation metrics that sites report."""
+"""Alliance-wide validation metrics from the sites' additive reports. See journal/validation-reports.md."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Collection, Mapping
 
 import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
 
-from mtfed.aggregation.weights import compute_median_bound
-from mtfed.protocol.learning import MetricSummary, TaskReport, ValidationMetrics
+from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.rounds import HeadUpdate, RoundPlan
+from mtfed.protocol.validation import SUM_NAMES, ValidationReport, ValidationSummary
 
-METRIC_NAMES = tuple(name for name in ValidationMetrics.__struct_fields__ if name != "row_count")
+ValidationState = dict[str, dict[str, ValidationReport]]
+"""The latest report by task and site. It belongs in the server's state, because sites read manifests."""
+
+_COUNT_CAP_FACTOR = 10
+_OUTLIER_FACTOR = 2.0
+_MINIMUM_OUTLIER_DEVIATION = 5.0
+"""A deviation of a sum that one or two subjects can cause is never an outlier."""
+_MAXIMUM_MEAN = 1000.0
+"""It is above any correct report's sum per subject, and keeps the arithmetic on faulty reports finite."""
+_MINIMUM_DENOMINATOR = 1e-6
+_MAXIMUM_METRIC = 1e30
+_MAXIMUM_SUBJECT_COUNT = 10**12
 
 
-def summarize_metrics(reports: Iterable[TaskReport], *, count_cap_factor: float) -> dict[str, MetricSummary]:
-    """Summarize each metric that at least one site reported. Row counts are capped like label counts."""
-    site_metrics = [report.metrics for report in reports if report.metrics is not None]
-    summaries = {}
-    for name in METRIC_NAMES:
-        reported = [metrics for metrics in site_metrics if getattr(metrics, name) is not None]
-        if not reported:
-            continue
-        values = np.array([getattr(metrics, name) for metrics in reported])
-        row_counts = [metrics.row_count for metrics in reported]
-        weights = np.minimum(row_counts, compute_median_bound(row_counts, count_cap_factor))
-        statistics = [np.average(values, weights=weights), *np.percentile(values, [10, 90])]
-        # Rounding must not take a statistic outside the range that the manifest's decoder accepts.
-        mean, percentile_10, percentile_90 = np.clip(statistics, values.min(), values.max()).tolist()
-        summaries[name] = MetricSummary(
-            site_count=len(reported), mean=mean, percentile_10=percentile_10, percentile_90=percentile_90
+def summarize_validation(
+    plan: RoundPlan, head_updates: Mapping[str, Mapping[str, HeadUpdate]], state: ValidationState
+) -> tuple[dict[str, ValidationSummary], ValidationState]:
+    """Return the base version's metrics by task, and the next state. `head_updates` is by task and site.
+
+    An absent member's sums are imputed from `state`, so that every version is scored on the same
+    subjects. An empty `state` is valid: it loses only that imputation.
+    """
+    summaries, next_state = {}, {}
+    for task, settings in plan.settings.tasks.items():
+        updates = head_updates.get(task, {})
+        reports = {
+            site_id: report for site_id in sorted(updates) if (report := updates[site_id].report.validation)
+        }
+        previous_reports = {
+            site_id: report
+            for site_id, report in sorted(state.get(task, {}).items())
+            if site_id in plan.members
+            and task in plan.members[site_id].label_counts
+            and (site_id in reports or site_id not in updates)
+        }
+        imputed_reports = impute_reports(reports, previous_reports)
+        next_state[task] = reports | imputed_reports
+        if reports:
+            summaries[task] = summarize_reports(settings, reports.values(), imputed_reports.values())
+    return summaries, next_state
+
+
+def impute_reports(
+    reports: Mapping[str, ValidationReport], previous_reports: Mapping[str, ValidationReport]
+) -> dict[str, ValidationReport]:
+    """Return each absent site's previous report, changed as those of the sites in both rounds have changed.
+
+    The result is part of the server's state, so it uses only arithmetic that is bit-exact on any CPU.
+    """
+    absent_reports = {
+        site_id: report for site_id, report in previous_reports.items() if site_id not in reports
+    }
+    site_ids = [site_id for site_id in reports if site_id in previous_reports]
+    if not absent_reports or not site_ids:
+        return absent_reports
+    before = _compute_means([previous_reports[site_id] for site_id in site_ids])
+    after = _compute_means([reports[site_id] for site_id in site_ids])
+    changes = {name: after[name] - before[name] for name in ("prediction_sum", "loss_sum", "concordance_sum")}
+    return {
+        site_id: replace(
+            report,
+            **{
+                name: getattr(report, name) + report.subject_count * change
+                for name, change in changes.items()
+            },
         )
-    return summaries
+        for site_id, report in absent_reports.items()
+    }
+
+
+def summarize_reports(
+    task: TaskSettings,
+    reports: Collection[ValidationReport],
+    imputed_reports: Collection[ValidationReport] = (),
+) -> ValidationSummary:
+    """Return the metrics of the pooled sums. `reports` must not be empty."""
+    all_reports = [*reports, *imputed_reports]
+    counts = _cap_subject_counts(all_reports)
+    summary = ValidationSummary(
+        site_count=len(reports),
+        subject_count=min(int(counts.sum()), _MAXIMUM_SUBJECT_COUNT),
+        coverage=float(counts[: len(reports)].sum() / counts.sum()),
+    )
+    add_metrics = {"binary": _add_binary_metrics, "regression": _add_regression_metrics}[task.type]
+    perturbed_counts = counts[[report.is_perturbed for report in all_reports]]
+    return add_metrics(summary, task, _compute_means(all_reports), perturbed_counts)
+
+
+def _cap_subject_counts(reports: Collection[ValidationReport]) -> NDArray[np.float64]:
+    """Cap the subject counts at a multiple of their upper quartile."""
+    counts = np.array([report.subject_count for report in reports], dtype=np.float64)
+    return counts.clip(max=_COUNT_CAP_FACTOR * float(np.quantile(counts, 0.75, method="lower")))
+
+
+def _compute_means(reports: Collection[ValidationReport]) -> dict[str, float]:
+    """Return each sum per subject, over all sites, in arithmetic that is bit-exact on any CPU.
+
+    A site is an outlier if it deviates from the median site by more than `_OUTLIER_FACTOR` times as many
+    standard errors as any other site. Its weight falls with the square of the excess.
+    """
+    weights = _cap_subject_counts(reports)
+    means = np.array(
+        [[getattr(report, name) / report.subject_count for name in SUM_NAMES] for report in reports]
+    )
+    means = means.clip(-_MAXIMUM_MEAN, _MAXIMUM_MEAN)
+    if len(reports) > 2:
+        roots = np.sqrt(weights)[:, None]
+        deviations = np.abs(means - np.median(means, axis=0)) * roots
+        limits = np.maximum(
+            _OUTLIER_FACTOR * np.sort(deviations, axis=0)[-2], _MINIMUM_OUTLIER_DEVIATION / roots
+        )
+        weights = weights * np.square((limits / np.maximum(deviations, limits)).min(axis=1))
+    total_weight = math.fsum(weights.tolist())
+    columns = (means.T * weights).tolist()
+    return {name: math.fsum(column) / total_weight for name, column in zip(SUM_NAMES, columns, strict=True)}
+
+
+def _add_binary_metrics(
+    summary: ValidationSummary,
+    task: TaskSettings,
+    means: Mapping[str, float],
+    perturbed_counts: NDArray[np.float64],
+) -> ValidationSummary:
+    observed, predicted, count = means["label_sum"], means["prediction_sum"], summary.subject_count
+
+    def estimate_label_error(prevalence: float) -> float:
+        """Return the standard error of `observed`. Noise adds to the variance per subject and per site."""
+        variance = max(prevalence * (1 - prevalence), 1 / count)
+        return math.sqrt(variance * (count + perturbed_counts.sum()) + 2 * len(perturbed_counts)) / count
+
+    summary = replace(
+        summary,
+        log_loss=max(means["loss_sum"], 0.0),
+        predicted_over_observed=_compute_ratio(predicted, observed),
+        calibration_z_score=(predicted - observed) / estimate_label_error((predicted + observed) / 2),
+    )
+    if means["pair_sum"] < _MINIMUM_DENOMINATOR:
+        return summary
+    return replace(
+        summary,
+        auroc=min(max(0.5 + means["concordance_sum"] / means["pair_sum"] / 2, 0.0), 1.0),
+        # A positive's rank is about uniform, and a uniform variable has variance 1/12.
+        score_standard_error=estimate_label_error(observed) / math.sqrt(12) / means["pair_sum"],
+    )
+
+
+def _add_regression_metrics(
+    summary: ValidationSummary,
+    task: TaskSettings,
+    means: Mapping[str, float],
+    perturbed_counts: NDArray[np.float64],
+) -> ValidationSummary:
+    observed, predicted, count = means["label_sum"], means["prediction_sum"], summary.subject_count
+    loss = max(means["loss_sum"], _MINIMUM_DENOMINATOR)
+    residual_error = math.sqrt(loss * count + perturbed_counts.sum() / 4 + 2 * len(perturbed_counts)) / count
+    summary = replace(
+        summary,
+        squared_error=min(loss * task.std**2, _MAXIMUM_METRIC),
+        predicted_over_observed=_compute_ratio(
+            predicted * task.std + task.mean, observed * task.std + task.mean
+        ),
+        calibration_z_score=(predicted - observed) / residual_error,
+    )
+    variance = means["squared_label_sum"] - observed**2
+    if variance < _MINIMUM_DENOMINATOR:
+        return summary
+    return replace(
+        summary, r2=1 - loss / variance, score_standard_error=2 * math.sqrt(loss) * residual_error / variance
+    )
+
+
+def _compute_ratio(predicted: float, observed: float) -> float | None:
+    return min(max(predicted / observed, 0.0), _MAXIMUM_METRIC) if observed >= _MINIMUM_DENOMINATOR else None

@@ -13,10 +13,11 @@ from mtfed.codec import Model, Vector, get_head
 from mtfed.data.cache import copy_rows
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoder import Encoder, load_encoder
-from mtfed.model.metrics import compute_metrics
+from mtfed.model.task_types import create_task_type
 from mtfed.protocol.definition import Definition, Layout
-from mtfed.protocol.learning import TaskSettings, ValidationMetrics
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.protocol.validation import ValidationMetrics
 
 INFERENCE_BATCH_SIZE = 256
 _PARAMETERS_PER_THREAD = 5_000_000
@@ -36,7 +37,7 @@ def evaluate_model(
     encoder = load_encoder(definition, device=device)
     outputs = compute_outputs(encoder, model, names, dataset.features, report_progress=report_progress)
     metrics = {
-        name: compute_metrics(outputs[:, index], dataset.labels[name], tasks[name])
+        name: create_task_type(tasks[name]).compute_metrics(outputs[:, index], dataset.labels[name])
         for index, name in enumerate(names)
     }
     return {name: value for name, value in metrics.items() if value is not None}

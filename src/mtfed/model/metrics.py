@@ -1,64 +1,16 @@
-"""Scores of binary and regression predictions."""
+"""Ranking and calibration statistics of binary predictions."""
+
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-
-from mtfed.protocol.learning import TaskSettings, ValidationMetrics
-
-MINIMUM_CELL_COUNT = 11
-"""Metrics over fewer rows, positives or negatives do not leave a site."""
 
 CALIBRATION_BIN_COUNT = 10
 
 Values = NDArray[np.floating]
 
 
-def convert_outputs(outputs: Values, task: TaskSettings) -> NDArray[np.float64]:
-    """Convert a head's outputs to probabilities, or to values in the labels' unit."""
-    values = outputs.astype(np.float64)
-    if task.type == "binary":
-        return np.exp(-np.logaddexp(0, -values))
-    return values * task.std + task.mean
-
-
-def compute_metrics(
-    outputs: Values, labels: Values, task: TaskSettings, *, minimum_cell_count: int = 1
-) -> ValidationMetrics | None:
-    """Score a head's `outputs` on the rows whose label is not NaN.
-
-    Return None under `minimum_cell_count` rows. A binary task with fewer positives or negatives
-    gets its row count only.
-    """
-    is_labelled = ~np.isnan(labels)
-    targets = labels[is_labelled].astype(np.float64)
-    row_count = len(targets)
-    if row_count < minimum_cell_count:
-        return None
-    outputs = outputs[is_labelled]
-    if not np.isfinite(outputs).all():
-        return ValidationMetrics(row_count=row_count)
-    predictions = convert_outputs(outputs, task)
-
-    if task.type == "regression":
-        errors, variance = predictions - targets, targets.var()
-        return ValidationMetrics(
-            row_count=row_count,
-            r2=max(float(1 - np.mean(errors**2) / variance), -1e30) if variance > 0 else None,
-            mean_absolute_error=min(float(np.abs(errors).mean()), 1e30),
-        )
-    positive_count = int(targets.sum())
-    if min(positive_count, row_count - positive_count) < minimum_cell_count:
-        return ValidationMetrics(row_count=row_count)
-    auroc, auprc = _compute_curve_areas(outputs, targets)
-    return ValidationMetrics(
-        row_count=row_count,
-        auroc=auroc,
-        auprc=auprc,
-        calibration_error=_compute_calibration_error(predictions, targets),
-    )
-
-
-def _compute_curve_areas(scores: Values, targets: Values) -> tuple[float, float]:
+def compute_curve_areas(scores: Values, targets: Values) -> tuple[float, float]:
     """Return the AUROC and the average precision. Equal scores share one threshold."""
     _, threshold_indexes = np.unique(-scores, return_inverse=True)
     row_counts = np.bincount(threshold_indexes)
@@ -70,7 +22,33 @@ def _compute_curve_areas(scores: Values, targets: Values) -> tuple[float, float]
     return min(float(auroc), 1.0), min(float(auprc), 1.0)
 
 
-def _compute_calibration_error(probabilities: Values, targets: Values) -> float:
+def compute_calibration_error(probabilities: Values, targets: Values) -> float:
     """Return the expected calibration error over equal-width bins."""
     bins = np.minimum((probabilities * CALIBRATION_BIN_COUNT).astype(np.intp), CALIBRATION_BIN_COUNT - 1)
     return float(np.abs(np.bincount(bins, weights=probabilities - targets)).sum() / len(targets))
+
+
+def count_pairs(
+    scores: Values, targets: Values, weights: Values, subject_indexes: NDArray[np.intp]
+) -> tuple[float, float]:
+    """Return the weight of all positive-negative pairs, and that of concordant minus discordant pairs.
+
+    The two rows of a pair belong to different subjects. Both results are therefore linear in each
+    subject's targets, and stay unbiased if subjects' targets have independent zero-mean noise.
+    """
+    positives = np.bincount(subject_indexes, weights * targets)
+    negatives = np.bincount(subject_indexes, weights) - positives
+    score_ranks = np.unique(scores, return_inverse=True)[1]
+    ranks_within_subject = _compute_signed_ranks(
+        subject_indexes * len(scores) + score_ranks, weights
+    ) - _compute_signed_ranks(subject_indexes, weights)
+    ranks = _compute_signed_ranks(score_ranks, weights) - ranks_within_subject
+    return float(positives @ (negatives.sum() - negatives)), float((weights * targets) @ ranks)
+
+
+def _compute_signed_ranks(keys: NDArray[Any], weights: Values) -> Values:
+    """Return, for each row, the weight of the rows with a lower key minus that of those with a higher key."""
+    indexes = np.unique(keys, return_inverse=True)[1]
+    key_weights = np.bincount(indexes, weights)
+    ranks: Values = 2 * key_weights.cumsum() - key_weights - weights.sum()
+    return ranks[indexes]

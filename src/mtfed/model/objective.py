@@ -4,18 +4,16 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 
 from mtfed.codec import Model, Vector
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
-from mtfed.model.metrics import convert_outputs
 from mtfed.model.sampling import draw_sample
+from mtfed.model.task_types import create_task_type
 from mtfed.protocol.learning import TrainingDirective
-
-LABEL_LIMIT = 20.0
-"""Standardized regression labels are clipped to this, so that an impossible value stays harmless."""
 
 
 @dataclass(frozen=True)
@@ -57,10 +55,8 @@ def create_objective(
     )
     label_terms = []
     for name, labels, weights in zip(task_names, sample.labels.T, sample.weights.T, strict=True):
-        task = directive.tasks[name]
-        if task.type == "regression":
-            labels = ((labels - task.mean) / task.std).clip(-LABEL_LIMIT, LABEL_LIMIT)
-        label_terms.append(Term(name, labels, weights, directive.loss_weights[name]))
+        targets = create_task_type(directive.tasks[name]).scale_labels(torch.tensor(labels)).numpy()
+        label_terms.append(Term(name, targets, weights, directive.loss_weights[name]))
 
     stale_names: dict[int, list[str]] = {}
     for name, version in sorted(directive.anchor_versions.items()):
@@ -70,8 +66,7 @@ def create_objective(
     for version, names in stale_names.items():
         outputs = compute_outputs(encoder, anchors[version], names, dataset.features, rows=sample.rows)
         for name, targets in zip(names, outputs.T, strict=True):
-            if (task := directive.tasks[name]).type == "binary":
-                targets = convert_outputs(targets, task).astype(np.float32)
+            targets = create_task_type(directive.tasks[name]).compute_means(torch.tensor(targets)).numpy()
             weight = settings.anchor_strength / len(directive.tasks)
             anchor_terms.append(Term(name, targets, np.ones_like(targets), weight))
     return Objective(sample.rows, sample.minimum_row_count, label_terms, anchor_terms)

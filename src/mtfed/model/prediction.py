@@ -14,10 +14,11 @@ from mtfed.data.output import stage_output
 from mtfed.model.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs, evaluate_model
 from mtfed.model.export import Export
-from mtfed.model.metrics import convert_outputs
+from mtfed.model.task_types import BinaryTask, create_task_type
 from mtfed.protocol.errors import ConfigurationError, DataError, StaleHeadWarning
-from mtfed.protocol.learning import TaskSettings, ValidationMetrics
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.protocol.validation import ValidationMetrics
 
 PREDICTIONS_FILE_NAME = "predictions.parquet"
 MEDS_EVALUATION_DIRECTORY_NAME = "meds_evaluation"
@@ -93,7 +94,9 @@ class Predictor:
         return pl.concat(
             rows.with_columns(
                 task=pl.lit(name),
-                prediction=pl.Series(convert_outputs(outputs[:, index], task), dtype=pl.Float32),
+                prediction=pl.Series(
+                    create_task_type(task).convert_outputs(outputs[:, index]), dtype=pl.Float32
+                ),
                 label=pl.Series(dataset.labels.get(name, unlabelled), nan_to_null=True),
                 is_stale=pl.lit(name in self.stale_tasks),
             )
@@ -108,7 +111,7 @@ class Predictor:
         tables = {Path(PREDICTIONS_FILE_NAME): predictions}
         for name, task in self.tasks.items():
             labelled = predictions.filter(pl.col("task") == pl.lit(name), pl.col("label").is_not_null())
-            if task.type == "binary" and labelled.height:
+            if isinstance(create_task_type(task), BinaryTask) and labelled.height:
                 tables[Path(MEDS_EVALUATION_DIRECTORY_NAME, f"{name}.parquet")] = labelled.select(
                     "subject_id",
                     "prediction_time",

@@ -14,11 +14,10 @@ from mtfed.model.architectures import BuiltinEncoder
 from mtfed.model.encoder import load_encoder, seed_generators
 from mtfed.model.evaluation import gather_features
 from mtfed.model.heads import LocalHeads
-from mtfed.model.metrics import MINIMUM_CELL_COUNT
 from mtfed.model.objective import Objective, create_objective
 from mtfed.model.optimizer import FlatAdam
 from mtfed.model.rates import compute_rate_factors
-from mtfed.model.validation import correlate_heads, validate_model
+from mtfed.model.validation import MINIMUM_CELL_COUNT, correlate_heads, validate_model
 from mtfed.protocol.allocator import release_free_memory
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import TaskReport, TrainingDirective
@@ -52,13 +51,15 @@ class LocalTrainer:
         time_limit_seconds: float | None = None,
         reports_metrics: bool = True,
         minimum_subject_count: int = 1,
+        secret_seed: bytes | None = None,
     ) -> TrainingResult:
         """Train the tasks of `directive.loss_weights` that have labels here, starting from `base`.
 
         `anchors` holds the versions named in `directive.anchor_versions`; a missing one is skipped.
         Each task trains on at least `minimum_subject_count` subjects, whatever the batch size; after
         those, no step starts once `time_limit_seconds` have passed. Without `reports_metrics`, the
-        reports have neither validation metrics nor correlations.
+        reports have neither validation metrics nor correlations. Without `secret_seed`, the validation
+        sums have no privacy noise.
         """
         deadline = time.monotonic() + (math.inf if time_limit_seconds is None else time_limit_seconds)
         encoder = self._encoder
@@ -69,7 +70,9 @@ class LocalTrainer:
         if reports_metrics:
             tasks = {name: directive.tasks[name] for name in names}
             with seed_generators(directive.seed, encoder.device):
-                metrics = validate_model(encoder, base, tasks, self._dataset.validation)
+                metrics = validate_model(
+                    encoder, base, tasks, self._dataset.validation, secret_seed=secret_seed
+                )
 
         with seed_generators(directive.seed, encoder.device):
             objective = create_objective(
@@ -91,7 +94,7 @@ class LocalTrainer:
         reports = {
             name: TaskReport(
                 squared_gradient_norm=squared_norm,
-                metrics=metrics.get(name),
+                validation=metrics.get(name),
                 correlations=correlations.get(name, {}),
             )
             for name, squared_norm in heads.get_squared_gradient_norms().items()

@@ -1,44 +1,102 @@
-"""The aggregate metrics that a site reports about the base version."""
+"""The aggregates that a site reports about the base version. See journal/validation-reports.md."""
 
 import math
 from collections.abc import Mapping, Sequence
+from statistics import median_low
 
 import numpy as np
+from numpy.typing import NDArray
 
 from mtfed.codec import Model, Vector
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
-from mtfed.model.metrics import MINIMUM_CELL_COUNT, compute_metrics
-from mtfed.protocol.learning import TaskSettings, ValidationMetrics
+from mtfed.model.metrics import Values
+from mtfed.model.noise import KeyedNoise, derive_key
+from mtfed.model.task_types import ValidationRows, create_task_type
+from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.validation import ValidationReport
 
 MAXIMUM_VALIDATION_ROW_COUNT = 4096
-"""Per task. It bounds the time that a large site spends on validation in each round."""
+"""This limit applies to each task. It bounds the time that a large site spends on validation in a round."""
+
+MINIMUM_CELL_COUNT = 11
+"""Correlations over fewer rows do not leave a site."""
+
+SUBJECT_WEIGHT_FACTOR = 3
+"""A subject's weight is its row count, up to this multiple of the median subject's."""
+
+_VARYING_NOISE_FRACTION = 0.2
+"""The noise that changes with the model, relative to the constant noise."""
 
 
 def validate_model(
-    encoder: Encoder, model: Model, tasks: Mapping[str, TaskSettings], dataset: Dataset
-) -> dict[str, ValidationMetrics | None]:
-    """Score `tasks` on the same rows in every round, with small cells suppressed."""
+    encoder: Encoder,
+    model: Model,
+    tasks: Mapping[str, TaskSettings],
+    dataset: Dataset,
+    *,
+    secret_seed: bytes | None,
+) -> dict[str, ValidationReport | None]:
+    """Score `tasks` on the same rows in every round. A `secret_seed` of None gives exact sums."""
     rows_by_task = {}
     for name in tasks:
-        if name in dataset.labels:
-            rows = np.flatnonzero(~np.isnan(dataset.labels[name]))
-            if len(rows) >= MINIMUM_CELL_COUNT:
-                rows_by_task[name] = rows[:: math.ceil(len(rows) / MAXIMUM_VALIDATION_ROW_COUNT)]
+        if name in dataset.labels and len(rows := np.flatnonzero(~np.isnan(dataset.labels[name]))):
+            rows_by_task[name] = rows[:: math.ceil(len(rows) / MAXIMUM_VALIDATION_ROW_COUNT)]
     if not rows_by_task:
         return {}
     all_rows = np.unique(np.concatenate(list(rows_by_task.values())))
     outputs = compute_outputs(encoder, model, rows_by_task, dataset.features, rows=all_rows)
     return {
-        name: compute_metrics(
+        name: create_validation_report(
+            tasks[name],
             outputs[all_rows.searchsorted(rows), index],
             dataset.labels[name][rows],
-            tasks[name],
-            minimum_cell_count=MINIMUM_CELL_COUNT,
+            dataset.subject_ids[rows],
+            noise_key=None if secret_seed is None else derive_key(secret_seed, "validation", name),
         )
         for index, (name, rows) in enumerate(rows_by_task.items())
     }
+
+
+def create_validation_report(
+    task: TaskSettings,
+    outputs: Values,
+    labels: Values,
+    subject_ids: NDArray[np.int64],
+    *,
+    noise_key: bytes | None,
+) -> ValidationReport | None:
+    """Return the sums over some labelled rows, or None if an output is not finite.
+
+    `noise_key` must be secret, and the same in every round. It determines three kinds of noise:
+
+    - Each subject's labels are randomized once, so no number of reports determines the true labels.
+    - Each sum has a constant offset of about one subject's term, which averaging does not remove.
+    - Each sum has a smaller offset that changes with `outputs`, which differencing does not remove.
+    """
+    if not np.isfinite(outputs).all():
+        return None
+    subjects, subject_indexes, row_counts = np.unique(subject_ids, return_inverse=True, return_counts=True)
+    subject_weights = np.minimum(row_counts, SUBJECT_WEIGHT_FACTOR * median_low(row_counts.tolist()))
+    rows = ValidationRows(
+        outputs=outputs.astype(np.float64),
+        labels=labels.astype(np.float64),
+        weights=(subject_weights / subject_weights.mean() / row_counts)[subject_indexes],
+        subject_indexes=subject_indexes,
+        subject_count=len(subjects),
+    )
+    task_type = create_task_type(task)
+    if noise_key is None:
+        sums = task_type.compute_sums(rows, None)
+    else:
+        sums = task_type.compute_sums(rows, KeyedNoise(derive_key(noise_key, "subjects"), subjects))
+        indexes = np.arange(len(sums))
+        constant = KeyedNoise(derive_key(noise_key, "constant"), indexes).draw_normal()
+        varying = KeyedNoise(derive_key(noise_key, "varying", outputs.tobytes()), indexes).draw_normal()
+        for name, offset in zip(sums, constant + _VARYING_NOISE_FRACTION * varying, strict=True):
+            sums[name] += task_type.noise_scales[name] * float(offset)
+    return ValidationReport(subject_count=len(subjects), is_perturbed=noise_key is not None, **sums)
 
 
 def correlate_heads(

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta
 
 from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, Positive, PositiveCount, Struct
+from mtfed.protocol.validation import ValidationMetrics, ValidationReport
 
 Factor = Annotated[float, Meta(ge=1, le=1e9)]
 
@@ -80,36 +81,17 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """For each stale head, the last version at which it was fresh."""
 
 
-class ValidationMetrics(Struct, frozen=True, kw_only=True):
-    """Aggregates over a validation split. A metric that does not apply or is suppressed is None."""
-
-    row_count: PositiveCount
-    auroc: Fraction | None = None
-    auprc: Fraction | None = None
-    calibration_error: Fraction | None = None
-    r2: Finite | None = None
-    mean_absolute_error: NonNegative | None = None
-
-
 class TaskReport(Struct, frozen=True, kw_only=True):
     """The task metadata that accompanies a head delta."""
 
     squared_gradient_norm: NonNegative
     """The mean squared norm of the task's gradient at the encoder output."""
+    validation: ValidationReport | None = None
+    """It is measured on the base version."""
     metrics: ValidationMetrics | None = None
-    """Measured on the base version."""
+    """Only sites of release 0.1.0 send this field. It is ignored."""
     correlations: dict[Name, Annotated[float, Meta(ge=-1, le=1)]] = {}
     """Of this head's output with each other head's, over the round's training rows."""
-
-
-class MetricSummary(Struct, frozen=True, kw_only=True):
-    """One validation metric over the sites that reported it."""
-
-    site_count: PositiveCount
-    mean: Finite
-    """Weighted by row count."""
-    percentile_10: Finite
-    percentile_90: Finite
 
 
 class LearningState(Struct, frozen=True, kw_only=True):

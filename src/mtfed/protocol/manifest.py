@@ -4,9 +4,10 @@ from typing import Literal
 
 from mtfed.protocol.base import Count, Digest, Name, NonNegative, PositiveCount, Struct
 from mtfed.protocol.errors import RefusalReason
-from mtfed.protocol.learning import LearningState, MetricSummary
+from mtfed.protocol.learning import LearningState
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.settings import Settings
+from mtfed.protocol.validation import MetricSummary, ValidationSummary
 
 SNAPSHOT_INTERVAL = 16
 """Replicas write a snapshot of every version that is a multiple of this."""
@@ -29,8 +30,22 @@ class HeadRecord(Struct, frozen=True, kw_only=True):
     withheld_sites: tuple[Name, ...] = ()
     """The sites whose head delta was not applied because the head is stale."""
     lending_tasks: tuple[Name, ...] = ()
+    parent_validation: ValidationSummary | None = None
+    """The metrics of the parent version, which the sites scored before they trained on it."""
     metrics: dict[str, MetricSummary] = {}
-    """The sites' validation metrics of the parent version, by `ValidationMetrics` field."""
+    """Release 0.1.0 stored the parent's metrics here, by `ValidationMetrics` field."""
+
+    def get_parent_validation(self) -> ValidationSummary | None:
+        """Return the metrics of the parent version, whichever release stored them."""
+        scores = {name: self.metrics[name] for name in ("auroc", "r2") if name in self.metrics}
+        if not scores:
+            return self.parent_validation
+        return ValidationSummary(
+            site_count=max(score.site_count for score in scores.values()),
+            subject_count=0,
+            coverage=1.0,
+            **{name: score.mean for name, score in scores.items()},
+        )
 
 
 class Manifest(Struct, frozen=True, kw_only=True):

@@ -109,7 +109,11 @@ class InProcessFederation:
             self.definition, plan, site_id, seconds_remaining=plan.settings.deadline_seconds
         )
         result = self._trainers[site_id].train(
-            self.model, assignment.directive, anchors=self._anchors, reports_metrics=reports_metrics
+            self.model,
+            assignment.directive,
+            anchors=self._anchors,
+            reports_metrics=reports_metrics,
+            secret_seed=site_id.encode(),
         )
         return assignment, result
 

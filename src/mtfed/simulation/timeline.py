@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from mtfed.protocol.failpoints import Step
-from mtfed.protocol.learning import ValidationMetrics
+from mtfed.protocol.validation import ValidationMetrics
 from mtfed.simulation.faults.injection import Injection
 from mtfed.simulation.history.events import Event, Request, Response, StepReached
 from mtfed.simulation.history.observer import Observation

@@ -60,6 +60,13 @@ class AcceptedEpoch(Struct, frozen=True, kw_only=True):
     epoch: PositiveCount
 
 
+class SecretSeed(Struct, frozen=True, kw_only=True):
+    """The key of the site's private random numbers. It outlives key rotation and re-enrollment."""
+
+    format_version: Literal[1] = 1
+    seed: Annotated[bytes, Meta(min_length=32, max_length=32)]
+
+
 class AnnouncedUrls(Struct, frozen=True, kw_only=True):
     """The replica URLs that the coordinator last announced."""
 
@@ -106,6 +113,10 @@ class SiteState:
         return self.directory / "identity" / "epoch.msgpack"
 
     @property
+    def secret_seed_path(self) -> Path:
+        return self.directory / "identity" / "seed.msgpack"
+
+    @property
     def urls_path(self) -> Path:
         return self.directory / "urls.msgpack"
 
@@ -145,6 +156,15 @@ class SiteState:
 
     def read_epoch(self) -> int:
         return self._read_enrollment_file(self.epoch_path, AcceptedEpoch).epoch
+
+    def load_secret_seed(self) -> bytes:
+        """Return the site's secret seed. The first call derives it from the private key, and stores it."""
+        stored = read_file(self.secret_seed_path, SecretSeed)
+        if stored is None:
+            private_key = self.read_identity().credentials[-1].private_key
+            stored = SecretSeed(seed=bytes.fromhex(hash_bytes(b"mtfed secret seed\0" + private_key)))
+            write_atomically(self.secret_seed_path, encode(stored))
+        return stored.seed
 
     def read_definition(self) -> Definition:
         definition = self._read_enrollment_file(self.definition_path, Definition)

@@ -3,7 +3,7 @@
 import contextlib
 import logging
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -55,6 +55,7 @@ class PermittedData:
     """The number of labelled training subjects of each allowed task."""
     label_counts: dict[str, int]
     """Only the tasks that the policy admits."""
+    secret_seed: bytes = field(repr=False)
 
 
 def load_permitted_data(
@@ -81,7 +82,7 @@ def load_permitted_data(
         for task, count in training.get_label_counts().items()
         if subject_counts[task] >= policy.minimum_subject_count
     }
-    return PermittedData(dataset, subject_counts, label_counts)
+    return PermittedData(dataset, subject_counts, label_counts, state.load_secret_seed())
 
 
 class SiteTrainer:
@@ -90,6 +91,7 @@ class SiteTrainer:
     def __init__(self, configuration: SiteConfiguration, definition: Definition, data: PermittedData) -> None:
         self.configuration = configuration
         self._label_counts = data.label_counts
+        self._secret_seed = data.secret_seed if configuration.policy.minimum_subject_count else None
         with translate_errors(DeclineReason.POLICY):
             configuration.policy.check_encoder(definition)
         with translate_errors(DeclineReason.MODEL_MISMATCH):
@@ -125,6 +127,7 @@ class SiteTrainer:
                 time_limit_seconds=time_limit_seconds,
                 reports_metrics=self.configuration.policy.reports_metrics,
                 minimum_subject_count=self.configuration.policy.minimum_subject_count,
+                secret_seed=self._secret_seed,
             )
 
 

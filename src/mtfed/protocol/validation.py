@@ -1,0 +1,82 @@
+"""The messages and records that describe how well a version predicts."""
+
+from mtfed.protocol.base import Count, Finite, Fraction, NonNegative, PositiveCount, Struct
+
+
+class ValidationMetrics(Struct, frozen=True, kw_only=True):
+    """The exact metrics of one task on one dataset. A metric that does not apply is None."""
+
+    row_count: PositiveCount
+    auroc: Fraction | None = None
+    auprc: Fraction | None = None
+    calibration_error: Fraction | None = None
+    r2: Finite | None = None
+    mean_absolute_error: NonNegative | None = None
+
+
+class ValidationReport(Struct, frozen=True, kw_only=True):
+    """One site's sums over its validation rows for one task. They can be added across sites.
+
+    The row weights add up to `subject_count`. Regression labels and predictions are standardized.
+    """
+
+    subject_count: PositiveCount
+    is_perturbed: bool
+    """Whether the sums contain zero-mean privacy noise, which can make any of them negative."""
+    label_sum: Finite
+    prediction_sum: Finite
+    loss_sum: Finite
+    """The sum of the log loss or of the squared error."""
+    squared_label_sum: Finite = 0.0
+    """Only regression tasks set it."""
+    pair_sum: Finite = 0.0
+    """The number of pairs of a positive and a negative row, divided by `subject_count - 1`."""
+    concordance_sum: Finite = 0.0
+    """Like `pair_sum`, but a pair counts -1 if the negative row scores higher, and 0 if the scores tie."""
+
+
+SUM_NAMES = tuple(name for name in ValidationReport.__struct_fields__ if name.endswith("_sum"))
+
+
+class ValidationSummary(Struct, frozen=True, kw_only=True):
+    """One task's metrics over the validation subjects of all sites. An undefined metric is None."""
+
+    site_count: PositiveCount
+    """The number of sites that reported on this version."""
+    subject_count: Count
+    """It includes the subjects of absent sites, whose sums are imputed. It is 0 if it is unknown."""
+    coverage: Fraction
+    """The fraction of `subject_count` at the sites that reported on this version."""
+    auroc: Fraction | None = None
+    r2: Finite | None = None
+    score_standard_error: NonNegative | None = None
+    """The approximate standard error of `auroc` or `r2`, from sampling and privacy noise."""
+    log_loss: NonNegative | None = None
+    squared_error: NonNegative | None = None
+    """The mean squared error, in the square of the labels' unit."""
+    predicted_over_observed: NonNegative | None = None
+    calibration_z_score: Finite | None = None
+    """The mean prediction minus the mean label, divided by the standard error of that difference."""
+
+    @property
+    def score(self) -> float | None:
+        """The metric by which versions are ranked: `auroc` or `r2`."""
+        return self.r2 if self.auroc is None else self.auroc
+
+    @property
+    def score_name(self) -> str:
+        return "AUROC" if self.r2 is None and self.squared_error is None else "R²"
+
+    @property
+    def loss(self) -> float | None:
+        return self.squared_error if self.log_loss is None else self.log_loss
+
+
+class MetricSummary(Struct, frozen=True, kw_only=True):
+    """One metric over the sites that reported it, as the manifests of release 0.1.0 store it."""
+
+    site_count: PositiveCount
+    mean: Finite
+    """The mean is weighted by row count."""
+    percentile_10: Finite
+    percentile_90: Finite
