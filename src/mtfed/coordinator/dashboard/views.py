@@ -11,8 +11,8 @@ from mtfed.protocol.admin_api import ClusterStatus
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
-from mtfed.protocol.validation import MetricSummary
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
+from mtfed.protocol.validation import MetricSummary
 from mtfed.storage import records
 
 MAXIMUM_POINT_COUNT = 128
