@@ -8,7 +8,7 @@ from mtfed.protocol.errors import MtfedError, StaleHeadWarning
 if TYPE_CHECKING:
     from mtfed.model.prediction import Predictor
 
-__all__ = ["MtfedError", "StaleHeadWarning", "export_version", "load_model"]
+__all__ = ["MtfedError", "StaleHeadWarning", "export_site_version", "export_version", "load_model"]
 
 # The functions import their implementations, because a coordinator process must not import PyTorch.
 
@@ -34,6 +34,18 @@ def export_version(
     # A notebook's thread already runs an event loop.
     with ThreadPoolExecutor(1) as executor:
         return executor.submit(asyncio.run, run_export()).result()
+
+
+def export_site_version(
+    state_directory: str | Path, output_directory: str | Path, *, tag: str | None = None
+) -> int:
+    """Export a site's version, or the one that has `tag`, without the network, and return its number.
+
+    mtfed.export_site_version("site-state", "model")
+    """
+    from mtfed.site import export
+
+    return export.export_site_version(Path(state_directory), Path(output_directory), tag=tag).version
 
 
 def load_model(directory: str | Path, *, device: str = "auto") -> "Predictor":

@@ -14,8 +14,6 @@ from mtfed.site.egress_log import read_records
 from mtfed.site.records import InstallRecord, Record, RequestRecord, ResponseRecord, UpdateRecord
 from mtfed.site.state import SiteState
 
-_MAXIMUM_MANIFEST_SIZE = 64 * 1024**2
-
 
 class SiteAuditReport(Struct, frozen=True, kw_only=True):
     first_version: int
@@ -31,7 +29,7 @@ class SiteAuditReport(Struct, frozen=True, kw_only=True):
 class LogSummary:
     request_count: int = 0
     first_version: int | None = None
-    """The version that the site held where the retained log begins."""
+    """The version that the site had installed where the retained log begins."""
     updates: dict[str, UpdateRecord] = field(default_factory=dict)
     """By digest."""
     acknowledged_rounds: dict[tuple[int, int], str] = field(default_factory=dict)
@@ -113,7 +111,5 @@ def compare_manifest(site_id: str, manifest: Manifest, log: LogSummary) -> str |
 async def _fetch_manifest(client: SiteClient, record: VersionRecord) -> Manifest:
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "manifest"
-        await client.download(
-            record.version, "manifest", path, digest=record.manifest_hash, size=_MAXIMUM_MANIFEST_SIZE
-        )
+        await client.download_manifest(record, path)
         return decode(path.read_bytes(), Manifest)

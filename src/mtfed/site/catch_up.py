@@ -4,18 +4,33 @@ import logging
 import shutil
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import Protocol
 
 from mtfed.codec import Model, apply_verified_step, create_initial_model, hash_model, parse_model
+from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError, VerificationError
 from mtfed.protocol.failpoints import Step, reach_step
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
-from mtfed.site.versions import VersionStore
+from mtfed.site.records import Source
+from mtfed.site.versions import HeldModel
 from mtfed.storage.files import translate_write_errors
 
 _logger = logging.getLogger(__name__)
+
+
+class ModelStore(Protocol):
+    """The destination of a catch-up. `VersionStore` documents the methods."""
+
+    definition: Definition
+    held: HeldModel | None
+
+    def holds(self, record: VersionRecord) -> bool: ...
+    async def install(self, record: VersionRecord, model: Model, source: Source) -> None: ...
+    async def discard_model(self) -> None: ...
+    async def wait_until_saved(self) -> None: ...
 
 
 def choose_snapshot(
@@ -40,9 +55,7 @@ def choose_snapshot(
 
 
 class CatchUp:
-    def __init__(
-        self, client: SiteClient, store: VersionStore, directory: Path, *, thread_count: int
-    ) -> None:
+    def __init__(self, client: SiteClient, store: ModelStore, directory: Path, *, thread_count: int) -> None:
         self._client = client
         self._store = store
         self._definition = store.definition
@@ -92,7 +105,9 @@ class CatchUp:
 
     def _get_snapshot_costs(self, base_version: int | None, latest: VersionRecord) -> dict[int, int]:
         newest = latest.version - latest.version % SNAPSHOT_INTERVAL
-        costs = dict.fromkeys((newest, newest - SNAPSHOT_INTERVAL, 0), latest.snapshot_size)
+        # A tagged version may be old, and replicas thin old snapshots to multiples of powers of two.
+        thinned = (newest >> shift << shift for shift in range(newest.bit_length() + 1))
+        costs = dict.fromkeys((newest, newest - SNAPSHOT_INTERVAL, *thinned), latest.snapshot_size)
         for path in self._directory.glob("snapshot-*"):
             costs[int(path.name.split("-")[1])] = max(0, latest.snapshot_size - path.stat().st_size)
         lowest_version = 0 if base_version is None else base_version + 1

@@ -40,6 +40,7 @@ _MAXIMUM_TIMEOUT_SECONDS = 30.0
 _MAXIMUM_BACKOFF_SECONDS = 5.0
 _HOME_RETURN_SECONDS = 15.0
 _MINIMUM_SEGMENT_SIZE = 64 * 1024
+_MAXIMUM_MANIFEST_SIZE = 64 * 1024**2
 _PROBE_SIZE = 64 * 1024
 _RETRIED_CODES = (ErrorCode.UNAUTHORIZED, ErrorCode.UNKNOWN_VERSION)
 """Another of the site's keys, or another replica, may accept the request."""
@@ -49,6 +50,8 @@ _logger = logging.getLogger(__name__)
 
 class SiteClient:
     """Retries each operation over the replicas until it succeeds or is refused permanently."""
+
+    maximum_segment_size = 2**62
 
     def __init__(
         self,
@@ -62,7 +65,7 @@ class SiteClient:
         self.link = LinkEstimator(maximum_kilobits_per_second=egress.network.maximum_kilobits_per_second)
         self.timeout_seconds = _BASE_TIMEOUT_SECONDS
         """Grows while requests time out, so that an overloaded cluster is not flooded with retries."""
-        self._segment_size = 2**62
+        self._segment_size = self.maximum_segment_size
         """Bounds each download request once a response was slow to begin: some proxies buffer it whole."""
         self._read_identity = read_identity
         self._retries_forever = retries_forever
@@ -148,7 +151,7 @@ class SiteClient:
                     self._segment_size = _MINIMUM_SEGMENT_SIZE
                 raise
             if first_byte_time - start_time < _BASE_TIMEOUT_SECONDS / 4 and self._segment_size < size:
-                self._segment_size *= 2
+                self._segment_size = min(2 * self._segment_size, self.maximum_segment_size)
             if actual_digest not in (None, digest):
                 path.unlink()
                 raise VerificationError(
@@ -158,6 +161,11 @@ class SiteClient:
 
         while not await self.retry(download_segment):
             pass
+
+    async def download_manifest(self, record: VersionRecord, path: Path) -> None:
+        await self.download(
+            record.version, "manifest", path, digest=record.manifest_hash, size=_MAXIMUM_MANIFEST_SIZE
+        )
 
     async def measure_uplink(self) -> None:
         """Time one request of zeros, for a site whose updates are too small to be timed. Best effort."""

@@ -22,6 +22,7 @@ from mtfed.site.catch_up import CatchUp
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.compute import run_computation
 from mtfed.site.participation import Participation
+from mtfed.site.retention import VersionRetainer
 from mtfed.site.state import AnnouncedUrls, SiteState, check_epoch, verify_definition
 from mtfed.site.training import DeclineError, SiteTrainer, TrainerCache
 from mtfed.site.versions import VersionStore
@@ -54,6 +55,7 @@ class _SiteLoop:
         self._client = client
         self._store = VersionStore(state, definition, client.egress)
         self._catch_up = CatchUp(client, self._store, state.download_directory, thread_count=thread_count)
+        self._retainer = VersionRetainer(state, client, self._store)
         self._trainers = TrainerCache(state, definition)
         self._recorder = ActivityRecorder(state)
         self._participation = Participation(state, client, self._store, self._recorder)
@@ -74,6 +76,7 @@ class _SiteLoop:
                 except (MtfedError, OSError) as error:
                     await self._handle_failure(error)
         finally:
+            await self._retainer.stop_downloads()
             await self._store.wait_until_saved()
 
     async def _handle_failure(self, error: Exception) -> None:
@@ -106,7 +109,8 @@ class _SiteLoop:
         # grows while nothing happens, which bounds the load of idle sites.
         idle_seconds = time.monotonic() - self._event_time
         wait_seconds = min(MAXIMUM_WAIT_SECONDS, max(_MINIMUM_WAIT_SECONDS, idle_seconds / 3))
-        response = await self._client.poll(handled_round=self._handled_round, wait_seconds=wait_seconds)
+        with self._retainer.permit_downloads():
+            response = await self._client.poll(handled_round=self._handled_round, wait_seconds=wait_seconds)
         response_time = time.monotonic()
         assignment = response.assignment
         if max(response.latest.epoch, assignment.epoch if assignment else 0) > self._epoch:
@@ -117,6 +121,7 @@ class _SiteLoop:
             return False
         if not self._store.holds(response.latest):
             await self._advance_or_decline(response)
+            self._retainer.retain_installed_version()
             self._event_time = time.monotonic()
             is_outdated = self._event_time - response_time > ASSIGNMENT_LIFETIME_SECONDS
             if is_outdated or not self._store.holds(response.latest):

@@ -16,6 +16,9 @@ StateDirectoryOption = Annotated[
         envvar="MTFED_STATE_DIRECTORY", help="The directory with site.toml, the key and the models."
     ),
 ]
+TagOption = Annotated[
+    str | None, typer.Option(help="Use the version that has this tag.", show_default="the site's version")
+]
 
 
 def limit_threads(state_directory: Path) -> None:

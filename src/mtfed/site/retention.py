@@ -1,0 +1,200 @@
+"""Filling `retained/` in the background of a running site. No round waits for anything here."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import time
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
+
+from mtfed.codec import Model, iterate_snapshot_parts
+from mtfed.protocol.base import T, encode
+from mtfed.protocol.concurrency import cancel_tasks
+from mtfed.protocol.definition import Definition
+from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.manifest import VersionRecord
+from mtfed.site.catch_up import CatchUp
+from mtfed.site.client import SiteClient
+from mtfed.site.records import Source
+from mtfed.site.retained import AnnouncedTags, RetainedFiles, RetainedVersion, RetainedVersions
+from mtfed.site.state import SiteState
+from mtfed.site.versions import HeldModel, InstalledVersion, VersionStore, create_model_key
+from mtfed.storage.blobs import get_blob_path
+from mtfed.storage.files import remove_path, write_atomically
+
+_MANIFEST_BYTES_PER_SECOND = 4000
+_MANIFEST_BURST_SECONDS = 120.0
+"""Fast rounds of many sites skip the manifests that would exceed this average rate and burst."""
+_SEGMENT_SIZE = 128 * 1024
+"""At most this many bytes of a tagged version are in flight when a round starts."""
+_MAXIMUM_BACKOFF_SECONDS = 60
+_logger = logging.getLogger(__name__)
+
+
+class VersionRetainer:
+    """Retains the installed version and the tagged ones, each with its manifest and signed record."""
+
+    def __init__(self, state: SiteState, client: SiteClient, store: VersionStore) -> None:
+        self._state = state
+        self._store = store
+        self._files = RetainedFiles(state)
+        self._is_idle = asyncio.Event()
+        self._client = _BackgroundClient(client, is_permitted=None)
+        self._idle_client = _BackgroundClient(client, is_permitted=self._is_idle)
+        self._installed: InstalledVersion | None = None
+        self._tags: AnnouncedTags | None = None
+        self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._next_manifest_time = time.monotonic() - _MANIFEST_BURST_SECONDS
+
+    @contextlib.contextmanager
+    def permit_downloads(self) -> Iterator[None]:
+        """Let tagged versions use the link during the block, in which the site only waits."""
+        self._is_idle.set()
+        try:
+            yield
+        finally:
+            self._is_idle.clear()
+
+    def retain_installed_version(self) -> None:
+        if "installed" not in self._tasks or self._tasks["installed"].done():
+            self._tasks["installed"] = asyncio.create_task(_retry_operation(self._follow_installed_version))
+
+    async def set_tags(self, epoch: int, versions: Mapping[str, int]) -> None:
+        """Record the tags at once, so that a tag that has moved never exports its former version."""
+        tags = AnnouncedTags(epoch=epoch, versions=dict(versions))
+        if tags != self._tags:
+            if "tagged" in self._tasks:
+                await cancel_tasks([self._tasks["tagged"]])
+            self._state.write_file(self._files.tags_path, tags)
+            self._tags = tags
+            self._tasks["tagged"] = asyncio.create_task(
+                _retry_operation(lambda: self._fetch_tagged_versions(tags))
+            )
+
+    async def stop_downloads(self) -> None:
+        await cancel_tasks(self._tasks.values())
+
+    async def _follow_installed_version(self) -> None:
+        while self._installed != self._store.installed:
+            await asyncio.sleep(self._next_manifest_time - time.monotonic())
+            installed = self._store.installed
+            if installed is None or not self._store.holds(installed.record):
+                return
+            await self._store.wait_until_saved()
+            record = installed.record
+            target = self._files.installed.get_version(installed.epoch, record.version)
+            if not await asyncio.to_thread(target.matches_record, record):
+                _reset_directory(target)
+                key = create_model_key(record.version, record.model_hash)
+                # A hard link costs no space until the store deletes its own name for the file.
+                target.snapshot_path.hardlink_to(get_blob_path(self._state.model_directory, key))
+                try:
+                    await self._complete_version(target, record)
+                except (MtfedError, OSError):
+                    remove_path(target.directory)
+                    raise
+                start_time = max(self._next_manifest_time, time.monotonic() - _MANIFEST_BURST_SECONDS)
+                self._next_manifest_time = (
+                    start_time + target.manifest_path.stat().st_size / _MANIFEST_BYTES_PER_SECOND
+                )
+            await asyncio.to_thread(_remove_other_versions, self._files.installed, [target])
+            self._installed = installed
+
+    async def _fetch_tagged_versions(self, tags: AnnouncedTags) -> None:
+        targets = {
+            version: self._files.tagged.get_version(tags.epoch, version) for version in tags.versions.values()
+        }
+        for version, target in sorted(targets.items()):
+            (record,) = await self._client.list_versions(self._store.definition, version, 1)
+            if not await asyncio.to_thread(target.matches_record, record):
+                _reset_directory(target)
+                model = await self._rebuild_model(tags.epoch, record, target)
+                await asyncio.to_thread(write_atomically, target.snapshot_path, iterate_snapshot_parts(model))
+                await self._complete_version(target, record)
+                _logger.info("retained the tagged version %d", version)
+        _remove_other_versions(self._files.tagged, targets.values())
+
+    async def _rebuild_model(self, epoch: int, record: VersionRecord, target: RetainedVersion) -> Model:
+        store = _MemoryStore(self._store.definition, await asyncio.to_thread(self._find_base, epoch, record))
+        catch_up = CatchUp(self._idle_client, store, target.directory / "downloads", thread_count=1)
+        while store.held is None or not store.holds(record):
+            await catch_up.advance(record)
+        return store.held.model
+
+    def _find_base(self, epoch: int, record: VersionRecord) -> HeldModel | None:
+        """Return the newest local model that is not newer than `record`."""
+        held = self._store.held
+        if held is not None and held.version <= record.version:
+            return held
+        for base in self._files.tagged.list_records(epoch):
+            retained = self._files.tagged.get_version(epoch, base.version)
+            if base.version < record.version and retained.matches_record(base):
+                return HeldModel(
+                    base.version, base.model_hash, retained.read_contents(self._store.definition)[1]
+                )
+        return None
+
+    async def _complete_version(self, target: RetainedVersion, record: VersionRecord) -> None:
+        await self._client.download_manifest(record, target.manifest_path)
+        target.record_path.write_bytes(encode(record))  # No flush: it is verified, and can be fetched again.
+
+
+class _BackgroundClient(SiteClient):
+    """Has its own failover state, so that its failures do not move the rounds to another replica."""
+
+    maximum_segment_size = _SEGMENT_SIZE
+
+    def __init__(self, parent: SiteClient, *, is_permitted: asyncio.Event | None) -> None:
+        super().__init__(parent.egress, retries_forever=False)
+        self._parent = parent
+        self._is_permitted = is_permitted
+
+    async def retry(self, operation: Callable[[str], Awaitable[T]]) -> T:
+        if self._is_permitted is not None:
+            await self._is_permitted.wait()
+        self.urls, self.url = self._parent.urls, self._parent.url
+        return await super().retry(operation)
+
+
+class _MemoryStore:
+    """A `ModelStore` that writes nothing, and leaves the site's installed version as it is."""
+
+    def __init__(self, definition: Definition, held: HeldModel | None) -> None:
+        self.definition = definition
+        self.held = held
+
+    def holds(self, record: VersionRecord) -> bool:
+        return self.held is not None and self.held.model_hash == record.model_hash
+
+    async def install(self, record: VersionRecord, model: Model, source: Source) -> None:
+        self.held = HeldModel(record.version, record.model_hash, model)
+
+    async def discard_model(self) -> None:
+        self.held = None
+
+    async def wait_until_saved(self) -> None:
+        pass
+
+
+async def _retry_operation(operation: Callable[[], Awaitable[None]]) -> None:
+    for failure_count in itertools.count(1):
+        try:
+            return await operation()
+        except (MtfedError, OSError) as error:
+            if failure_count > 1 and failure_count.bit_count() == 1:
+                _logger.warning("cannot retain a version for `mtfed site export`: %s", error)
+            await asyncio.sleep(min(_MAXIMUM_BACKOFF_SECONDS, failure_count**2 / 4))
+    return None
+
+
+def _reset_directory(target: RetainedVersion) -> None:
+    """Remove the files of `target`, except for the partial downloads of a catch-up."""
+    target.directory.mkdir(parents=True, exist_ok=True)
+    for path in (target.record_path, target.manifest_path, target.snapshot_path):
+        path.unlink(missing_ok=True)
+
+
+def _remove_other_versions(versions: RetainedVersions, retained: Collection[RetainedVersion]) -> None:
+    for path in versions.directory.glob("*"):
+        if RetainedVersion(path) not in retained:
+            remove_path(path)
