@@ -1,6 +1,7 @@
 """The exception tree, and the error codes that cross the network."""
 
 import enum
+from typing import Literal
 
 
 class MtfedError(Exception):
@@ -13,6 +14,24 @@ class ConfigurationError(MtfedError):
 
 class DataError(MtfedError):
     """A dataset cannot be read. The message may name patient data and must not leave the site."""
+
+
+MismatchReason = Literal["missing_events", "unmapped_codes", "wrong_unit", "implausible_time"]
+
+
+class DataMismatchError(DataError):
+    """A readable dataset does not fit the schema. `reason` may leave the site, as a decline code."""
+
+    def __init__(self, reason: MismatchReason, message: str) -> None:
+        super().__init__(reason, message)  # Unpickling passes `args` to the constructor.
+        self.reason = reason
+
+    def __str__(self) -> str:
+        return str(self.args[1])
+
+
+class DataWarning(UserWarning):
+    """A small part of a dataset is defective. The message must not leave the site."""
 
 
 class FormatError(MtfedError):
