@@ -74,6 +74,8 @@ def test_every_task_can_reach_a_quorum(source, tmp_path, site_count):
 def test_impossible_partitions_are_refused(source, tmp_path):
     with pytest.raises(ConfigurationError, match="enough for 200"):
         partition_dataset(source, tmp_path / "out", site_count=201)
+    with pytest.raises(ConfigurationError, match="cannot omit task 'deaht'"):
+        partition_dataset(source, tmp_path / "out", site_count=2, omitted_tasks=["deaht"])
     with pytest.raises(DataError, match="no Boolean or numeric labels"):
         partition_dataset(
             write_meds(tmp_path / "bare", [(1, NOW, "HR", 1)], {}), tmp_path / "out", site_count=2
@@ -102,6 +104,22 @@ def test_commands_lead_from_csv_files_to_sites(tmp_path):
     )
     assert json.loads(output)["label_counts"]["test"] == {"[red]death": 10}
     assert read_original_identifiers(tmp_path / "out/test").height == 10
+
+
+@pytest.mark.parametrize("site_count", [2, 7])
+def test_uniform_sites_are_equal_and_keep_every_label_and_split(source, tmp_path, site_count):
+    options = ["--sites", site_count, "--uniform", "--omit-task", "flag", "--json"]
+    summary = json.loads(
+        run_data_command("partition", source, "--output-directory", tmp_path / "out", *options)
+    )
+    for name, subject_count in summary["subject_counts"].items():
+        assert abs(subject_count - (200 if name == "test" else 400 / site_count)) < 1
+        assert summary["label_counts"][name] == dict.fromkeys(["death", "住院 [days]"], subject_count)
+    actual, expected = (
+        pl.read_parquet(directory / "**/subject_splits.parquet").sort("subject_id").rows()
+        for directory in (tmp_path / "out", source)
+    )
+    assert actual == expected
 
 
 def test_synthesize_command(tmp_path):

@@ -88,6 +88,8 @@ def test_written_cohort_matches_its_description(small_cohort):
         ("nonlinear", (33143, 1599597, 433.27)),
         ("sparse", (25238, 1257183, 450.29)),
         ("holdout", (30697, 1450082, 503.74)),
+        ("hospital", (34069, 1487445, 1828.96)),
+        ("hospital-holdout", (26285, 1189290, 1833.45)),
     ],
 )
 def test_cohorts_are_frozen(tmp_path, variant, expected):

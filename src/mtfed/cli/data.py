@@ -62,9 +62,13 @@ def partition_data(
     site_count: SiteCountOption = 20,
     seed: SeedOption = 0,
     code_count: CodeCountOption = DEFAULT_CODE_COUNT,
+    is_uniform: Annotated[
+        bool, typer.Option("--uniform", help="Give every site the same size and every task.")
+    ] = False,
+    omit_task: Annotated[list[str] | None, typer.Option(help="Omit this task's labels. Repeatable.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Split a labelled dataset into uneven sites and a test set, with the files that simulate them."""
+    """Split a labelled dataset into sites and a test set, with the files that simulate them."""
     from mtfed.data.partition import partition_dataset
 
     with show_progress() as report_progress:
@@ -74,6 +78,8 @@ def partition_data(
             site_count=site_count,
             seed=seed,
             code_count=code_count,
+            is_uniform=is_uniform,
+            omitted_tasks=omit_task or (),
             report_progress=report_progress,
         )
     for task in summary.skipped_tasks:

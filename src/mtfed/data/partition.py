@@ -1,6 +1,6 @@
 """Splitting one MEDS dataset into simulated sites."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -49,24 +49,33 @@ def partition_dataset(
     site_count: int,
     seed: int = 0,
     code_count: int = DEFAULT_CODE_COUNT,
+    is_uniform: bool = False,
+    omitted_tasks: Collection[str] = (),
     report_progress: ProgressCallback = ignore_progress,
 ) -> PartitionSummary:
     """Write sites/<site>/, test/, features.csv, federation.toml and scenario.toml.
 
     The held-out subjects become test/; without any, a random fifth does. The other labelled subjects
-    are divided among sites of heavy-tailed size, each of which keeps the labels of only some tasks.
+    are divided among sites of heavy-tailed size, each of which keeps the labels of only some tasks. With
+    `is_uniform`, the sites have equal sizes and keep every task and the tuning split.
     """
     reader = MedsReader(directory)
-    task_types = {task: reader.infer_task_type(task) for task in layout.list_tasks(directory)}
+    task_names = layout.list_tasks(directory)
+    if unknown_tasks := [task for task in omitted_tasks if task not in task_names]:
+        raise ConfigurationError(
+            f"cannot omit task {unknown_tasks[0]!r}; {directory} has {', '.join(task_names)}"
+        )
+    task_types = {task: reader.infer_task_type(task) for task in task_names if task not in omitted_tasks}
     labels = {
         task: reader.read_labels(task, task_type) for task, task_type in task_types.items() if task_type
     }
     if not labels:
         raise DataError(f"{directory} has no Boolean or numeric labels in {layout.LABELS_DIRECTORY}/<task>/")
     generator = np.random.default_rng(seed)
-    subjects = _assign_subjects(generator, labels, reader.read_splits(), site_count)
-    labels = {task: table.join(subjects, on="subject_id") for task, table in labels.items()}
-    site_tasks = _assign_tasks(generator, labels, site_count)
+    subjects = _assign_subjects(generator, labels, reader.read_splits(), site_count, is_uniform=is_uniform)
+    site_indexes = subjects.drop("split")
+    labels = {task: table.join(site_indexes, on="subject_id") for task, table in labels.items()}
+    site_tasks = [set(labels)] * site_count if is_uniform else _assign_tasks(generator, labels, site_count)
     tasks = {task: _describe_task(task_types[task] == "binary", table) for task, table in labels.items()}
     identifiers = read_original_identifiers(directory)
     summary = PartitionSummary({}, {}, [task for task in task_types if task not in labels])
@@ -80,29 +89,30 @@ def partition_dataset(
         )
         with translate_errors(directory):
             events = (
-                reader.scan_events().join(subjects.lazy(), on="subject_id", maintain_order="left").collect()
+                reader.scan_events()
+                .join(site_indexes.lazy(), on="subject_id", maintain_order="left")
+                .collect()
             )
         site_events = events.partition_by("site_index", as_dict=True)
         for index in (*range(site_count), _TEST_INDEX):
             is_test = index == _TEST_INDEX
             name = TEST_DIRECTORY if is_test else format_site_name(index)
             target = staging_directory / name if is_test else staging_directory / SITES_DIRECTORY / name
-            members = subjects.filter(site_index=index).select("subject_id")
+            members = subjects.filter(site_index=index).drop("site_index")
             tables = {
                 task: table.filter(site_index=index).drop("site_index")
                 for task, table in labels.items()
                 if is_test or task in site_tasks[index]
             }
             shard = site_events.pop((index,), events.clear()).drop("site_index")
-            split = layout.HELD_OUT_SPLIT if is_test else layout.TRAIN_SPLIT
             write_events(target, shard)
-            write_metadata(
-                target, name=name, codes=shard["code"], splits=members.with_columns(split=pl.lit(split))
-            )
+            write_metadata(target, name=name, codes=shard["code"], splits=members)
             for task, table in tables.items():
                 write_labels(target, task, table, is_binary=tasks[task].type == "binary")
             if identifiers is not None:
-                write_table(target / layout.IDENTIFIERS_FILE, identifiers.join(members, on="subject_id"))
+                write_table(
+                    target / layout.IDENTIFIERS_FILE, identifiers.join(members, on="subject_id", how="semi")
+                )
             summary.subject_counts[name] = members.height
             summary.label_counts[name] = {task: table.height for task, table in tables.items()}
             report_progress("Writing sites", len(summary.subject_counts), site_count + 1)
@@ -110,9 +120,14 @@ def partition_dataset(
 
 
 def _assign_subjects(
-    generator: np.random.Generator, labels: Mapping[str, pl.DataFrame], splits: pl.DataFrame, site_count: int
+    generator: np.random.Generator,
+    labels: Mapping[str, pl.DataFrame],
+    splits: pl.DataFrame,
+    site_count: int,
+    *,
+    is_uniform: bool,
 ) -> pl.DataFrame:
-    """Return `subject_id` and `site_index` for each labelled subject."""
+    """Return `subject_id`, `site_index` and `split` for each labelled subject."""
     subject_ids = generator.permutation(
         np.unique(np.concatenate([table["subject_id"] for table in labels.values()]))
     )
@@ -125,13 +140,19 @@ def _assign_subjects(
             f"site_count is {site_count}; it must be at least 2, and the {subject_count} labelled subjects "
             f"outside the test set are enough for {subject_count // _MINIMUM_SITE_SIZE}"
         )
-    minimum_size = max(min(_SIZE_FLOOR, 3 * subject_count // (4 * site_count)), _MINIMUM_SITE_SIZE)
-    sizes = draw_site_sizes(
-        generator, site_count=site_count, subject_count=subject_count, minimum_size=minimum_size
-    )
     site_indexes = np.full(len(subject_ids), _TEST_INDEX)
-    site_indexes[~is_test] = np.repeat(np.arange(site_count), sizes)
-    return pl.DataFrame({"subject_id": subject_ids, "site_index": site_indexes})
+    split_names = np.where(is_test, layout.HELD_OUT_SPLIT, layout.TRAIN_SPLIT)
+    if is_uniform:
+        site_indexes[~is_test] = np.arange(subject_count) % site_count
+        is_tuning = np.isin(subject_ids, splits.filter(split=layout.TUNING_SPLIT)["subject_id"])
+        split_names = np.where(is_tuning & ~is_test, layout.TUNING_SPLIT, split_names)
+    else:
+        minimum_size = max(min(_SIZE_FLOOR, 3 * subject_count // (4 * site_count)), _MINIMUM_SITE_SIZE)
+        sizes = draw_site_sizes(
+            generator, site_count=site_count, subject_count=subject_count, minimum_size=minimum_size
+        )
+        site_indexes[~is_test] = np.repeat(np.arange(site_count), sizes)
+    return pl.DataFrame({"subject_id": subject_ids, "site_index": site_indexes, "split": split_names})
 
 
 def _assign_tasks(
