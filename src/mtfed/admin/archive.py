@@ -1,7 +1,6 @@
 """Verified reads of a federation's history, from a running cluster or from a backup."""
 
 import abc
-import asyncio
 from collections.abc import Container, Sequence
 
 from mtfed import codec
@@ -11,11 +10,12 @@ from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError, VerificationError
-from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, RoundResult, VersionRecord
+from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
-from mtfed.storage.records import get_manifest_key, get_snapshot_key, get_step_key
+from mtfed.storage.rebuilding import Rebuilder
+from mtfed.storage.records import get_manifest_key
 
 
 class SiteContribution(Struct, frozen=True, kw_only=True):
@@ -138,35 +138,22 @@ class Archive(abc.ABC):
             report_progress("Reading manifests", manifest.version + 1, len(records))
         return contributions
 
-    async def read_step(self, record: VersionRecord) -> bytes:
-        return await self.get_blob(get_step_key(record))
+    async def create_rebuilder(self) -> Rebuilder:
+        return Rebuilder(
+            definition=await self.get_definition(),
+            list_versions=lambda first, count: self.get_versions(first, first + count - 1),
+            find_blob=self.find_blob,
+            get_blob=self.get_blob,
+        )
 
     async def fetch_model(
         self, version: int | None = None, *, report_progress: ProgressCallback = ignore_progress
     ) -> codec.Model:
         """Rebuild `version` from the nearest snapshot below it, verifying the hash after every step."""
-        target = await self.get_version(version)
-        layout = (await self.get_definition()).layout
-        base_version, model = await self._fetch_nearest_snapshot(target.version)
-        records = await self.get_versions(base_version + 1, target.version)
-        index = 0
-        async for step in map_concurrently(self.read_step, records):
-            model = await asyncio.to_thread(codec.apply_verified_step, layout, model, step, records[index])
-            index += 1
-            report_progress(f"Rebuilding version {target.version}", index, len(records))
-        return model
-
-    async def _fetch_nearest_snapshot(self, version: int) -> tuple[int, codec.Model]:
-        definition = await self.get_definition()
-        for candidate in range(version - version % SNAPSHOT_INTERVAL, 0, -SNAPSHOT_INTERVAL):
-            record = await self.get_version(candidate)
-            if (snapshot := await self.find_blob(get_snapshot_key(record))) is not None:
-                return candidate, codec.parse_model(definition.layout, snapshot)
-        record = await self.get_version(0)
-        if definition.has_initial_snapshot:
-            snapshot = await self.get_blob(get_snapshot_key(record))
-            return 0, codec.parse_model(definition.layout, snapshot)
-        model = await asyncio.to_thread(codec.create_initial_model, definition.layout, definition.seed)
-        if codec.hash_model(model) != record.model_hash:
-            raise VerificationError(f"version 0 derived from seed {definition.seed} has another model hash")
-        return 0, model
+        version = (await self.get_version(version)).version
+        step_count = 0
+        async for rebuilt in (await self.create_rebuilder()).iterate_versions(version):
+            remaining_count = version - rebuilt.record.version
+            report_progress(f"Rebuilding version {version}", step_count, step_count + remaining_count)
+            step_count += 1
+        return rebuilt.model

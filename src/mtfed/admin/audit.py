@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Sequence
 
-from mtfed import codec
 from mtfed.admin import invariants
 from mtfed.admin.archive import Archive
 from mtfed.admin.recomputation import recompute_version
@@ -19,6 +18,7 @@ from mtfed.protocol.manifest import Refusal, RoundResult, VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.signing import verify_version
 from mtfed.storage import records
+from mtfed.storage.rebuilding import RebuiltVersion
 
 _MISMATCH_ERRORS = (VerificationError, FormatError)
 
@@ -132,16 +132,19 @@ class _Audit:
 
     async def rebuild_versions(self, versions: Sequence[VersionRecord]) -> int:
         """Replay every step up to the first mismatch, and return the number of verified versions."""
-        layout = (await self._archive.get_definition()).layout
+        rebuilder = await self._archive.create_rebuilder()
+        layout = rebuilder.definition.layout
+        base_record = self._first_parent or versions[0]
         rebuilt_count = 0
         try:
-            model = await self._archive.fetch_model(self._first_parent.version if self._first_parent else 0)
+            parent = RebuiltVersion(base_record, await self._archive.fetch_model(base_record.version))
             rebuilt_count = 0 if self._first_parent else 1
-            async for step in map_concurrently(self._archive.read_step, versions[rebuilt_count:]):
-                record, parent = versions[rebuilt_count], model
-                model = await asyncio.to_thread(codec.apply_verified_step, layout, parent, step, record)
-                for violation in invariants.check_stale_heads(layout, record, parent, model):
-                    self.violations.append(f"version {record.version}: {violation}")
+            async for child in rebuilder.iterate_successors(parent, versions[-1].version):
+                for violation in invariants.check_stale_heads(
+                    layout, child.record, parent.model, child.model
+                ):
+                    self.violations.append(f"version {child.record.version}: {violation}")
+                parent = child
                 rebuilt_count += 1
                 self._report_progress("Rebuilding versions", rebuilt_count, len(versions))
         except _MISMATCH_ERRORS as error:

@@ -20,8 +20,8 @@ from mtfed.protocol.base import Buffer
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError, StorageError, UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, VersionRecord
 from mtfed.protocol.rounds import Receipt, RoundPlan
-from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.storage import records
+from mtfed.storage.rebuilding import Rebuilder, RebuiltVersion
 from mtfed.storage.records import RoundRecord
 
 
@@ -93,6 +93,15 @@ class Aggregator:
         if key is not None and version.optimizer_state is not None and not blobs.contains(key):
             await asyncio.to_thread(blobs.put, key, version.optimizer_state)
 
+    def create_rebuilder(self, *, thread_count: int) -> Rebuilder:
+        return Rebuilder(
+            definition=self._history.definition,
+            list_versions=self._history.list_versions,
+            find_blob=self._replicator.read,
+            get_blob=self._replicator.read_required,
+            thread_count=thread_count,
+        )
+
     def _get_aggregate(self, round_number: int, is_optimizer_reset: bool) -> Aggregate | None:
         if self._aggregate is None:
             return None
@@ -147,6 +156,7 @@ class Aggregator:
         computed = aggregate.manifest
         is_same_model = computed.model_hash == manifest.model_hash
         if is_same_model and computed.optimizer_state_hash == manifest.optimizer_state_hash:
+            self._alerts.clear_alert(AlertKind.AGGREGATE_MISMATCH)
             return aggregate
         self._alerts.set_alert(
             AlertKind.AGGREGATE_MISMATCH,
@@ -210,34 +220,12 @@ class Aggregator:
 
     async def _rebuild_model(self, record: VersionRecord) -> Model:
         """Apply steps to the newest earlier version that is in memory or has a snapshot."""
-        version, model = await self._find_starting_model(record.version)
-        while version < record.version:
-            page_size = min(record.version - version, MAXIMUM_VERSION_COUNT)
-            for next_record in await self._history.list_versions(version + 1, page_size):
-                model = await asyncio.to_thread(
-                    codec.apply_verified_step,
-                    self._history.definition.layout,
-                    model,
-                    await self._replicator.read_required(records.get_step_key(next_record)),
-                    next_record,
-                    thread_count=self._thread_count,
-                )
-                version = next_record.version
-                if record.version - version < 2 * SNAPSHOT_INTERVAL:
-                    await self._store_snapshot(next_record, model)
-        return model
-
-    async def _find_starting_model(self, target_version: int) -> tuple[int, Model]:
-        definition = self._history.definition
-        for version in range(target_version - target_version % SNAPSHOT_INTERVAL, -1, -SNAPSHOT_INTERVAL):
-            if self._version is not None and self._version.record.version >= version - 1:
-                return self._version.record.version, self._version.model
-            key = records.get_snapshot_key(await self._history.get_version(version))
-            if (snapshot := await self._replicator.read(key)) is not None:
-                return version, await asyncio.to_thread(codec.parse_model, definition.layout, snapshot)
-        if definition.has_initial_snapshot:
-            raise UnavailableError("no reachable replica has a snapshot, not even of version 0")
-        return 0, await asyncio.to_thread(codec.create_initial_model, definition.layout, definition.seed)
+        cached = None if self._version is None else RebuiltVersion(self._version.record, self._version.model)
+        rebuilder = self.create_rebuilder(thread_count=self._thread_count)
+        async for rebuilt in rebuilder.iterate_versions(record.version, cached=cached):
+            if rebuilt.record.version > max(0, record.version - 2 * SNAPSHOT_INTERVAL):
+                await self._store_snapshot(*rebuilt)
+        return rebuilt.model
 
     async def _store_snapshot(self, record: VersionRecord, model: Model) -> None:
         if record.version % SNAPSHOT_INTERVAL == 0:

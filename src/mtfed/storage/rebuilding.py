@@ -1,0 +1,107 @@
+"""Rebuilding a version from a snapshot or the seed and the steps after it, with every hash verified."""
+
+import asyncio
+import functools
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from mtfed import codec
+from mtfed.codec import Model
+from mtfed.protocol.cluster import BlobKey
+from mtfed.protocol.concurrency import map_concurrently
+from mtfed.protocol.definition import Definition
+from mtfed.protocol.errors import VerificationError
+from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
+from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
+from mtfed.storage.records import get_snapshot_key, get_step_key
+
+
+class RebuiltVersion(NamedTuple):
+    record: VersionRecord
+    model: Model
+
+
+def derive_initial_model(definition: Definition, record: VersionRecord) -> Model:
+    """Derive version 0 from the seed, or raise `VerificationError` if it does not match `record`."""
+    model = codec.create_initial_model(definition.layout, definition.seed)
+    if (model_hash := codec.hash_model(model)) != record.model_hash:
+        raise VerificationError(
+            f"version 0 derived from seed {definition.seed} has model hash {model_hash}, "
+            f"expected {record.model_hash}"
+        )
+    return model
+
+
+async def replay_steps(
+    definition: Definition,
+    model: Model,
+    steps: AsyncIterable[tuple[VersionRecord, bytes]],
+    *,
+    thread_count: int = 1,
+    run_in_thread: Callable[[Callable[[], Model]], Awaitable[Model]] = asyncio.to_thread,
+) -> AsyncIterator[RebuiltVersion]:
+    """Apply consecutive `steps` to `model`, and yield each version once it matches its record.
+
+    Replicas, sites, exports and audits all derive a committed version from its parent here.
+    """
+    async for record, step in steps:
+        model = await run_in_thread(
+            functools.partial(
+                codec.apply_verified_step, definition.layout, model, step, record, thread_count=thread_count
+            )
+        )
+        yield RebuiltVersion(record, model)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Rebuilder:
+    """Rebuilds the versions of a replica or an archive, which can read any record and blob."""
+
+    definition: Definition
+    list_versions: Callable[[int, int], Awaitable[Sequence[VersionRecord]]]
+    """It takes the first version and the version count."""
+    find_blob: Callable[[BlobKey], Awaitable[bytes | None]]
+    get_blob: Callable[[BlobKey], Awaitable[bytes]]
+    """It raises the caller's own error if the blob is missing."""
+    thread_count: int = 1
+
+    async def iterate_versions(
+        self, last_version: int, *, cached: RebuiltVersion | None = None
+    ) -> AsyncIterator[RebuiltVersion]:
+        """Yield each version up to `last_version`, from the nearest one that is `cached` or a snapshot."""
+        base = await self._load_base(last_version, cached)
+        yield base
+        successors = self.iterate_successors(base, last_version)
+        del base  # A model can take 160 MB.
+        async for version in successors:
+            yield version
+
+    def iterate_successors(self, base: RebuiltVersion, last_version: int) -> AsyncIterator[RebuiltVersion]:
+        """Yield each version after `base` up to `last_version`, without using a snapshot."""
+        steps = self._read_steps(base.record.version + 1, last_version)
+        return replay_steps(self.definition, base.model, steps, thread_count=self.thread_count)
+
+    async def _read_steps(
+        self, first_version: int, last_version: int
+    ) -> AsyncIterator[tuple[VersionRecord, bytes]]:
+        async def read_step(record: VersionRecord) -> tuple[VersionRecord, bytes]:
+            return record, await self.get_blob(get_step_key(record))
+
+        for start in range(first_version, last_version + 1, MAXIMUM_VERSION_COUNT):
+            records = await self.list_versions(start, min(MAXIMUM_VERSION_COUNT, last_version + 1 - start))
+            async for step in map_concurrently(read_step, records):
+                yield step
+
+    async def _load_base(self, last_version: int, cached: RebuiltVersion | None) -> RebuiltVersion:
+        for version in range(last_version - last_version % SNAPSHOT_INTERVAL, -1, -SNAPSHOT_INTERVAL):
+            # One step costs less than a snapshot, which may have to come from a peer.
+            if cached is not None and cached.record.version >= version - 1:
+                return cached
+            (record,) = await self.list_versions(version, 1)
+            if version > 0 or self.definition.has_initial_snapshot:
+                read_blob = self.find_blob if version > 0 else self.get_blob
+                if (snapshot := await read_blob(get_snapshot_key(record))) is not None:
+                    model = await asyncio.to_thread(codec.parse_model, self.definition.layout, snapshot)
+                    return RebuiltVersion(record, model)
+        return RebuiltVersion(record, await asyncio.to_thread(derive_initial_model, self.definition, record))
