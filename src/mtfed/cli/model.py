@@ -1,4 +1,4 @@
-"""`mtfed evaluate` and `mtfed predict`."""
+"""`mtfed evaluate`, `mtfed predict` and `mtfed recalibrate`."""
 
 import warnings
 from collections.abc import Iterator
@@ -18,18 +18,17 @@ from mtfed.cli.output import (
     print_warning,
     show_progress,
 )
-from mtfed.protocol.errors import StaleHeadWarning
 
 if TYPE_CHECKING:
     from mtfed.model.prediction import Predictor
 
-ModelArgument = Annotated[Path, typer.Argument(help="A directory written by `mtfed export`.")]
+ModelArgument = Annotated[Path, typer.Argument(help="A directory written by `export` or `site export`.")]
 DataArgument = Annotated[Path, typer.Argument(help="A MEDS directory.", exists=True, file_okay=False)]
 TasksOption = Annotated[list[str] | None, typer.Option("--task", help="Only this task. Repeatable.")]
 SplitOption = Annotated[str | None, typer.Option(help="Only this split, such as held_out.")]
 DeviceOption = Annotated[str, typer.Option(help="auto, cpu or a PyTorch device such as cuda:1.")]
 
-_METRIC_TITLES = {
+METRIC_TITLES = {
     "auroc": "AUROC",
     "auprc": "AUPRC",
     "calibration_error": "Calibration error",
@@ -55,20 +54,22 @@ def evaluate_export(
     if split is None and TRAIN_SPLIT in MedsReader(data_directory).read_splits()["split"]:
         print_warning("the scores include the train split; if the model was trained on it, set --split")
     results = {
-        name: msgspec.structs.asdict(values) | {"is_stale": name in predictor.stale_tasks}
+        name: msgspec.structs.asdict(values)
+        | {"is_stale": name in predictor.stale_tasks, "is_recalibrated": name in predictor.recalibrations}
         for name, values in metrics.items()
     }
     if as_json:
         print_json({"version": predictor.version, "tasks": results})
         return
     print_table(
-        ["Task", "Rows", *_METRIC_TITLES.values(), "Head"],
+        ["Task", "Rows", *METRIC_TITLES.values(), "Head"],
         (
             [
                 name,
                 result["row_count"],
-                *(None if result[key] is None else f"{result[key]:.3f}" for key in _METRIC_TITLES),
-                "stale" if result["is_stale"] else "fresh",
+                *(None if result[key] is None else f"{result[key]:.3f}" for key in METRIC_TITLES),
+                ("stale" if result["is_stale"] else "fresh")
+                + (", recalibrated" if result["is_recalibrated"] else ""),
             ]
             for name, result in results.items()
         ),
@@ -104,13 +105,62 @@ def write_predictions(
                 "version": predictor.version,
                 "prediction_count": predictions.height,
                 "stale_tasks": [name for name in predictor.stale_tasks if not tasks or name in tasks],
+                "recalibrated_tasks": [
+                    name for name in predictor.recalibrations if not tasks or name in tasks
+                ],
                 "files": paths,
             }
         )
         return
-    print_line(f"Wrote {predictions.height:,} predictions of version {predictor.version}:")
+    remark = f", recalibrated for {', '.join(predictor.recalibrations)}" if predictor.recalibrations else ""
+    print_line(f"Wrote {predictions.height:,} predictions of version {predictor.version}{remark}:")
     for path in paths:
         print_line(f"  {path}")
+
+
+def recalibrate_export(
+    model_directory: ModelArgument,
+    data_directory: DataArgument,
+    output_directory: OutputDirectoryOption,
+    tasks: TasksOption = None,
+    split: Annotated[
+        str | None, typer.Option(help="Only this split.", show_default="train and tuning")
+    ] = None,
+    device: DeviceOption = "auto",
+    as_json: JsonOption = False,
+) -> None:
+    """Copy an export, shifting each head so that its mean prediction equals this dataset's prevalence."""
+    with _open_predictor(model_directory, device) as predictor:
+        recalibrations = predictor.recalibrate(
+            data_directory, output_directory, tasks=tasks or (), split=split
+        )
+    if as_json:
+        print_json({"version": predictor.version, "tasks": recalibrations})
+        return
+    print_table(
+        ["Task", "Rows", "Mean label", "Mean prediction before", "Offset"],
+        (
+            [
+                name,
+                item.row_count,
+                f"{item.mean_label:.4g}",
+                f"{item.mean_prediction:.4g}",
+                f"{item.offset:+.3f}",
+            ]
+            for name, item in recalibrations.items()
+        ),
+    )
+    print_line(f"Wrote the recalibrated version {predictor.version} to {output_directory}.")
+
+
+@contextmanager
+def print_warnings() -> Iterator[None]:
+    """Print the block's Python warnings in the commands' format when it ends."""
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always", UserWarning)
+        yield
+    for message in dict.fromkeys(str(warning.message) for warning in caught):
+        print_warning(message)
 
 
 @contextmanager
@@ -119,8 +169,5 @@ def _open_predictor(model_directory: Path, device: str) -> Iterator["Predictor"]
     from mtfed.model.export import load_export
     from mtfed.model.prediction import Predictor
 
-    with warnings.catch_warnings(record=True) as caught, show_progress() as report_progress:
-        warnings.simplefilter("always", StaleHeadWarning)
+    with print_warnings(), show_progress() as report_progress:
         yield Predictor(load_export(model_directory), device=device, report_progress=report_progress)
-    for warning in caught:
-        print_warning(str(warning.message))

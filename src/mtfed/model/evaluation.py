@@ -36,9 +36,17 @@ def evaluate_model(
     names = [name for name in tasks if name in dataset.labels]
     encoder = load_encoder(definition, device=device)
     outputs = compute_outputs(encoder, model, names, dataset.features, report_progress=report_progress)
+    return score_outputs(dict(zip(names, outputs.T, strict=True)), tasks, dataset)
+
+
+def score_outputs(
+    outputs: Mapping[str, Vector], tasks: Mapping[str, TaskSettings], dataset: Dataset
+) -> dict[str, ValidationMetrics]:
+    """Score each task of `outputs` that has labels in `dataset`."""
     metrics = {
-        name: create_task_type(tasks[name]).compute_metrics(outputs[:, index], dataset.labels[name])
-        for index, name in enumerate(names)
+        name: create_task_type(tasks[name]).compute_metrics(values, dataset.labels[name])
+        for name, values in outputs.items()
+        if name in dataset.labels
     }
     return {name: value for name, value in metrics.items() if value is not None}
 
@@ -57,8 +65,8 @@ def compute_outputs(
         rows = np.arange(len(features))
     heads = torch.from_numpy(stack_heads(encoder.layout, model, task_names)).to(encoder.device)
     outputs = np.empty((len(rows), len(heads)), dtype=np.float32)
-    # A version's arrays may be read-only, which `from_numpy` warns of; inference does not write.
-    with _limit_threads(encoder.layout), encoder.bind(from_dlpack(model.encoder).to(encoder.device)):
+    # A version's arrays may be read-only, which `from_numpy` warns of; `bind` does not write.
+    with limit_threads(encoder.layout), encoder.bind(from_dlpack(model.encoder).to(encoder.device)):
         for start in range(0, len(rows), INFERENCE_BATCH_SIZE):
             stop = min(start + INFERENCE_BATCH_SIZE, len(rows))
             embeddings = encoder.embed(gather_features(features, rows[start:stop], encoder.device))
@@ -78,8 +86,8 @@ def gather_features(features: NDArray[Any], rows: NDArray[np.intp], device: torc
 
 
 @contextlib.contextmanager
-def _limit_threads(layout: Layout) -> Iterator[None]:
-    """On a busy machine, a thread per core makes a small encoder many times slower."""
+def limit_threads(layout: Layout) -> Iterator[None]:
+    """Use few threads for a small encoder, which a thread per core slows down on a busy machine."""
     thread_count = torch.get_num_threads()
     torch.set_num_threads(min(thread_count, 1 + layout.parameter_count // _PARAMETERS_PER_THREAD))
     try:

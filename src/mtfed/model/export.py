@@ -6,11 +6,12 @@
 | `export.json` | `ExportSummary`: the version, and each task's type, label scaling and stale mark |
 | `manifest.json` | The version's manifest |
 | `definition.json` | The encoder's name, its layout and the feature schema |
+| `recalibration.json` | Only in format 2: the `Recalibration` of each head whose bias a hospital shifted |
 """
 
 import tempfile
-from collections.abc import Iterable
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Literal
 
@@ -21,7 +22,18 @@ import torch
 from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, hash_model
-from mtfed.protocol.base import Count, Digest, Name, Struct, T, encode, format_json, hash_bytes
+from mtfed.protocol.base import (
+    Count,
+    Digest,
+    Finite,
+    Name,
+    PositiveCount,
+    Struct,
+    T,
+    encode,
+    format_json,
+    hash_bytes,
+)
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError, FormatError, StorageError, VerificationError
 from mtfed.protocol.learning import TaskSettings
@@ -32,6 +44,7 @@ _TENSORS_FILE_NAME = "model.safetensors"
 _SUMMARY_FILE_NAME = "export.json"
 _MANIFEST_FILE_NAME = "manifest.json"
 _DEFINITION_FILE_NAME = "definition.json"
+_RECALIBRATION_FILE_NAME = "recalibration.json"
 
 
 class TaskSummary(Struct, frozen=True, kw_only=True):
@@ -42,7 +55,8 @@ class TaskSummary(Struct, frozen=True, kw_only=True):
 
 
 class ExportSummary(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1
+    """2 if the export is recalibrated."""
     federation: str
     version: Count
     model_hash: Digest
@@ -54,15 +68,49 @@ class ExportSummary(Struct, frozen=True, kw_only=True):
     """The heads in the tensor file, including those of removed tasks. An absent head is all zeros."""
 
 
+class Recalibration(Struct, frozen=True, kw_only=True):
+    federation_bias: Finite
+    """The head's bias in the version, which the model hash covers."""
+    offset: Finite
+    """The exported bias is `federation_bias` plus this, as float32."""
+    row_count: PositiveCount
+    mean_label: Finite
+    mean_prediction: Finite
+    """The mean prediction for those rows before the recalibration."""
+
+
 @dataclass(frozen=True)
 class Export:
     definition: Definition
     manifest: Manifest
     model: Model
+    """Its biases include the offsets of `recalibrations`."""
+    recalibrations: Mapping[str, Recalibration] = field(default_factory=dict)
 
 
 def export_model(output_directory: Path, *, definition: Definition, manifest: Manifest, model: Model) -> None:
     """Write `model` to `output_directory`. The encoder's code need not be installed."""
+    write_export(output_directory, Export(definition, manifest, model))
+
+
+def shift_bias(
+    export: Export, task: str, offset: float, *, row_count: int, mean_label: float, mean_prediction: float
+) -> Export:
+    """Return `export` with `offset` added to the bias of `task`, and with a record of that."""
+    head, previous = export.model.heads[task], export.recalibrations.get(task)
+    recalibration = Recalibration(
+        federation_bias=previous.federation_bias if previous else float(head[-1]),
+        offset=offset + (previous.offset if previous else 0),
+        row_count=row_count,
+        mean_label=mean_label,
+        mean_prediction=mean_prediction,
+    )
+    model = _replace_bias(export.model, task, recalibration.federation_bias + recalibration.offset)
+    return replace(export, model=model, recalibrations={**export.recalibrations, task: recalibration})
+
+
+def write_export(output_directory: Path, export: Export) -> None:
+    definition, manifest, model = export.definition, export.manifest, export.model
     parts = from_dlpack(model.encoder).split_with_sizes([spec.size for spec in definition.layout.tensors])
     tensors = {
         f"encoder.{spec.name}": part.view(spec.shape)
@@ -75,7 +123,10 @@ def export_model(output_directory: Path, *, definition: Definition, manifest: Ma
         tensors[f"heads.{task}.weight"] = torch.tensor(head[None, :-1])
         tensors[f"heads.{task}.bias"] = torch.tensor(head[-1:])
     documents = {_DEFINITION_FILE_NAME: format_json(definition), _MANIFEST_FILE_NAME: format_json(manifest)}
+    if export.recalibrations:
+        documents[_RECALIBRATION_FILE_NAME] = format_json(export.recalibrations)
     summary = ExportSummary(
+        format_version=2 if export.recalibrations else 1,
         federation=definition.name,
         version=manifest.version,
         model_hash=manifest.model_hash,
@@ -94,6 +145,8 @@ def export_model(output_directory: Path, *, definition: Definition, manifest: Ma
     _write_tensors(output_directory / _TENSORS_FILE_NAME, tensors)
     for file_name, text in (documents | {_SUMMARY_FILE_NAME: format_json(summary)}).items():
         write_atomically(output_directory / file_name, text, mode=0o644)
+    if not export.recalibrations:
+        (output_directory / _RECALIBRATION_FILE_NAME).unlink(missing_ok=True)
 
 
 def load_export(directory: Path) -> Export:
@@ -114,8 +167,15 @@ def load_export(directory: Path) -> Export:
     except safetensors.SafetensorError as error:
         raise FormatError(f"{path} is not a valid safetensors file: {error}") from error
     model = Model(encoder=encoder, heads=heads)
-    hashes = {_TENSORS_FILE_NAME: (hash_model(model), manifest.model_hash)}
-    for name in (_MANIFEST_FILE_NAME, _DEFINITION_FILE_NAME):
+    file_names = [_MANIFEST_FILE_NAME, _DEFINITION_FILE_NAME]
+    recalibrations: dict[str, Recalibration] = {}
+    if summary.format_version == 2:
+        file_names.append(_RECALIBRATION_FILE_NAME)
+        recalibrations = _read_json(directory / _RECALIBRATION_FILE_NAME, dict[Name, Recalibration])
+    hashes = {
+        _TENSORS_FILE_NAME: (hash_model(_restore_biases(path, model, recalibrations)), manifest.model_hash)
+    }
+    for name in file_names:
         hashes[name] = (hash_bytes((directory / name).read_bytes()), summary.file_hashes.get(name, "none"))
     for file_name, (actual, expected) in hashes.items():
         if actual != expected:
@@ -123,7 +183,26 @@ def load_export(directory: Path) -> Export:
                 f"{directory / file_name} has hash {actual}, but version {summary.version} records "
                 f"{expected}; export the version again"
             )
-    return Export(definition=definition, manifest=manifest, model=model)
+    return Export(definition, manifest, model, recalibrations)
+
+
+def _restore_biases(path: Path, model: Model, recalibrations: Mapping[str, Recalibration]) -> Model:
+    """Return the federation's version, after checking each recalibrated bias of the tensor file `path`."""
+    for task, record in recalibrations.items():
+        expected = np.float32(record.federation_bias + record.offset)
+        if task not in model.heads or model.heads[task][-1] != expected:
+            raise VerificationError(
+                f"the bias of task {task} in {path} is not {expected}, which {_RECALIBRATION_FILE_NAME} "
+                "records; recalibrate the version again"
+            )
+        model = _replace_bias(model, task, record.federation_bias)
+    return model
+
+
+def _replace_bias(model: Model, task: str, bias: float) -> Model:
+    head = model.heads[task].copy()
+    head[-1] = bias
+    return replace(model, heads={**model.heads, task: head})
 
 
 def _concatenate_tensors(tensors: Iterable[torch.Tensor]) -> Vector:
