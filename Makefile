@@ -1,6 +1,9 @@
 # `make demo`, `make test` and `make lint` create .venv first. PYTHON is version 3.11 or newer.
 PYTHON ?= python3
+# The tests and the documented figures use this release. An installed CPU build of it is kept.
+TORCH ?= torch==2.13.0
 BIN := .venv/bin
+PYTHON_CHECK := -c "import sys; sys.exit(sys.version_info < (3, 11))"
 CHROMIUM := $(or $(MTFED_CHROMIUM),$(shell command -v chromium))
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
@@ -24,6 +27,11 @@ setup: .venv/installed
 	@scripts/install_etcd $(BIN) || echo "Continuing without etcd."
 
 .venv/installed: pyproject.toml
-	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
-	$(BIN)/pip install --disable-pip-version-check --editable ".[dev]"
+	@if ! { test -x $(BIN)/pip && $(BIN)/python $(PYTHON_CHECK); }; then \
+		PATH="$${PATH#*:}"; \
+		$(PYTHON) $(PYTHON_CHECK) || { \
+			echo "$(PYTHON) is not Python 3.11 or newer. Name one: make $(MAKECMDGOALS) PYTHON=python3.11"; exit 1; }; \
+		$(PYTHON) -m venv --clear .venv; \
+	fi
+	$(BIN)/pip install --disable-pip-version-check "$(TORCH)" --editable ".[dev]"
 	touch $@

@@ -1,15 +1,20 @@
 """The entry point. Command modules import PyTorch and Polars only inside the commands that use them."""
 
 import io
+import os
+import signal
 import sys
-from typing import Annotated
+from typing import Annotated, NoReturn
 
 import typer
 
 from mtfed.cli import admin, coordinator, data, data_import, history, load, model, simulation, site, status
-from mtfed.cli.output import create_console
+from mtfed.cli.output import print_error
 from mtfed.protocol.endpoint import PROTOCOL_VERSION
-from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
+
+_TRAINING_LIBRARIES = ("polars", "pyarrow", "torch")
+"""The modules that deploy/replica does not install."""
 
 app = typer.Typer(
     help="Multi-task federated learning for hospitals.", no_args_is_help=True, pretty_exceptions_enable=False
@@ -50,8 +55,32 @@ def accept_global_options(
 def main() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # The locale may not encode every name.
+    if sys.argv[1:2] in (["data"], ["predict"]):
+        # These stage patient data in temporary files, which an exception removes and a signal does not.
+        for signal_number in (signal.SIGTERM, signal.SIGHUP):
+            if signal.getsignal(signal_number) != signal.SIG_IGN:
+                signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
     try:
         app()
     except (MtfedError, OSError) as error:
-        create_console(stderr=True).print(f"error: {error}", soft_wrap=True)
-        sys.exit(1)
+        # deploy/mtfed-site.service sets the variable, so that systemd does not restart a revoked site.
+        is_revoked = isinstance(error, RequestError) and error.code == ErrorCode.REVOKED
+        _exit_with_error(str(error), int(os.environ.get("MTFED_REVOKED_EXIT_STATUS", 1)) if is_revoked else 1)
+    except UnicodeEncodeError as error:
+        _exit_with_error(
+            f"the locale's encoding, {error.encoding}, cannot represent "
+            f"{error.object[error.start : error.end]!r}; "
+            "use a UTF-8 locale (LC_ALL=C.UTF-8) and UTF-8 file names"
+        )
+    except ModuleNotFoundError as error:
+        if error.name not in _TRAINING_LIBRARIES:
+            raise
+        _exit_with_error(
+            f"this command needs {error.name}, which a replica's installation lacks; "
+            "run `pip install .` in the mtfed checkout"
+        )
+
+
+def _exit_with_error(message: str, exit_status: int = 1) -> NoReturn:
+    print_error(message)
+    sys.exit(exit_status)

@@ -1,6 +1,10 @@
-"""Terminal output and option types that the commands share. No function here interprets markup."""
+"""Terminal output and option types that the commands share.
+
+No function here interprets markup, and each escapes control characters.
+"""
 
 import json
+import sys
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -14,6 +18,7 @@ from rich.table import Table
 from rich.text import Text
 
 from mtfed.protocol.progress import ProgressCallback
+from mtfed.protocol.text import escape_control_characters
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON instead of text.")]
 OutputDirectoryOption = Annotated[Path, typer.Option(help="The directory to create.", show_default=False)]
@@ -25,25 +30,33 @@ def create_console(*, stderr: bool = False) -> Console:
 
 
 def print_line(text: str = "", *, style: str | None = None) -> None:
-    create_console().print(text, style=style, soft_wrap=True)
+    create_console().print(escape_control_characters(text), style=style, soft_wrap=True)
 
 
 def print_warning(text: str) -> None:
-    create_console(stderr=True).print(f"warning: {text}", style="yellow", soft_wrap=True)
+    message = escape_control_characters(f"warning: {text}")
+    create_console(stderr=True).print(message, style="yellow", soft_wrap=True)
+
+
+def print_error(text: str) -> None:
+    create_console(stderr=True).print(escape_control_characters(f"error: {text}"), soft_wrap=True)
 
 
 def print_json(value: object) -> None:
     """Print structs, dataclasses and containers as JSON. Bytes become base64, and paths strings."""
-    print(json.dumps(msgspec.to_builtins(value, enc_hook=str), indent=2, ensure_ascii=False))
+    document = msgspec.to_builtins(value, enc_hook=str)
+    text = json.dumps(document, indent=2, ensure_ascii=sys.stdout.encoding.lower() != "utf-8")
+    print(escape_control_characters(text))
 
 
 def print_table(
     columns: Sequence[str], rows: Iterable[Sequence[object]], *, title: str | None = None
 ) -> None:
     """Print a table. A cell is a Rich `Text`, None (shown as "-") or any other value (shown by `str`)."""
+    title = title and escape_control_characters(title)
     table = Table(title=title, title_justify="left", title_style="bold", box=box.SIMPLE_HEAD)
     for column in columns:
-        table.add_column(column, overflow="fold")
+        table.add_column(escape_control_characters(column), overflow="fold")
     for row in rows:
         table.add_row(*(_create_cell(value) for value in row))
     console = create_console()
@@ -53,7 +66,9 @@ def print_table(
 
 
 def _create_cell(value: object) -> Text:
-    return value if isinstance(value, Text) else Text("-" if value is None else str(value))
+    cell = value.copy() if isinstance(value, Text) else Text()
+    cell.plain = escape_control_characters("-" if value is None else str(value))
+    return cell
 
 
 @contextmanager
@@ -76,7 +91,7 @@ def show_progress() -> Iterator[ProgressCallback]:
 
         def report_progress(description: str, completed: int, total: int) -> None:
             if description not in task_ids:
-                task_ids[description] = bars.add_task(description)
+                task_ids[description] = bars.add_task(escape_control_characters(description))
             bars.update(task_ids[description], completed=completed, total=total)
 
         yield report_progress

@@ -59,7 +59,7 @@ def run_demo(
 
 def _explain_embedded_default(requested_count: int | None, replica_count: int) -> None:
     if requested_count is None and replica_count == 1:
-        print_line("etcd was not found, so this run uses the embedded default: one replica on SQLite.")
+        print_line("etcd is absent or too old, so this run uses the embedded default: one replica on SQLite.")
 
 
 def _run_scenario(scenario: "Scenario", output_directory: Path) -> None:

@@ -27,7 +27,7 @@ def write_table(path: Path, table: pl.DataFrame) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     content = table.to_arrow()
     schema = pa.schema([(field.name, _COLUMN_TYPES.get(field.name, field.type)) for field in content.schema])
-    parquet.write_table(content.cast(schema), path, compression="zstd")
+    parquet.write_table(content.cast(schema), path, compression="zstd", write_page_checksum=True)
 
 
 def write_events(directory: Path, events: pl.DataFrame, *, shard_index: int = 0) -> None:

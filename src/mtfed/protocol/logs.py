@@ -1,32 +1,28 @@
 """Structured logs: one JSON object per line on standard error."""
 
 import logging
-from datetime import UTC, datetime
+from typing import Any
 
-import msgspec
+from pythonjsonlogger.msgspec import MsgspecFormatter
 
-_STANDARD_ATTRIBUTES = frozenset(vars(logging.makeLogRecord({}))) | {"message"}
+from mtfed.protocol.text import escape_control_characters
 
 
-class JsonFormatter(logging.Formatter):
-    """Writes the fields that were passed as `extra` beside the time, level and message."""
-
-    def format(self, record: logging.LogRecord) -> str:
-        entry = {
-            "time": datetime.fromtimestamp(record.created, UTC),
-            "level": record.levelname.lower(),
-            "logger": record.name,
-            "message": record.getMessage(),
-        }
-        entry.update(
-            {name: value for name, value in vars(record).items() if name not in _STANDARD_ATTRIBUTES}
-        )
-        if record.exc_info:
-            entry["exception"] = self.formatException(record.exc_info)
-        return msgspec.json.encode(entry, enc_hook=str).decode()
+class _LogFormatter(MsgspecFormatter):
+    def jsonify_log_record(self, log_data: dict[str, Any]) -> str:
+        entry = {"time": log_data["time"], **log_data, "level": log_data["level"].lower()}
+        return escape_control_characters(super().jsonify_log_record(entry))
 
 
 def configure_logging(level: int = logging.INFO) -> None:
+    """Write the fields that are passed as `extra` beside the time, level, logger and message."""
     handler = logging.StreamHandler()
-    handler.setFormatter(JsonFormatter())
+    handler.setFormatter(
+        _LogFormatter(
+            "%(levelname)s %(name)s %(message)s",
+            rename_fields={"levelname": "level", "name": "logger", "exc_info": "exception"},
+            timestamp="time",
+            json_default=str,
+        )
+    )
     logging.basicConfig(level=level, handlers=[handler], force=True)

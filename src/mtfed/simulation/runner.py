@@ -10,6 +10,7 @@ from pathlib import Path
 
 from mtfed.admin.client import AdminClient
 from mtfed.protocol.base import format_json
+from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.validation import ValidationMetrics
 from mtfed.simulation.cluster import TIMEOUT_SECONDS, ClusterOptions, LocalCluster, run_cluster
@@ -28,7 +29,7 @@ from mtfed.simulation.rounds import TrainingPhase, check_membership
 from mtfed.simulation.scenario import Scenario, SiteClass
 from mtfed.simulation.timeline import Timeline, summarize_faults
 from mtfed.simulation.workspace import Cohort, Workspace, open_workspace, prepare_cohort
-from mtfed.storage.etcd.binary import find_etcd, require_etcd
+from mtfed.storage.etcd.binary import require_etcd
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -40,7 +41,11 @@ class RunOptions:
 
 def select_replica_count(requested_count: int | None) -> int:
     if requested_count is None:
-        return 3 if find_etcd() else 1
+        try:
+            require_etcd()
+        except ConfigurationError:
+            return 1
+        return 3
     if requested_count > 1:
         require_etcd()
     return requested_count
