@@ -47,7 +47,7 @@ class Predictor:
         self, data_directory: str | Path, *, tasks: Collection[str] = (), split: str | None = None
     ) -> dict[str, ValidationMetrics]:
         """Return the metrics of `tasks` (default: all) that have labels in `split` (default: all rows)."""
-        directory, selected = Path(data_directory), self._select_tasks(tasks)
+        directory, selected = Path(data_directory), self.select_tasks(tasks)
         labelled = _select_labelled_tasks(directory, selected)
         if not labelled:
             raise DataError(f"{directory / 'labels'} has none of the tasks {', '.join(selected)}")
@@ -70,7 +70,7 @@ class Predictor:
         the label's unit), `label` (null if unknown) and `is_stale`. A recalibrated export adds
         `is_recalibrated`.
         """
-        directory, selected = Path(data_directory), self._select_tasks(tasks)
+        directory, selected = Path(data_directory), self.select_tasks(tasks)
         if index_path is None and (labelled := _select_labelled_tasks(directory, selected)):
             dataset = self._load_labelled_rows(directory, labelled, split)
         else:
@@ -108,7 +108,7 @@ class Predictor:
 
         Without `split`, it uses the train and tuning subjects, so that the held-out ones can test the result.
         """
-        directory, selected = Path(data_directory), self._select_tasks(tasks)
+        directory, selected = Path(data_directory), self.select_tasks(tasks)
         dataset = self._load_labelled_rows(directory, _select_labelled_tasks(directory, selected), split)
         is_usable = np.full(dataset.row_count, True) if split else ~_find_test_rows(directory, dataset)
         export, fitted_names = self.export, []
@@ -185,7 +185,7 @@ class Predictor:
                     table.write_parquet(file)
         return [output_directory / path for path in tables]
 
-    def _select_tasks(self, names: Collection[str]) -> dict[str, TaskSettings]:
+    def select_tasks(self, names: Collection[str]) -> dict[str, TaskSettings]:
         if unknown := [name for name in names if name not in self.tasks]:
             raise ConfigurationError(
                 f"version {self.version} has no task {unknown[0]!r}; its tasks are {', '.join(self.tasks)}"

@@ -1,0 +1,62 @@
+"""The intervals and the local model of `mtfed site compare`."""
+
+import numpy as np
+import pytest
+
+from mtfed.model.baseline import LocalBaseline
+from mtfed.model.bootstrap import compare_outputs
+from mtfed.model.task_types import create_task_type
+from tests.model.training_setup import BINARY, TASKS, create_dataset, create_site_dataset, define_federation
+
+
+def compare_rows(federation_outputs, local_outputs, labels, *, rows_per_subject=1):
+    return compare_outputs(
+        create_task_type(BINARY),
+        federation_outputs=federation_outputs.repeat(rows_per_subject),
+        local_outputs=local_outputs.repeat(rows_per_subject),
+        labels=labels.repeat(rows_per_subject),
+        subject_ids=np.arange(len(labels)).repeat(rows_per_subject),
+    )
+
+
+@pytest.fixture
+def noise():
+    return np.random.default_rng(0).normal(size=200)
+
+
+def create_labels(positive_count):
+    return (np.arange(200) < positive_count).astype(np.float32)
+
+
+def test_an_interval_has_the_width_of_the_rank_sum_statistic_however_many_rows_a_subject_has(noise):
+    expected_width = 2 * 1.96 * np.sqrt(201 / (12 * 100 * 100))
+    for rows_per_subject in (1, 10):
+        result = compare_rows(noise, noise, create_labels(100), rows_per_subject=rows_per_subject)
+        estimate = result.metrics["auroc"].federation
+        assert estimate.upper - estimate.lower == pytest.approx(expected_width, rel=0.1)
+        assert result.verdict == "inconclusive"
+
+
+def test_pairing_detects_a_difference_far_inside_the_separate_intervals(noise):
+    labels = create_labels(100)
+    result = compare_rows(noise + 0.05 * labels, noise, labels)
+    assert result.verdict == "better"
+    assert result.metrics["auroc"].federation.value < result.metrics["auroc"].local.upper
+    assert compare_rows(noise, noise + 0.05 * labels, labels).verdict == "worse"
+
+
+@pytest.mark.parametrize("positive_count", [0, 2])
+def test_few_positive_subjects_give_no_verdict(noise, positive_count):
+    labels = create_labels(positive_count)
+    result = compare_rows(labels, noise, labels, rows_per_subject=10)
+    assert (result.verdict, bool(result.metrics)) == ("too_few_subjects", positive_count > 0)
+
+
+def test_the_local_baseline_learns_both_task_types_with_a_custom_encoder(tmp_path):
+    tasks, test = {name: TASKS[name] for name in ("level", "days")}, create_dataset(500, seed=2)
+    baseline = LocalBaseline(define_federation(tmp_path, "Plain")[0], tasks, create_site_dataset(200))
+    baseline.train_models()
+    for name, task in tasks.items():
+        outputs = baseline.compute_outputs(name, test, np.arange(500))
+        metrics = create_task_type(task).compute_metrics(outputs, test.labels[name])
+        assert (metrics.auroc or metrics.r2) > 0.95

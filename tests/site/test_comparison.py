@@ -1,0 +1,58 @@
+"""`mtfed site compare`."""
+
+import asyncio
+import json
+
+import numpy as np
+import polars as pl
+import pytest
+
+from mtfed.site.comparison import compare_models
+from mtfed.site.configuration import Policy
+from mtfed.site.retained import RetainedFiles
+from tests.site.federation import wait_until, write_dataset, write_labels
+from tests.support.commands import invoke_successfully
+
+
+async def run_site_until(federation, version, **options):
+    state = await federation.enroll(**options)
+    federation.start_site(state)
+    await wait_until(RetainedFiles(state).installed.get_version(1, version).read_record)
+    await federation.stop_site(state)
+    return state
+
+
+async def test_an_untrained_head_loses_on_the_held_out_subjects_and_nothing_is_sent(
+    start_federation, tmp_path
+):
+    tasks = {"mortality": {"type": "binary", "quorum": 5}, "sepsis": {"type": "binary", "quorum": 1}}
+    federation = await start_federation(tasks=tasks)
+    write_dataset(tmp_path / "alpha-data")
+    write_labels(tmp_path / "alpha-data", "sepsis", 200)
+    splits = pl.DataFrame(
+        {"subject_id": range(300), "split": np.repeat(["train", "tuning", "held_out"], [160, 40, 100])}
+    )
+    splits.write_parquet(tmp_path / "alpha-data/metadata/subject_splits.parquet", mkdir=True)
+    state = await run_site_until(federation, 1)
+    files = {path: path.read_bytes() for path in state.directory.rglob("*") if path.is_file()}
+
+    arguments = ("site", "compare", "--state-directory", state.directory)
+    result = json.loads((await asyncio.to_thread(invoke_successfully, *arguments, "--json")).stdout)
+    mortality = result["tasks"]["mortality"]
+    assert (result["split"], mortality["subject_count"], mortality["verdict"]) == ("held_out", 100, "worse")
+    assert mortality["metrics"]["auroc"]["federation"]["value"] == 0.5
+    assert mortality["metrics"]["auroc"]["local"]["value"] > 0.8  # The optimum is 0.89.
+    assert result["omitted_tasks"] == {"sepsis": "no test subject has its label"}
+    text = await asyncio.to_thread(invoke_successfully, *arguments)
+    assert "this site alone is better" in text.stdout and "never been trained" in text.stderr
+    # The egress log is one of these files.
+    assert files == {path: path.read_bytes() for path in state.directory.rglob("*") if path.is_file()}
+
+
+async def test_without_a_held_out_split_the_validation_subjects_are_the_test_set(start_federation):
+    federation = await start_federation(last_version=5)
+    state = await run_site_until(federation, 5, policy=Policy(allowed_tasks=("sepsis",)))
+    comparison = await asyncio.to_thread(compare_models, state.directory)
+    assert (comparison.version, comparison.split, list(comparison.tasks)) == (5, "tuning", ["sepsis"])
+    assert comparison.tasks["sepsis"].subject_count == pytest.approx(30, abs=12)
+    assert comparison.tasks["sepsis"].metrics["auroc"].federation.value > 0.7
