@@ -6,7 +6,7 @@ from mtfed.protocol.learning import LearningState, TaskSettings
 from mtfed.protocol.rounds import Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings
 from mtfed.storage.records import RoundRecord, RoundState, SettingsRecord
-from tests.support.records import DIGEST, create_receipt, create_version_record
+from tests.support.records import DIGEST, create_version_record
 
 SETTINGS = Settings(
     tasks={task: TaskSettings(type="binary") for task in ("common", "rare")}, round_seconds=100
@@ -34,27 +34,25 @@ FINISHED_ROUND = RoundRecord(
 
 
 @pytest.mark.parametrize(
-    ("received", "active", "excused", "age_seconds", "expected"),
+    ("receipt_count", "awaited_count", "has_outdated_quorums", "age_seconds", "expected"),
     [
-        pytest.param("abcrs", "abcrs", "", 1, True, id="every site has a receipt"),
-        pytest.param("abrs", "abcrs", "", 84, False, id="an active site is pending"),
-        pytest.param("abrs", "abcrs", "", 85, True, id="an active site misses the deadline"),
-        pytest.param("abrs", "abcrs", "c", 1, True, id="the pending site declined"),
-        pytest.param("abrs", "abrs", "", 1, True, id="the pending site is inactive"),
-        pytest.param("abcr", "abcr", "", 84, False, id="an inactive site could complete a head quorum"),
-        pytest.param("abcr", "abcr", "", 85, True, id="the head quorum is unmet at the deadline"),
-        pytest.param("abc", "abc", "r", 1, True, id="the head quorum is out of reach"),
-        pytest.param("ab", "ab", "crs", 184, False, id="no encoder quorum during the extension"),
-        pytest.param("abr", "abcrs", "", 120, True, id="the encoder quorum is met during the extension"),
-        pytest.param("ab", "ab", "", 185, True, id="no encoder quorum after the extension"),
+        pytest.param(5, 0, False, 1, True, id="every site has a receipt"),
+        pytest.param(4, 1, False, 84, False, id="a site is working"),
+        pytest.param(4, 1, False, 85, True, id="a working site misses the deadline"),
+        pytest.param(3, 0, False, 1, True, id="only absent sites could complete a head quorum"),
+        pytest.param(2, 0, False, 184, False, id="no encoder quorum during the extension"),
+        pytest.param(3, 2, False, 120, True, id="the encoder quorum is met during the extension"),
+        pytest.param(2, 0, False, 185, True, id="no encoder quorum after the extension"),
+        pytest.param(2, 0, True, 1, True, id="the administrator has lowered the unmet quorum"),
+        pytest.param(2, 1, True, 1, False, id="a working site may still meet the former quorum"),
     ],
 )
-def test_seal_decision(received, active, excused, age_seconds, expected):
+def test_seal_decision(receipt_count, awaited_count, has_outdated_quorums, age_seconds, expected):
     decision = round_logic.should_seal_round(
         PLAN,
-        {site_id: create_receipt(site_id, round_number=5, tasks=SITE_TASKS[site_id]) for site_id in received},
-        active_sites=set(active),
-        excused_sites=set(excused),
+        receipt_count=receipt_count,
+        awaited_count=awaited_count,
+        has_outdated_quorums=has_outdated_quorums,
         age_seconds=age_seconds,
         minimum_extension_seconds=30,
     )
@@ -72,19 +70,21 @@ def test_seconds_remaining_include_the_minimum_extension_after_the_deadline(age_
 @pytest.mark.parametrize(
     ("changes", "is_paused", "age_seconds", "expected"),
     [
-        ({}, False, 99, False),
-        ({}, False, 100, True),
-        ({}, True, 100, False),
-        ({"pace": "continuous"}, False, 0, True),
-        ({"last_version": 4}, False, 100, False),
-        ({"last_version": 5}, False, 100, True),
+        ({}, False, 99, 1),
+        ({}, False, 101, 0),
+        ({}, True, 100, None),
+        ({"pace": "continuous"}, False, 0, 0),
+        ({"last_version": 4}, False, 100, None),
+        ({"last_version": 5}, False, 100, 0),
     ],
 )
 def test_open_decision(changes, is_paused, age_seconds, expected):
     record = SettingsRecord(settings=replace(SETTINGS, **changes), is_paused=is_paused)
-    assert round_logic.is_next_round_due(FINISHED_ROUND, record, age_seconds=age_seconds) is expected
+    assert round_logic.get_seconds_to_next_round(FINISHED_ROUND, record, age_seconds=age_seconds) == expected
 
 
 def test_first_round_of_an_epoch_opens_at_once():
     restored = replace(FINISHED_ROUND, plan_hash=None)
-    assert round_logic.is_next_round_due(restored, SettingsRecord(settings=SETTINGS), age_seconds=0)
+    assert (
+        round_logic.get_seconds_to_next_round(restored, SettingsRecord(settings=SETTINGS), age_seconds=0) == 0
+    )

@@ -167,7 +167,7 @@ async def test_a_site_leaves_a_replica_that_answers_but_cannot_store(start_feder
 
 
 async def test_a_site_leaves_a_paused_replica_and_returns_later(start_federation, monkeypatch):
-    monkeypatch.setattr(client_module, "_HOME_RETURN_SECONDS", 0.2)
+    monkeypatch.setattr(client_module, "_FAILBACK_SECONDS", 0.2)
     federation = await start_federation(encoder=MEDIUM_ENCODER, codec=UNCOMPRESSED)
     site = await federation.enroll()
     home = federation.proxy.exchanges[0].host

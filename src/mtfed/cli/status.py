@@ -1,7 +1,8 @@
 """`mtfed status`."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from datetime import timedelta
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -10,7 +11,7 @@ from rich.text import Text
 
 from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, run_with_client
 from mtfed.cli.output import JsonOption, print_json, print_line, print_table
-from mtfed.protocol.admin_api import ClusterStatus, SiteStatus
+from mtfed.protocol.admin_api import ClusterStatus, SiteStatus, format_names
 from mtfed.protocol.cluster import Service
 
 if TYPE_CHECKING:
@@ -49,8 +50,14 @@ def show_status(
     outcome_counts = Counter(_get_site_outcome(site) for site in status.sites)
     summary = ", ".join(f"{count} {outcome}" for outcome, count in outcome_counts.most_common())
     print_line(f"Sites: {summary or 'none; invite one with `mtfed admin invite`'}")
-    if status.sites and (shows_all_sites or len(status.sites) <= _MAXIMUM_DEFAULT_SITE_COUNT):
-        _print_sites(status)
+    sites = list(status.sites)
+    if not shows_all_sites and len(sites) > _MAXIMUM_DEFAULT_SITE_COUNT:
+        sites = [site for site in sites if site.state == "enrolled" and not site.is_contributing]
+        del sites[_MAXIMUM_DEFAULT_SITE_COUNT:]
+    if sites:
+        _print_sites(sites)
+    for alert in status.alerts:
+        print_line(f"Alert: {alert}", style="red")
     for replica in status.replicas:
         for alert in replica.alerts:
             print_line(f"Alert from {replica.address.name}: {alert}", style="red")
@@ -58,11 +65,13 @@ def show_status(
 
 def _describe_activity(status: ClusterStatus) -> str:
     if (current := status.current_round) is not None:
+        limit = "the end of its extension" if current.is_extended else "the deadline"
         return (
             f"Round {current.round_number} is {current.state}: {current.receipt_count} of "
             f"{current.member_count} updates (quorum {current.quorums.encoder}), "
-            f"{max(0, current.seconds_remaining):.0f} s to the deadline."
+            f"{max(0, current.seconds_remaining):.0f} s to {limit}."
             + (" The federation is paused after it." if status.is_paused else "")
+            + _describe_awaited_sites(status, current.awaited_sites)
         )
     if status.is_paused:
         return "Paused. `mtfed admin resume` opens the next round."
@@ -73,7 +82,15 @@ def _describe_activity(status: ClusterStatus) -> str:
         return (
             f"Waiting for sites: {site_count} of {status.settings.minimum_site_count} have registered a task."
         )
+    if status.seconds_to_next_round:
+        return f"The next round opens in {status.seconds_to_next_round:.0f} s."
     return "Waiting for the next round."
+
+
+def _describe_awaited_sites(status: ClusterStatus, site_ids: Sequence[str]) -> str:
+    phases = {site.site_id: site.phase or "not seen yet" for site in status.sites}
+    descriptions = [f"{site_id} ({phases[site_id]})" for site_id in site_ids]
+    return f"\nIt waits for {format_names(descriptions)}." if descriptions else ""
 
 
 def _print_tasks(status: ClusterStatus, quorums: Mapping[str, int]) -> None:
@@ -126,14 +143,22 @@ def _get_site_outcome(site: SiteStatus) -> str:
     return site.outcome if site.state == "enrolled" else site.state
 
 
-def _print_sites(status: ClusterStatus) -> None:
+def _format_last_seen(site: SiteStatus) -> str | None:
+    if site.seconds_since_seen is None:
+        return None
+    return "now" if site.phase else f"{timedelta(seconds=round(site.seconds_since_seen))} ago"
+
+
+def _print_sites(sites: Sequence[SiteStatus]) -> None:
     rows = [
         [
             site.site_id,
             _get_site_outcome(site) + (f" ({site.decline_reason})" if site.decline_reason else ""),
+            _format_last_seen(site),
+            site.installed_version,
             None if (rate := site.uplink_kilobits_per_second) is None else f"{rate / 1000:.2f} Mbit/s",
             ", ".join(site.label_counts),
         ]
-        for site in status.sites
+        for site in sites
     ]
-    print_table(["Site", "Outcome", "Uplink", "Tasks"], rows)
+    print_table(["Site", "Outcome", "Last seen", "Version", "Uplink", "Tasks"], rows)

@@ -1,6 +1,7 @@
 """The leader's loop: open, seal, and commit or refuse. Each is one compare-and-swap on `ROUND_KEY`."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Mapping, Sequence
@@ -8,33 +9,38 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from mtfed.aggregation.planning import plan_round, select_label_counts
+from mtfed.aggregation.planning import compute_quorums, plan_round, select_label_counts
 from mtfed.codec import measure_snapshot_size
 from mtfed.coordinator import round_logic
 from mtfed.coordinator.aggregator import OptimizerStateLostError
+from mtfed.coordinator.history import OutdatedPlanError
 from mtfed.coordinator.node import Node
 from mtfed.coordinator.view import RETRY_SECONDS
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.errors import RoundRefusedError, UnavailableError
+from mtfed.protocol.errors import RefusalReason, RoundRefusedError, UnavailableError
 from mtfed.protocol.failpoints import Step, reach_step
 from mtfed.protocol.manifest import Refusal, RoundResult
-from mtfed.protocol.rounds import Receipt
+from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
 
-_TICK_SECONDS = 0.1
+_TICK_SECONDS = 0.2
+_LOGGED_SITE_COUNT = 20
 
 _logger = logging.getLogger(__name__)
 
 
 class RoundDriver:
-    """Keeps no round state: any replica can take over at any step."""
+    """Keeps no state that a round depends on: any replica can take over at any step."""
 
     def __init__(self, node: Node) -> None:
         self._node = node
         self._view = node.view
         self._link_kilobits: dict[str, int] = {}
+        self._wait_times = round_logic.WaitTimes()
+        self._awaited_sites: set[str] = set()
+        self._next_check_time = 0.0
 
     async def run(self) -> NoReturn:
         node = self._node
@@ -70,11 +76,9 @@ class RoundDriver:
     async def _open_round(self, previous: RoundRecord, conditions: dict[str, int]) -> None:
         view, history = self._view, self._node.history
         settings = view.settings
-        if not round_logic.is_next_round_due(previous, settings, age_seconds=view.round_age_seconds):
+        if round_logic.get_seconds_to_next_round(previous, settings, age_seconds=view.round_age_seconds) != 0:
             return
-        label_counts = {
-            site_id: site.label_counts for site_id, site in view.sites.items() if not site.is_revoked
-        }
+        label_counts = view.get_label_counts()
         member_count = len(select_label_counts(settings.settings, label_counts))
         if member_count < (settings.settings.minimum_site_count if previous.round_number == 0 else 1):
             return
@@ -109,29 +113,58 @@ class RoundDriver:
             _logger.info("opened round %d", record.round_number, extra={"member_count": len(plan.members)})
 
     async def _seal_round(self, record: RoundRecord, conditions: dict[str, int]) -> None:
-        node, view = self._node, self._view
-        plan = await node.history.get_plan(record)
-        base = await node.history.get_manifest(record.latest)
-        # A replica forgets the activity when it restarts, but the base version's contributors are known.
-        active_sites = node.activity.get_active_sites(record.round_number)
-        if base.version == 0:
-            active_sites |= plan.members.keys()
-        elif base.round_number == record.round_number - 1:
-            active_sites |= {receipt.site_id for receipt in base.receipts}
-        revoked_sites = {site_id for site_id, site in view.sites.items() if site.is_revoked}
-        if view.round is not record or not round_logic.should_seal_round(
-            plan,
-            view.receipts,
-            active_sites=active_sites,
-            excused_sites=node.activity.get_declined_sites(record.round_number) | revoked_sites,
-            age_seconds=view.round_age_seconds,
-            minimum_extension_seconds=node.minimum_extension_seconds,
-        ):
-            return
+        view = self._view
+        with contextlib.suppress(OutdatedPlanError):
+            plan = await self._node.history.get_plan(record)
+            if view.round is not record or not self._decide_seal(record, plan):
+                return
         reach_step(Step.SEAL_DECIDED, record.round_number)
         sealed = replace(record, state=RoundState.SEALED)
         if await view.transact(conditions=conditions, puts={ROUND_KEY: encode(sealed)}):
             reach_step(Step.SEAL_WRITTEN, record.round_number)
+
+    def _decide_seal(self, record: RoundRecord, plan: RoundPlan) -> bool:
+        """Return whether to seal the round now. If so, record the sites that it waited for in vain."""
+        view, monitor = self._view, self._node.site_monitor
+        moment, receipt_count = monitor.get_moment(), len(view.receipts)
+        # Every receipt wakes the driver, so checking each member every time would take quadratic time.
+        if moment.now < self._next_check_time and not self._awaited_sites <= view.receipts.keys():
+            return False
+        self._next_check_time = moment.now + _TICK_SECONDS
+        self._awaited_sites = set(monitor.list_awaited_sites(plan, moment))
+        self._wait_times.record_awaited_sites(self._awaited_sites, moment, receipt_count=receipt_count)
+        if not round_logic.should_seal_round(
+            plan,
+            receipt_count=receipt_count,
+            awaited_count=len(self._awaited_sites),
+            has_outdated_quorums=not self._awaited_sites and self._has_outdated_quorums(record, plan),
+            age_seconds=view.round_age_seconds,
+            minimum_extension_seconds=self._node.minimum_extension_seconds,
+        ):
+            return False
+        if receipt_count >= plan.quorums.encoder:
+            for site_id in self._wait_times.list_delaying_sites(plan):
+                weight = 2 if site_id in self._awaited_sites else 1  # It held the round to its deadline.
+                monitor.table.record_miss(
+                    site_id, moment, weight=weight, round_seconds=plan.settings.round_seconds
+                )
+        missing_sites = sorted(plan.members.keys() - view.receipts.keys())
+        details = {
+            "open_seconds": round(view.round_age_seconds, 3),
+            "seconds_since_last_receipt": round(self._wait_times.get_elapsed_seconds(moment), 3),
+            "last_site": next(reversed(view.receipts), None),
+            "missing_count": len(missing_sites),
+            "missing_sites": missing_sites[:_LOGGED_SITE_COUNT],
+        }
+        _logger.info("sealing round %d", plan.round_number, extra=details)
+        return True
+
+    def _has_outdated_quorums(self, record: RoundRecord, plan: RoundPlan) -> bool:
+        settings = self._view.settings
+        if record.settings_generation == settings.generation:
+            return False
+        members = select_label_counts(settings.settings, self._view.get_label_counts())
+        return compute_quorums(settings.settings, members, None).encoder < plan.quorums.encoder
 
     async def _finish_round(
         self, record: RoundRecord, conditions: dict[str, int], receipts: Sequence[Receipt]
@@ -141,9 +174,15 @@ class RoundDriver:
         result = RoundResult(
             round_number=record.round_number, plan_hash=record.plan_hash, update_count=len(receipts)
         )
+        is_superseded = False
         try:
             result, blobs = await self._prepare_commit(record, result, receipts)
+        except OutdatedPlanError as error:
+            is_superseded = True
+            refusal = RoundRefusedError(RefusalReason.OUTDATED_PLAN, str(error))
+            result, blobs = self._prepare_refusal(result, receipts, refusal)
         except RoundRefusedError as error:
+            is_superseded = record.settings_generation != self._view.settings.generation
             result, blobs = self._prepare_refusal(result, receipts, error)
         except OptimizerStateLostError as error:
             _logger.error("resetting the optimizer in round %d: %s", record.round_number, error)
@@ -151,10 +190,13 @@ class RoundDriver:
             await self._view.transact(conditions=conditions, puts={ROUND_KEY: encode(reset)})
             return
         reach_step(Step.COMMIT_AGGREGATED, record.round_number)
+        aggregated_at = time.monotonic()
         conditions |= await self._store_durably(blobs)
         reach_step(Step.COMMIT_DURABLE, record.round_number)
         result = replace(result, finished_at=time.time(), seal_to_finish_seconds=time.monotonic() - sealed_at)
         finished = replace(record, state=RoundState.FINISHED, latest=result.version or record.latest)
+        if is_superseded:
+            finished = replace(finished, plan_hash=None)  # The next round opens at once, at either pace.
         if await self._view.transact(
             conditions=conditions,
             puts={ROUND_KEY: encode(finished), **records.encode_result(result)},
@@ -167,6 +209,7 @@ class RoundDriver:
             details = {
                 "version": finished.latest.version,
                 "update_count": len(receipts),
+                "aggregation_seconds": round(aggregated_at - sealed_at, 3),
                 "seal_to_finish_seconds": round(result.seal_to_finish_seconds, 3),
             }
             _logger.info("%s round %d", outcome, record.round_number, extra=details)

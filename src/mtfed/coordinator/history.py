@@ -6,17 +6,26 @@ from typing import Any
 
 from mtfed.coordinator.replication import Replicator
 from mtfed.coordinator.view import ClusterView
-from mtfed.protocol.base import T, decode
+from mtfed.protocol.base import Struct, T, decode
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
+from mtfed.protocol.evolution import decode_response
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
-from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.rounds import PLAN_VERSION, Receipt, RoundPlan
 from mtfed.storage import records
 from mtfed.storage.records import RoundRecord
 
 _PAGE_SIZE = 1000
 _CACHE_SIZE = 12
+
+
+class OutdatedPlanError(UnavailableError):
+    """An earlier release planned the round. The leader refuses it, and opens another at once."""
+
+
+class _PlanHeader(Struct, frozen=True, kw_only=True):
+    format_version: int
 
 
 class History:
@@ -32,6 +41,7 @@ class History:
         self.definition = await self._read_blob(records.get_definition_key(self._view.federation), Definition)
 
     async def get_plan(self, record: RoundRecord | RoundResult) -> RoundPlan:
+        """Return the round's plan, or raise `OutdatedPlanError`."""
         return await self._read_blob(records.get_plan_key(record), RoundPlan)
 
     async def get_manifest(self, record: VersionRecord) -> Manifest:
@@ -79,7 +89,10 @@ class History:
         """Read through a least-recently-used cache, in which concurrent readers share one read."""
 
         async def read_and_decode() -> T:
-            return decode(await self._replicator.read_required(key), value_type)
+            data = await self._replicator.read_required(key)
+            if value_type is RoundPlan:
+                _check_plan_version(key, data)
+            return decode(data, value_type)
 
         def evict_if_failed(task: asyncio.Task[T]) -> None:
             if task.cancelled() or task.exception():
@@ -93,3 +106,11 @@ class History:
         if len(self._cache) > _CACHE_SIZE:
             del self._cache[next(iter(self._cache))]
         return await asyncio.shield(task)
+
+
+def _check_plan_version(key: BlobKey, data: bytes) -> None:
+    if (plan_version := decode_response(data, _PlanHeader).format_version) < PLAN_VERSION:
+        raise OutdatedPlanError(
+            f"round {key.round_number} has a plan of version {plan_version}, "
+            f"but this release aggregates only version {PLAN_VERSION}"
+        )

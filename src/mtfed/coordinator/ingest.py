@@ -21,7 +21,7 @@ from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.failpoints import Step, reach_step
 from mtfed.protocol.rounds import Receipt, RoundPlan, UpdateSummary
 from mtfed.protocol.signing import create_update_statement, verify_signature
-from mtfed.protocol.site_api import DeclineReason, DeclineRequest, UploadRequest, UploadResponse
+from mtfed.protocol.site_api import UploadRequest, UploadResponse
 from mtfed.storage import records
 from mtfed.storage.files import translate_write_errors, write_with_writeback
 from mtfed.storage.records import ROUND_KEY, RoundState
@@ -179,15 +179,9 @@ class Ingest:
     async def _complete_upload(
         self, site_id: str, public_key: bytes, request: UploadRequest, plan: RoundPlan, upload: _Upload
     ) -> Receipt:
-        try:
-            summary = await asyncio.get_running_loop().run_in_executor(
-                self._validation_executor, self._validate_upload, site_id, plan, upload
-            )
-        except RequestError as error:
-            if error.code is not ErrorCode.DIGEST_MISMATCH:
-                decline = DeclineRequest(round_number=plan.round_number, reason=DeclineReason.UPDATE_REFUSED)
-                self._node.activity.record_decline(site_id, decline)
-            raise
+        summary = await asyncio.get_running_loop().run_in_executor(
+            self._validation_executor, self._validate_upload, site_id, plan, upload
+        )
         reach_step(Step.INGEST_VALIDATED, plan.round_number)
         await asyncio.to_thread(self._store_upload, upload)
         durability_conditions = await self._node.replicator.replicate(upload.transfer)

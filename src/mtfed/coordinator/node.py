@@ -7,7 +7,6 @@ import aiohttp
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from mtfed.coordinator.activity import Activity
 from mtfed.coordinator.aggregator import Aggregator
 from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.election import Election
@@ -15,6 +14,7 @@ from mtfed.coordinator.history import History
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.peers import Peers
 from mtfed.coordinator.replication import Replicator
+from mtfed.coordinator.site_monitor import SiteMonitor
 from mtfed.coordinator.view import ClusterView
 from mtfed.protocol.admin_api import ReplicaStatus
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths
@@ -45,10 +45,10 @@ class Node:
         """Whether the replica has caught up and `view` follows its local metadata store."""
         self.alerts = Alerts()
         self.metrics = Metrics()
-        self.activity = Activity()
         self.view = ClusterView(timeout_seconds=2 * timeout_seconds)
         self.election = Election(self.view, name=configuration.name, timeout_seconds=timeout_seconds)
         self.peers = Peers(paths, configuration, session)
+        self.site_monitor = SiteMonitor(self.view, self.peers, paths.data_directory)
         self.blobs = BlobStore(paths.blob_directory)
         self.replicator = Replicator(self.blobs, self.peers)
         self.history = History(self.view, self.replicator)

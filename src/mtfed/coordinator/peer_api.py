@@ -1,10 +1,10 @@
 """The API between replicas, over mutual TLS."""
 
+from mtfed.coordinator.liveness import Observation
 from mtfed.protocol.admin_api import ReplicaStatus
 from mtfed.protocol.base import Count, Name, PositiveCount, Struct
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.endpoint import Empty, Endpoint
-from mtfed.protocol.site_api import DeclineRequest
 
 MAXIMUM_BLOB_SIZE = 4 * 1024**3
 
@@ -34,14 +34,17 @@ class StoreBlobResponse(Struct, frozen=True, kw_only=True):
     acknowledgement: Acknowledgement | None = None
 
 
-class ActivityReport(Struct, frozen=True, kw_only=True):
-    """What one replica has seen of the sites since its last report."""
+class LivenessReport(Struct, frozen=True, kw_only=True):
+    observations: tuple[Observation, ...]
+    """Their times are relative to the creation of the report."""
 
-    active_rounds: dict[Name, Count]
-    declines: dict[Name, DeclineRequest]
+
+class LivenessResponse(Struct, frozen=True, kw_only=True):
+    observer_id: int
+    """It changes when the receiver restarts."""
 
 
 STORE_BLOB = Endpoint("/v1/peer/blobs", StoreBlobRequest, StoreBlobResponse)
-REPORT_ACTIVITY = Endpoint("/v1/peer/activity", ActivityReport, Empty)
+REPORT_LIVENESS = Endpoint("/v1/peer/liveness", LivenessReport, LivenessResponse)
 GET_STATUS = Endpoint("/v1/peer/status", Empty, ReplicaStatus)
 BLOB_PATH = "/v1/peer/blobs/{key}"

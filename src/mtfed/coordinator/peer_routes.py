@@ -10,10 +10,6 @@ from mtfed.protocol.errors import ErrorCode, RequestError
 
 
 def create_peer_routes(node: Node) -> list[web.RouteDef]:
-    async def report_activity(report: peer_api.ActivityReport) -> Empty:
-        node.activity.merge_report(report)
-        return Empty()
-
     async def get_status(_: Empty) -> ReplicaStatus:
         return node.get_status()
 
@@ -26,7 +22,7 @@ def create_peer_routes(node: Node) -> list[web.RouteDef]:
 
     return [
         serving.create_route(peer_api.STORE_BLOB, node.replicator.receive_piece),
-        serving.create_route(peer_api.REPORT_ACTIVITY, report_activity),
+        serving.create_route(peer_api.REPORT_LIVENESS, node.site_monitor.merge_report),
         serving.create_route(peer_api.GET_STATUS, get_status),
         web.get(peer_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN), download_blob, allow_head=False),
     ]

@@ -136,7 +136,7 @@ async def _serve_as_member(
             tasks = [
                 group.create_task(node.view.follow_changes()),
                 group.create_task(node.election.run()),
-                group.create_task(node.activity.report_to_peers(node.peers)),
+                group.create_task(node.site_monitor.run()),
                 group.create_task(RoundDriver(node).run()),
                 group.create_task(Maintenance(node, ingest).run()),
             ]

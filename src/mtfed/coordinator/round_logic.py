@@ -1,20 +1,26 @@
 """When to open and when to seal a round. Pure functions: the driver supplies the time and does the I/O."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Iterable
 
+from mtfed.coordinator.liveness import Moment
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.storage.records import RoundRecord, SettingsRecord
 
+_NOTICEABLE_DELAY_SECONDS = 8.0
 
-def is_next_round_due(previous: RoundRecord, record: SettingsRecord, *, age_seconds: float) -> bool:
-    """Whether to open a round after the finished round `previous`, which opened `age_seconds` ago."""
+
+def get_seconds_to_next_round(
+    previous: RoundRecord, record: SettingsRecord, *, age_seconds: float
+) -> float | None:
+    """Return when a round follows the finished round `previous`, which opened `age_seconds` ago, if ever."""
     settings = record.settings
     has_ended = settings.last_version is not None and previous.latest.version >= settings.last_version
     if record.is_paused or has_ended:
-        return False
-    is_first_of_epoch = previous.plan_hash is None
-    return is_first_of_epoch or settings.pace == "continuous" or age_seconds >= settings.round_seconds
+        return None
+    if previous.plan_hash is None or settings.pace == "continuous":
+        return 0.0
+    return max(0.0, settings.round_seconds - age_seconds)
 
 
 def get_seconds_remaining(plan: RoundPlan, *, age_seconds: float, minimum_extension_seconds: float) -> float:
@@ -35,28 +41,46 @@ def count_head_receipts(receipts: Iterable[Receipt]) -> Counter[str]:
 
 def should_seal_round(
     plan: RoundPlan,
-    receipts: Mapping[str, Receipt],
     *,
-    active_sites: Set[str],
-    excused_sites: Set[str],
+    receipt_count: int,
+    awaited_count: int,
+    has_outdated_quorums: bool,
     age_seconds: float,
     minimum_extension_seconds: float,
 ) -> bool:
-    """Whether to seal the open round. `excused_sites` declined it or are revoked, and are not awaited."""
-    if len(receipts) < plan.quorums.encoder:
-        remaining_seconds = get_seconds_remaining(
-            plan, age_seconds=age_seconds, minimum_extension_seconds=minimum_extension_seconds
-        )
-        return remaining_seconds == 0
-    if age_seconds >= plan.settings.deadline_seconds:
+    """Whether to seal the open round, for which `awaited_count` sites are still working on an update.
+
+    Without its encoder quorum a round stays open for sites that may return, unless the administrator has
+    changed something, so that the next round would have a lower one.
+    """
+    if receipt_count >= plan.quorums.encoder:
+        return awaited_count == 0 or age_seconds >= plan.settings.deadline_seconds
+    if has_outdated_quorums and awaited_count == 0:
         return True
-    pending_sites = plan.members.keys() - receipts.keys() - excused_sites
-    if not pending_sites.isdisjoint(active_sites):
-        return False
-    # Only inactive sites are pending. Wait for them if they could still complete a head's quorum.
-    received_counts = count_head_receipts(receipts.values())
-    pending_counts = Counter(task for site in pending_sites for task in plan.members[site].label_counts)
-    return not any(
-        received_counts[task] < quorum <= received_counts[task] + pending_counts[task]
-        for task, quorum in plan.quorums.heads.items()
+    remaining_seconds = get_seconds_remaining(
+        plan, age_seconds=age_seconds, minimum_extension_seconds=minimum_extension_seconds
     )
+    return remaining_seconds == 0
+
+
+class WaitTimes:
+    """How long one round has waited for each site since its last receipt."""
+
+    def __init__(self) -> None:
+        self._period: tuple[object, ...] = ()
+        self._started_at = 0.0
+        self._seconds: dict[str, float] = {}
+
+    def record_awaited_sites(self, site_ids: Iterable[str], moment: Moment, *, receipt_count: int) -> None:
+        period = (moment.round_number, receipt_count, moment.outage_ended_at)
+        if period != self._period:
+            self._period, self._started_at, self._seconds = period, moment.now, {}
+        self._seconds |= dict.fromkeys(site_ids, moment.now - self._started_at)
+
+    def get_elapsed_seconds(self, moment: Moment) -> float:
+        return moment.now - self._started_at
+
+    def list_delaying_sites(self, plan: RoundPlan) -> list[str]:
+        """Return the sites that have delayed the round noticeably."""
+        minimum_seconds = min(_NOTICEABLE_DELAY_SECONDS, plan.settings.deadline_seconds / 2)
+        return [site_id for site_id, seconds in self._seconds.items() if seconds >= minimum_seconds]

@@ -1,11 +1,13 @@
 """The handlers of `mtfed.protocol.site_api`."""
 
+import importlib.metadata
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import get_args
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from mtfed.aggregation.planning import create_assignment
 from mtfed.coordinator import registry, round_logic, serving
@@ -17,28 +19,40 @@ from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import BlobKey, Service
 from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
+from mtfed.protocol.evolution import BASELINE_CAPABILITIES, list_missing_capabilities
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
 from mtfed.protocol.rounds import Assignment
-from mtfed.protocol.site_api import KnownVersion
+from mtfed.protocol.site_api import Caller, DeclineReason, Phase
 from mtfed.storage import records
 from mtfed.storage.records import RoundState
 
 _READINESS_CHECK_SECONDS = 2.0
+_RELEASE = importlib.metadata.version("mtfed")
+_PATHS_OF_ANY_EPOCH = (site_api.GET_FEDERATION.path, site_api.HEARTBEAT.path)
+"""Through these a site learns of a new epoch, and says that it has not accepted it."""
 
 
 @dataclass(frozen=True)
 class _Site:
     """An authenticated caller."""
 
-    site_id: str
+    caller: Caller
     public_key: bytes
-    known_version: KnownVersion | None
+    connection: web.RequestHandler
+
+    @property
+    def site_id(self) -> str:
+        return self.caller.site_id
+
+    def lacks_version(self, version: int) -> bool:
+        return self.caller.known_version is None or self.caller.known_version.version < version
 
 
 class SiteRoutes:
     def __init__(self, node: Node, ingest: Ingest) -> None:
         self._node = node
         self._view = node.view
+        self._monitor = node.site_monitor
         self._ingest = ingest
         self._authenticator = SiteAuthenticator(node)
 
@@ -78,17 +92,45 @@ class SiteRoutes:
     async def _authenticate(self, request: web.Request) -> tuple[_Site, bytes]:
         caller, body = await self._read_request(request)
         public_key = await self._authenticator.authenticate(request, caller, body)
-        if request.path != site_api.GET_FEDERATION.path:  # That is how a site learns of a new epoch.
+        site = _Site(caller, public_key, request.protocol)
+        self._check_capabilities(site, BASELINE_CAPABILITIES)
+        if request.path not in _PATHS_OF_ANY_EPOCH:
             await self._authenticator.check_known_version(caller)
-        return _Site(caller.site_id, public_key, caller.known_version), body
+        return site, body
+
+    def _check_capabilities(self, site: _Site, required: int) -> None:
+        try:
+            _check_release(site.caller, required)
+        except RequestError:
+            caller = replace(site.caller, failure_reason=DeclineReason.OUTDATED_RELEASE)
+            self._monitor.table.record_request(caller, Phase.CONNECTING, self._monitor.get_moment())
+            raise
 
     async def _synchronize(self, site: _Site) -> None:
         """Make the view linearizable, and refuse the site if that shows it to be revoked."""
         await self._view.synchronize()
         self._authenticator.get_site(site.site_id)
 
-    def _record_activity(self, site: _Site) -> None:
-        self._node.activity.record_activity(site.site_id, self._view.round.round_number)
+    def _record_request(
+        self,
+        site: _Site,
+        phase: Phase,
+        *,
+        poll: site_api.PollRequest | None = None,
+        transfer_size: int = 0,
+        uplink_kilobits_per_second: int | None = None,
+    ) -> None:
+        """Only `mtfed site run` has an instance ID, so no other command makes a round wait."""
+        if site.caller.instance_id:
+            self._monitor.watch_connection(site.caller, site.connection)
+            self._monitor.table.record_request(
+                site.caller,
+                phase,
+                self._monitor.get_moment(),
+                poll=poll,
+                transfer_size=transfer_size,
+                uplink_kilobits_per_second=uplink_kilobits_per_second,
+            )
 
     def _get_urls(self) -> tuple[str, ...]:
         return tuple(address.get_url(Service.API) for address in self._node.peers.get_addresses())
@@ -97,8 +139,9 @@ class SiteRoutes:
         caller, body = await self._read_request(request)
         enrollment = decode(body, site_api.EnrollRequest)
         self._authenticator.verify_request(request, body, enrollment.public_key)
+        _check_release(caller, BASELINE_CAPABILITIES)  # Before the invitation is used up.
         await registry.enroll_site(self._view, caller.site_id, enrollment)
-        site = _Site(caller.site_id, enrollment.public_key, caller.known_version)
+        site = _Site(caller, enrollment.public_key, request.protocol)
         return serving.create_response(await self._get_federation(site, Empty()))
 
     async def _get_federation(self, site: _Site, _: Empty) -> site_api.FederationResponse:
@@ -113,35 +156,79 @@ class SiteRoutes:
         )
 
     async def _register_tasks(self, site: _Site, request: site_api.RegisterTasksRequest) -> Empty:
-        await registry.register_tasks(self._view, site.site_id, request.label_counts)
+        """A copy of a running site changes nothing. A successor repeats the request after each poll."""
+        self._record_request(site, Phase.CONNECTING)
+        if not self._monitor.table.has_older_instance(site.caller, time.monotonic()):
+            await registry.register_tasks(self._view, site.site_id, request.label_counts)
         return Empty()
 
     async def _poll(self, site: _Site, request: site_api.PollRequest) -> site_api.PollResponse:
+        if request.handled_round == site_api.PASSIVE_POLL.handled_round:
+            return await self._wait_for_news(site, request)
+        self._record_request(site, Phase.IDLE, poll=request)
+        try:
+            return await self._wait_for_news(site, request)
+        finally:
+            # The site may have abandoned this poll for another, whose timeout must stand.
+            if site.connection.connected:
+                self._monitor.table.start_timeout(
+                    site.site_id, site.caller.instance_id, time.monotonic(), is_disconnected=False
+                )
+
+    async def _wait_for_news(self, site: _Site, request: site_api.PollRequest) -> site_api.PollResponse:
         view = self._view
         deadline = time.monotonic() + request.wait_seconds
         await self._synchronize(site)
-        settings = view.settings
+        settings, registration = view.settings, view.sites[site.site_id]
         while True:
-            if request.handled_round <= view.round.round_number:  # `site status` asks for no plan.
-                self._record_activity(site)
             record = view.round
             assignment = await self._find_assignment(site, request.handled_round)
             if record is not view.round:
                 continue
-            has_newer_version = (
-                site.known_version is None or record.latest.version > site.known_version.version
-            )
+            has_changed = settings is not view.settings or registration is not view.sites[site.site_id]
             remaining_seconds = deadline - time.monotonic()
-            if assignment or has_newer_version or settings is not view.settings or remaining_seconds <= 0:
+            if (
+                assignment
+                or site.lacks_version(record.latest.version)
+                or has_changed
+                or remaining_seconds <= 0
+            ):
                 return site_api.PollResponse(
                     latest=record.latest,
                     assignment=assignment,
                     task_names=tuple(view.settings.settings.tasks),
+                    label_counts=view.sites[site.site_id].label_counts,
                     urls=self._get_urls(),
+                    expected_idle_seconds=self._get_expected_idle_seconds(),
                 )
             await view.round_changed.wait(min(remaining_seconds, _READINESS_CHECK_SECONDS))
             self._node.require_ready()
             self._authenticator.get_site(site.site_id)
+
+    def _get_expected_idle_seconds(self) -> float | None:
+        view = self._view
+        if view.round.state is not RoundState.FINISHED:
+            return 0.0
+        seconds = round_logic.get_seconds_to_next_round(
+            view.round, view.settings, age_seconds=view.round_age_seconds
+        )
+        return None if view.round.round_number == 0 else seconds  # The first round waits for its sites.
+
+    async def _receive_heartbeat(
+        self, site: _Site, request: site_api.HeartbeatRequest
+    ) -> site_api.HeartbeatResponse:
+        """Hold the request, so that also a proxy that pools its connections passes on the site's exit."""
+
+        def get_closed_round() -> int:
+            return self._view.round.round_number - (self._view.round.state is RoundState.OPEN)
+
+        self._record_request(
+            site, request.phase, uplink_kilobits_per_second=request.uplink_kilobits_per_second
+        )
+        deadline = time.monotonic() + site_api.HEARTBEAT_SECONDS
+        while get_closed_round() <= request.closed_round and time.monotonic() < deadline:
+            await self._view.round_changed.wait(deadline - time.monotonic())
+        return site_api.HeartbeatResponse(closed_round=get_closed_round())
 
     async def _find_assignment(self, site: _Site, handled_round: int) -> Assignment | None:
         node, record = self._node, self._view.round
@@ -150,6 +237,7 @@ class SiteRoutes:
         plan = await node.history.get_plan(record)
         if site.site_id not in plan.members or site.site_id in self._view.receipts:
             return None
+        self._check_capabilities(site, plan.required_capabilities)
         seconds_remaining = round_logic.get_seconds_remaining(
             plan,
             age_seconds=self._view.round_age_seconds,
@@ -167,11 +255,22 @@ class SiteRoutes:
         return site_api.VersionsResponse(versions=tuple(versions))
 
     async def _upload(self, site: _Site, request: site_api.UploadRequest) -> site_api.UploadResponse:
-        self._record_activity(site)
-        return await self._ingest.receive_piece(site.site_id, site.public_key, request)
+        self._record_request(
+            site,
+            Phase.UPLOADING,
+            transfer_size=max(0, request.size - request.offset - len(request.data)),
+            uplink_kilobits_per_second=request.uplink_kilobits_per_second,
+        )
+        response = await self._ingest.receive_piece(site.site_id, site.public_key, request)
+        if response.receipt is not None:
+            self._monitor.table.record_delivery(site.caller, request.round_number)
+        return response
 
     async def _decline(self, site: _Site, request: site_api.DeclineRequest) -> Empty:
-        self._node.activity.record_decline(site.site_id, request)
+        if request.round_number > self._view.round.round_number:
+            await self._synchronize(site)
+        if request.round_number <= self._view.round.round_number:
+            self._monitor.table.record_decline(site.caller, request.round_number, request.reason)
         return Empty()
 
     async def _get_outcome(self, site: _Site, request: site_api.OutcomeRequest) -> site_api.OutcomeResponse:
@@ -215,13 +314,22 @@ class SiteRoutes:
             if artifact == "snapshot":
                 raise RequestError(ErrorCode.NOT_FOUND, f"snapshot {key} is not retained")
             raise UnavailableError(f"no reachable replica has blob {key}")
+        latest = self._view.round.latest
+        if artifact == "step" and version == latest.version and site.lacks_version(version):
+            self._record_request(site, Phase.DOWNLOADING, transfer_size=latest.step_size)
+        return await serving.send_file(
+            request, node.blobs.get_path(key), on_chunk=node.metrics.downloaded_bytes.inc
+        )
 
-        def record_progress(size: int) -> None:
-            if artifact != "manifest":  # An audit does not make a round wait for the site.
-                self._record_activity(site)
-            node.metrics.downloaded_bytes.inc(size)
 
-        return await serving.send_file(request, node.blobs.get_path(key), on_chunk=record_progress)
+def _check_release(caller: Caller, required: int) -> None:
+    """Refuse a site that is too old, with a code that every release knows and shows to its operator."""
+    if missing := list_missing_capabilities(required=required, announced=caller.capabilities):
+        raise RequestError(
+            ErrorCode.PROTOCOL_MISMATCH,
+            f"this site's mtfed is too old for the federation (it lacks {', '.join(missing)}). Upgrade "
+            f"it to mtfed {_RELEASE} or later and restart it; it keeps its identity and state",
+        )
 
 
 def _get_artifact_key(record: VersionRecord, artifact: str) -> BlobKey:

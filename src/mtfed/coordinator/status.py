@@ -1,15 +1,20 @@
 """The cluster status that `mtfed status` and the dashboard show."""
 
 import asyncio
+import dataclasses
 
 from mtfed.coordinator import peer_api, round_logic
+from mtfed.coordinator.history import History, OutdatedPlanError
+from mtfed.coordinator.liveness import Moment
 from mtfed.coordinator.node import Node
-from mtfed.protocol.admin_api import ClusterStatus, ReplicaStatus, RoundStatus, SiteOutcome, SiteStatus
+from mtfed.coordinator.site_status import describe_stall, list_site_alerts, list_site_statuses
+from mtfed.protocol.admin_api import ClusterStatus, ReplicaStatus, RoundStatus
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.endpoint import Empty
-from mtfed.protocol.errors import UnavailableError
-from mtfed.protocol.rounds import Receipt, RoundPlan
-from mtfed.storage.records import RoundState
+from mtfed.protocol.errors import RefusalReason, UnavailableError
+from mtfed.protocol.rounds import RoundPlan
+from mtfed.storage.records import RoundRecord, RoundState
+from mtfed.storage.seed import ROUNDS_PER_EPOCH
 
 _PEER_TIMEOUT_SECONDS = 1.0
 
@@ -18,25 +23,31 @@ async def get_cluster_status(node: Node) -> ClusterStatus:
     view = node.view
     replicas = await asyncio.gather(*(_get_replica_status(node, item) for item in node.peers.get_addresses()))
     await view.synchronize()
-    record, receipts, age_seconds = view.round, dict(view.receipts), view.round_age_seconds
+    record = view.round
     manifest = await node.history.get_manifest(record.latest)
-    plan = None if record.plan_hash is None else await node.history.get_plan(record)
-    current_round = None
-    if plan is not None and record.state is not RoundState.FINISHED:
-        is_open = record.state is RoundState.OPEN
-        seconds_remaining = round_logic.get_seconds_remaining(
-            plan, age_seconds=age_seconds, minimum_extension_seconds=node.minimum_extension_seconds
+    plan = await _find_plan(node.history, record)
+    refused_round_count, refusal_reason = await _describe_refusals(node.history, record)
+    is_current = view.round.round_number == record.round_number
+    moment = dataclasses.replace(node.site_monitor.get_moment(), round_number=record.round_number)
+    sites = list_site_statuses(
+        view.sites,
+        node.site_monitor.table,
+        moment,
+        plan=plan,
+        uploaded=view.receipts if is_current else {},
+        included={receipt.site_id: receipt for receipt in manifest.receipts},
+        last_finished_round=record.last_finished_round,
+    )
+    current_round = seconds_to_next_round = None
+    if record.state is RoundState.FINISHED:
+        seconds_to_next_round = round_logic.get_seconds_to_next_round(
+            record, view.settings, age_seconds=view.round_age_seconds
         )
-        current_round = RoundStatus(
-            round_number=record.round_number,
-            state="open" if is_open else "sealed",
-            seconds_remaining=seconds_remaining if is_open else 0.0,
-            member_count=len(plan.members),
-            receipt_count=len(receipts),
-            head_receipt_counts=dict(round_logic.count_head_receipts(receipts.values())),
-            quorums=plan.quorums,
-        )
-    included = {receipt.site_id: receipt for receipt in manifest.receipts}
+    elif plan is not None:
+        current_round = _get_round_status(node, record, plan, moment)
+    stall = None
+    if not moment.is_recovering and (current_round is not None or seconds_to_next_round is not None):
+        stall = describe_stall(sites, plan, refused_round_count, refusal_reason)
     return ClusterStatus(
         name=node.history.definition.name,
         epoch=view.federation.epoch,
@@ -46,8 +57,46 @@ async def get_cluster_status(node: Node) -> ClusterStatus:
         latest=record.latest,
         last_round_number=record.round_number,
         current_round=current_round,
-        sites=_list_site_statuses(node, record.round_number, plan, uploaded=receipts, included=included),
+        sites=sites,
         replicas=tuple(replicas),
+        seconds_to_next_round=seconds_to_next_round,
+        refused_round_count=refused_round_count,
+        refusal_reason=refusal_reason,
+        is_stalled=stall is not None,
+        alerts=(*([stall] if stall else []), *list_site_alerts(sites, node.site_monitor.table, moment.now)),
+    )
+
+
+async def _find_plan(history: History, record: RoundRecord) -> RoundPlan | None:
+    try:
+        return None if record.plan_hash is None else await history.get_plan(record)
+    except OutdatedPlanError:
+        return None
+
+
+async def _describe_refusals(history: History, record: RoundRecord) -> tuple[int, RefusalReason | None]:
+    """Return the number of this epoch's rounds that were refused since the latest version, and why."""
+    last_round = record.last_finished_round
+    count = min(last_round - record.latest.round_number, last_round % ROUNDS_PER_EPOCH)
+    result = await history.find_result(last_round) if count else None
+    return count, None if result is None else (await history.get_refusal(result)).reason
+
+
+def _get_round_status(node: Node, record: RoundRecord, plan: RoundPlan, moment: Moment) -> RoundStatus:
+    view, is_open = node.view, record.state is RoundState.OPEN
+    seconds_remaining = round_logic.get_seconds_remaining(
+        plan, age_seconds=view.round_age_seconds, minimum_extension_seconds=node.minimum_extension_seconds
+    )
+    return RoundStatus(
+        round_number=record.round_number,
+        state="open" if is_open else "sealed",
+        seconds_remaining=seconds_remaining if is_open else 0.0,
+        member_count=len(plan.members),
+        receipt_count=len(view.receipts),
+        head_receipt_counts=dict(round_logic.count_head_receipts(view.receipts.values())),
+        quorums=plan.quorums,
+        is_extended=is_open and view.round_age_seconds >= plan.settings.deadline_seconds,
+        awaited_sites=tuple(sorted(node.site_monitor.list_awaited_sites(plan, moment))) if is_open else (),
     )
 
 
@@ -60,41 +109,3 @@ async def _get_replica_status(node: Node, address: ReplicaAddress) -> ReplicaSta
         )
     except UnavailableError:
         return ReplicaStatus(address=address, state="unreachable", is_leader=False)
-
-
-def _list_site_statuses(
-    node: Node,
-    round_number: int,
-    plan: RoundPlan | None,
-    *,
-    uploaded: dict[str, Receipt],
-    included: dict[str, Receipt],
-) -> tuple[SiteStatus, ...]:
-    declined = node.activity.get_declined_sites(round_number)
-    active = node.activity.get_active_sites(round_number)
-
-    def get_outcome(site_id: str) -> SiteOutcome:
-        if site_id in uploaded:
-            return "uploaded"
-        if site_id in declined:
-            return "declined"
-        if site_id in included:
-            return "included"
-        return "active" if site_id in active else "absent"
-
-    statuses = []
-    for site_id, site in sorted(node.view.sites.items()):
-        receipt = uploaded.get(site_id) or included.get(site_id)
-        member = None if plan is None else plan.members.get(site_id)
-        statuses.append(
-            SiteStatus(
-                site_id=site_id,
-                state="revoked" if site.is_revoked else "invited" if site.public_key is None else "enrolled",
-                label_counts=site.label_counts,
-                outcome=get_outcome(site_id),
-                decline_reason=node.activity.declines[site_id].reason if site_id in declined else None,
-                uplink_kilobits_per_second=None if receipt is None else receipt.uplink_kilobits_per_second,
-                uplink_bits=None if member is None else member.uplink_bits,
-            )
-        )
-    return tuple(statuses)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Mapping, Sequence
 from typing import NoReturn
@@ -67,10 +68,12 @@ class ClusterView:
         """Notified when the round or the settings change."""
         self.round_changed_at = 0.0
         """The monotonic time at which this replica saw the round record change."""
+        self.outage_started_at = self.outage_ended_at = -math.inf
+        """The last period without `is_connected`, which includes the time before the start."""
         self._changed = Signal()
         self._timeout_seconds = timeout_seconds
         self._key_revisions: dict[str, int] = {}
-        self._changed_at = 0.0
+        self._changed_at = -math.inf
         self._round_start = (-1, 0.0)
         self._next_read: asyncio.Task[int] | None = None
         self._read_lock = asyncio.Lock()
@@ -91,6 +94,10 @@ class ClusterView:
 
     def get_sorted_receipts(self) -> list[Receipt]:
         return [self.receipts[site_id] for site_id in sorted(self.receipts)]
+
+    def get_label_counts(self) -> dict[str, dict[str, int]]:
+        """Return the registered counts of every site that is not revoked."""
+        return {site_id: site.label_counts for site_id, site in self.sites.items() if not site.is_revoked}
 
     async def attach(self, store: MetadataStore) -> None:
         """Use `store` from now on, and load its current state."""
@@ -194,6 +201,8 @@ class ClusterView:
 
     def _advance(self, revision: int) -> None:
         self.revision = revision
+        if not self.is_connected:
+            self.outage_started_at, self.outage_ended_at = self._changed_at, time.monotonic()
         self._changed_at = time.monotonic()
         self._changed.notify()
 

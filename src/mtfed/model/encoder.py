@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import pkgutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import cast
 
 import safetensors.torch
@@ -96,6 +96,12 @@ class Encoder:
             for parameter in parameters:
                 parameter.grad = None
                 parameter.data = placeholder.expand(parameter.shape)
+
+    @contextlib.contextmanager
+    def report_batches(self, report_progress: Callable[[], None]) -> Iterator[None]:
+        """Call `report_progress` after each forward pass in the block."""
+        with self.module.register_forward_hook(lambda *_: report_progress()):
+            yield
 
     def embed(self, features: Tensor) -> Tensor:
         """Map `[row_count, code_count, CHANNEL_COUNT]` to float32 `[row_count, embedding_size]`."""

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -49,6 +49,7 @@ class LocalTrainer:
         *,
         anchors: Mapping[int, Model] = {},
         time_limit_seconds: float | None = None,
+        report_progress: Callable[[], None] = lambda: None,
         reports_metrics: bool = True,
         minimum_subject_count: int = 1,
         secret_seed: bytes | None = None,
@@ -69,12 +70,12 @@ class LocalTrainer:
         metrics, correlations = {}, {}
         if reports_metrics:
             tasks = {name: directive.tasks[name] for name in names}
-            with seed_generators(directive.seed, encoder.device):
+            with seed_generators(directive.seed, encoder.device), encoder.report_batches(report_progress):
                 metrics = validate_model(
                     encoder, base, tasks, self._dataset.validation, secret_seed=secret_seed
                 )
 
-        with seed_generators(directive.seed, encoder.device):
+        with seed_generators(directive.seed, encoder.device), encoder.report_batches(report_progress):
             objective = create_objective(
                 encoder,
                 self._dataset.training,

@@ -1,5 +1,6 @@
 """The administration API. Requests carry `Authorization: Bearer <administration token>`."""
 
+from collections.abc import Sequence
 from typing import Annotated, Literal
 
 from msgspec import Meta
@@ -7,15 +8,19 @@ from msgspec import Meta
 from mtfed.protocol.base import Count, Digest, Name, PositiveCount, Struct
 from mtfed.protocol.cluster import MetadataDump, ReplicaAddress
 from mtfed.protocol.endpoint import Empty, Endpoint
+from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.rounds import Quorums
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import LIST_VERSIONS as SITE_LIST_VERSIONS
-from mtfed.protocol.site_api import DeclineReason
+from mtfed.protocol.site_api import DeclineReason, Phase
 
 MAXIMUM_ROUND_COUNT = 1000
 
-SiteOutcome = Literal["uploaded", "included", "declined", "active", "absent"]
+SiteOutcome = Literal[
+    "absent", "outdated", "uploaded", "declined", "stalled", "behind", "late", "included", "active"
+]
+"""The first of these that applies. docs/operations.md explains each."""
 
 
 class InviteRequest(Struct, frozen=True, kw_only=True):
@@ -58,6 +63,10 @@ class RoundStatus(Struct, frozen=True, kw_only=True):
     receipt_count: Count
     head_receipt_counts: dict[Name, Count]
     quorums: Quorums
+    is_extended: bool = False
+    """Whether the deadline has passed without the encoder quorum. `seconds_remaining` is then the rest."""
+    awaited_sites: tuple[Name, ...] = ()
+    """The working sites whose updates the round waits for."""
 
 
 class SiteStatus(Struct, frozen=True, kw_only=True):
@@ -65,10 +74,21 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     state: Literal["invited", "enrolled", "revoked"]
     label_counts: dict[Name, Count]
     outcome: SiteOutcome
-    """"uploaded" to the current round, else "declined", "included" in the latest version, or "active"."""
     decline_reason: DeclineReason | None
+    """The reason of the last decline. It stays until the site delivers an update."""
     uplink_kilobits_per_second: PositiveCount | None
     uplink_bits: float | None
+    declined_round: Count | None = None
+    phase: Phase | None = None
+    """None if the site is absent."""
+    seconds_since_seen: float | None = None
+    """None if no replica has a record of the site running."""
+    installed_version: Count | None = None
+    last_update_round: Count | None = None
+
+    @property
+    def is_contributing(self) -> bool:
+        return self.state == "enrolled" and self.outcome in ("uploaded", "included", "active")
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
@@ -92,6 +112,22 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     current_round: RoundStatus | None
     sites: tuple[SiteStatus, ...]
     replicas: tuple[ReplicaStatus, ...]
+    seconds_to_next_round: float | None = None
+    """None during a round, and if no round is scheduled."""
+    refused_round_count: Count = 0
+    """The rounds that were refused since the latest version."""
+    refusal_reason: RefusalReason | None = None
+    """That of the last refused round."""
+    is_stalled: bool = False
+    """Whether too few sites are able to meet the encoder quorum, or several rounds in a row were refused."""
+    alerts: tuple[str, ...] = ()
+    """Conditions of the sites and rounds. Each replica has its own alerts besides."""
+
+
+def format_names(names: Sequence[str], *, maximum_count: int = 8) -> str:
+    """Join the first names for a status line or an alert, and count the others."""
+    omitted_count = len(names) - maximum_count
+    return ", ".join(names[:maximum_count]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
 
 
 INVITE = Endpoint("/v1/admin/invite", InviteRequest, Empty)

@@ -14,6 +14,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from pathlib import Path
 
 import aiohttp
+from msgspec import ValidationError
 
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.endpoint import (
@@ -25,7 +26,8 @@ from mtfed.protocol.endpoint import (
     RequestT,
     ResponseT,
 )
-from mtfed.protocol.errors import FormatError, RequestError, StorageError, UnavailableError
+from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, StorageError, UnavailableError
+from mtfed.protocol.evolution import decode_response
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
 MAXIMUM_RESPONSE_SIZE = 64 * 1024**2
@@ -49,7 +51,18 @@ async def call_endpoint(
     """
     url = base_url + endpoint.path
     async with _send_request(session, url, encode(request), headers, timeout_seconds) as response:
-        return decode(await _read_body(response, maximum_size, timeout_seconds), endpoint.response_type)
+        body = await _read_body(response, maximum_size, timeout_seconds)
+        try:
+            return decode_response(body, endpoint.response_type)
+        except FormatError as error:
+            # Malformed bytes were damaged in transit, and another content type is a proxy's own reply.
+            if response.content_type != CONTENT_TYPE or not isinstance(error.__cause__, ValidationError):
+                raise
+            raise RequestError(
+                ErrorCode.PROTOCOL_MISMATCH,
+                f"this release of mtfed cannot read the response of {url} ({error}); "
+                "install the coordinator's release",
+            ) from error
 
 
 async def fetch_bytes(

@@ -74,6 +74,11 @@ class ErrorCode(enum.StrEnum):
     RATE_LIMITED = "rate_limited"
     UNAVAILABLE = "unavailable"
 
+    @classmethod
+    def _missing_(cls, value: object) -> "ErrorCode":
+        """Read a code of a later release as a permanent refusal, whose message names the cause."""
+        return cls.BAD_REQUEST
+
     @property
     def http_status(self) -> int:
         return _HTTP_STATUSES.get(self, 409)
@@ -115,6 +120,13 @@ class RefusalReason(enum.StrEnum):
     NON_FINITE_AGGREGATE = "non_finite_aggregate"
     UNRECOVERABLE_UPDATE = "unrecoverable_update"
     RESTORED = "restored"
+    OUTDATED_PLAN = "outdated_plan"
+    UNKNOWN = "unknown"
+    """Stands for any reason that a later release has added."""
+
+    @classmethod
+    def _missing_(cls, value: object) -> "RefusalReason":
+        return cls.UNKNOWN
 
 
 class RoundRefusedError(MtfedError):

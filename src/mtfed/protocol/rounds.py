@@ -1,6 +1,6 @@
 """The plan of a round, and the updates and receipts that answer it."""
 
-from typing import Literal
+from typing import Final, Literal
 
 from mtfed.protocol.base import (
     Count,
@@ -12,8 +12,12 @@ from mtfed.protocol.base import (
     Signature,
     Struct,
 )
+from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits
 from mtfed.protocol.learning import LearningState, TaskReport, TrainingDirective
 from mtfed.protocol.settings import BitRate, Settings
+
+PLAN_VERSION: Final = 2
+"""An unfinished round whose plan has an earlier version is refused."""
 
 
 class Quorums(Struct, frozen=True, kw_only=True):
@@ -30,8 +34,10 @@ class Member(Struct, frozen=True, kw_only=True):
 class RoundPlan(Struct, frozen=True, kw_only=True):
     """Everything that is frozen when a round opens."""
 
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2] = PLAN_VERSION
     """It identifies the arithmetic of aggregation. Version 1 rounded after each update, in site order."""
+    required_capabilities: CapabilityBits = BASELINE_CAPABILITIES
+    """A site that lacks one of these is told to upgrade, and the round does not wait for it."""
     epoch: PositiveCount
     round_number: PositiveCount
     base_version: Count

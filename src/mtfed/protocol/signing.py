@@ -9,6 +9,19 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.manifest import VersionRecord
 
+SIGNED_VERSION_FIELDS = (
+    "epoch",
+    "version",
+    "round_number",
+    "manifest_hash",
+    "model_hash",
+    "snapshot_size",
+    "step_hash",
+    "step_size",
+    "stale_tasks",
+)
+"""A site cannot verify a field that it skips, so an addition to this list needs a new `Capability`."""
+
 
 def create_request_statement(federation_id: str, *, path: str, caller_header: str, body: Buffer) -> bytes:
     return encode(("mtfed request 1", federation_id, path, caller_header, hash_bytes(body)))
@@ -19,7 +32,9 @@ def create_update_statement(federation_id: str, *, site_id: str, round_number: i
 
 
 def _create_version_statement(federation_id: str, record: VersionRecord) -> bytes:
-    return encode(("mtfed version 1", federation_id, msgspec.structs.replace(record, signature=b"")))
+    values = {name: getattr(record, name) for name in SIGNED_VERSION_FIELDS}
+    fields = {name: value for name, value in values.items() if value is not msgspec.UNSET}
+    return msgspec.msgpack.encode(("mtfed version 1", federation_id, fields | {"signature": b""}))
 
 
 def verify_signature(public_key: bytes, *, signature: bytes, statement: bytes, subject: str) -> None:

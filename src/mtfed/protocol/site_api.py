@@ -9,10 +9,11 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from mtfed.protocol.base import Count, Digest, Name, PositiveCount, PublicKey, Signature, Struct
+from mtfed.protocol.base import Count, Digest, Name, NonNegative, PositiveCount, PublicKey, Signature, Struct
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.endpoint import Empty, Endpoint
 from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.evolution import CapabilityBits
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.rounds import Assignment, Receipt
@@ -24,9 +25,12 @@ MAXIMUM_PIECE_SIZE = 768 * 1024
 """Keeps each request under the 1 MiB body limit of common proxies."""
 MAXIMUM_WAIT_SECONDS = 25.0
 MAXIMUM_VERSION_COUNT = 256
+HEARTBEAT_SECONDS = 3.0
+"""A replica holds a heartbeat for this long, and the site then sends the next one."""
 
 LabelCounts = Annotated[dict[Name, PositiveCount], Meta(max_length=256)]
 Token = Annotated[bytes, Meta(min_length=32, max_length=32)]
+InstanceId = Annotated[int, Meta(ge=0, lt=2**32)]
 
 
 class Invitation(Struct, frozen=True, kw_only=True):
@@ -48,10 +52,34 @@ class KnownVersion(Struct, frozen=True, kw_only=True):
     manifest_hash: Digest
 
 
+class DeclineReason(enum.StrEnum):
+    POLICY = "policy"
+    DATA_ERROR = "data_error"
+    TRAINING_ERROR = "training_error"
+    MODEL_MISMATCH = "model_mismatch"
+    DISK_FULL = "disk_full"
+    OUT_OF_TIME = "out_of_time"
+    UPDATE_REFUSED = "update_refused"
+    MISSING_EVENTS = "missing_events"
+    UNMAPPED_CODES = "unmapped_codes"
+    WRONG_UNIT = "wrong_unit"
+    IMPLAUSIBLE_TIME = "implausible_time"
+    OUTDATED_RELEASE = "outdated_release"
+    EPOCH_NOT_ACCEPTED = "epoch_not_accepted"
+    DIVERGED_HISTORY = "diverged_history"
+    SYNCHRONIZATION_ERROR = "synchronization_error"
+
+
 class Caller(Struct, frozen=True, kw_only=True):
     site_id: Name
     known_version: KnownVersion | None
     """The highest version that the site holds."""
+    capabilities: CapabilityBits = 0
+    """What the site's release can do. Release 0.1.0 announces nothing."""
+    instance_id: InstanceId = 0
+    """Drawn at random by each `mtfed site run`, and 0 in other commands."""
+    failure_reason: DeclineReason | None = None
+    """Set while a condition keeps the site out of every round."""
 
 
 class EnrollRequest(Struct, frozen=True, kw_only=True):
@@ -88,13 +116,23 @@ class PollRequest(Struct, frozen=True, kw_only=True):
     wait_seconds: Annotated[float, Meta(ge=0, le=MAXIMUM_WAIT_SECONDS)]
 
 
+PASSIVE_POLL = PollRequest(handled_round=10**12, wait_seconds=0.0)
+"""Asks for the latest version, and for no assignment."""
+
+
 class PollResponse(Struct, frozen=True, kw_only=True):
     latest: VersionRecord
     """From a linearizable read."""
     assignment: Assignment | None
     """Set if a round above `handled_round` is open, with the caller as a member without a receipt."""
     task_names: tuple[Name, ...]
+    label_counts: LabelCounts
+    """As registered for the caller."""
     urls: tuple[str, ...]
+    expected_idle_seconds: NonNegative | None
+    """The time until the next round opens: 0 during a round, and None if no round is scheduled."""
+    tags: dict[Name, Count] = {}
+    """The version of each tag."""
 
 
 class VersionsRequest(Struct, frozen=True, kw_only=True):
@@ -131,21 +169,40 @@ class UploadResponse(Struct, frozen=True, kw_only=True):
     """The time between the end of the request and the response, to be excluded from link estimates."""
 
 
-class DeclineReason(enum.StrEnum):
-    POLICY = "policy"
-    DATA_ERROR = "data_error"
-    TRAINING_ERROR = "training_error"
-    MODEL_MISMATCH = "model_mismatch"
-    DISK_FULL = "disk_full"
-    OUT_OF_TIME = "out_of_time"
-    UPDATE_REFUSED = "update_refused"
-
-
 class DeclineRequest(Struct, frozen=True, kw_only=True):
     """The site sends no update for this round, so the round need not wait for it."""
 
     round_number: PositiveCount
     reason: DeclineReason
+
+
+class Phase(enum.StrEnum):
+    """What a running site is doing."""
+
+    IDLE = "idle"
+    CONNECTING = "connecting"
+    LOADING = "loading"
+    DOWNLOADING = "downloading"
+    CATCHING_UP = "catching_up"
+    """It is more than one version behind."""
+    TRAINING = "training"
+    UPLOADING = "uploading"
+    STALLED = "stalled"
+    """Its work has made no progress for too long."""
+
+
+class HeartbeatRequest(Struct, frozen=True, kw_only=True):
+    """Sent while the site is not polling. It returns after `HEARTBEAT_SECONDS`, or when a round closes."""
+
+    phase: Phase
+    closed_round: Count
+    """As in the previous response."""
+    uplink_kilobits_per_second: PositiveCount | None
+
+
+class HeartbeatResponse(Struct, frozen=True, kw_only=True):
+    closed_round: Count
+    """The highest round that accepts no more updates."""
 
 
 class OutcomeRequest(Struct, frozen=True, kw_only=True):
@@ -181,6 +238,7 @@ POLL = Endpoint("/v1/site/poll", PollRequest, PollResponse)
 LIST_VERSIONS = Endpoint("/v1/site/versions", VersionsRequest, VersionsResponse)
 UPLOAD = Endpoint("/v1/site/upload", UploadRequest, UploadResponse)
 DECLINE = Endpoint("/v1/site/decline", DeclineRequest, Empty)
+HEARTBEAT = Endpoint("/v1/site/heartbeat", HeartbeatRequest, HeartbeatResponse)
 GET_OUTCOME = Endpoint("/v1/site/outcome", OutcomeRequest, OutcomeResponse)
 PROBE = Endpoint("/v1/site/probe", ProbeRequest, ProbeResponse)
 

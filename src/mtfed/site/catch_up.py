@@ -15,7 +15,7 @@ from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
 from mtfed.site.records import Source
-from mtfed.site.versions import HeldModel
+from mtfed.site.versions import DivergedHistoryError, HeldModel
 from mtfed.storage.files import translate_write_errors
 
 _logger = logging.getLogger(__name__)
@@ -65,7 +65,10 @@ class CatchUp:
 
     async def advance(self, latest: VersionRecord) -> None:
         """Move toward the verified `latest`. It may return before that, to be called with a newer one."""
-        held = self._store.held
+        held, known = self._store.held, self._client.egress.known_version
+        # One step that applies to the installed version shows by itself that it descends from it.
+        if known and not (held and held.version == known.version == latest.version - 1):
+            await self._verify_lineage(latest)
         if held is not None and held.version >= latest.version:
             if held.model_hash == latest.model_hash:
                 await self._store.install(latest, held.model, "disk")
@@ -91,6 +94,17 @@ class CatchUp:
         if self._store.holds(latest):
             self._missing_snapshots.clear()
             shutil.rmtree(self._directory, ignore_errors=True)
+
+    async def _verify_lineage(self, target: VersionRecord) -> None:
+        """Raise `DivergedHistoryError` if the history that leads to `target` lacks the installed version."""
+        known = self._client.egress.known_version
+        if known is not None and known.version < target.version:
+            record = await self._get_record(known.version, ())
+            if record.manifest_hash != known.manifest_hash:
+                raise DivergedHistoryError(
+                    f"the coordinator's version {known.version} has manifest {record.manifest_hash}, "
+                    f"but this site has installed it with manifest {known.manifest_hash}"
+                )
 
     async def _follow_steps(self, records: Sequence[VersionRecord]) -> None:
         """Apply up to `MAXIMUM_VERSION_COUNT` steps to the held model, or else to version 0."""
@@ -176,6 +190,7 @@ class CatchUp:
         try:
             model = await run_computation(apply_step)
         except VerificationError:
+            await self._verify_lineage(record)
             _logger.warning("the local copy of version %d is corrupt and will be fetched again", held.version)
             await self._store.discard_model()
             raise

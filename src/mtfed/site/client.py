@@ -2,7 +2,7 @@
 
 async with Egress(identity, NetworkSettings(), log=None) as egress:
     client = SiteClient(egress)
-    response = await client.poll(handled_round=0, wait_seconds=10)
+    response = await client.poll(handled_round=0)
 """
 
 import asyncio
@@ -14,6 +14,7 @@ import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
+from typing import NoReturn
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import Digest, T, encode, hash_bytes
@@ -35,16 +36,16 @@ from mtfed.site.egress_log import EgressLog
 from mtfed.site.link import LinkEstimator
 from mtfed.site.state import AnnouncedUrls, Identity, SiteState, read_recomputable_file
 
-_BASE_TIMEOUT_SECONDS = 4.0
+BASE_TIMEOUT_SECONDS = 4.0
 _MAXIMUM_TIMEOUT_SECONDS = 30.0
 _MAXIMUM_BACKOFF_SECONDS = 5.0
-_HOME_RETURN_SECONDS = 15.0
+_FAILBACK_SECONDS = 15.0
+_MINIMUM_WAIT_SECONDS = 2.0
 _MINIMUM_SEGMENT_SIZE = 64 * 1024
 _MAXIMUM_MANIFEST_SIZE = 64 * 1024**2
 _PROBE_SIZE = 64 * 1024
 _RETRIED_CODES = (ErrorCode.UNAUTHORIZED, ErrorCode.UNKNOWN_VERSION)
 """Another of the site's keys, or another replica, may accept the request."""
-_PASSIVE_POLL = PollRequest(handled_round=10**12, wait_seconds=0.0)
 _logger = logging.getLogger(__name__)
 
 
@@ -63,15 +64,17 @@ class SiteClient:
         """`read_identity` reloads the keys after a refusal. A command passes `retries_forever=False`."""
         self.egress = egress
         self.link = LinkEstimator(maximum_kilobits_per_second=egress.network.maximum_kilobits_per_second)
-        self.timeout_seconds = _BASE_TIMEOUT_SECONDS
+        self.timeout_seconds = BASE_TIMEOUT_SECONDS
         """Grows while requests time out, so that an overloaded cluster is not flooded with retries."""
         self._segment_size = self.maximum_segment_size
         """Bounds each download request once a response was slow to begin: some proxies buffer it whole."""
+        self.on_transfer_progress: Callable[[], None] = lambda: None
         self._read_identity = read_identity
         self._retries_forever = retries_forever
+        self._expected_round_time = time.monotonic()
         self.url = ""
         self.urls: list[str] = []
-        """In this site's order of preference. The first is its home replica."""
+        """In this site's order of preference."""
         self.set_urls(egress.identity.urls)
         if not self.urls:
             raise ConfigurationError(f"the invitation has no https URL: {list(egress.identity.urls)}")
@@ -95,13 +98,26 @@ class SiteClient:
             )
         )
 
-    async def poll(self, *, handled_round: int, wait_seconds: float) -> PollResponse:
+    async def poll(self, *, handled_round: int) -> PollResponse:
+        """Wait for a version or an assignment.
+
+        A silent replica is noticed only after the wait, which is therefore short during a round and ends
+        when the next one is due. It grows while no round comes, which bounds the load of idle sites.
+        """
+        seconds_to_round = self._expected_round_time - time.monotonic()
+        wait_seconds = min(
+            _MINIMUM_WAIT_SECONDS + max(seconds_to_round, -seconds_to_round / 4),
+            site_api.MAXIMUM_WAIT_SECONDS,
+        )
         request = PollRequest(handled_round=handled_round, wait_seconds=wait_seconds)
-        return await self.call(site_api.POLL, request, wait_seconds=wait_seconds)
+        response = await self.call(site_api.POLL, request, wait_seconds=wait_seconds)
+        if response.expected_idle_seconds is not None:
+            self._expected_round_time = time.monotonic() + response.expected_idle_seconds
+        return response
 
     async def get_latest(self, definition: Definition) -> VersionRecord:
         """Return the verified record of the latest version, without asking for an assignment."""
-        latest = (await self.call(site_api.POLL, _PASSIVE_POLL)).latest
+        latest = (await self.call(site_api.POLL, site_api.PASSIVE_POLL)).latest
         verify_version(definition, latest)
         return latest
 
@@ -126,6 +142,7 @@ class SiteClient:
 
         async def limit_bandwidth(chunk_size: int) -> None:
             nonlocal release_time, first_byte_time
+            self.on_transfer_progress()
             now = time.monotonic()
             first_byte_time = min(first_byte_time, now)
             release_time = max(release_time, now - 0.1) + self.link.get_minimum_seconds(chunk_size)
@@ -150,7 +167,7 @@ class SiteClient:
                 if is_timeout(error) and first_byte_time == math.inf:
                     self._segment_size = _MINIMUM_SEGMENT_SIZE
                 raise
-            if first_byte_time - start_time < _BASE_TIMEOUT_SECONDS / 4 and self._segment_size < size:
+            if first_byte_time - start_time < BASE_TIMEOUT_SECONDS / 4 and self._segment_size < size:
                 self._segment_size = min(2 * self._segment_size, self.maximum_segment_size)
             if actual_digest not in (None, digest):
                 path.unlink()
@@ -176,17 +193,20 @@ class SiteClient:
             self.link.reset()
             self.link.add_sample(_PROBE_SIZE, time.monotonic() - start_time)
 
-    async def return_home_periodically(self) -> None:
-        """Move back to the home replica once it serves again, without delaying any other request."""
+    async def fail_back_periodically(self) -> NoReturn:
+        """Return to the preferred replica once it serves again, without delaying any other request."""
         while True:
-            await asyncio.sleep(random.uniform(0.5, 1.5) * _HOME_RETURN_SECONDS)
-            home = self.urls[0]
-            if self.url != home:
+            await asyncio.sleep(random.uniform(0.5, 1.5) * _FAILBACK_SECONDS)
+            preferred_url = self.urls[0]
+            if self.url != preferred_url:
                 with contextlib.suppress(UnavailableError, RequestError):
                     await self.egress.call(
-                        home, site_api.POLL, _PASSIVE_POLL, timeout_seconds=_BASE_TIMEOUT_SECONDS
+                        preferred_url,
+                        site_api.POLL,
+                        site_api.PASSIVE_POLL,
+                        timeout_seconds=BASE_TIMEOUT_SECONDS,
                     )
-                    self.url = home
+                    self.url = preferred_url
 
     async def retry(self, operation: Callable[[str], Awaitable[T]]) -> T:
         """Await `operation(url)` until a replica answers. A `VerificationError` counts as no answer."""
@@ -197,7 +217,7 @@ class SiteClient:
                 break
             except (UnavailableError, RequestError, VerificationError) as error:
                 await self.handle_failure(url, error, failure_count)
-        self.timeout_seconds = max(_BASE_TIMEOUT_SECONDS, 0.8 * self.timeout_seconds)
+        self.timeout_seconds = max(BASE_TIMEOUT_SECONDS, 0.8 * self.timeout_seconds)
         return result
 
     async def handle_failure(self, url: str, error: Exception, failure_count: int) -> None:
@@ -205,7 +225,8 @@ class SiteClient:
         code = error.code if isinstance(error, RequestError) else None
         if isinstance(error, StorageError) or code not in (None, *_RETRIED_CODES):
             raise error
-        if not self._retries_forever and failure_count > len(self.urls):
+        is_limited = not self._retries_forever or code is ErrorCode.UNKNOWN_VERSION
+        if is_limited and failure_count > len(self.urls):
             raise error
         if self._retries_forever and failure_count.bit_count() == 1:
             _logger.warning("request failed (attempt %d): %s", failure_count, error)

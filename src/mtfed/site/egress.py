@@ -22,9 +22,10 @@ from mtfed.protocol.base import Digest, decode, encode, hash_file
 from mtfed.protocol.client import call_endpoint, download_file
 from mtfed.protocol.endpoint import Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ConfigurationError, RequestError, UnavailableError
+from mtfed.protocol.evolution import SUPPORTED_CAPABILITIES
 from mtfed.protocol.proxy import Proxy, select_proxy
 from mtfed.protocol.signing import create_request_statement, create_update_statement
-from mtfed.protocol.site_api import Artifact, Caller, KnownVersion
+from mtfed.protocol.site_api import Artifact, Caller, DeclineReason, KnownVersion
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.egress_log import EgressLog, summarize_message
 from mtfed.site.records import RequestRecord, ResponseRecord
@@ -38,6 +39,7 @@ SITE_ENDPOINTS: tuple[Endpoint[Any, Any], ...] = (
     site_api.LIST_VERSIONS,
     site_api.UPLOAD,
     site_api.DECLINE,
+    site_api.HEARTBEAT,
     site_api.GET_OUTCOME,
     site_api.PROBE,
 )
@@ -56,6 +58,8 @@ class Egress:
         self.log = log
         self.credential = identity.credentials[0]
         self.known_version: KnownVersion | None = None
+        self.instance_id = 0
+        self.failure_reason: DeclineReason | None = None
         self._context = _create_tls_context(identity, network)
         self._sessions: dict[str, aiohttp.ClientSession] = {}
 
@@ -184,7 +188,13 @@ class Egress:
         return self._sessions[url]
 
     def _create_headers(self, path: str, body: bytes) -> dict[str, str]:
-        caller = Caller(site_id=self.identity.site_id, known_version=self.known_version)
+        caller = Caller(
+            site_id=self.identity.site_id,
+            known_version=self.known_version,
+            capabilities=SUPPORTED_CAPABILITIES,
+            instance_id=self.instance_id,
+            failure_reason=self.failure_reason,
+        )
         caller_header = base64.urlsafe_b64encode(encode(caller)).decode()
         statement = create_request_statement(
             self.identity.federation_id, path=path, caller_header=caller_header, body=body

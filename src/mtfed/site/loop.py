@@ -2,18 +2,21 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import time
 from pathlib import Path
+from typing import NoReturn
 
 from mtfed.protocol import site_api
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, StorageError
+from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import (
-    MAXIMUM_WAIT_SECONDS,
     DeclineReason,
     FederationResponse,
+    Phase,
     PollResponse,
     RegisterTasksRequest,
 )
@@ -22,51 +25,58 @@ from mtfed.site.catch_up import CatchUp
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.compute import run_computation
 from mtfed.site.participation import Participation
+from mtfed.site.progress import Progress
 from mtfed.site.retention import VersionRetainer
-from mtfed.site.state import AnnouncedUrls, SiteState, check_epoch, verify_definition
+from mtfed.site.state import AnnouncedUrls, EpochNotAcceptedError, SiteState, check_epoch, verify_definition
 from mtfed.site.training import DeclineError, SiteTrainer, TrainerCache
-from mtfed.site.versions import VersionStore
+from mtfed.site.versions import DivergedHistoryError, VersionStore
 from mtfed.storage.files import lock_directory
 
-_MINIMUM_WAIT_SECONDS = 3.0
 _MAXIMUM_BACKOFF_SECONDS = 10.0
+_TOLERATED_FAILURE_COUNT = 2
+"""Rounds keep waiting for a site after this many consecutive failures of unknown cause."""
+_LOAD_RETRY_FACTOR = 4
+"""A failed load of the data is retried after this multiple of the time that it took."""
+_PROBLEM_CHECK_SECONDS = 1.0
 ASSIGNMENT_LIFETIME_SECONDS = 2.0
 """After a longer catch-up the site polls again, so as not to train for a round that has closed."""
 
 
-async def run_site(state_directory: Path) -> None:
+async def run_site(state_directory: Path, *, progress: Progress | None = None) -> None:
     """Take part in every round until cancelled. Raises `RequestError` if the site is revoked."""
-    state = SiteState(state_directory)
+    state, progress = SiteState(state_directory), progress or Progress()
     state.read_definition()
     with lock_directory(state_directory):
-        async with connect_site(state, retries_forever=True) as client:
-            home_task = asyncio.create_task(client.return_home_periodically())
-            try:
-                await _SiteLoop(state, client).run()
-            finally:
-                home_task.cancel()
+        async with connect_site(state, retries_forever=True) as client, progress.announce_site(client):
+            await _SiteLoop(state, client, progress).run()
 
 
 class _SiteLoop:
-    def __init__(self, state: SiteState, client: SiteClient) -> None:
+    def __init__(self, state: SiteState, client: SiteClient, progress: Progress) -> None:
         definition = state.read_definition()
         thread_count = state.read_configuration().resources.thread_count
         self._state = state
         self._client = client
+        self._progress = progress
         self._store = VersionStore(state, definition, client.egress)
         self._catch_up = CatchUp(client, self._store, state.download_directory, thread_count=thread_count)
         self._retainer = VersionRetainer(state, client, self._store)
         self._trainers = TrainerCache(state, definition)
         self._recorder = ActivityRecorder(state)
-        self._participation = Participation(state, client, self._store, self._recorder)
+        self._participation = Participation(state, client, self._store, self._recorder, progress)
         self._epoch = 0
         self._handled_round = 0
         self._registered_counts: dict[str, int] = {}
         self._announced_urls: tuple[str, ...] = ()
-        self._event_time = time.monotonic()
+        self._previous_lag = math.inf
         self._failure_count = 0
+        self._failure: DeclineError | None = None
+        """The error that last ended the loop, until the site holds the latest version again."""
+        self._trainer_failure: DeclineError | None = None
+        self._load_retry_time = 0.0
 
     async def run(self) -> None:
+        monitor = asyncio.create_task(self._publish_problem_periodically())
         try:
             while True:
                 try:
@@ -76,21 +86,40 @@ class _SiteLoop:
                 except (MtfedError, OSError) as error:
                     await self._handle_failure(error)
         finally:
+            monitor.cancel()
             await self._retainer.stop_downloads()
             await self._store.wait_until_saved()
 
     async def _handle_failure(self, error: Exception) -> None:
-        self._recorder.set_problem(str(error))
+        self._failure_count = min(self._failure_count + 1, 16)
+        self._failure = _classify_failure(error)
+        self._progress.enter_phase(Phase.CONNECTING, "the coordinator")
+        self._publish_problem()
         if isinstance(error, RequestError) and error.code == ErrorCode.REVOKED:
             raise error
         self._client.select_replica_after(self._client.url)
-        self._failure_count = min(self._failure_count + 1, 16)
         await asyncio.sleep(
             random.uniform(0.5, 1) * min(_MAXIMUM_BACKOFF_SECONDS, 0.1 * 2**self._failure_count)
         )
 
+    async def _publish_problem_periodically(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_PROBLEM_CHECK_SECONDS)
+            self._publish_problem()
+
+    def _publish_problem(self) -> None:
+        """Tell the coordinator by a code, and `mtfed site status` in words, what keeps the site out."""
+        failure = self._failure or self._trainer_failure
+        reason = failure.reason if failure else None
+        if reason is DeclineReason.SYNCHRONIZATION_ERROR and self._failure_count <= _TOLERATED_FAILURE_COUNT:
+            reason = None
+        self._client.egress.failure_reason = reason
+        stall = self._progress.describe_stall()
+        self._recorder.set_problem(stall or (str(failure) if failure else None))
+
     async def _synchronize_federation(self) -> FederationResponse:
         """Synchronize with the coordinator: at the start, after a failure and when its tasks change."""
+        self._progress.enter_phase(Phase.CONNECTING, "the coordinator")
         federation = await self._client.call(site_api.GET_FEDERATION, Empty())
         verify_definition(self._client.egress.identity, federation.definition)
         check_epoch(self._state.read_epoch(), federation.epoch)
@@ -100,35 +129,35 @@ class _SiteLoop:
         self._registered_counts = federation.label_counts
         self._handled_round = max(self._handled_round, await self._participation.resume_upload(self._epoch))
         with contextlib.suppress(DeclineError):
-            await self._prepare_trainer(federation, is_assigned=False)
+            await self._prepare_trainer(federation)
         return federation
 
     async def _poll_and_respond(self, federation: FederationResponse) -> bool:
         """Return False if `federation` is out of date."""
-        # A silent replica is noticed only after the wait. So it is short while a commit is likely, and
-        # grows while nothing happens, which bounds the load of idle sites.
-        idle_seconds = time.monotonic() - self._event_time
-        wait_seconds = min(MAXIMUM_WAIT_SECONDS, max(_MINIMUM_WAIT_SECONDS, idle_seconds / 3))
+        self._progress.enter_phase(Phase.IDLE)
         with self._retainer.permit_downloads():
-            response = await self._client.poll(handled_round=self._handled_round, wait_seconds=wait_seconds)
+            response = await self._client.poll(handled_round=self._handled_round)
         response_time = time.monotonic()
         assignment = response.assignment
         if max(response.latest.epoch, assignment.epoch if assignment else 0) > self._epoch:
             raise RequestError(ErrorCode.EPOCH_CHANGED, f"the coordinator has left epoch {self._epoch}")
-        self._store.verify_latest(response.latest)
+        self._store.verify_record(response.latest)
+        self._registered_counts = response.label_counts
         self._update_urls(response)
         if set(response.task_names) != federation.tasks.keys():
             return False
         if not self._store.holds(response.latest):
             await self._advance_or_decline(response)
             self._retainer.retain_installed_version()
-            self._event_time = time.monotonic()
-            is_outdated = self._event_time - response_time > ASSIGNMENT_LIFETIME_SECONDS
+            is_outdated = time.monotonic() - response_time > ASSIGNMENT_LIFETIME_SECONDS
             if is_outdated or not self._store.holds(response.latest):
                 return True
+        else:
+            self._previous_lag = math.inf
+        self._failure = None
         if assignment is None:
             with contextlib.suppress(DeclineError):
-                await self._prepare_trainer(federation, is_assigned=False)
+                await self._prepare_trainer(federation)
         elif assignment.base_model_hash == response.latest.model_hash:
             await self._answer_assignment(
                 federation, assignment, response_time + assignment.seconds_remaining
@@ -139,43 +168,65 @@ class _SiteLoop:
         return True
 
     async def _advance_or_decline(self, response: PollResponse) -> None:
-        """A site that keeps polling is active, so without a decline each round would wait for it."""
         try:
-            await self._catch_up.advance(response.latest)
+            await self._advance_version(response.latest)
         except StorageError as error:
             if (assignment := response.assignment) is not None:
                 decline = DeclineError(DeclineReason.DISK_FULL, str(error))
                 await self._participation.decline(assignment.epoch, assignment.round_number, decline)
             raise
 
+    async def _advance_version(self, latest: VersionRecord) -> None:
+        """Rounds do not wait for a site that is catching up, unless it would otherwise never arrive."""
+        lag = self._count_missing_versions(latest)
+        is_awaited = lag <= 1 or lag >= self._previous_lag != math.inf
+        self._progress.enter_phase(
+            Phase.DOWNLOADING if is_awaited else Phase.CATCHING_UP,
+            f"the download of version {latest.version}",
+        )
+        self._previous_lag = math.inf
+        await self._catch_up.advance(latest)
+        if lag > 1 and self._count_missing_versions(latest) < lag:
+            self._previous_lag = lag
+
+    def _count_missing_versions(self, latest: VersionRecord) -> float:
+        if self._store.held is not None:
+            return latest.version - self._store.held.version
+        return math.inf if self._store.definition.has_initial_snapshot else latest.version
+
     async def _answer_assignment(
         self, federation: FederationResponse, assignment: Assignment, deadline: float
     ) -> None:
         try:
-            trainer = await self._prepare_trainer(federation, is_assigned=True)
+            trainer = await self._prepare_trainer(federation)
         except DeclineError as error:
             await self._participation.decline(assignment.epoch, assignment.round_number, error)
         else:
             await self._participation.answer_assignment(assignment, trainer, deadline=deadline)
         self._handled_round = assignment.round_number
-        self._event_time = time.monotonic()
 
-    async def _prepare_trainer(self, federation: FederationResponse, *, is_assigned: bool) -> SiteTrainer:
-        """Apply the current policy and data, and register the label counts if they have changed."""
+    async def _prepare_trainer(self, federation: FederationResponse) -> SiteTrainer:
+        """Apply the current policy and data, and register the label counts if the coordinator has others."""
+        self._progress.enter_phase(Phase.LOADING, "a read of its data directory")
+        start_time = time.monotonic()
+        is_retry_due = start_time >= self._load_retry_time
         try:
             trainer = await run_computation(
-                lambda: self._trainers.get_trainer(federation.tasks, retries_failure=is_assigned)
+                lambda: self._trainers.get_trainer(federation.tasks, retries_failure=is_retry_due)
             )
+            self._trainer_failure = None
+            if not self._trainers.label_counts:
+                raise DeclineError(
+                    DeclineReason.POLICY, "the policy and the data admit no task; run `mtfed site check`"
+                )
         except DeclineError as error:
-            self._recorder.set_problem(str(error))
-            await self._register_label_counts()
-            raise
+            self._trainer_failure, now = error, time.monotonic()
+            self._load_retry_time = max(self._load_retry_time, now + _LOAD_RETRY_FACTOR * (now - start_time))
+        self._progress.enter_phase(Phase.CONNECTING, "the coordinator")
+        self._publish_problem()
         await self._register_label_counts()
-        self._recorder.set_problem(
-            None
-            if self._registered_counts
-            else "the policy and the data admit no task; run `mtfed site check`"
-        )
+        if self._trainer_failure is not None:
+            raise self._trainer_failure
         return trainer
 
     async def _register_label_counts(self) -> None:
@@ -189,3 +240,20 @@ class _SiteLoop:
         if response.urls != self._announced_urls:
             self._state.write_file(self._state.urls_path, AnnouncedUrls(urls=response.urls))
             self._announced_urls = response.urls
+
+
+def _classify_failure(error: Exception) -> DeclineError:
+    match error:
+        case RequestError(code=ErrorCode.UNKNOWN_VERSION):
+            return _classify_failure(DivergedHistoryError(str(error)))
+        case DivergedHistoryError():
+            reason = DeclineReason.DIVERGED_HISTORY
+        case RequestError(code=ErrorCode.PROTOCOL_MISMATCH):
+            reason = DeclineReason.OUTDATED_RELEASE
+        case EpochNotAcceptedError():
+            reason = DeclineReason.EPOCH_NOT_ACCEPTED
+        case StorageError():
+            reason = DeclineReason.DISK_FULL
+        case _:
+            reason = DeclineReason.SYNCHRONIZATION_ERROR
+    return DeclineError(reason, str(error))

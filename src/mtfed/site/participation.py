@@ -4,7 +4,7 @@ import asyncio
 import functools
 import time
 from collections.abc import Callable
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 from mtfed.aggregation.updates import encode_update
 from mtfed.protocol import site_api
@@ -12,17 +12,21 @@ from mtfed.protocol.base import PositiveCount, Struct, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.failpoints import Step, reach_step
 from mtfed.protocol.rounds import Assignment, Update
-from mtfed.protocol.site_api import DeclineReason, DeclineRequest
+from mtfed.protocol.site_api import DeclineReason, DeclineRequest, Phase
 from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
 from mtfed.site.configuration import Policy
 from mtfed.site.link import MINIMUM_SAMPLE_SIZE, UploadBudget
+from mtfed.site.progress import Progress
 from mtfed.site.records import UpdateRecord
 from mtfed.site.state import SiteState, read_recomputable_file
 from mtfed.site.training import DeclineError, SiteTrainer, translate_errors
 from mtfed.site.upload import upload_update
 from mtfed.site.versions import VersionStore
+
+if TYPE_CHECKING:
+    from mtfed.model.training import TrainingResult
 
 _MAXIMUM_PROBE_INTERVAL = 64
 _ROUND_CLOSED_CODES = (ErrorCode.LATE, ErrorCode.CONFLICT, ErrorCode.NOT_MEMBER)
@@ -43,12 +47,18 @@ class PendingUpdate(Struct, frozen=True, kw_only=True):
 
 class Participation:
     def __init__(
-        self, state: SiteState, client: SiteClient, store: VersionStore, recorder: ActivityRecorder
+        self,
+        state: SiteState,
+        client: SiteClient,
+        store: VersionStore,
+        recorder: ActivityRecorder,
+        progress: Progress,
     ) -> None:
         self._state = state
         self._client = client
         self._store = store
         self._recorder = recorder
+        self._progress = progress
         self._probe_interval = 2
         self._rounds_until_probe = 0
 
@@ -61,6 +71,7 @@ class Participation:
         if not is_current or hash_bytes(pending.payload) != pending.digest:
             self._state.pending_update_path.unlink()
             return 0
+        self._enter_upload_phase(pending.round_number)
         await self._upload(pending, lambda _: False)
         return pending.round_number
 
@@ -68,6 +79,7 @@ class Participation:
         self, assignment: Assignment, trainer: SiteTrainer, *, deadline: float
     ) -> None:
         """Answer `assignment`, whose base version the store holds. `deadline` is a monotonic time."""
+        self._progress.closed_round = assignment.round_number - 1
         reach_step(Step.SITE_ASSIGNED, assignment.round_number)
         try:
             await self._train_and_upload(assignment, trainer, lambda: deadline - time.monotonic())
@@ -96,20 +108,26 @@ class Participation:
                 DeclineReason.OUT_OF_TIME,
                 f"the link cannot carry an update in {get_seconds_remaining():.0f} s",
             )
+
+        def train_model() -> "TrainingResult":
+            result = trainer.train(
+                held.model,
+                assignment.directive,
+                anchors=self._store.load_anchors(assignment.directive.anchor_versions.values()),
+                time_limit_seconds=budget.get_training_seconds(get_seconds_remaining()),
+                report_progress=functools.partial(self._report_batch, assignment.round_number),
+            )
+            reach_step(Step.SITE_TRAINED, assignment.round_number)
+            return result
+
+        self._progress.enter_phase(Phase.TRAINING, f"a training batch of round {assignment.round_number}")
         probe = asyncio.create_task(self._probe_when_due())
         try:
-            result = await run_computation(
-                lambda: trainer.train(
-                    held.model,
-                    assignment.directive,
-                    anchors=self._store.load_anchors(assignment.directive.anchor_versions.values()),
-                    time_limit_seconds=budget.get_training_seconds(get_seconds_remaining()),
-                )
-            )
+            result = await run_computation(train_model)
+            self._enter_upload_phase(assignment.round_number)
             await probe
         finally:
             probe.cancel()
-        reach_step(Step.SITE_TRAINED, assignment.round_number)
 
         def store_update(bits: float) -> PendingUpdate:
             with translate_errors(DeclineReason.TRAINING_ERROR):
@@ -136,6 +154,15 @@ class Participation:
             if await self._upload(pending, should_abandon):
                 return
             bits = max(budget.minimum_bits, min(0.75 * bits, budget.choose_bits(get_seconds_remaining())))
+
+    def _enter_upload_phase(self, round_number: int) -> None:
+        self._progress.enter_phase(Phase.UPLOADING, f"the upload of its update for round {round_number}")
+
+    def _report_batch(self, round_number: int) -> None:
+        """Called by the trainer after each batch. It ends the training once the update would be late."""
+        self._progress.report_progress()
+        if self._progress.closed_round >= round_number:
+            raise DeclineError(DeclineReason.OUT_OF_TIME, f"round {round_number} closed during the training")
 
     async def _probe_when_due(self) -> None:
         """Measure the link while it is idle: at first often, and then rarely."""

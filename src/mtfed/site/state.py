@@ -16,6 +16,10 @@ from mtfed.site.configuration import SiteConfiguration
 from mtfed.storage.files import write_atomically
 
 
+class EpochNotAcceptedError(ConfigurationError):
+    """The coordinator was restored from a backup, and the site's operator has not accepted that yet."""
+
+
 class Credential(Struct, frozen=True, kw_only=True):
     private_key: Annotated[bytes, Meta(min_length=32, max_length=32)]
     token_hash: Digest
@@ -193,7 +197,7 @@ def verify_definition(identity: Identity, definition: Definition) -> None:
 
 def check_epoch(accepted_epoch: int, epoch: int) -> None:
     if epoch > accepted_epoch:
-        raise ConfigurationError(
+        raise EpochNotAcceptedError(
             f"the coordinator is in epoch {epoch}, but this site has accepted epoch "
             f"{accepted_epoch}: it was restored from a backup, and may have lost versions. Confirm that "
             f"with the administrator, then run `mtfed site accept-epoch {epoch}`"

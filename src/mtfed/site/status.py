@@ -20,6 +20,8 @@ _REFUSAL_EXPLANATIONS = {
     RefusalReason.NON_FINITE_AGGREGATE: "the aggregate was not finite",
     RefusalReason.UNRECOVERABLE_UPDATE: "the coordinator could not recover one of its updates",
     RefusalReason.RESTORED: "the coordinator was restored from a backup",
+    RefusalReason.OUTDATED_PLAN: "the coordinator was upgraded during it",
+    RefusalReason.UNKNOWN: "of a condition that this release of mtfed does not know",
 }
 
 

@@ -2,7 +2,7 @@
 
 import contextlib
 import logging
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
@@ -106,6 +106,7 @@ class SiteTrainer:
         *,
         anchors: Mapping[int, Model] = {},
         time_limit_seconds: float | None = None,
+        report_progress: Callable[[], None] = lambda: None,
     ) -> "TrainingResult":
         """Train those tasks of `directive` that the policy admits."""
         import torch
@@ -125,6 +126,7 @@ class SiteTrainer:
                 msgspec.structs.replace(directive, loss_weights=loss_weights),
                 anchors=anchors,
                 time_limit_seconds=time_limit_seconds,
+                report_progress=report_progress,
                 reports_metrics=self.configuration.policy.reports_metrics,
                 minimum_subject_count=self.configuration.policy.minimum_subject_count,
                 secret_seed=self._secret_seed,

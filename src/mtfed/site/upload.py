@@ -107,6 +107,7 @@ class _Upload:
             if response.offset > self._highest_offsets[url]:
                 self._highest_offsets[url], self._return_counts[url] = response.offset, 0
             self._failure_count = 0
+            self._client.on_transfer_progress()
             acknowledged_size += len(piece)
         if response.receipt.digest != self._digest or response.receipt.round_number != self._round_number:
             raise VerificationError(f"{url} returned the receipt of another update")
@@ -120,6 +121,7 @@ class _Upload:
             response = await self._send_piece(url, 0, b"")
             if response.receipt is not None or response.offset < len(self._payload):
                 return response
+            self._client.on_transfer_progress()
             await asyncio.sleep(0.05)
         self._holder_url = None
         raise UnavailableError(f"{url} issued no receipt within {_INGEST_TIMEOUT_SECONDS:.0f} s")

@@ -24,6 +24,17 @@ MAXIMUM_ANCHOR_COUNT = 4
 _logger = logging.getLogger(__name__)
 
 
+class DivergedHistoryError(VerificationError):
+    """The coordinator's history does not contain the version that the site has installed."""
+
+    def __init__(self, evidence: str) -> None:
+        super().__init__(
+            f"{evidence}. The coordinator has lost that version, so the site keeps it and trains no further. "
+            "The administrator must start a new epoch with `mtfed coordinator restore`, which you then "
+            "accept with `mtfed site accept-epoch`"
+        )
+
+
 class InstalledVersion(Struct, frozen=True, kw_only=True):
     """Durable before the version is used, so that no restart takes the site back to an older one."""
 
@@ -86,18 +97,19 @@ class VersionStore:
         self._epoch = epoch
 
     def holds(self, record: VersionRecord) -> bool:
-        return self._is_held_installed and self.installed is not None and self.installed.record == record
-
-    def verify_latest(self, record: VersionRecord) -> None:
-        """Raise `VerificationError` if `record` is forged, or would roll back or fork this site's version."""
-        if self.holds(record):
-            return
-        verify_version(self.definition, record)
-        if self.installed is None:
-            return
+        """Records are compared by hash, because an earlier release may have skipped some of their fields."""
+        if self.installed is None or not self._is_held_installed:
+            return False
         own = self.installed.record
-        if record.version < own.version or (record.version == own.version and record != own):
-            raise VerificationError(
+        return (own.version, own.manifest_hash) == (record.version, record.manifest_hash)
+
+    def verify_record(self, record: VersionRecord) -> None:
+        """Raise `VerificationError` if `record` is forged, or would roll back or fork this site's version."""
+        own = self.installed.record if self.installed else None
+        if record != own:
+            verify_version(self.definition, record)
+        if own is not None and record.version <= own.version and record.manifest_hash != own.manifest_hash:
+            raise DivergedHistoryError(
                 f"a replica announces version {record.version} with manifest {record.manifest_hash}, "
                 f"but this site has installed version {own.version} with manifest {own.manifest_hash}"
             )

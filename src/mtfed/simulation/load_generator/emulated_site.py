@@ -26,17 +26,19 @@ from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.rounds import Assignment, HeadUpdate, Update
 from mtfed.protocol.settings import CodecSettings
 from mtfed.protocol.signing import verify_version
+from mtfed.protocol.site_api import Phase
 from mtfed.simulation.load_generator.records import InvitedSite, ProcessArguments
+from mtfed.simulation.processes.control import EMULATED_BATCH_SECONDS
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.egress import Egress
 from mtfed.site.link import UploadBudget
 from mtfed.site.loop import ASSIGNMENT_LIFETIME_SECONDS
+from mtfed.site.progress import Progress
 from mtfed.site.state import Credential, Identity
 from mtfed.site.upload import upload_update
 
 _DELTA_SCALE = 1e-3
-_POLL_SECONDS = 5.0
 
 
 def prepare_fork() -> None:
@@ -81,12 +83,10 @@ async def _run_site(arguments: ProcessArguments, invited: InvitedSite, source: _
         site = _EmulatedSite(arguments, invited, client, federation.definition, source)
         await site.prepare_delta(CodecSettings().uplink_bits)
         label_counts = invited.site.draw_label_counts(list(federation.tasks))
-        await client.call(site_api.REGISTER_TASKS, site_api.RegisterTasksRequest(label_counts=label_counts))
-        home_task = asyncio.create_task(client.return_home_periodically())
-        try:
+        async with site.progress.announce_site(client):
+            registration = site_api.RegisterTasksRequest(label_counts=label_counts)
+            await client.call(site_api.REGISTER_TASKS, registration)
             await site.run(federation.epoch)
-        finally:
-            home_task.cancel()
 
 
 class _EmulatedSite:
@@ -103,6 +103,7 @@ class _EmulatedSite:
         self._client = client
         self._definition = definition
         self._source = source
+        self.progress = Progress()
         self._bits = 0.0
         self._encoded_delta = b""
 
@@ -121,16 +122,25 @@ class _EmulatedSite:
             self._client.egress.known_version = site_api.KnownVersion(
                 epoch=epoch, version=held.version, manifest_hash=held.manifest_hash
             )
-            response = await self._client.poll(handled_round=handled_round, wait_seconds=_POLL_SECONDS)
+            self.progress.enter_phase(Phase.IDLE)
+            response = await self._client.poll(handled_round=handled_round)
             response_time = time.monotonic()
             if response.latest.version > held.version:
                 held = await self._download_steps(held, response.latest)
             assignment = response.assignment
             is_current = time.monotonic() - response_time < ASSIGNMENT_LIFETIME_SECONDS
             if assignment and is_current and assignment.round_number <= self._arguments.workload.last_round:
-                if assignment.round_number != self._site.crash_round:
+                if assignment.round_number == self._site.crash_round:
+                    await self._remain_silent(assignment.round_number)
+                else:
                     await self._answer_assignment(assignment, response_time + assignment.seconds_remaining)
                 handled_round = assignment.round_number
+
+    async def _remain_silent(self, round_number: int) -> None:
+        """Send nothing that counts as a sign of life until the round has finished."""
+        request = site_api.OutcomeRequest(round_number=round_number)
+        while (await self._client.call(site_api.GET_OUTCOME, request)).state == "pending":
+            await asyncio.sleep(1.0)
 
     async def _download_steps(self, held: VersionRecord, latest: VersionRecord) -> VersionRecord:
         verify_version(self._definition, latest)
@@ -138,6 +148,7 @@ class _EmulatedSite:
         if (count := latest.version - held.version) > 1:
             count = min(count, site_api.MAXIMUM_VERSION_COUNT)
             records = await self._client.list_versions(self._definition, held.version + 1, count)
+        self.progress.enter_phase(Phase.CATCHING_UP if count > 1 else Phase.DOWNLOADING)
         path = Path(self._arguments.directory, f"{self._site.site_id}.step")
         for record in records:
             assert record.step_hash is not None
@@ -153,15 +164,23 @@ class _EmulatedSite:
         round_number = assignment.round_number
         seconds = self._arguments.record_assignment(self._site, round_number, deadline - time.monotonic())
         training_end = time.monotonic() + seconds
+        self.progress.enter_phase(Phase.TRAINING)
+        training = asyncio.create_task(self._emulate_training(training_end))
         if self._client.link.kilobits_per_second is None:
             await self._client.measure_uplink()
         budget = UploadBudget(self._definition.layout, assignment, self._client.link)
         await self.prepare_delta(budget.choose_bits(deadline - training_end))
         payload = self._create_update(assignment)
-        await asyncio.sleep(max(0.0, training_end - time.monotonic()))
+        await training
+        self.progress.enter_phase(Phase.UPLOADING)
         self._arguments.record_event(self._site, Step.SITE_TRAINED, round_number)
         await asyncio.sleep(self._arguments.workload.computation_seconds)
         await self._upload(round_number, payload)
+
+    async def _emulate_training(self, end_time: float) -> None:
+        while (remaining_seconds := end_time - time.monotonic()) > 0:
+            await asyncio.sleep(min(remaining_seconds, EMULATED_BATCH_SECONDS))
+            self.progress.report_progress()
 
     async def _upload(self, round_number: int, payload: bytes) -> None:
         try:

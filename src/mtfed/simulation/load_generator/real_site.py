@@ -9,10 +9,12 @@ from mtfed.protocol.base import decode
 from mtfed.protocol.failpoints import Step, install_hook
 from mtfed.protocol.logs import configure_logging
 from mtfed.simulation.load_generator.records import ProcessArguments
+from mtfed.simulation.processes.control import emulate_training
 from mtfed.site.configuration import NetworkSettings, ResourceSettings
 from mtfed.site.egress_log import read_records
 from mtfed.site.enrollment import enroll_site
 from mtfed.site.loop import run_site
+from mtfed.site.progress import Progress
 from mtfed.site.records import ResponseRecord
 
 _RECORDED_STEPS = (Step.SITE_TRAINED, Step.SITE_RECEIPT_RECEIVED, Step.SITE_VERSION_STORED)
@@ -23,11 +25,13 @@ def run_process(argument: bytes) -> None:
     configure_logging()
     (invited,) = arguments.sites
     state_directory = Path(arguments.directory, "state")
+    progress = Progress()
 
     def handle_step(step: Step, round_number: int) -> None:
         if step is Step.SITE_TRAINED:
             seconds_remaining = _read_seconds_remaining(state_directory)
-            time.sleep(arguments.record_assignment(invited.site, round_number, seconds_remaining))
+            seconds = arguments.record_assignment(invited.site, round_number, seconds_remaining)
+            emulate_training(seconds, progress.report_progress)
         if step in _RECORDED_STEPS:
             arguments.record_event(invited.site, step, round_number)
         if step is Step.SITE_VERSION_STORED and round_number >= arguments.workload.last_round:
@@ -43,7 +47,7 @@ def run_process(argument: bytes) -> None:
             resources=ResourceSettings(device="cpu"),
             registers_tasks=False,  # The first round then opens only once the trainer is loaded.
         )
-        await run_site(state_directory)
+        await run_site(state_directory, progress=progress)
 
     install_hook(handle_step)
     asyncio.run(enroll_and_run())

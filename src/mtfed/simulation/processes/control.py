@@ -5,6 +5,7 @@ import enum
 import os
 import socket
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -13,6 +14,7 @@ from mtfed.protocol.base import Struct, decode, encode
 from mtfed.protocol.failpoints import Step, install_hook
 from mtfed.simulation.history.events import StepReached, append_event
 
+EMULATED_BATCH_SECONDS = 2.0
 _LEADER_STEPS = (Step.OPEN_PLAN_DURABLE, Step.SEAL_DECIDED, Step.COMMIT_AGGREGATED)
 _TIMED_STEPS = (
     Step.OPEN_WRITTEN,
@@ -111,7 +113,17 @@ def get_leader_path(shared_directory: Path) -> Path:
     return shared_directory / "leader"
 
 
-def record_steps(control: Control, *, training_seconds: float = 0.0) -> None:
+def emulate_training(seconds: float, report_progress: Callable[[], None]) -> None:
+    """Block for `seconds`, and report progress as a trainer does after each batch."""
+    end_time = time.monotonic() + seconds
+    while (remaining_seconds := end_time - time.monotonic()) > 0:
+        time.sleep(min(remaining_seconds, EMULATED_BATCH_SECONDS))
+        report_progress()
+
+
+def record_steps(
+    control: Control, *, training_seconds: float = 0.0, report_progress: Callable[[], None] = lambda: None
+) -> None:
     """Log and report the protocol steps of this process. Training is extended to `training_seconds`."""
     leader_path = get_leader_path(Path(control.shared_directory))
     training_end = 0.0
@@ -121,7 +133,7 @@ def record_steps(control: Control, *, training_seconds: float = 0.0) -> None:
         if step == Step.SITE_ASSIGNED:
             training_end = time.monotonic() + training_seconds
         elif step == Step.SITE_TRAINED:
-            time.sleep(max(0.0, training_end - time.monotonic()))
+            emulate_training(training_end - time.monotonic(), report_progress)
         elif step in _LEADER_STEPS:
             temporary_path = leader_path.with_suffix(f".{os.getpid()}")
             temporary_path.write_text(control.name)

@@ -20,6 +20,7 @@ from mtfed.simulation.processes.control import Control, SimulatorStep, record_st
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings
 from mtfed.site.enrollment import enroll_site
 from mtfed.site.loop import run_site
+from mtfed.site.progress import Progress
 
 _ENROLLMENT_TIMEOUT_SECONDS = 300.0
 
@@ -35,9 +36,12 @@ def run_process(argument: bytes) -> None:
     configure_logging()
     markers = decode(site.control.markers_path.read_bytes(), list[bytes])
     Wiretap(site.control, markers=markers, allowed_ports=site.allowed_ports).install()
-    record_steps(site.control, training_seconds=site.training_seconds)
+    progress = Progress()
+    record_steps(
+        site.control, training_seconds=site.training_seconds, report_progress=progress.report_progress
+    )
     _emulate_clock(site.control)
-    asyncio.run(run_site(site.state_directory))
+    asyncio.run(run_site(site.state_directory, progress=progress))
 
 
 def _emulate_clock(control: Control) -> None:

@@ -1,0 +1,127 @@
+"""What a site is doing, and the heartbeats that tell the coordinator whether a round should wait for it."""
+
+import asyncio
+import contextlib
+import secrets
+import time
+from collections.abc import AsyncIterator
+from typing import NoReturn
+
+from mtfed.protocol import site_api
+from mtfed.protocol.concurrency import cancel_tasks
+from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.site_api import HEARTBEAT_SECONDS, HeartbeatRequest, Phase
+from mtfed.site.client import BASE_TIMEOUT_SECONDS, SiteClient
+
+COMPUTATION_TIMEOUT_SECONDS = 10.0
+"""Loading or training that reports no progress for this long is stalled."""
+_MAXIMUM_COMPUTATION_TIMEOUT_SECONDS = 60.0
+_TRANSFER_TIMEOUT_SECONDS = 30.0
+_FIRST_HEARTBEAT_SECONDS = 1.0
+"""Work that ends sooner needs no heartbeat."""
+_RETRY_SECONDS = 0.25
+
+
+class Progress:
+    """The current phase, and when it last advanced. `report_progress` can be called from any thread."""
+
+    def __init__(self) -> None:
+        self.phase = Phase.IDLE
+        self.closed_round = 0
+        """The highest round that is known to accept no more updates."""
+        self._subject = ""
+        self._progress_time = time.monotonic()
+        self._longest_batch_seconds = 0.0
+        self._previous_longest_batch_seconds = 0.0
+        self._idle_time = self._progress_time
+        self._is_busy = asyncio.Event()
+        self._failure_count = 0
+
+    def enter_phase(self, phase: Phase, subject: str = "") -> None:
+        """`subject` tells the site's operator what the phase waits for. It does not leave the site."""
+        self.report_progress()
+        if self.phase is Phase.IDLE:
+            self._idle_time = self._progress_time
+        if phase is Phase.TRAINING:
+            self._previous_longest_batch_seconds = self._longest_batch_seconds
+            self._longest_batch_seconds = 0.0
+        self.phase, self._subject = phase, subject
+        if phase is Phase.IDLE:
+            self._is_busy.clear()
+        else:
+            self._is_busy.set()
+
+    def report_progress(self) -> None:
+        now = time.monotonic()
+        if self.phase is Phase.TRAINING:
+            self._longest_batch_seconds = max(self._longest_batch_seconds, now - self._progress_time)
+        self._progress_time = now
+
+    def _report_transfer_progress(self) -> None:
+        """A transfer in the background is no evidence that a computation advances."""
+        if self.phase not in (Phase.LOADING, Phase.TRAINING):
+            self.report_progress()
+
+    @property
+    def is_stalled(self) -> bool:
+        """The timeout of training adapts to a machine whose batches are slow."""
+        match self.phase:
+            case Phase.IDLE:
+                return False
+            case Phase.LOADING:
+                timeout_seconds = COMPUTATION_TIMEOUT_SECONDS
+            case Phase.TRAINING:
+                batch_seconds = max(self._longest_batch_seconds, self._previous_longest_batch_seconds)
+                timeout_seconds = min(
+                    max(2 * batch_seconds, COMPUTATION_TIMEOUT_SECONDS), _MAXIMUM_COMPUTATION_TIMEOUT_SECONDS
+                )
+            case _:
+                timeout_seconds = _TRANSFER_TIMEOUT_SECONDS
+        return time.monotonic() - self._progress_time > timeout_seconds
+
+    def describe_stall(self) -> str | None:
+        if not self.is_stalled:
+            return None
+        return f"the site is waiting for {self._subject}, and rounds continue without it meanwhile"
+
+    @contextlib.asynccontextmanager
+    async def announce_site(self, client: SiteClient) -> AsyncIterator[None]:
+        """Make `client` that of a running site, for which rounds wait, until the end of the block."""
+        client.egress.instance_id = 1 + secrets.randbelow(2**32 - 1)
+        client.on_transfer_progress = self._report_transfer_progress
+        tasks = [
+            asyncio.create_task(self._send_heartbeats(client)),
+            asyncio.create_task(client.fail_back_periodically()),
+        ]
+        try:
+            yield
+        finally:
+            await cancel_tasks(tasks)
+
+    async def _send_heartbeats(self, client: SiteClient) -> NoReturn:
+        """Keep one heartbeat in flight whenever the site is not polling."""
+        while True:
+            await self._is_busy.wait()
+            if (delay_seconds := self._idle_time + _FIRST_HEARTBEAT_SECONDS - time.monotonic()) > 0:
+                await asyncio.sleep(delay_seconds)
+            elif self.phase is not Phase.IDLE:
+                await self._send_heartbeat(client)
+
+    async def _send_heartbeat(self, client: SiteClient) -> None:
+        url = client.url
+        request = HeartbeatRequest(
+            phase=Phase.STALLED if self.is_stalled else self.phase,
+            closed_round=self.closed_round,
+            uplink_kilobits_per_second=client.link.kilobits_per_second,
+        )
+        try:
+            response = await client.egress.call(
+                url, site_api.HEARTBEAT, request, timeout_seconds=HEARTBEAT_SECONDS + BASE_TIMEOUT_SECONDS
+            )
+        except MtfedError:  # The site's other requests meet the same error, and report it.
+            self._report_transfer_progress()  # No transfer can advance without a replica.
+            self._failure_count += 1
+            client.select_replica_after(url)
+            await asyncio.sleep(min(HEARTBEAT_SECONDS, _RETRY_SECONDS * self._failure_count))
+        else:
+            self.closed_round, self._failure_count = response.closed_round, 0
