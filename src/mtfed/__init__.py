@@ -14,9 +14,13 @@ __all__ = ["MtfedError", "StaleHeadWarning", "export_site_version", "export_vers
 
 
 def export_version(
-    admin_directory: str | Path, output_directory: str | Path, *, version: int | None = None
+    admin_directory: str | Path,
+    output_directory: str | Path,
+    *,
+    version: int | None = None,
+    tag: str | None = None,
 ) -> int:
-    """Fetch, verify and export `version` (default: the latest), and return its number.
+    """Fetch, verify and export `version`, the one that has `tag` or the latest, and return its number.
 
     mtfed.export_version("cluster/admin", "model")
     """
@@ -28,7 +32,9 @@ def export_version(
 
     async def run_export() -> int:
         async with AdminClient(Path(admin_directory)) as client:
-            record = await export.export_version(client, version, output_directory=Path(output_directory))
+            record = await export.export_version(
+                client, version, tag=tag, output_directory=Path(output_directory)
+            )
         return record.version
 
     # A notebook's thread already runs an event loop.

@@ -119,7 +119,10 @@ def test_export_rebuilds_any_version(backup, tmp_path, version):
 def test_version_tables_print_names_literally(backup):
     source = ("--backup", backup.directory)
     assert UNUSUAL_SITE in invoke_command("versions", 1, *source).output
-    assert invoke_command("versions", "--limit", 4, *source).output.count("sepsis") == 4
+    assert (
+        invoke_command("versions", "--limit", 4, *source).output.partition("Validation")[0].count("sepsis")
+        == 4
+    )
     assert (
         invoke_command("versions", "--site", UNUSUAL_SITE, *source).output.count("mortality")
         == BACKUP_VERSION

@@ -53,7 +53,7 @@ async def select_version(page, version):
 async def large_history_url():
     application = web.Application()
     application.add_routes(
-        create_dashboard_routes(LargeHistory(), admin_token_hash=hash_bytes(TOKEN.encode()))
+        create_dashboard_routes(LargeHistory(), get_admin_token_hash=lambda: hash_bytes(TOKEN.encode()))
     )
     async with TestServer(application) as server:
         yield str(server.make_url("/"))

@@ -95,7 +95,7 @@ async def test_the_commands_take_a_site_through_a_tls_inspecting_proxy(
     expected_names = {"dns", "proxy", "tls", "identity", "clock", "versions", "link", "disk", "data", "model"}
     assert {result["name"] for result in json.loads(check[1])} == expected_names
     assert "[st] mary is running" in status[1] and "in version 1: encoder, mortality, sepsis" in status[1]
-    assert "row_count" in dry_run[1] and "agree" in audit[1]
+    assert "subject_count" in dry_run[1] and "agree" in audit[1]
     assert all(base64.b64encode(b"it:s3cret!") in request for request in federation.proxy.tunnel_requests)
     assert "s3cret" not in (site.directory / FILE_NAME).read_text()
 

@@ -5,28 +5,18 @@ from collections.abc import Container, Sequence
 
 from mtfed import codec
 from mtfed.protocol.admin_api import MAXIMUM_ROUND_COUNT
-from mtfed.protocol.base import Digest, Struct, decode
+from mtfed.protocol.base import Digest, decode
 from mtfed.protocol.cluster import BlobKey, BlobKind
-from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError, VerificationError
+from mtfed.protocol.listings import SiteContribution
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
+from mtfed.protocol.validation import BestVersion, VersionValidation
 from mtfed.storage.rebuilding import Rebuilder
 from mtfed.storage.records import get_manifest_key
-
-
-class SiteContribution(Struct, frozen=True, kw_only=True):
-    """One site's update in one version."""
-
-    version: int
-    round_number: int
-    digest: Digest
-    weight: float
-    applied_tasks: tuple[str, ...]
-    withheld_tasks: tuple[str, ...]
 
 
 class Archive(abc.ABC):
@@ -49,6 +39,23 @@ class Archive(abc.ABC):
     @abc.abstractmethod
     async def list_rounds(self, first_round: int, round_count: int) -> Sequence[RoundResult]:
         """Return up to `round_count` finished rounds whose number is at least `first_round`."""
+
+    @abc.abstractmethod
+    async def list_validation(self, first_version: int, version_count: int) -> Sequence[VersionValidation]:
+        """Return the metrics of those versions that the sites have scored, which excludes the latest."""
+
+    @abc.abstractmethod
+    async def list_contributions(
+        self, site_id: str, first_version: int, version_count: int
+    ) -> Sequence[SiteContribution]: ...
+
+    @abc.abstractmethod
+    async def find_best_versions(self) -> dict[str, BestVersion]:
+        """Return the version with the best validation score, by task."""
+
+    @abc.abstractmethod
+    async def get_tags(self) -> dict[str, int]:
+        """Return the version of each tag."""
 
     @abc.abstractmethod
     async def find_blob(self, key: BlobKey) -> bytes | None:
@@ -112,31 +119,11 @@ class Archive(abc.ABC):
     async def get_manifest(self, version: int | None = None) -> Manifest:
         return await self.read_manifest(await self.get_version(version))
 
-    async def find_versions_with_site(
-        self, site_id: str, *, report_progress: ProgressCallback = ignore_progress
-    ) -> list[SiteContribution]:
-        """Scan every manifest for the updates of `site_id`."""
-        if site_id not in await self.list_site_ids():
-            raise ConfigurationError(
-                f"site {site_id} was never invited; `mtfed status --sites` lists the IDs"
-            )
-        records = await self.get_versions(0, (await self.get_latest()).version)
-        contributions = []
-        async for manifest in map_concurrently(self.read_manifest, records):
-            contributions += [
-                SiteContribution(
-                    version=manifest.version,
-                    round_number=manifest.round_number,
-                    digest=update.receipt.digest,
-                    weight=update.weight,
-                    applied_tasks=manifest.list_applied_tasks(site_id),
-                    withheld_tasks=manifest.list_withheld_tasks(site_id),
-                )
-                for update in manifest.updates
-                if update.receipt.site_id == site_id
-            ]
-            report_progress("Reading manifests", manifest.version + 1, len(records))
-        return contributions
+    async def get_tagged_version(self, tag: str) -> int:
+        tags = await self.get_tags()
+        if tag not in tags:
+            raise ConfigurationError(f"there is no tag {tag}; the tags are: {', '.join(tags) or 'none'}")
+        return tags[tag]
 
     async def create_rebuilder(self) -> Rebuilder:
         return Rebuilder(

@@ -7,17 +7,20 @@ the previous backup valid.
 
 import asyncio
 import bisect
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterator, Sequence
 from pathlib import Path
 
 from mtfed.admin.archive import Archive
 from mtfed.admin.client import AdminClient
+from mtfed.aggregation.ranking import VersionRanking
 from mtfed.protocol.base import Struct, decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind, MetadataDump
 from mtfed.protocol.concurrency import map_concurrently
-from mtfed.protocol.errors import ConfigurationError, FormatError
+from mtfed.protocol.errors import ConfigurationError, FormatError, VerificationError
+from mtfed.protocol.listings import SiteContribution, extract_contribution, extract_validation
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, RoundResult, VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.protocol.validation import BestVersion, VersionValidation
 from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore, get_blob_path, list_blob_keys
 from mtfed.storage.files import lock_directory, write_atomically
@@ -62,6 +65,24 @@ class OfflineArchive(Archive):
         start = bisect.bisect_left(self.results, first_round, key=lambda result: result.round_number)
         return self.results[start : start + round_count]
 
+    async def list_validation(self, first_version: int, version_count: int) -> Sequence[VersionValidation]:
+        return list(map(extract_validation, self._iterate_manifests(first_version + 1, version_count)))
+
+    async def list_contributions(
+        self, site_id: str, first_version: int, version_count: int
+    ) -> Sequence[SiteContribution]:
+        manifests = self._iterate_manifests(first_version, version_count)
+        return [item for data in manifests if (item := extract_contribution(data, site_id))]
+
+    async def find_best_versions(self) -> dict[str, BestVersion]:
+        ranking = VersionRanking()
+        for data in self._iterate_manifests(1, len(self.versions)):
+            ranking.add_version(extract_validation(data))
+        return ranking.find_best_versions()
+
+    async def get_tags(self) -> dict[str, int]:
+        return seed.get_tags(self.dump).versions
+
     async def find_blob(self, key: BlobKey) -> bytes | None:
         return await asyncio.to_thread(self._read_blob, key)
 
@@ -74,6 +95,14 @@ class OfflineArchive(Archive):
             for key in list_blob_keys(directory, kind)
             if key not in verified_keys and await self.find_blob(key) is None
         ]
+
+    def _iterate_manifests(self, first_version: int, version_count: int) -> Iterator[bytes]:
+        for key in map(
+            records.get_manifest_key, self.versions[first_version : first_version + version_count]
+        ):
+            if (data := self._read_blob(key)) is None:
+                raise VerificationError(f"blob {key} is missing or corrupt")
+            yield data
 
     def _read_blob(self, key: BlobKey) -> bytes | None:
         for directory in self.blob_directories:

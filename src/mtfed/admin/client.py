@@ -18,7 +18,7 @@ import msgspec
 from mtfed.admin.archive import Archive
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.revocations import Revocation, record_revocation
-from mtfed.protocol import admin_api
+from mtfed.protocol import admin_api, listings
 from mtfed.protocol.base import Name, T, hash_bytes
 from mtfed.protocol.client import call_endpoint, fetch_bytes
 from mtfed.protocol.cluster import BlobKey, MetadataDump, Service
@@ -27,6 +27,8 @@ from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, U
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import Invitation, VersionsRequest
+from mtfed.protocol.text import has_control_character
+from mtfed.protocol.validation import BestVersion, VersionValidation
 from mtfed.storage.records import get_update_key
 
 _MAXIMUM_RESPONSE_SIZE = 16 * 1024**3
@@ -67,7 +69,9 @@ class AdminClient(Archive):
     async def invite(self, site_id: str) -> Invitation:
         """Register a one-time token for `site_id`. Only the token's hash reaches the cluster."""
         token = secrets.token_bytes(32)
-        request = admin_api.InviteRequest(site_id=_validate_site_id(site_id), token_hash=hash_bytes(token))
+        request = admin_api.InviteRequest(
+            site_id=_validate_new_name("site ID", site_id), token_hash=hash_bytes(token)
+        )
         await self._call(admin_api.INVITE, request)
         return Invitation(
             federation_id=self.configuration.federation_id,
@@ -79,7 +83,9 @@ class AdminClient(Archive):
         )
 
     async def revoke(self, site_id: str) -> None:
-        await self._call(admin_api.REVOKE, admin_api.RevokeRequest(site_id=_validate_site_id(site_id)))
+        await self._call(
+            admin_api.REVOKE, admin_api.RevokeRequest(site_id=_validate_name("site ID", site_id))
+        )
         round_number = (await self.get_status()).last_round_number
         record_revocation(self._directory, Revocation(site_id=site_id, round_number=round_number))
 
@@ -110,6 +116,39 @@ class AdminClient(Archive):
     ) -> Sequence[RoundResult]:
         request = admin_api.RoundsRequest(first_round=first_round, round_count=round_count)
         return (await self._call(admin_api.LIST_ROUNDS, request)).rounds
+
+    async def list_validation(self, first_version: int, version_count: int) -> Sequence[VersionValidation]:
+        request = VersionsRequest(first_version=first_version, version_count=version_count)
+        return (await self._call(listings.LIST_VALIDATION, request)).versions
+
+    async def list_contributions(
+        self, site_id: str, first_version: int, version_count: int
+    ) -> Sequence[listings.SiteContribution]:
+        request = listings.ContributionsRequest(
+            site_id=site_id, first_version=first_version, version_count=version_count
+        )
+        return (await self._call(listings.LIST_CONTRIBUTIONS, request)).contributions
+
+    async def find_best_versions(self) -> dict[str, BestVersion]:
+        response = await self._call(
+            listings.GET_BEST_VERSIONS, Empty(), timeout_seconds=_TRANSFER_TIMEOUT_SECONDS
+        )
+        return response.tasks
+
+    async def get_tags(self) -> dict[str, int]:
+        return (await self._call(listings.GET_TAGS, Empty())).versions
+
+    async def set_tag(self, tag: str, version: int, *, allows_move: bool = False) -> None:
+        request = listings.TagRequest(
+            tag=_validate_new_name("tag", tag), version=version, allows_move=allows_move
+        )
+        await self._call(listings.SET_TAG, request)
+
+    async def delete_tag(self, tag: str) -> int:
+        """Delete `tag`, and return the version that it named."""
+        version = await self.get_tagged_version(tag)
+        await self._call(listings.SET_TAG, listings.TagRequest(tag=tag, version=None))
+        return version
 
     async def find_blob(self, key: BlobKey) -> bytes | None:
         async def fetch_verified_blob(url: str) -> bytes:
@@ -174,11 +213,18 @@ class AdminClient(Archive):
             await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
 
 
-def _validate_site_id(site_id: str) -> str:
+def _validate_new_name(kind: str, name: str) -> str:
+    """Also refuse the control characters that `Name` admits, and that stored names may therefore have."""
+    if has_control_character(name):
+        raise ConfigurationError(f"invalid {kind} {name!r}: it has a control character")
+    return _validate_name(kind, name)
+
+
+def _validate_name(kind: str, name: str) -> str:
     try:
-        return str(msgspec.convert(site_id, Name))
+        return str(msgspec.convert(name, Name))
     except msgspec.ValidationError as error:
         raise ConfigurationError(
-            f"invalid site ID {site_id!r}: it must have 1 to 64 characters, no slash or control "
+            f"invalid {kind} {name!r}: it must have 1 to 64 characters, no slash or control "
             "character, and no leading dot or space"
         ) from error

@@ -4,34 +4,48 @@ from pathlib import Path
 
 from mtfed import codec
 from mtfed.admin.archive import Archive
+from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.storage.files import write_atomically
+
+VALIDATION_FILE_NAME = "validation.json"
 
 
 async def export_version(
     archive: Archive,
     version: int | None = None,
     *,
+    tag: str | None = None,
     output_directory: Path | None = None,
     snapshot_path: Path | None = None,
     report_progress: ProgressCallback = ignore_progress,
 ) -> VersionRecord:
-    """Rebuild and verify `version` (None: the latest), and write it to each destination that is set.
+    """Rebuild and verify `version`, that of `tag` or the latest, and write it to each given destination.
 
-    `output_directory` receives safetensors with the manifest and the schema. `snapshot_path` receives
-    the snapshot that a site can import.
+    `output_directory` receives safetensors with the manifest, the schema and the validation metrics.
+    `snapshot_path` receives the snapshot that a site can import.
     """
     if snapshot_path is not None and snapshot_path.exists():
         raise ConfigurationError(f"{snapshot_path} already exists and is never overwritten")
-    record = await archive.get_version(version)
+    if version is not None and tag is not None:
+        raise ConfigurationError("give either a version or a tag")
+    record = await archive.get_version(version if tag is None else await archive.get_tagged_version(tag))
     model = await archive.fetch_model(record.version, report_progress=report_progress)
     if output_directory is not None:
         from mtfed.model.export import export_model  # Imports PyTorch.
 
         definition, manifest = await archive.get_definition(), await archive.read_manifest(record)
         export_model(output_directory, definition=definition, manifest=manifest, model=model)
+        await _write_validation(archive, record.version, output_directory / VALIDATION_FILE_NAME)
     if snapshot_path is not None:
         write_atomically(snapshot_path, codec.iterate_snapshot_parts(model), mode=0o644)
     return record
+
+
+async def _write_validation(archive: Archive, version: int, path: Path) -> None:
+    """Write the metrics of `version` if the sites have scored it, and remove those of an earlier export."""
+    path.unlink(missing_ok=True)
+    for validation in await archive.list_validation(version, 1):
+        write_atomically(path, format_json(validation), mode=0o644)

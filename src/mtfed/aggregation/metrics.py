@@ -16,8 +16,6 @@ ValidationState = dict[str, dict[str, ValidationReport]]
 
 _COUNT_CAP_FACTOR = 10
 _OUTLIER_FACTOR = 2.0
-_MINIMUM_OUTLIER_DEVIATION = 5.0
-"""A deviation of a sum that one or two subjects can cause is never an outlier."""
 _MAXIMUM_MEAN = 1000.0
 """It is above any correct report's sum per subject, and keeps the arithmetic on faulty reports finite."""
 _MINIMUM_DENOMINATOR = 1e-6
@@ -100,32 +98,41 @@ def summarize_reports(
 
 
 def _cap_subject_counts(reports: Collection[ValidationReport]) -> NDArray[np.float64]:
-    """Cap the subject counts at a multiple of their upper quartile."""
+    """Cap the subject counts at multiples of their upper quartile and of the second largest count."""
     counts = np.array([report.subject_count for report in reports], dtype=np.float64)
-    return counts.clip(max=_COUNT_CAP_FACTOR * float(np.quantile(counts, 0.75, method="lower")))
+    upper_quartile = float(np.quantile(counts, 0.75, method="lower"))
+    second_largest = float(np.sort(counts)[-2:][0])
+    return counts.clip(max=min(_COUNT_CAP_FACTOR * upper_quartile, _OUTLIER_FACTOR * second_largest))
 
 
 def _compute_means(reports: Collection[ValidationReport]) -> dict[str, float]:
-    """Return each sum per subject, over all sites, in arithmetic that is bit-exact on any CPU.
-
-    A site is an outlier if it deviates from the median site by more than `_OUTLIER_FACTOR` times as many
-    standard errors as any other site. Its weight falls with the square of the excess.
-    """
+    """Return each sum per subject, over all sites, in arithmetic that is bit-exact on any CPU."""
     weights = _cap_subject_counts(reports)
     means = np.array(
         [[getattr(report, name) / report.subject_count for name in SUM_NAMES] for report in reports]
     )
     means = means.clip(-_MAXIMUM_MEAN, _MAXIMUM_MEAN)
     if len(reports) > 2:
-        roots = np.sqrt(weights)[:, None]
-        deviations = np.abs(means - np.median(means, axis=0)) * roots
-        limits = np.maximum(
-            _OUTLIER_FACTOR * np.sort(deviations, axis=0)[-2], _MINIMUM_OUTLIER_DEVIATION / roots
-        )
-        weights = weights * np.square((limits / np.maximum(deviations, limits)).min(axis=1))
+        weights = weights * _compute_outlier_factors(means, weights[:, None])
     total_weight = math.fsum(weights.tolist())
     columns = (means.T * weights).tolist()
     return {name: math.fsum(column) / total_weight for name, column in zip(SUM_NAMES, columns, strict=True)}
+
+
+def _compute_outlier_factors(means: NDArray[np.float64], counts: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return 1 for each site but an outlier, whose factor falls with the square of its deviation.
+
+    A site is an outlier if one of its `means` deviates from the median by more than a correct site's
+    plausibly can, and by over `_OUTLIER_FACTOR` times as many standard errors as any other site's.
+    """
+    medians = np.median(means, axis=0)
+    deviations, magnitudes = np.abs(means - medians), np.abs(medians)
+    # The terms allow for a different case mix, four standard errors, and a few extreme subjects.
+    plausible_deviations = magnitudes / 2 + 4 * np.sqrt(magnitudes / counts) + 3 / counts
+    second_largest = np.sort(deviations * np.sqrt(counts), axis=0)[-2] / np.sqrt(counts)
+    limits = np.maximum(plausible_deviations, _OUTLIER_FACTOR * second_largest)
+    factors: NDArray[np.float64] = np.square(limits / np.maximum(deviations, limits)).min(axis=1)
+    return factors
 
 
 def _add_binary_metrics(
@@ -145,6 +152,7 @@ def _add_binary_metrics(
         summary,
         log_loss=max(means["loss_sum"], 0.0),
         predicted_over_observed=_compute_ratio(predicted, observed),
+        mean_error=predicted - observed,
         calibration_z_score=(predicted - observed) / estimate_label_error((predicted + observed) / 2),
     )
     if means["pair_sum"] < _MINIMUM_DENOMINATOR:
@@ -172,6 +180,7 @@ def _add_regression_metrics(
         predicted_over_observed=_compute_ratio(
             predicted * task.std + task.mean, observed * task.std + task.mean
         ),
+        mean_error=min(max((predicted - observed) * task.std, -_MAXIMUM_METRIC), _MAXIMUM_METRIC),
         calibration_z_score=(predicted - observed) / residual_error,
     )
     variance = means["squared_label_sum"] - observed**2

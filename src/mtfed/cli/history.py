@@ -1,130 +1,18 @@
-"""`mtfed versions`, `mtfed export` and `mtfed audit`, which read a running cluster or a backup."""
+"""`mtfed export` and `mtfed audit`, which read a running cluster or a backup."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
-from rich import filesize
 
 from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, BackupOption, run_with_archive
-from mtfed.cli.output import JsonOption, print_json, print_line, print_table, print_warning, show_progress
+from mtfed.cli.output import JsonOption, print_json, print_line, print_warning, show_progress
 from mtfed.protocol.errors import ConfigurationError, VerificationError
-from mtfed.protocol.manifest import Manifest, VersionRecord
-
-if TYPE_CHECKING:
-    from mtfed.admin.archive import Archive, SiteContribution
-
-_HASH_LENGTH = 12
-_DEFAULT_ROW_COUNT = 1000
-
-
-def show_versions(
-    version: Annotated[int | None, typer.Argument(min=0, help="Show the contents of this version.")] = None,
-    site_id: Annotated[
-        str | None, typer.Option("--site", help="List the versions that contain this site's updates.")
-    ] = None,
-    limit: Annotated[int | None, typer.Option(min=1, help="List only this many of the newest.")] = None,
-    as_json: JsonOption = False,
-    backup_directory: BackupOption = None,
-    admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
-) -> None:
-    """List the committed versions, or show which updates one of them contains."""
-    if version is not None and site_id is not None:
-        raise ConfigurationError("give either a version or --site")
-
-    async def print_selection(archive: "Archive") -> None:
-        if version is not None:
-            (print_json if as_json else _print_manifest)(await archive.get_manifest(version))
-        elif site_id is not None:
-            with show_progress() as report_progress:
-                contributions = await archive.find_versions_with_site(
-                    site_id, report_progress=report_progress
-                )
-            (print_json if as_json else _print_contributions)(contributions[-(limit or 0) :])
-        else:
-            latest = (await archive.get_latest()).version
-            version_count = limit or (latest + 1 if as_json else _DEFAULT_ROW_COUNT)
-            records = await archive.get_versions(max(0, latest + 1 - version_count), latest)
-            (print_json if as_json else _print_versions)(records)
-
-    run_with_archive(admin_directory, backup_directory, print_selection)
-
-
-def _print_versions(records: list[VersionRecord]) -> None:
-    rows = [
-        [
-            record.version,
-            record.round_number,
-            record.epoch,
-            record.model_hash[:_HASH_LENGTH],
-            filesize.decimal(record.step_size),
-            ", ".join(record.stale_tasks),
-        ]
-        for record in records
-    ]
-    print_table(["Version", "Round", "Epoch", "Model hash", "Step", "Stale heads"], rows)
-    if records[0].version > 0:
-        print_line(f"Versions below {records[0].version} are omitted; raise --limit to list them.")
-
-
-def _print_contributions(contributions: "list[SiteContribution]") -> None:
-    if not contributions:
-        print_line("No version contains an update of this site.")
-        return
-    rows = [
-        [
-            item.version,
-            item.round_number,
-            item.digest[:_HASH_LENGTH],
-            f"{item.weight:.4f}",
-            ", ".join(item.applied_tasks),
-            ", ".join(item.withheld_tasks),
-        ]
-        for item in contributions
-    ]
-    print_table(["Version", "Round", "Digest", "Encoder weight", "Applied to heads", "Withheld from"], rows)
-    print_line("Each later version descends from these, so it carries their effect too.")
-
-
-def _print_manifest(manifest: Manifest) -> None:
-    print_line(
-        f"Version {manifest.version}: round {manifest.round_number}, epoch {manifest.epoch}", style="bold"
-    )
-    print_line(f"Model hash {manifest.model_hash}")
-    print_line(f"{len(manifest.updates)} updates; the encoder quorum was {manifest.encoder_quorum}.")
-    if manifest.is_optimizer_reset:
-        print_line("The optimizer state was lost, so this round started with zero momentum.")
-    head_rows = [
-        [
-            task,
-            "stale" if head.is_stale else "fresh",
-            len(head.site_weights),
-            len(head.withheld_sites),
-            head.quorum,
-            head.changed_version,
-            ", ".join(head.lending_tasks),
-        ]
-        for task, head in manifest.heads.items()
-    ]
-    print_table(["Task", "Head", "Applied", "Withheld", "Quorum", "Changed at", "Lending tasks"], head_rows)
-    update_rows = [
-        [
-            update.receipt.site_id,
-            update.receipt.digest[:_HASH_LENGTH],
-            filesize.decimal(update.receipt.size),
-            f"{update.weight:.4f}",
-            ", ".join(manifest.list_applied_tasks(update.receipt.site_id)),
-            ", ".join(manifest.list_withheld_tasks(update.receipt.site_id)),
-        ]
-        for update in manifest.updates
-    ]
-    print_table(
-        ["Site", "Digest", "Size", "Encoder weight", "Applied to heads", "Withheld from"], update_rows
-    )
 
 
 def export_version(
     version: Annotated[int | None, typer.Option(min=0, show_default="the latest")] = None,
+    tag: Annotated[str | None, typer.Option(help="Export the version that `mtfed admin tag` named.")] = None,
     output_directory: Annotated[
         Path | None, typer.Option(help="Write safetensors, the manifest and the schema here.")
     ] = None,
@@ -146,6 +34,7 @@ def export_version(
             lambda archive: export.export_version(
                 archive,
                 version,
+                tag=tag,
                 output_directory=output_directory,
                 snapshot_path=snapshot_path,
                 report_progress=report_progress,

@@ -8,7 +8,20 @@ from typing import Annotated, NoReturn
 
 import typer
 
-from mtfed.cli import admin, coordinator, data, data_import, history, load, model, simulation, site, status
+from mtfed.cli import (
+    admin,
+    coordinator,
+    data,
+    data_import,
+    history,
+    load,
+    model,
+    simulation,
+    site,
+    status,
+    tags,
+    versions,
+)
 from mtfed.cli.output import print_error
 from mtfed.protocol.endpoint import PROTOCOL_VERSION
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
@@ -22,13 +35,15 @@ app = typer.Typer(
 app.add_typer(simulation.app)
 app.command("init")(admin.initialize_federation)
 app.add_typer(coordinator.app, name="coordinator")
+admin.app.command("tag")(tags.tag_version)
+admin.app.command("untag")(tags.delete_tag)
 app.add_typer(admin.app, name="admin")
 app.add_typer(site.app, name="site")
 data.app.command("import")(data_import.import_data)
 app.add_typer(data.app, name="data")
 app.add_typer(load.app, name="load")
 app.command("status")(status.show_status)
-app.command("versions")(history.show_versions)
+app.command("versions")(versions.show_versions)
 app.command("audit")(history.audit_history)
 app.command("export")(history.export_version)
 app.command("evaluate")(model.evaluate_export)

@@ -4,6 +4,7 @@ No function here interprets markup, and each escapes control characters.
 """
 
 import json
+import re
 import sys
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -13,6 +14,7 @@ from typing import Annotated
 import msgspec
 import typer
 from rich import box, progress
+from rich.cells import cell_len
 from rich.console import Console
 from rich.table import Table
 from rich.text import Text
@@ -44,8 +46,9 @@ def print_error(text: str) -> None:
 
 def print_json(value: object) -> None:
     """Print structs, dataclasses and containers as JSON. Bytes become base64, and paths strings."""
-    document = msgspec.to_builtins(value, enc_hook=str)
-    text = json.dumps(document, indent=2, ensure_ascii=sys.stdout.encoding.lower() != "utf-8")
+    text = msgspec.json.format(msgspec.json.encode(value, enc_hook=str)).decode()
+    if sys.stdout.encoding.lower() != "utf-8":
+        text = re.sub(r"[^\x00-\x7f]+", lambda match: json.dumps(match[0])[1:-1], text)
     print(escape_control_characters(text))
 
 
@@ -65,9 +68,24 @@ def print_table(
     console.print(table)
 
 
+def print_long_table(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    """Print one unstyled line per row. Rich's table layout would take a minute for a year of versions."""
+    lines = [list(map(_format_cell, row)) for row in (columns, *rows)]
+    widths = [max(map(cell_len, column)) for column in zip(*lines, strict=True)]
+    print()
+    for line in lines:
+        cells = (cell + " " * (width - cell_len(cell)) for cell, width in zip(line, widths, strict=True))
+        print("  " + "   ".join(cells).rstrip())
+    print()
+
+
+def _format_cell(value: object) -> str:
+    return escape_control_characters("-" if value is None else str(value))
+
+
 def _create_cell(value: object) -> Text:
     cell = value.copy() if isinstance(value, Text) else Text()
-    cell.plain = escape_control_characters("-" if value is None else str(value))
+    cell.plain = _format_cell(value)
     return cell
 
 

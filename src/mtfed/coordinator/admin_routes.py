@@ -6,6 +6,7 @@ from aiohttp import web
 
 from mtfed.coordinator import registry, serving
 from mtfed.coordinator.authentication import authorize_admin
+from mtfed.coordinator.listing_routes import create_listing_routes
 from mtfed.coordinator.node import Node
 from mtfed.coordinator.status import get_cluster_status
 from mtfed.protocol import admin_api
@@ -56,6 +57,7 @@ class AdminRoutes:
             serving.create_route(admin_api.LIST_ROUNDS, self._list_rounds, authorize=authorize),
             serving.create_route(admin_api.LIST_VERSIONS, self._list_versions, authorize=authorize),
             serving.create_route(admin_api.DUMP_METADATA, self._dump_metadata, authorize=authorize),
+            *create_listing_routes(self._view, self._node.listings, authorize=authorize),
             web.get(
                 admin_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN), self._download, allow_head=False
             ),

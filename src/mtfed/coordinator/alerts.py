@@ -18,6 +18,14 @@ class Alerts:
 
     def __init__(self) -> None:
         self.messages: dict[AlertKind, str] = {}
+        self.task_messages: dict[str, str] = {}
+        """The alerts on validation metrics, by task. Every replica derives the same ones."""
+
+    def set_task_alerts(self, messages: dict[str, str]) -> None:
+        """Replace all task alerts. Their figures change in every round, so only new tasks are logged."""
+        for task in messages.keys() - self.task_messages.keys():
+            _logger.error(messages[task], extra={"alert": "task_validation"})
+        self.task_messages = messages
 
     def set_alert(self, kind: AlertKind, message: str) -> None:
         if self.messages.get(kind) != message:

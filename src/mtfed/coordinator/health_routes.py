@@ -17,7 +17,7 @@ def create_health_routes(node: Node) -> list[web.RouteDef]:
         node.metrics.set_gauges(
             ready=node.is_ready,
             leader=node.is_ready and node.election.is_leader,
-            alerts=len(node.alerts.messages),
+            alerts=len(node.alerts.messages) + len(node.alerts.task_messages),
             free_disk_bytes=node.free_disk_bytes,
             certificate_days_remaining=node.certificate_days_remaining,
         )

@@ -46,6 +46,7 @@ class Maintenance:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repeat_on_round_change(self._follow_model))
             tasks.create_task(self._repeat_on_round_change(self._maintain_blobs))
+            tasks.create_task(self._repeat_on_round_change(self._update_task_alerts))
             tasks.create_task(_repeat_job(self._scrub_blobs, SCRUB_SECONDS))
             tasks.create_task(_repeat_job(self._compact_metadata, COMPACTION_SECONDS))
             tasks.create_task(_repeat_job(self._update_addresses, HOST_CHECK_SECONDS))
@@ -98,6 +99,10 @@ class Maintenance:
             for result in page:
                 await repair.repair_round(node, result)
                 self._next_repaired_round = result.round_number + 1
+
+    async def _update_task_alerts(self) -> None:
+        ranking = await self._node.listings.update_ranking(self._view.round.latest.version)
+        self._node.alerts.set_task_alerts(ranking.list_alerts(self._view.settings.settings.tasks))
 
     async def _scrub_blobs(self) -> None:
         await retention.delete_unreferenced_blobs(self._node)

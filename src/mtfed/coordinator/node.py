@@ -11,6 +11,7 @@ from mtfed.coordinator.aggregator import Aggregator
 from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.election import Election
 from mtfed.coordinator.history import History
+from mtfed.coordinator.listings import Listings
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.peers import Peers
 from mtfed.coordinator.replication import Replicator
@@ -52,6 +53,7 @@ class Node:
         self.blobs = BlobStore(paths.blob_directory)
         self.replicator = Replicator(self.blobs, self.peers)
         self.history = History(self.view, self.replicator)
+        self.listings = Listings(self.history, self.blobs, self.replicator)
         self.aggregator = Aggregator(
             self.history, self.replicator, self.alerts, thread_count=self.thread_count
         )

@@ -101,7 +101,9 @@ async def _run_node(node: Node, session: aiohttp.ClientSession, client_context: 
         *SiteRoutes(node, ingest).create_routes(),
         *AdminRoutes(node).create_routes(),
         *create_health_routes(node),
-        *create_dashboard_routes(AdminReads(node), admin_token_hash=node.configuration.admin_token_hash),
+        *create_dashboard_routes(
+            AdminReads(node), get_admin_token_hash=lambda: node.configuration.admin_token_hash
+        ),
     ]
     async with _listen(node, Service.API, api_routes, api_context), asyncio.TaskGroup() as tasks:
         tasks.create_task(monitor_host(node, [api_context, peer_context, client_context]))

@@ -43,6 +43,12 @@ async def thin_snapshots(node: Node) -> None:
         (await node.history.get_version(version)).round_number
         for version in list_retained_snapshots(latest.version)
     }
+    stored_rounds = [
+        key.round_number for key in await asyncio.to_thread(node.blobs.list_keys, BlobKind.SNAPSHOT)
+    ]
+    for version in node.view.tags.versions.values():
+        tagged_round = (await node.history.get_version(version)).round_number
+        retained_rounds.add(max((number for number in stored_rounds if number <= tagged_round), default=0))
 
     def is_expired(key: BlobKey) -> bool:
         return key.round_number <= latest.round_number and key.round_number not in retained_rounds

@@ -12,6 +12,7 @@ from mtfed.protocol.base import T, decode
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.concurrency import create_shared_task
 from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.listings import Tags
 from mtfed.protocol.rounds import Receipt
 from mtfed.storage import records
 from mtfed.storage.metadata import ABSENT, MetadataStore
@@ -64,8 +65,9 @@ class ClusterView:
         self.sites: dict[str, SiteRecord] = {}
         self.receipts: dict[str, Receipt] = {}
         self.replicas: dict[str, ReplicaAddress] = {}
+        self.tags = Tags()
         self.round_changed = Signal()
-        """Notified when the round or the settings change."""
+        """Notified when the round, the settings or the tags change."""
         self.round_changed_at = 0.0
         """The monotonic time at which this replica saw the round record change."""
         self.outage_started_at = self.outage_ended_at = -math.inf
@@ -182,6 +184,9 @@ class ClusterView:
                 self.federation = decode(value, FederationRecord)
             case records.SETTINGS_KEY:
                 self.settings = decode(value, SettingsRecord)
+                self.round_changed.notify()
+            case records.TAGS_KEY:
+                self.tags = decode(value, Tags)
                 self.round_changed.notify()
             case records.ROUND_KEY:
                 self.round = decode(value, RoundRecord)

@@ -35,18 +35,6 @@ class HeadRecord(Struct, frozen=True, kw_only=True):
     metrics: dict[str, MetricSummary] = {}
     """Release 0.1.0 stored the parent's metrics here, by `ValidationMetrics` field."""
 
-    def get_parent_validation(self) -> ValidationSummary | None:
-        """Return the metrics of the parent version, whichever release stored them."""
-        scores = {name: self.metrics[name] for name in ("auroc", "r2") if name in self.metrics}
-        if not scores:
-            return self.parent_validation
-        return ValidationSummary(
-            site_count=max(score.site_count for score in scores.values()),
-            subject_count=0,
-            coverage=1.0,
-            **{name: score.mean for name, score in scores.items()},
-        )
-
 
 class Manifest(Struct, frozen=True, kw_only=True):
     """The contents of one version. Version 0 has no parent, step or updates."""

@@ -1,6 +1,6 @@
 """The messages and records that describe how well a version predicts."""
 
-from mtfed.protocol.base import Count, Finite, Fraction, NonNegative, PositiveCount, Struct
+from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, PositiveCount, Struct
 
 
 class ValidationMetrics(Struct, frozen=True, kw_only=True):
@@ -55,8 +55,10 @@ class ValidationSummary(Struct, frozen=True, kw_only=True):
     squared_error: NonNegative | None = None
     """The mean squared error, in the square of the labels' unit."""
     predicted_over_observed: NonNegative | None = None
+    mean_error: Finite | None = None
+    """The mean prediction minus the mean label."""
     calibration_z_score: Finite | None = None
-    """The mean prediction minus the mean label, divided by the standard error of that difference."""
+    """`mean_error` divided by its standard error."""
 
     @property
     def score(self) -> float | None:
@@ -70,6 +72,18 @@ class ValidationSummary(Struct, frozen=True, kw_only=True):
     @property
     def loss(self) -> float | None:
         return self.squared_error if self.log_loss is None else self.log_loss
+
+
+class VersionValidation(Struct, frozen=True, kw_only=True):
+    version: Count
+    """The version that the sites scored. The manifest of the next version records the metrics."""
+    tasks: dict[Name, ValidationSummary]
+
+
+class BestVersion(Struct, frozen=True, kw_only=True):
+    version: Count
+    score: Finite
+    summary: ValidationSummary
 
 
 class MetricSummary(Struct, frozen=True, kw_only=True):

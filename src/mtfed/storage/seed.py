@@ -10,6 +10,7 @@ from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, MetadataDump, ReplicaPaths
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.listings import Tags
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult
 from mtfed.protocol.rounds import Receipt
 from mtfed.storage import records
@@ -69,6 +70,15 @@ def get_round(dump: MetadataDump) -> RoundRecord:
     return decode(dump.entries[records.ROUND_KEY], RoundRecord)
 
 
+def get_tags(dump: MetadataDump) -> Tags:
+    """Return the tags of the versions in `dump`, from which a recovery may have dropped the newest."""
+    tags = decode(dump.entries.get(records.TAGS_KEY, encode(Tags())), Tags)
+    latest_version = get_round(dump).latest.version
+    return Tags(
+        versions={tag: version for tag, version in tags.versions.items() if version <= latest_version}
+    )
+
+
 def list_results(dump: MetadataDump) -> list[RoundResult]:
     return [decode(value, RoundResult) for value in _select_values(dump, records.RESULT_PREFIX)]
 
@@ -106,6 +116,7 @@ def create_restored_dump(dump: MetadataDump, *, epoch: int) -> tuple[MetadataDum
         )
         blobs[records.get_refusal_key(result)] = refusal
         entries |= records.encode_result(result)
+    entries[records.TAGS_KEY] = encode(get_tags(dump))
     entries[records.FEDERATION_KEY] = encode(replace(federation, epoch=epoch))
     entries[records.ROUND_KEY] = encode(
         replace(

@@ -29,7 +29,9 @@ _SECURITY_HEADERS = {
 }
 
 
-def create_dashboard_routes(source: DashboardSource, *, admin_token_hash: Digest) -> list[web.RouteDef]:
+def create_dashboard_routes(
+    source: DashboardSource, *, get_admin_token_hash: Callable[[], Digest]
+) -> list[web.RouteDef]:
     views = HistoryViews(source)
     queries: dict[str, Callable[..., Awaitable[object]]] = {
         "status": source.get_status,
@@ -46,7 +48,7 @@ def create_dashboard_routes(source: DashboardSource, *, admin_token_hash: Digest
         web.get("/", _redirect_to_dashboard),
         web.get(DASHBOARD_PATH.rstrip("/"), _redirect_to_dashboard),
         *(
-            web.get(DASHBOARD_PATH + path, _require_token(handler, admin_token_hash))
+            web.get(DASHBOARD_PATH + path, _require_token(handler, get_admin_token_hash))
             for path, handler in handlers.items()
         ),
     ]
@@ -76,10 +78,10 @@ def _create_query_handler(query: Callable[..., Awaitable[object]]) -> _Handler:
     return serve_query
 
 
-def _require_token(handler: _Handler, admin_token_hash: Digest) -> _Handler:
+def _require_token(handler: _Handler, get_admin_token_hash: Callable[[], Digest]) -> _Handler:
     async def serve_if_authorized(request: web.Request) -> web.Response:
         token = _parse_token(request.headers.get("Authorization", ""))
-        if is_admin_token(token, admin_token_hash):
+        if is_admin_token(token, get_admin_token_hash()):
             response = await handler(request)
         else:
             response = web.Response(

@@ -1,0 +1,77 @@
+"""The listings of `mtfed versions`. They trust the archive; `mtfed audit` and `mtfed export` verify it."""
+
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import partial
+
+from msgspec.structs import asdict
+
+from mtfed.admin.archive import Archive
+from mtfed.protocol.base import T
+from mtfed.protocol.concurrency import map_concurrently
+from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.listings import SiteContribution
+from mtfed.protocol.manifest import VersionRecord
+from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
+from mtfed.protocol.validation import BestVersion, ValidationSummary
+
+
+class ListedVersion(VersionRecord, frozen=True, kw_only=True):
+    tags: list[str]
+    best_tasks: list[str]
+    """The tasks for which this version has the best validation score."""
+    validation: dict[str, ValidationSummary]
+    """The metrics of this version, by task. The latest version has none yet."""
+
+
+async def list_versions(
+    archive: Archive,
+    versions: range,
+    *,
+    best_versions: Mapping[str, BestVersion],
+    report_progress: ProgressCallback = ignore_progress,
+) -> list[ListedVersion]:
+    tags = await archive.get_tags()
+
+    async def read_page(first_version: int, version_count: int) -> list[ListedVersion]:
+        validation = {
+            item.version: item.tasks for item in await archive.list_validation(first_version, version_count)
+        }
+        return [
+            ListedVersion(
+                **asdict(record),
+                tags=[tag for tag, version in tags.items() if version == record.version],
+                best_tasks=[task for task, best in best_versions.items() if best.version == record.version],
+                validation=validation.get(record.version, {}),
+            )
+            for record in await archive.list_versions(first_version, version_count)
+        ]
+
+    return await _read_pages(read_page, versions, report_progress)
+
+
+async def list_site_contributions(
+    archive: Archive, site_id: str, *, report_progress: ProgressCallback = ignore_progress
+) -> list[SiteContribution]:
+    """Return the update of `site_id` in every version that contains one."""
+    if site_id not in await archive.list_site_ids():
+        raise ConfigurationError(f"site {site_id} was never invited; `mtfed status --sites` lists the IDs")
+    versions = range((await archive.get_latest()).version + 1)
+    return await _read_pages(partial(archive.list_contributions, site_id), versions, report_progress)
+
+
+async def _read_pages(
+    read_page: Callable[[int, int], Awaitable[Sequence[T]]],
+    versions: range,
+    report_progress: ProgressCallback,
+) -> list[T]:
+    page_starts = versions[::MAXIMUM_VERSION_COUNT]
+    items: list[T] = []
+    page_count = 0
+    async for page in map_concurrently(
+        lambda start: read_page(start, min(MAXIMUM_VERSION_COUNT, versions.stop - start)), page_starts
+    ):
+        items += page
+        page_count += 1
+        report_progress("Reading manifests", page_count, len(page_starts))
+    return items

@@ -1,0 +1,241 @@
+"""`mtfed versions`, which reads a running cluster or a backup."""
+
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from msgspec.structs import replace
+from rich import filesize
+from rich.cells import cell_len
+
+from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, BackupOption, run_with_archive
+from mtfed.cli.output import (
+    JsonOption,
+    create_console,
+    print_json,
+    print_line,
+    print_long_table,
+    print_table,
+    show_progress,
+)
+from mtfed.protocol.base import T
+from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.listings import SiteContribution
+from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.validation import BestVersion, ValidationSummary
+
+if TYPE_CHECKING:
+    from mtfed.admin.archive import Archive
+    from mtfed.admin.listings import ListedVersion
+
+_HASH_LENGTH = 12
+_DEFAULT_ROW_COUNT = 1000
+_SCORE_WIDTH = 7
+_METRIC_COLUMNS = ("Score", "Loss", "Predicted/observed", "Sites")
+
+
+def show_versions(
+    version: Annotated[int | None, typer.Argument(min=0, help="Show the contents of this version.")] = None,
+    site_id: Annotated[
+        str | None, typer.Option("--site", help="List the versions that contain this site's updates.")
+    ] = None,
+    task: Annotated[str | None, typer.Option(help="List every validation metric of this task.")] = None,
+    limit: Annotated[int | None, typer.Option(min=1, help="List only this many of the newest.")] = None,
+    as_json: JsonOption = False,
+    backup_directory: BackupOption = None,
+    admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
+) -> None:
+    """List the versions with their validation scores and tags, or show which updates one contains."""
+    from mtfed.admin import listings
+
+    if sum(selection is not None for selection in (version, site_id, task)) > 1:
+        raise ConfigurationError("give only one of a version, --site and --task")
+
+    async def print_selection(archive: "Archive") -> None:
+        if version is not None and as_json:
+            print_json(await archive.get_manifest(version))
+        elif version is not None:
+            await _print_version(archive, version)
+        elif site_id is not None:
+            with show_progress() as report_progress:
+                contributions = await listings.list_site_contributions(
+                    archive, site_id, report_progress=report_progress
+                )
+            (print_json if as_json else _print_contributions)(contributions[-(limit or 0) :])
+        else:
+            await _print_listing(archive, task=task, limit=limit, as_json=as_json)
+
+    run_with_archive(admin_directory, backup_directory, print_selection)
+
+
+async def _print_listing(archive: "Archive", *, task: str | None, limit: int | None, as_json: bool) -> None:
+    from mtfed.admin import listings
+
+    latest = await archive.get_manifest()
+    version_count = limit or (latest.version + 1 if as_json else _DEFAULT_ROW_COUNT)
+    best_versions = await archive.find_best_versions()
+    with show_progress() as report_progress:
+        versions = await listings.list_versions(
+            archive,
+            range(latest.version + 1)[-version_count:],
+            best_versions=best_versions,
+            report_progress=report_progress,
+        )
+    if task is not None:
+        known_tasks = sorted({*latest.settings.tasks, *best_versions})
+        if task not in known_tasks:
+            raise ConfigurationError(f"there is no task {task}; the tasks are {', '.join(known_tasks)}")
+        best_versions = _select_task(best_versions, task)
+        versions = [replace(item, validation=_select_task(item.validation, task)) for item in versions]
+    if as_json:
+        print_json(versions)
+        return
+    if task is None:
+        _print_versions(versions)
+    else:
+        rows = [
+            [item.version, *_format_metrics(item.validation.get(task)), ", ".join(item.tags)]
+            for item in versions
+        ]
+        print_long_table(["Version", *_METRIC_COLUMNS, "Tags"], rows)
+    if versions[0].version > 0:
+        print_line(f"Versions below {versions[0].version} are omitted; raise --limit to list them.")
+    print_line(f"The sites score version {latest.version} in the next round.")
+    _print_best_versions(best_versions)
+    for tag, version in (await archive.get_tags()).items():
+        print_line(f"Tag {tag}: version {version}")
+
+
+def _select_task(values: Mapping[str, T], task: str) -> dict[str, T]:
+    return {task: values[task]} if task in values else {}
+
+
+def _print_versions(versions: "Sequence[ListedVersion]") -> None:
+    rows = [
+        [
+            item.version,
+            item.round_number,
+            item.epoch,
+            item.model_hash[:_HASH_LENGTH],
+            filesize.decimal(item.step_size),
+            ", ".join(item.stale_tasks),
+            ", ".join(item.tags),
+        ]
+        for item in versions
+    ]
+    print_long_table(["Version", "Round", "Epoch", "Model hash", "Step", "Stale heads", "Tags"], rows)
+    for tasks in _group_columns(sorted({task for item in versions for task in item.validation})):
+        print_line("Validation AUROC or R² (* marks the best)", style="bold")
+        scores = ([item.version, *(_format_score(item, task) for task in tasks)] for item in versions)
+        print_long_table(["Version", *tasks], scores)
+
+
+def _group_columns(tasks: Sequence[str]) -> list[list[str]]:
+    """Split the score columns into tables that fit the terminal. A pipe or a file gets one table."""
+    console = create_console()
+    groups: list[list[str]] = []
+    for task in tasks:
+        columns = ["Version", *groups[-1], task] if groups else []
+        width = sum(max(cell_len(column), _SCORE_WIDTH) + 3 for column in columns)
+        if not groups or (console.is_terminal and width > console.width):
+            groups.append([])
+        groups[-1].append(task)
+    return groups
+
+
+def _format_score(item: "ListedVersion", task: str) -> str | None:
+    summary = item.validation.get(task)
+    if summary is None or summary.score is None:
+        return None
+    return f"{summary.score:.3f}" + ("*" if task in item.best_tasks else "")
+
+
+def _format_metrics(summary: ValidationSummary | None) -> list[str | None]:
+    """Return the cells of `_METRIC_COLUMNS`."""
+    if summary is None:
+        return [None] * len(_METRIC_COLUMNS)
+    standard_error = f" ± {summary.score_standard_error:.3f}" if summary.score_standard_error else ""
+    return [
+        None if summary.score is None else f"{summary.score_name} {summary.score:.3f}{standard_error}",
+        None if summary.loss is None else f"{summary.loss:.4g}",
+        None if summary.predicted_over_observed is None else f"{summary.predicted_over_observed:.2f}",
+        str(summary.site_count),
+    ]
+
+
+def _print_best_versions(best_versions: Mapping[str, BestVersion]) -> None:
+    rows = [
+        [task, best.version, *_format_metrics(best.summary)] for task, best in sorted(best_versions.items())
+    ]
+    if rows:
+        print_table(["Task", "Best version", *_METRIC_COLUMNS], rows)
+
+
+async def _print_version(archive: "Archive", version: int) -> None:
+    manifest = await archive.get_manifest(version)
+    print_line(f"Version {version}: round {manifest.round_number}, epoch {manifest.epoch}", style="bold")
+    print_line(f"Model hash {manifest.model_hash}")
+    if tags := [
+        tag for tag, tagged_version in (await archive.get_tags()).items() if tagged_version == version
+    ]:
+        print_line(f"Tags: {', '.join(tags)}")
+    if validation := await archive.list_validation(version, 1):
+        rows = [[task, *_format_metrics(validation[0].tasks.get(task))] for task in manifest.heads]
+        print_table(["Task", *_METRIC_COLUMNS], rows)
+    else:
+        print_line("The sites score this version in the next round.")
+    _print_manifest(manifest)
+
+
+def _print_contributions(contributions: Sequence[SiteContribution]) -> None:
+    if not contributions:
+        print_line("No version contains an update of this site.")
+        return
+    rows = [
+        [
+            item.version,
+            item.round_number,
+            item.digest[:_HASH_LENGTH],
+            f"{item.weight:.4f}",
+            ", ".join(item.applied_tasks),
+            ", ".join(item.withheld_tasks),
+        ]
+        for item in contributions
+    ]
+    print_long_table(
+        ["Version", "Round", "Digest", "Encoder weight", "Applied to heads", "Withheld from"], rows
+    )
+    print_line("Each later version descends from these, so it carries their effect too.")
+
+
+def _print_manifest(manifest: Manifest) -> None:
+    print_line(f"{len(manifest.updates)} updates; the encoder quorum was {manifest.encoder_quorum}.")
+    if manifest.is_optimizer_reset:
+        print_line("The optimizer state was lost, so this round started with zero momentum.")
+    head_rows = [
+        [
+            task,
+            "stale" if head.is_stale else "fresh",
+            len(head.site_weights),
+            len(head.withheld_sites),
+            head.quorum,
+            head.changed_version,
+            ", ".join(head.lending_tasks),
+        ]
+        for task, head in manifest.heads.items()
+    ]
+    print_table(["Task", "Head", "Applied", "Withheld", "Quorum", "Changed at", "Lending tasks"], head_rows)
+    update_rows = [
+        [
+            update.receipt.site_id,
+            update.receipt.digest[:_HASH_LENGTH],
+            filesize.decimal(update.receipt.size),
+            f"{update.weight:.4f}",
+            ", ".join(manifest.list_applied_tasks(update.receipt.site_id)),
+            ", ".join(manifest.list_withheld_tasks(update.receipt.site_id)),
+        ]
+        for update in manifest.updates
+    ]
+    print_table(
+        ["Site", "Digest", "Size", "Encoder weight", "Applied to heads", "Withheld from"], update_rows
+    )

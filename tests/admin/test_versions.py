@@ -1,0 +1,106 @@
+"""`mtfed versions` and tags, as an administrator uses them."""
+
+import asyncio
+import json
+import math
+
+import pytest
+
+import mtfed
+from mtfed.admin.backup import open_backup
+from mtfed.protocol.base import encode
+from mtfed.protocol.cluster import MetadataDump
+from mtfed.protocol.errors import ConfigurationError, RequestError
+from mtfed.protocol.listings import MAXIMUM_TAG_COUNT, Tags
+from mtfed.simulation.cluster import run_cluster
+from mtfed.storage import records, seed
+from tests.admin.commands import read_json, run_command
+from tests.admin.federation import BACKUP_VERSION, get_site_directories, write_federation
+
+TAG = "[bold]临床 use"
+
+
+async def test_a_tag_survives_a_crash_and_selects_the_export(tmp_path, sites_directory, monkeypatch):
+    async with run_cluster(write_federation(tmp_path, last_version=3), tmp_path / "run") as cluster:
+        monkeypatch.setenv("MTFED_ADMIN_DIRECTORY", str(cluster.admin_directory))
+        await cluster.add_sites(get_site_directories(sites_directory))
+        await cluster.wait_for_version(3)
+        await run_command("admin", "tag", TAG, 1)
+        await run_command("admin", "tag", TAG, 1)
+        with pytest.raises(RequestError, match="already names version 1; add --move"):
+            await run_command("admin", "tag", TAG, 2)
+        await run_command("admin", "tag", TAG, 2, "--move")
+        await cluster.replicas["replica-1"].kill()
+
+        listing = await read_json("versions")
+        assert [item["tags"] for item in listing] == [[], [], [TAG], []]
+        assert f"Tag {TAG}: version 2" in await run_command("versions", "--limit", 1)
+        assert "Wrote version 2" in await run_command(
+            "export", "--tag", TAG, "--snapshot", tmp_path / "first"
+        )
+        assert (
+            await asyncio.to_thread(
+                mtfed.export_version, cluster.admin_directory, tmp_path / "model", tag=TAG
+            )
+            == 2
+        )
+
+        source = ("--backup", tmp_path / "backup")
+        await run_command("coordinator", "backup", "--output-directory", tmp_path / "backup")
+        assert await read_json("versions", *source) == listing
+        assert await read_json("versions", "--site", "beta", *source) == await read_json(
+            "versions", "--site", "beta"
+        )
+        await run_command("export", "--tag", TAG, "--snapshot", tmp_path / "second", *source)
+        assert (tmp_path / "first").read_bytes() == (tmp_path / "second").read_bytes()
+
+        await run_command("admin", "untag", TAG)
+        with pytest.raises(ConfigurationError, match="the tags are: none"):
+            await run_command("export", "--tag", TAG, "--snapshot", tmp_path / "third")
+
+
+async def test_invalid_tags_are_refused(tmp_path):
+    async with run_cluster(write_federation(tmp_path), tmp_path / "run", replica_count=1) as cluster:
+        with pytest.raises(RequestError, match="there is no version 1; the latest is 0"):
+            await cluster.admin.set_tag("clinical", 1)
+        with pytest.raises(ConfigurationError, match="invalid tag"):
+            await cluster.admin.set_tag("a/b", 0)
+        with pytest.raises(ConfigurationError, match="there is no tag clinical"):
+            await cluster.admin.delete_tag("clinical")
+        expected = dict.fromkeys(map(str, range(MAXIMUM_TAG_COUNT)), 0)
+        await asyncio.gather(*(cluster.admin.set_tag(tag, 0) for tag in expected))
+        with pytest.raises(RequestError, match=f"at most {MAXIMUM_TAG_COUNT} tags"):
+            await cluster.admin.set_tag("clinical", 0)
+        assert await cluster.admin.get_tags() == expected
+
+
+def test_a_restore_keeps_exactly_the_tags_whose_version_survives(backup):
+    tags = Tags(versions={"kept": BACKUP_VERSION, "lost": BACKUP_VERSION + 1})
+    dump = MetadataDump(entries=open_backup(backup.directory).dump.entries | {records.TAGS_KEY: encode(tags)})
+    restored, _ = seed.create_restored_dump(dump, epoch=2)
+    assert restored.entries[records.TAGS_KEY] == encode(Tags(versions={"kept": BACKUP_VERSION}))
+
+
+async def test_metrics_are_listed_and_exported_under_the_version_that_they_measure(backup, tmp_path):
+    source = ("--backup", backup.directory)
+    *scored, latest = await read_json("versions", *source)
+    # The untrained head of version 0 predicts 0.5 for every row.
+    assert scored[0]["validation"]["mortality"]["log_loss"] == pytest.approx(math.log(2), abs=0.06)
+    manifest = await read_json("versions", 6, *source)
+    assert scored[5]["validation"]["mortality"] == manifest["heads"]["mortality"]["parent_validation"]
+    assert latest["validation"] == {}
+
+    (best,) = (item for item in scored if "mortality" in item["best_tasks"])
+    best_score = max(item["validation"]["mortality"]["auroc"] for item in scored)
+    assert best["validation"]["mortality"]["auroc"] == best_score
+    assert f"{best_score:.3f}*" in await run_command("versions", *source)
+    for selection in ([best["version"]], ["--task", "mortality"]):
+        assert f"AUROC {best_score:.3f} ±" in await run_command("versions", *selection, *source)
+    with pytest.raises(ConfigurationError, match="the tasks are mortality, sepsis"):
+        await run_command("versions", "--task", "death", *source)
+
+    path = tmp_path / "model" / "validation.json"
+    await run_command("export", "--version", 5, "--output-directory", path.parent, *source)
+    assert json.loads(path.read_bytes()) == {"version": 5, "tasks": scored[5]["validation"]}
+    await run_command("export", "--output-directory", path.parent, *source)
+    assert not path.exists()

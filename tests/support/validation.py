@@ -1,0 +1,30 @@
+"""Validation rows whose true scores are known, and the sites' reports on them."""
+
+import numpy as np
+
+from mtfed.model.validation import create_validation_report
+from mtfed.protocol.learning import TaskSettings
+
+BINARY = TaskSettings(type="binary")
+REGRESSION = TaskSettings(type="regression", mean=10, std=2)
+
+
+def draw_rows(task, subject_count, *, seed, mean_logit=-2.5):
+    """Return the outputs of a calibrated model, the labels and the subject IDs."""
+    generator = np.random.default_rng(seed)
+    signal = generator.normal(size=subject_count)
+    if task == BINARY:
+        outputs = mean_logit + 1.2 * signal
+        labels = generator.logistic(size=subject_count) < outputs
+    else:
+        outputs = 0.8 * signal
+        labels = task.mean + task.std * (outputs + 0.6 * generator.normal(size=subject_count))
+    return outputs.astype(np.float32), labels.astype(np.float32), np.arange(subject_count)
+
+
+def create_reports(task, sites, *, seed=None):
+    """Return one report for each site's rows. Without a `seed`, the reports are exact."""
+    return [
+        create_validation_report(task, *rows, noise_key=None if seed is None else f"{seed} {index}".encode())
+        for index, rows in enumerate(sites)
+    ]
