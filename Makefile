@@ -5,6 +5,8 @@ TORCH ?= torch==2.13.0
 BIN := .venv/bin
 PYTHON_CHECK := -c "import sys; sys.exit(sys.version_info < (3, 11))"
 CHROMIUM := $(or $(MTFED_CHROMIUM),$(shell command -v chromium))
+FIREFOX := $(or $(MTFED_FIREFOX),$(shell command -v firefox))
+MARKERS := $(if $(CHROMIUM),$(if $(FIREFOX),,not firefox),not browser)
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
 .PHONY: demo test lint setup
@@ -14,7 +16,8 @@ demo: setup
 
 test: setup
 	$(if $(CHROMIUM),,@echo "No chromium on PATH or at MTFED_CHROMIUM: the dashboard's browser tests do not run.")
-	$(BIN)/pytest --numprocesses=auto --maxprocesses=10 --dist=worksteal $(if $(CHROMIUM),,-m "not browser") $(PYTEST_OPTIONS)
+	$(if $(FIREFOX),,@echo "No firefox on PATH or at MTFED_FIREFOX: the dashboard's Firefox tests do not run.")
+	$(BIN)/pytest --numprocesses=auto --maxprocesses=10 --dist=worksteal -m "$(MARKERS)" $(PYTEST_OPTIONS)
 
 lint: .venv/installed
 	$(BIN)/ruff check .

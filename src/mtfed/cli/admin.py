@@ -49,7 +49,7 @@ def initialize_federation(
     print_line(f"  export MTFED_ADMIN_DIRECTORY={shlex.quote(str(admin.root))}")
     print_line("  mtfed admin invite SITE\n  mtfed status")
     print_line(f"\nThe dashboard is at {addresses[0].get_url(Service.API)}/dashboard/.")
-    print_line(f"Its password is the token in {admin.token}.")
+    print_line(f"Sign in with the token in {admin.token}.")
 
 
 def print_start_commands(output_directory: Path, addresses: Sequence[ReplicaAddress]) -> None:

@@ -179,7 +179,7 @@ class SiteRoutes:
         view = self._view
         deadline = time.monotonic() + request.wait_seconds
         await self._synchronize(site)
-        settings, registration = view.settings, view.sites[site.site_id]
+        settings, tags, registration = view.settings, view.tags, view.sites[site.site_id]
         while True:
             record = view.round
             assignment = await self._find_assignment(site, request.handled_round)
@@ -191,6 +191,7 @@ class SiteRoutes:
                 assignment
                 or site.lacks_version(record.latest.version)
                 or has_changed
+                or tags is not view.tags
                 or remaining_seconds <= 0
             ):
                 return site_api.PollResponse(
@@ -199,6 +200,7 @@ class SiteRoutes:
                     task_names=tuple(view.settings.settings.tasks),
                     label_counts=view.sites[site.site_id].label_counts,
                     urls=self._get_urls(),
+                    tags=view.tags.versions,
                     expected_idle_seconds=self._get_expected_idle_seconds(),
                 )
             await view.round_changed.wait(min(remaining_seconds, _READINESS_CHECK_SECONDS))

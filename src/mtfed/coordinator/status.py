@@ -63,7 +63,11 @@ async def get_cluster_status(node: Node) -> ClusterStatus:
         refused_round_count=refused_round_count,
         refusal_reason=refusal_reason,
         is_stalled=stall is not None,
-        alerts=(*([stall] if stall else []), *list_site_alerts(sites, node.site_monitor.table, moment.now)),
+        alerts=(
+            *([stall] if stall else []),
+            *list_site_alerts(sites, node.site_monitor.table, moment.now),
+            *node.alerts.task_messages.values(),
+        ),
     )
 
 
