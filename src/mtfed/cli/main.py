@@ -48,6 +48,7 @@ app.command("audit")(history.audit_history)
 app.command("export")(history.export_version)
 app.command("evaluate")(model.evaluate_export)
 app.command("predict")(model.write_predictions)
+app.command("recalibrate")(model.recalibrate_export)
 
 
 def _print_version(is_requested: bool) -> None:

@@ -144,6 +144,7 @@ class _SiteLoop:
         self._store.verify_record(response.latest)
         self._registered_counts = response.label_counts
         self._update_urls(response)
+        await self._retainer.set_tags(self._epoch, response.tags)
         if set(response.task_names) != federation.tasks.keys():
             return False
         if not self._store.holds(response.latest):

@@ -11,7 +11,7 @@ from mtfed.codec import Model, iterate_snapshot_parts
 from mtfed.protocol.base import T, encode
 from mtfed.protocol.concurrency import cancel_tasks
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.errors import MtfedError, StorageError
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.site.catch_up import CatchUp
 from mtfed.site.client import SiteClient
@@ -39,8 +39,8 @@ class VersionRetainer:
         self._store = store
         self._files = RetainedFiles(state)
         self._is_idle = asyncio.Event()
-        self._client = _BackgroundClient(client, is_permitted=None)
-        self._idle_client = _BackgroundClient(client, is_permitted=self._is_idle)
+        self._client = _BackgroundClient(client)
+        self._idle_client = _IdleClient(client, self._is_idle)
         self._installed: InstalledVersion | None = None
         self._tags: AnnouncedTags | None = None
         self._tasks: dict[str, asyncio.Task[None]] = {}
@@ -65,7 +65,13 @@ class VersionRetainer:
         if tags != self._tags:
             if "tagged" in self._tasks:
                 await cancel_tasks([self._tasks["tagged"]])
-            self._state.write_file(self._files.tags_path, tags)
+            self._tags = None
+            self._files.tags_path.unlink(missing_ok=True)
+            try:
+                self._state.write_file(self._files.tags_path, tags)
+            except StorageError as error:
+                _logger.warning("cannot record the tags until a later poll: %s", error)
+                return
             self._tags = tags
             self._tasks["tagged"] = asyncio.create_task(
                 _retry_operation(lambda: self._fetch_tagged_versions(tags))
@@ -142,17 +148,26 @@ class VersionRetainer:
 class _BackgroundClient(SiteClient):
     """Has its own failover state, so that its failures do not move the rounds to another replica."""
 
-    maximum_segment_size = _SEGMENT_SIZE
-
-    def __init__(self, parent: SiteClient, *, is_permitted: asyncio.Event | None) -> None:
+    def __init__(self, parent: SiteClient) -> None:
         super().__init__(parent.egress, retries_forever=False)
         self._parent = parent
-        self._is_permitted = is_permitted
 
     async def retry(self, operation: Callable[[str], Awaitable[T]]) -> T:
-        if self._is_permitted is not None:
-            await self._is_permitted.wait()
         self.urls, self.url = self._parent.urls, self._parent.url
+        return await super().retry(operation)
+
+
+class _IdleClient(_BackgroundClient):
+    """Starts a request only while `is_idle` is set."""
+
+    maximum_segment_size = _SEGMENT_SIZE
+
+    def __init__(self, parent: SiteClient, is_idle: asyncio.Event) -> None:
+        super().__init__(parent)
+        self._is_idle = is_idle
+
+    async def retry(self, operation: Callable[[str], Awaitable[T]]) -> T:
+        await self._is_idle.wait()
         return await super().retry(operation)
 
 
