@@ -57,6 +57,6 @@ if __name__ == "__main__":
     codec.compile_kernels()
     print_table(
         ["Bits", "MB", "Squared error", "Encode", "Apply and hash", "Validate", "Accumulate"],
-        [measure_rate(encoder_layout, bits) for bits in (0.24, 0.57, 1, 2)],
+        [measure_rate(encoder_layout, bits) for bits in (0.02, 0.085, 0.3, 1, 2.01)],
         title=f"{encoder_layout.parameter_count:,} parameters (milliseconds, median of 5)",
     )

@@ -38,7 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--replica-megabits", type=int, default=1000, help="needs unshare and tc; 0 is unlimited"
     )
-    parser.add_argument("--bits", type=float, default=CodecSettings().uplink_bits, help="in both directions")
+    parser.add_argument("--bits", type=float, help="in both directions; automatic by default")
     parser.add_argument("--round-seconds", type=float, default=600)
     parser.add_argument("--pace", choices=["fixed", "continuous"], default="continuous")
     parser.add_argument("--encoder", default="40m")

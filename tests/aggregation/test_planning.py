@@ -4,13 +4,12 @@ import pytest
 from hypothesis import given, settings, strategies
 
 from mtfed.aggregation.planning import compute_quorums, create_assignment
-from mtfed.aggregation.rates import allocate_uplink_bits, compute_link_bits
 from mtfed.aggregation.weights import compute_task_shares
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.learning import AggregationSettings, TaskSettings, TrainingSettings
 from mtfed.protocol.rounds import Assignment, RoundPlan
-from mtfed.protocol.settings import CodecSettings, Settings, SiteSettings
+from mtfed.protocol.settings import Settings, SiteSettings
 from tests.aggregation.federation import DEFINITION, RARE_SITE_IDS, SITE_IDS, TASKS, Federation
 
 LABEL_COUNTS = strategies.dictionaries(
@@ -115,46 +114,6 @@ def test_training_seeds_differ_by_site_and_round():
         }
         federation.commit_round()
     assert len(seeds) == 2 * len(SITE_IDS)
-
-
-@pytest.mark.parametrize(
-    ("kilobits", "expected"),
-    [
-        (None, 0.57),
-        (800, 0.57),
-        (960, 0.57),
-        (1200, 0.57),
-        (700, 0.4),
-        (250, 0.24),
-        (1, 0.24),
-        (2000, 1.14),
-        (10**5, 2),
-    ],
-)
-def test_rate_follows_the_link(kilobits, expected):
-    assert compute_link_bits(CodecSettings(), kilobits, parameter_count=40_000_000) == expected
-
-
-@pytest.mark.parametrize(("kilobits", "expected"), [(250, 0.57), (57, 0.57), (40, 0.4), (10, 0.24)])
-def test_a_small_model_keeps_its_rate_while_the_upload_takes_under_a_second(kilobits, expected):
-    assert compute_link_bits(CodecSettings(), kilobits, parameter_count=100_000) == expected
-
-
-def test_uplink_bits_outside_the_limits_widen_them():
-    assert compute_link_bits(CodecSettings(uplink_bits=32), 10**5, parameter_count=40_000_000) == 32
-    assert compute_link_bits(CodecSettings(uplink_bits=0.1), 100, parameter_count=40_000_000) == 0.1
-
-
-@pytest.mark.parametrize(("budget", "expected_count"), [(1, 0), (1200, 72), (10**4, 239)])
-def test_the_ingest_budget_goes_to_the_fast_sites_with_the_most_weight(budget, expected_count):
-    site_weights = {str(index): 240.0 - index for index in range(240)}
-    rates = allocate_uplink_bits(
-        CodecSettings(ingest_budget_megabytes=budget),
-        parameter_count=40_000_000,
-        site_weights=site_weights,
-        link_kilobits=dict.fromkeys(site_weights, 10**5) | {"0": 1000},
-    )
-    assert list(rates.values()) == [0.57] + [2] * expected_count + [0.57] * (239 - expected_count)
 
 
 @pytest.mark.parametrize(("scales_batch_size", "expected"), [(True, [16, 32, 56]), (False, [32, 32, 32])])

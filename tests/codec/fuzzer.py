@@ -12,13 +12,22 @@ import zstandard
 
 from mtfed import codec
 from mtfed.protocol.errors import FormatError
-from tests.codec.samples import SMALL_LAYOUT, create_delta, decode_delta, encode_delta, encode_step
+from tests.codec.samples import (
+    SMALL_LAYOUT,
+    VERSION_2_DIRECTORY,
+    create_delta,
+    create_layout,
+    decode_delta,
+    encode_delta,
+    encode_step,
+)
 from tests.support.system import limit_memory_growth
 
+DELTA_LAYOUT = create_layout((50, 100), 1501, 4000, 2)
 SPECIAL_FIELDS = [b"\xff\xff\xff\xff", b"\xff\xff\xff\x7f", b"\0\0\0\0", b"\0\0\x80\x7f", b"\xdd\xff\xff\xff"]
 
 
-def build_payload(frequencies, frame, scales=(1, 1, 1), word_count=192):
+def build_version_2_payload(frequencies, frame, scales=(1, 1, 1), word_count=192):
     """A delta of `SMALL_LAYOUT`, which has one chunk."""
     header = struct.pack("<4sBB2xQ", b"MTFD", 2, 1, SMALL_LAYOUT.parameter_count) + bytes(40)
     fields = struct.pack(f"<3fIB{len(frequencies)}H", *scales, word_count, len(frequencies) - 1, *frequencies)
@@ -30,7 +39,7 @@ def create_random_payload(generator):
     frequencies = [generator.choice([1, 2, 1000, 65535]) for _ in range(generator.choice([2, 3, 9, 65, 128]))]
     size = generator.choice([1, 192, 193, 2458, 6144, 12288])
     words = generator.choice([generator.randbytes(size), generator.randbytes(1) * size])
-    return build_payload(frequencies, zstandard.compress(words), word_count=size)
+    return build_version_2_payload(frequencies, zstandard.compress(words), word_count=size)
 
 
 def mutate_bytes(generator, data):
@@ -43,15 +52,26 @@ def mutate_bytes(generator, data):
 
 
 def check_delta(payload):
-    assert math.isfinite(codec.measure_delta_norm(SMALL_LAYOUT, payload))
+    norm = codec.measure_delta_norm(DELTA_LAYOUT, payload)
+    assert math.isfinite(norm)
     try:
-        decode_delta(SMALL_LAYOUT, payload)
+        values = decode_delta(DELTA_LAYOUT, payload)
+        if norm < 1e30:
+            total = codec.DeltaSum(DELTA_LAYOUT, exponent=math.frexp(norm)[1])
+            total.add_deltas([(0.3, payload), (0.7, payload), (-0.3, payload), (-0.7, payload)])
+            assert np.isfinite(values).all()
+            assert not total.decode_mean(sign_seed=b"", total_weight=1).any()
     except FormatError as error:
         raise AssertionError("a validated delta does not decode") from error
 
 
+def check_version_2_delta(payload):
+    assert decode_delta(SMALL_LAYOUT, payload).size == SMALL_LAYOUT.parameter_count
+
+
 def run_fuzzer(iteration_count):
-    delta = create_delta(SMALL_LAYOUT)
+    delta, sparse_delta = create_delta(SMALL_LAYOUT), create_delta(DELTA_LAYOUT)
+    sparse_delta[4000:5000] = 0
     parent = codec.Model(delta, {"a": delta[:5], "b": delta[5:10]})
 
     def check_step(step):
@@ -61,9 +81,12 @@ def run_fuzzer(iteration_count):
     def check_snapshot(snapshot):
         assert codec.serialize_model(codec.parse_model(SMALL_LAYOUT, snapshot)) == snapshot
 
-    samples = [(check_delta, encode_delta(SMALL_LAYOUT, delta, bits)) for bits in (0.1, 0.57, 3, 32)]
+    samples = [
+        (check_delta, encode_delta(DELTA_LAYOUT, sparse_delta, bits)) for bits in (0.02, 0.3, 1.5, 8, 32)
+    ]
     samples += [
         (check_step, encode_step(SMALL_LAYOUT, delta)),
+        (check_step, (VERSION_2_DIRECTORY / "small-0.step").read_bytes()),
         (check_snapshot, codec.serialize_model(parent)),
     ]
     codec.compile_kernels()
@@ -73,8 +96,8 @@ def run_fuzzer(iteration_count):
     for iteration in range(iteration_count):
         check, sample = generator.choice(samples)
         data = mutate_bytes(generator, sample)
-        if iteration % 4 == 0:
-            check, data = check_delta, create_random_payload(generator)
+        if iteration % 8 == 0:
+            check, data = check_version_2_delta, create_random_payload(generator)
         try:
             check(data)
             outcomes[f"{check.__name__} accepted"] += 1

@@ -6,10 +6,16 @@ import struct
 import blake3
 import msgspec
 import numpy as np
-import zstandard
 
 BLOCK_SIZE = 4096
-CHUNK_BLOCK_COUNT = 128
+SCALAR_LEVELS = {
+    10: (8, [1]),
+    11: (5, [0, 1]),
+    12: (4, [3, 10]),
+    13: (3, [1, 3, 6]),
+    14: (2, [3, 9, 15, 22, 29, 38, 48, 64]),
+    15: (1, range(128)),
+}
 
 
 def read_fields(stream, field_format):
@@ -24,84 +30,113 @@ def get_quantized_mask(layout):
     return np.concatenate([np.full(tensor.size, tensor.is_quantized) for tensor in layout.tensors])
 
 
-def build_words(frequencies):
-    symbols = range(1 - len(frequencies), len(frequencies))
-    total = sum(frequencies[abs(symbol)] for symbol in symbols)
-    words = [((), 1.0)]
-    while len(words) + len(symbols) - 1 <= 256:
-        index = max((i for i, (word, _) in enumerate(words) if len(word) < 64), key=lambda i: words[i][1])
-        word, probability = words[index]
-        children = [((*word, symbol), probability * (frequencies[abs(symbol)] / total)) for symbol in symbols]
-        words[index] = children[0]
-        words += children[1:]
-    return [word for word, _ in words]
+def unpack_bits(data):
+    return np.unpackbits(np.frombuffer(data, np.uint8), bitorder="little").astype(np.int64)
 
 
-def read_symbols(stream, block_count):
-    word_counts = read_fields(stream, f"<{-(-block_count // CHUNK_BLOCK_COUNT)}I")
-    (radius,) = read_fields(stream, "<B")
-    words = build_words(read_fields(stream, f"<{radius + 1}H"))
-    word_stream = io.BytesIO(zstandard.decompress(stream.read()))
-    symbols = []
-    for word_count in word_counts:
-        chunk = [symbol for index in word_stream.read(word_count) for symbol in words[index]]
-        symbols += chunk[: CHUNK_BLOCK_COUNT * BLOCK_SIZE]
-    return np.array(symbols[: block_count * BLOCK_SIZE], np.int8).reshape(block_count, -1)
+def read_bits(stream, count):
+    return unpack_bits(stream.read(-(-count // 8)))[:count]
 
 
-def read_delta(mask, payload):
-    """Return the values, then the scales as a column and the symbols, which are None in a plain delta."""
-    stream, block_count = io.BytesIO(payload), -(-mask.sum() // BLOCK_SIZE)
+def generate_signs(seed, count):
+    return 1 - 2 * unpack_bits(blake3.blake3(seed).digest(count // 8))
+
+
+def transform_groups(values, group_size=BLOCK_SIZE):
+    shape = values.shape
+    for stage in range(group_size.bit_length() - 1):
+        pairs = values.reshape(-1, 2, 2**stage)
+        values = np.stack([pairs[:, 0] + pairs[:, 1], pairs[:, 0] - pairs[:, 1]], axis=1)
+    return values.reshape(shape)
+
+
+def read_small_tensors(stream, layout, width):
+    sizes = [tensor.size for tensor in layout.tensors if not tensor.is_quantized]
+    if width == 32:
+        return read_floats(stream, sum(sizes))
+    group_sizes = [min(128, size - start) for size in sizes for start in range(0, size, 128)]
+    bounds = [struct.unpack("<f", b"\0\0" + stream.read(2))[0] for _ in group_sizes]
+    radius = 2 ** (width - 1) - 1
+    integers = read_bits(stream, width * sum(sizes)).reshape(-1, width) @ 2 ** np.arange(width)
+    ratios = np.float32(np.minimum(integers - radius, radius)) / np.float32(radius)
+    return ratios * np.repeat(np.float32(bounds), group_sizes)
+
+
+def read_symbols(stream, level, site_signs):
+    if level in SCALAR_LEVELS:
+        word_length, magnitudes = SCALAR_LEVELS[level]
+        alphabet = np.array(sorted({sign * magnitude for magnitude in magnitudes for sign in (1, -1)}))
+        words = np.frombuffer(stream.read(-(-BLOCK_SIZE // word_length)), np.uint8)
+        digits = words[:, None] // alphabet.size ** np.arange(word_length) % alphabet.size
+        return alphabet[digits.ravel()[:BLOCK_SIZE]]
+    section_count, width, group_size = 2 << level, 12 - level, min(2048 >> level, 64)
+    fields = read_bits(stream, section_count * width).reshape(-1, width) @ 2 ** np.arange(width)
+    pulses = np.zeros((2048 >> level, section_count), np.int64)
+    pulses[fields // 2, np.arange(section_count)] = 1 - 2 * (fields % 2)
+    return transform_groups(pulses.reshape(group_size, -1).T.ravel(), group_size) * site_signs
+
+
+def read_delta(layout, payload):
+    """Return the values, then the zero rows, the scales and the symbols, which only mode 1 has."""
+    stream, matrices = io.BytesIO(payload), [tensor for tensor in layout.tensors if tensor.is_quantized]
     magic, version, mode, parameter_count = read_fields(stream, "<4sBB2xQ")
-    assert (magic, version, parameter_count) == (b"MTFD", 2, mask.size)
-    if mode == 0:
-        return read_floats(stream, mask.size), None, None
-    values, scales = read_floats(stream, (~mask).sum()), read_floats(stream, block_count)
-    return values, scales[:, None], read_symbols(stream, block_count)
+    assert (magic, version, parameter_count) == (b"MTFD", 3, layout.parameter_count)
+    if mode != 1:
+        values = np.zeros(parameter_count, np.float32) if mode == 2 else read_floats(stream, parameter_count)
+        return values, None, None, None
+    site_seed, width, scale_offset = read_fields(stream, "<8sBH")
+    values, is_zero = read_small_tensors(stream, layout, width), []
+    for tensor, has_mask in zip(matrices, read_bits(stream, len(matrices)), strict=True):
+        row_count = tensor.shape[0] if len(tensor.shape) > 1 else 1
+        rows = read_bits(stream, row_count) if has_mask else np.zeros(row_count)
+        is_zero.append(np.repeat(rows == 1, tensor.size // row_count))
+    block_count = sum(-(-tensor.size // BLOCK_SIZE) for tensor in matrices)
+    blocks = np.flatnonzero(read_bits(stream, block_count))
+    scales, symbols = np.zeros((block_count, 1), np.uint32), np.zeros((block_count, BLOCK_SIZE), np.int8)
+    for block, descriptor in zip(blocks, read_fields(stream, f"<{blocks.size}H"), strict=True):
+        scales[block] = (scale_offset + descriptor % 4096) << 17
+        symbols[block] = read_symbols(stream, descriptor // 4096, generate_signs(site_seed, BLOCK_SIZE))
+    assert not stream.read()
+    return values, np.concatenate(is_zero), scales.view(np.float32), symbols
 
 
-def transform_blocks(blocks):
-    for stage in range(12):
-        pairs = blocks.reshape(-1, 2, 2**stage)
-        blocks = np.stack([pairs[:, 0] + pairs[:, 1], pairs[:, 0] - pairs[:, 1]], axis=1)
-    return blocks.reshape(-1, BLOCK_SIZE)
-
-
-def assemble_delta(mask, unquantized, rotated, sign_seed):
-    indexes = np.arange(2 * rotated.size).reshape(-1, 2, BLOCK_SIZE)
-    sign_bytes = np.frombuffer(blake3.blake3(sign_seed).digest(indexes.size // 8), np.uint8)
-    signs = (1 - 2 * ((sign_bytes[indexes // 8] >> (indexes % 8)) & 1)).astype(np.float32)
-    values = transform_blocks(transform_blocks(rotated) * (signs[:, 1] / 64)) * signs[:, 0]
-    delta = np.empty(mask.size, np.float32)
-    delta[mask], delta[~mask] = values.ravel()[: mask.sum()], unquantized
+def assemble_delta(layout, unquantized, is_zero, rotated, sign_seed):
+    signs = np.float32(generate_signs(sign_seed, 2 * rotated.size)).reshape(-1, 2, BLOCK_SIZE)
+    values = transform_groups(transform_groups(rotated) * (signs[:, 1] / 64)) * signs[:, 0]
+    sizes = [tensor.size for tensor in layout.tensors if tensor.is_quantized]
+    is_parameter = np.concatenate([np.arange(size + -size % BLOCK_SIZE) < size for size in sizes])
+    delta, mask = np.empty(layout.parameter_count, np.float32), get_quantized_mask(layout)
+    delta[mask], delta[~mask] = np.where(is_zero, 0, values.ravel()[is_parameter]), unquantized
     return delta
 
 
 def decode_delta(layout, payload, sign_seed):
-    mask = get_quantized_mask(layout)
-    values, scales, symbols = read_delta(mask, payload)
-    if symbols is None:
-        return 0 + values
-    return assemble_delta(mask, 0 + values, 0 + scales * symbols, sign_seed)
+    values, is_zero, scales, symbols = read_delta(layout, payload)
+    return values if symbols is None else assemble_delta(layout, values, is_zero, scales * symbols, sign_seed)
 
 
 def average_deltas(layout, weighted_payloads, sign_seed, *, exponent, total_weight):
     """The sums are int64, which shows that the product's float64 sums are exact."""
-    mask, unit = get_quantized_mask(layout), 2.0 ** (exponent - 52)
+    unit, is_zero_in_all = 2.0 ** (exponent - 52), True
     rotated = unquantized = plain = 0
     for weight, payload in weighted_payloads:
-        values, scales, symbols = read_delta(mask, payload)
+        values, is_zero, scales, symbols = read_delta(layout, payload)
         integers = np.rint(weight / unit * values.astype(np.float64)).astype(np.int64)
         if symbols is None:
             plain += integers
         else:
             unquantized += integers
+            is_zero_in_all &= is_zero
             rotated += np.rint(64 * weight / unit * scales.astype(np.float64)).astype(np.int64) * symbols
     factor = unit / total_weight
     mean = assemble_delta(
-        mask, np.float32(unquantized * factor), np.float32(rotated * (factor / 64)), sign_seed
+        layout,
+        np.float32(unquantized * factor),
+        is_zero_in_all,
+        np.float32(rotated * (factor / 64)),
+        sign_seed,
     )
-    return mean + np.float32(plain * factor) if np.ndim(plain) else mean
+    return np.where(plain == 0, mean, mean + np.float32(plain * factor))
 
 
 def apply_step(layout, encoder, heads, step):

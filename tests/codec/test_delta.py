@@ -7,6 +7,7 @@ from hypothesis import given, settings, strategies
 from mtfed import codec
 from mtfed.codec import kernels
 from mtfed.codec.hash_stream import generate_sign_bits
+from mtfed.codec.levels import LEVEL_SIZES, LEVEL_VARIANCES, ZERO_LEVEL
 from mtfed.protocol.definition import Layout, TensorSpec
 from mtfed.protocol.errors import ConfigurationError, FormatError
 from tests.codec import reference
@@ -16,38 +17,92 @@ from tests.codec.samples import (
     SMALL_LAYOUT,
     create_delta,
     create_layout,
+    create_uneven_delta,
     decode_delta,
     encode_delta,
 )
 
 
 def compute_projection(decoded, delta):
-    """The component of `decoded` along `delta`: exactly 1 for the unbiased scale."""
+    """The component of `decoded` along `delta`: 1, except for the rounding of the scales."""
     delta = delta.astype(np.float64)
     return (decoded @ delta) / (delta @ delta)
 
 
-@pytest.mark.parametrize(
-    ("bits", "expected_error"), [(0.24, 4.15), (0.57, 1.40), (1, 0.554), (2, 0.102), (3, 0.0241)]
-)
-def test_rate_and_error_on_the_wire(bits, expected_error):
-    delta = create_delta(LARGE_LAYOUT)
-    payload = encode_delta(LARGE_LAYOUT, delta, bits)
-    assert 8 * len(payload) / delta.size == pytest.approx(bits, rel=0.025)
-    error = np.mean(np.square(decode_delta(LARGE_LAYOUT, payload) - delta)) / np.mean(np.square(delta))
-    assert error == pytest.approx(expected_error, rel=0.02)
+def compute_relative_error(decoded, delta):
+    return np.mean(np.square(decoded - delta)) / np.mean(np.square(delta))
 
 
-@pytest.mark.parametrize("bits", [0.24, 0.57, 2])
+@pytest.mark.parametrize("level", range(ZERO_LEVEL))
+def test_each_level_has_its_tabulated_size_and_variance(level):
+    layout = create_layout(100 * 4096)
+    blocks = create_delta(layout).reshape(100, 4096)
+    blocks /= np.linalg.norm(blocks, axis=1, keepdims=True)
+    blocks[80:] = 0
+    size = 80 * (LEVEL_SIZES[level] + 2)
+    payload = encode_delta(layout, blocks.ravel(), 8 * (size + 0.5) / blocks.size)
+    decoded = decode_delta(layout, payload).reshape(blocks.shape)
+    # The lowest rate is between levels 0 and 1, so it needs a delta without zero blocks to use level 0.
+    if level == 0:
+        delta = create_delta(layout)
+        error = compute_relative_error(decode_delta(layout, encode_delta(layout, delta, 0.001)), delta)
+        assert error == pytest.approx(0.62 * LEVEL_VARIANCES[0] + 0.38 * LEVEL_VARIANCES[1], rel=0.05)
+    else:
+        assert len(payload) == size + 41
+        expected = pytest.approx(LEVEL_VARIANCES[level], rel=0.03, abs=2e-5)
+        assert compute_relative_error(decoded, blocks) == expected
+    assert not decoded[80:].any()
+
+
+def test_small_tensor_with_high_energy_gets_high_precision():
+    layout = create_layout(8192, 1, 1_000_000)
+    delta = create_delta(layout)
+    delta[:8192] *= 1000
+    decoded = decode_delta(layout, encode_delta(layout, delta, 0.15))
+    assert compute_relative_error(decoded[:8192], delta[:8192]) < 2e-4
+
+
+@pytest.mark.parametrize("size", [10_000, 425_000, 1_000_000])
+def test_selected_rate_fills_a_byte_budget(size):
+    payload = encode_delta(LARGE_LAYOUT, create_delta(LARGE_LAYOUT), codec.select_bits(LARGE_LAYOUT, size))
+    assert size - 2100 < len(payload) <= size
+
+
+@pytest.mark.parametrize(("bits", "maximum_size", "maximum_error"), [(0.1, 6000, 0.07), (4, 13_000, 3e-4)])
+def test_biases_are_compact_whatever_their_magnitudes(bits, maximum_size, maximum_error):
+    layout = create_layout(4096, 10_001)
+    delta = create_delta(layout)
+    delta[4096:8192] *= 1e-6
+    delta[-100:] = 0
+    payload = encode_delta(layout, delta, bits)
+    decoded = decode_delta(layout, payload)
+    assert len(payload) < maximum_size
+    assert compute_relative_error(decoded[4096:8192], delta[4096:8192]) < maximum_error
+    assert compute_relative_error(decoded[8192:], delta[8192:]) < maximum_error
+    assert not decoded[-100:].any()
+
+
+@pytest.mark.parametrize("bits", [0.08, 2, 8])
+def test_zero_rows_stay_zero(bits):
+    layout = create_layout((33, 64), 5, (64, 500))
+    delta = create_delta(layout)
+    delta[:64] = delta[-500:] = 0
+    decoded = decode_delta(layout, encode_delta(layout, delta, bits))
+    assert not decoded[delta == 0].any()
+    assert compute_projection(decoded, delta) == pytest.approx(1, abs=1 / 64)
+
+
+@pytest.mark.parametrize("bits", [0.03, 0.57, 2, 8.1])
 @pytest.mark.parametrize("density", [1, 0.03, 0.001])
 def test_mean_over_signs_converges_to_the_delta(bits, density):
-    delta = create_delta(SMALL_LAYOUT)
+    layout = create_layout(5000, 1500, 4000, 3)
+    delta = create_delta(layout)
     delta[np.random.default_rng(1).random(delta.size) > density] = 0
     errors = []
     for round_number in range(1000):
         sign_seed = codec.derive_sign_seed(0, round_number, "uplink")
-        payload = codec.encode_delta(SMALL_LAYOUT, delta, sign_seed=sign_seed, bits=bits)
-        errors.append(codec.decode_delta(SMALL_LAYOUT, payload, sign_seed=sign_seed) - delta)
+        payload = codec.encode_delta(layout, delta, sign_seed=sign_seed, bits=bits)
+        errors.append(codec.decode_delta(layout, payload, sign_seed=sign_seed) - delta)
     # Without bias, the squared error of the mean is the mean squared error divided by the sample count.
     assert np.mean(np.square(np.mean(errors, axis=0))) < 1.15 * np.mean(np.square(errors)) / len(errors)
 
@@ -63,39 +118,40 @@ def test_sparse_blocks_are_kept_at_the_nominal_rate(bits, nonzero_count):
     payload = encode_delta(layout, blocks.ravel(), bits)
     assert 8 * len(payload) / blocks.size <= 1.08 * bits
     for decoded, block in zip(decode_delta(layout, payload).reshape(blocks.shape), blocks, strict=True):
-        assert compute_projection(decoded, block) == pytest.approx(1, abs=1e-4)
+        assert compute_projection(decoded, block) == pytest.approx(1, abs=1 / 64)
 
 
-@pytest.mark.parametrize("bits", [0.1, 0.57])
+@pytest.mark.parametrize("bits", [0.1, 0.57, 1.61])
 def test_delta_that_rotates_to_a_flat_vector_is_kept_within_the_size_bound(bits):
     layout = create_layout(40 * 4096)
     delta = (np.random.default_rng(0).integers(-1, 2, layout.parameter_count)).astype(np.float32)
-    kernels.invert_rotation(delta, generate_sign_bits(SIGN_SEED, 0, delta.size))
+    kernels.invert_rotation(delta, generate_sign_bits(SIGN_SEED, slice(0, 40)))
     payload = encode_delta(layout, delta, bits)
-    assert 1.5 * delta.size / 8 < len(payload) <= codec.get_maximum_delta_size(layout, bits)
-    assert compute_projection(decode_delta(layout, payload), delta) == pytest.approx(1, abs=1e-4)
+    assert len(payload) <= codec.get_maximum_delta_size(layout, bits)
+    assert compute_projection(decode_delta(layout, payload), delta) == pytest.approx(1, abs=1 / 64)
 
 
-def test_zero_delta_decodes_to_exact_zeros():
-    payload = encode_delta(LARGE_LAYOUT, np.zeros(LARGE_LAYOUT.parameter_count, np.float32))
-    assert len(payload) < 2000
+@pytest.mark.parametrize("bits", [0.57, 32])
+def test_zero_delta_is_only_a_header(bits):
+    payload = encode_delta(LARGE_LAYOUT, np.zeros(LARGE_LAYOUT.parameter_count, np.float32), bits)
+    assert len(payload) == 16
     assert codec.measure_delta_norm(LARGE_LAYOUT, payload) == 0
     assert not decode_delta(LARGE_LAYOUT, payload).any()
 
 
-@pytest.mark.parametrize("scale", [1e-39, 1e-30, 1e-8, 1e20, 1e36])
+@pytest.mark.parametrize("scale", [1e-33, 1e-20, 1e-8, 1e20, 1e36])
 def test_any_magnitude_is_encoded_alike(scale):
     delta = create_delta(SMALL_LAYOUT) * np.float32(scale)
     payload = encode_delta(SMALL_LAYOUT, delta, 2)
-    assert compute_projection(decode_delta(SMALL_LAYOUT, payload), delta) == pytest.approx(1, abs=1e-3)
+    assert compute_projection(decode_delta(SMALL_LAYOUT, payload), delta) == pytest.approx(1, abs=1 / 64)
     norm = np.linalg.norm(delta.astype(np.float64))
-    assert codec.measure_delta_norm(SMALL_LAYOUT, payload) / norm == pytest.approx(1.05, abs=0.01)
+    assert codec.measure_delta_norm(SMALL_LAYOUT, payload) / norm == pytest.approx(1, abs=0.02)
 
 
 @settings(derandomize=True, deadline=None, max_examples=100, database=None)
 @given(
     sizes=strategies.lists(strategies.sampled_from([1, 2, 4095, 4096, 4097, 9000]), min_size=1, max_size=5),
-    bits=strategies.floats(0.1, 32),
+    bits=strategies.floats(0.001, 32),
 )
 def test_any_layout_and_rate_round_trips(sizes, bits):
     layout = create_layout(*sizes)
@@ -103,12 +159,11 @@ def test_any_layout_and_rate_round_trips(sizes, bits):
     payload = encode_delta(layout, delta, bits)
     decoded = decode_delta(layout, payload)
     mask = reference.get_quantized_mask(layout)
-    assert np.array_equal(decoded[~mask], delta[~mask])
-    assert compute_projection(decoded[mask], delta[mask]) == pytest.approx(1, abs=1e-4)
+    assert np.allclose(decoded[~mask], delta[~mask], atol=np.abs(delta).max() / 6.9)
+    assert compute_projection(decoded[mask], delta[mask]) == pytest.approx(1, abs=1 / 64)
     assert (
         len(payload) <= codec.get_maximum_delta_size(layout, bits) <= codec.get_maximum_delta_size(layout, 32)
     )
-    assert codec.measure_delta_norm(layout, payload) >= 0.9999 * np.linalg.norm(decoded)
 
 
 def test_layout_without_quantized_tensors_is_exact():
@@ -122,17 +177,16 @@ def test_32_bits_is_exact():
     assert np.array_equal(decode_delta(SMALL_LAYOUT, encode_delta(SMALL_LAYOUT, delta, 32)), delta)
 
 
-def test_norm_is_that_of_the_decoded_delta():
-    layout = create_layout(3 * 4096, 10)
-    for bits in (0.24, 2, 32):
-        payload = encode_delta(layout, create_delta(layout), bits)
-        expected = np.linalg.norm(decode_delta(layout, payload))
-        assert codec.measure_delta_norm(layout, payload) == pytest.approx(expected, rel=1e-5)
+@pytest.mark.parametrize("bits", [0.012, 0.08, 0.57, 1.61, 2.68, 8, 32])
+def test_norm_estimates_the_delta_before_quantization(bits):
+    delta = create_delta(LARGE_LAYOUT)
+    norm = codec.measure_delta_norm(LARGE_LAYOUT, encode_delta(LARGE_LAYOUT, delta, bits))
+    assert norm == pytest.approx(np.linalg.norm(delta), rel=0.01)
 
 
-@pytest.mark.parametrize("bits", [0.1, 0.57, 2, 7, 32])
+@pytest.mark.parametrize("bits", [0.012, 0.1, 0.3, 0.7, 2, 7, 32])
 def test_decoding_matches_the_reference(bits):
-    payload = encode_delta(LARGE_LAYOUT, create_delta(LARGE_LAYOUT), bits)
+    payload = encode_delta(LARGE_LAYOUT, create_uneven_delta(LARGE_LAYOUT), bits)
     expected = reference.decode_delta(LARGE_LAYOUT, payload, SIGN_SEED)
     assert decode_delta(LARGE_LAYOUT, payload).tobytes() == expected.tobytes()
 

@@ -11,10 +11,18 @@ from mtfed import codec
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.errors import FormatError, VerificationError
 from tests.codec import reference
-from tests.codec.samples import LARGE_LAYOUT, SMALL_LAYOUT, create_delta, encode_step
+from tests.codec.samples import (
+    LARGE_LAYOUT,
+    SMALL_LAYOUT,
+    VERSION_2_DIRECTORY,
+    create_delta,
+    create_layout,
+    create_uneven_delta,
+    encode_step,
+)
 from tests.support.records import create_version_record
 
-GOLDEN_MODEL_HASH = "e88466102f5ce6c3007aed701f60cb1012b7b8cc2ca07ebb1efdfb0a5d5ac6bd"
+GOLDEN_MODEL_HASH = "484f13387cdf99d47a3243fd4cb3df4215096c2b9b12d6bda125e6609969c583"
 """If this changes, stored steps no longer rebuild their versions: raise the format version instead."""
 
 
@@ -22,8 +30,8 @@ def build_golden_model():
     """Apply four steps whose inputs come from the hash stream, and check each against the reference."""
     model = codec.create_initial_model(LARGE_LAYOUT, 7)
     assert model.encoder.tobytes() == reference.create_initial_encoder(LARGE_LAYOUT, 7).tobytes()
-    for index, bits in enumerate([0.24, 0.57, 2, 32]):
-        step = encode_step(LARGE_LAYOUT, reference.create_initial_encoder(LARGE_LAYOUT, index), bits=bits)
+    for index, bits in enumerate([0.02, 0.3, 0.7, 32]):
+        step = encode_step(LARGE_LAYOUT, create_uneven_delta(LARGE_LAYOUT, index), bits=bits)
         expected = codec.Model(*reference.apply_step(LARGE_LAYOUT, model.encoder, model.heads, step))
         model = codec.apply_step(LARGE_LAYOUT, model, step, thread_count=index + 1)
         assert codec.serialize_model(model) == codec.serialize_model(expected)
@@ -32,6 +40,24 @@ def build_golden_model():
 
 def test_versions_match_the_reference_and_the_golden_hash():
     assert codec.hash_model(build_golden_model()) == GOLDEN_MODEL_HASH
+
+
+@pytest.mark.parametrize(
+    ("name", "layout", "expected_hash"),
+    [
+        ("small", SMALL_LAYOUT, "14f3a3dec6c55e50a0c5ab566508179a59feabf6a70700f8cf1f7a51f0409fee"),
+        (
+            "large",
+            create_layout(300_001, 33, 800_000, 17),
+            "dd970d7ca867136e0923f42b9c52d879839732bc058a49ef1f47a6cc9d8b7644",
+        ),
+    ],
+)
+def test_steps_with_delta_format_2_rebuild_their_versions(name, layout, expected_hash):
+    model = codec.create_initial_model(layout, 7)
+    for path in sorted(VERSION_2_DIRECTORY.glob(f"{name}-*.step")):
+        model = codec.apply_step(layout, model, path.read_bytes(), thread_count=2)
+    assert codec.hash_model(model) == expected_hash
 
 
 def test_golden_hash_holds_without_simd_extensions(tmp_path):
@@ -108,7 +134,7 @@ def test_snapshot_round_trips_whatever_the_order_of_heads():
     assert codec.hash_model(parsed) == codec.hash_model(model) == hash_bytes(snapshot)
     assert np.array_equal(codec.get_head(SMALL_LAYOUT, parsed, "死亡 [率]"), encoder[:5])
     assert np.array_equal(codec.get_head(SMALL_LAYOUT, parsed, "absent"), np.zeros(5))
-    with pytest.raises(FormatError, match="9010 parameters, expected 1100051"):
+    with pytest.raises(FormatError, match="9010 parameters, expected 1102052"):
         codec.parse_model(LARGE_LAYOUT, snapshot)
 
 

@@ -18,7 +18,7 @@ from mtfed.protocol.errors import RequestError, RoundRefusedError, VerificationE
 from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.progress import ProgressCallback
-from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.rounds import PLAN_VERSION, Receipt, RoundPlan
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.records import get_optimizer_key, get_plan_key, get_update_key
 
@@ -50,7 +50,7 @@ async def recompute_version(
             return inputs.get_path(get_update_key(receipt)).read_bytes()
 
         plan = decode(inputs.get_path(get_plan_key(result)).read_bytes(), RoundPlan)
-        if plan.format_version == 1:
+        if plan.format_version < PLAN_VERSION:
             return []
         try:
             await asyncio.to_thread(_check_summaries, definition, plan, receipts, read_payload)

@@ -123,7 +123,7 @@ def aggregate_round(
         },
         head_decay=1.0,
         sign_seed=derive_sign_seed(definition.seed, plan.round_number, "downlink"),
-        bits=plan.settings.codec.downlink_bits,
+        bits=plan.downlink_bits,
         thread_count=thread_count,
     )
     del encoder_delta  # Frees one model-sized array before `apply_step` allocates the next.

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from mtfed.aggregation.rates import allocate_uplink_bits, get_minimum_bits
+from mtfed.aggregation.rates import allocate_uplink_bits, select_downlink_bits, select_minimum_bits
 from mtfed.aggregation.schedule import compute_round_schedule, compute_schedule
 from mtfed.aggregation.weights import (
     cap_label_counts,
@@ -75,14 +75,15 @@ def plan_round(
         definition, settings, version=base.version + 1, label_count=sum(totals.values())
     )
     task_weights = compute_task_weights(totals, schedule.task_weight_exponent)
+    speeds = {site_id: link_kilobits.get(site_id) for site_id in capped_counts}
     rates = allocate_uplink_bits(
-        settings.codec,
-        parameter_count=definition.layout.parameter_count,
+        definition.layout,
+        settings,
         site_weights={
             site_id: math.fsum(compute_task_shares(counts, task_weights, totals).values())
             for site_id, counts in capped_counts.items()
         },
-        link_kilobits=link_kilobits,
+        kilobits_per_second=speeds,
     )
     return RoundPlan(
         epoch=epoch,
@@ -94,6 +95,7 @@ def plan_round(
             site_id: Member(label_counts=counts, uplink_bits=rates[site_id])
             for site_id, counts in capped_counts.items()
         },
+        downlink_bits=select_downlink_bits(definition.layout, settings, kilobits_per_second=speeds),
         quorums=compute_quorums(settings, capped_counts, previous_quorums),
         task_weights=task_weights,
         total_label_counts=totals,
@@ -133,7 +135,7 @@ def create_assignment(
         base_model_hash=plan.base_model_hash,
         seconds_remaining=max(seconds_remaining, 0.0),
         uplink_bits=member.uplink_bits,
-        minimum_uplink_bits=get_minimum_bits(plan.settings.codec),
+        minimum_uplink_bits=select_minimum_bits(definition.layout, plan.settings),
         directive=TrainingDirective(
             seed=int(hash_bytes(encode((definition.seed, plan.round_number, site_id)))[:9], 16),
             training=_adjust_training(definition, plan, math.fsum(shares.values())),

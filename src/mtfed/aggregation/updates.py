@@ -37,6 +37,7 @@ def encode_update(
         encoder_delta,
         sign_seed=derive_sign_seed(definition.seed, assignment.round_number, "uplink"),
         bits=assignment.uplink_bits if bits is None else bits,
+        site_id=site_id,
         thread_count=thread_count,
     )
     return encode(

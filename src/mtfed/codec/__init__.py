@@ -1,8 +1,9 @@
-"""Rotation, quantization, entropy coding and step application. Pure; docs/codec.md has the formats."""
+"""Rotation, rate allocation, quantization and step application. Pure; docs/codec.md has the formats."""
 
-from mtfed.codec.delta import decode_delta, encode_delta, get_maximum_delta_size, measure_delta_norm
+from mtfed.codec.delta import decode_delta, encode_delta, measure_delta_norm
 from mtfed.codec.geometry import Vector
 from mtfed.codec.hash_stream import derive_sign_seed
+from mtfed.codec.sizes import get_maximum_delta_size, select_bits
 from mtfed.codec.snapshot import (
     Model,
     create_initial_model,
@@ -35,5 +36,6 @@ __all__ = [
     "measure_delta_norm",
     "measure_snapshot_size",
     "parse_model",
+    "select_bits",
     "serialize_model",
 ]

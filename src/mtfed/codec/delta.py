@@ -1,6 +1,5 @@
 """The encoding, the validation and the decoding of an encoder delta."""
 
-import functools
 import math
 import struct
 from collections.abc import Callable
@@ -9,205 +8,230 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from mtfed.codec import kernels, word_kernels
-from mtfed.codec.entropy import MAXIMUM_RADIUS, Dictionary, build_dictionary, compress_words, decompress_words
-from mtfed.codec.framing import Reader
-from mtfed.codec.geometry import (
-    BLOCK_SIZE,
-    Geometry,
-    Vector,
-    check_finite,
-    convert_vector,
-    get_chunk_blocks,
-    get_geometry,
-)
-from mtfed.codec.hash_stream import generate_sign_bits
-from mtfed.codec.kernels import Bytes
-from mtfed.codec.parallel import open_thread_pool
-from mtfed.codec.rate import SIGN_QUANTIZER, UNCOMPRESSED_BITS, Quantizer, get_maximum_bits, select_quantizer
+from mtfed.codec import block_kernels, delta_version_2, kernels
+from mtfed.codec.framing import Reader, encode_bitmap, get_bitmap_size
+from mtfed.codec.geometry import BLOCK_SIZE, Chunk, Geometry, Vector, check_finite, check_shape, get_geometry
+from mtfed.codec.hash_stream import generate_dither, generate_sign_bits, generate_site_signs, read_hash_stream
+from mtfed.codec.kernels import Bytes, Symbols
+from mtfed.codec.levels import CODE_TABLES, LEVEL_SIZES, LEVEL_VARIANCES, ZERO_LEVEL, allocate_levels
+from mtfed.codec.parallel import run_tasks
+from mtfed.codec.row_masks import RowMasks, clear_masked_rows, encode_row_masks, read_row_masks
+from mtfed.codec.sizes import UNCOMPRESSED_BITS, get_block_budget, select_value_width
+from mtfed.codec.small_tensors import encode_small_tensors, read_small_tensors
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
 
-_PREAMBLE = b"MTFD\x02"
+_PREAMBLE = b"MTFD\x03"
 _HEADER_FORMAT = "<B2xQ"
-_HEADER_SIZE = len(_PREAMBLE) + struct.calcsize(_HEADER_FORMAT)
-_PLAIN_MODE, _ROTATED_MODE = 0, 1
-_MAXIMUM_DICTIONARY_SIZE = 1 + 2 * (MAXIMUM_RADIUS + 1)
+_ROTATED_HEADER_FORMAT = "<8sBH"
+_PLAIN_MODE, _ROTATED_MODE, _ZERO_MODE = range(3)
+_DESCRIPTOR_SIZE = 2
+_SCALE_FIELD_BITS = 12
+"""A block's descriptor is its level, followed by this many bits of its scale."""
+_SCALE_FIELD_MASK = 2**_SCALE_FIELD_BITS - 1
+_SCALE_SHIFT = 17
+"""The low bits of a float32 scale that are zero. Six bits of the mantissa remain."""
+_INFINITE_SCALE = 0x7F800000 >> _SCALE_SHIFT
+_ROW_MASK_DIVISOR = 8
+"""The row masks take at most the block budget divided by this."""
 
 
 @dataclass(frozen=True)
-class RotatedBlocks:
-    """The quantized tensors of a delta. The kernel that decodes `words` validates them."""
+class RotatedDelta:
+    """A validated delta, whose `codes` refer to its payload."""
 
-    dictionary: Dictionary
+    unquantized: Vector
+    row_masks: RowMasks
+    site_signs: Symbols
+    levels: Bytes
     scales: Vector
-    word_offsets: NDArray[np.int64]
-    """The start of each chunk in `words`, followed by the size of `words`."""
-    words: Bytes
-
-    def get_chunk_words(self, chunk_index: int) -> Bytes:
-        return self.words[self.word_offsets[chunk_index] : self.word_offsets[chunk_index + 1]]
-
-
-@dataclass(frozen=True)
-class Delta:
-    values: Vector
-    """The unquantized values, or all values if `blocks` is None."""
-    blocks: RotatedBlocks | None = None
+    code_offsets: NDArray[np.int64]
+    """The start of each block in `codes`."""
+    codes: Bytes
 
 
 def encode_delta(
-    layout: Layout, delta: Vector, *, sign_seed: bytes, bits: float, thread_count: int = 1
+    layout: Layout, delta: Vector, *, sign_seed: bytes, bits: float, site_id: str = "", thread_count: int = 1
 ) -> bytes:
-    """Encode `delta` without bias at about `bits` per quantized parameter, or exactly if `bits` is 32.
+    """Encode `delta` without bias in at most `bits` per quantized parameter, or exactly if `bits` is 32.
 
+    Deltas that will be added need distinct values of `site_id`, which decorrelate their errors.
     Raises `FormatError` if `delta` has the wrong shape or a non-finite value.
     """
     geometry = get_geometry(layout)
-    delta = convert_vector(delta, geometry.parameter_count, "the encoder delta")
-    mode = _PLAIN_MODE if bits == UNCOMPRESSED_BITS or not geometry.chunks else _ROTATED_MODE
-    header = _PREAMBLE + struct.pack(_HEADER_FORMAT, mode, geometry.parameter_count)
-    if mode == _PLAIN_MODE:
-        return b"".join([header, delta.data])
-    for quantizer in (select_quantizer(bits), SIGN_QUANTIZER):
-        with open_thread_pool(thread_count, len(geometry.chunks)) as map_tasks:
-            encode_chunk = functools.partial(_encode_chunk, geometry, delta, sign_seed, quantizer)
-            chunks = list(map_tasks(encode_chunk, range(len(geometry.chunks))))
-        word_counts = [words.size for _, words in chunks]
-        # Only a delta that is correlated with the signs is far enough from Gaussian to exceed this.
-        if sum(word_counts) <= _get_maximum_word_count(geometry, bits):
-            break
-    unquantized = np.empty(geometry.unquantized.value_count, np.float32)
-    geometry.unquantized.gather(delta, unquantized)
+    check_shape(delta, geometry.parameter_count, "the encoder delta")
+    delta = kernels.get_read_only_view(np.ascontiguousarray(delta, np.float32))
+    if bits == UNCOMPRESSED_BITS:
+        check_finite(delta, "the encoder delta")
+        if not delta.any():
+            return _encode_header(geometry, _ZERO_MODE)
+        return b"".join([_encode_header(geometry, _PLAIN_MODE), delta.data])
+    budget, width = get_block_budget(geometry, bits), select_value_width(geometry, bits)
+    energies, unquantized = (
+        _measure_energies(geometry, delta, thread_count),
+        geometry.unquantized.gather(delta),
+    )
+    if not math.isfinite(total_energy := energies.sum() + kernels.sum_squares(unquantized)):
+        raise FormatError("the encoder delta has a non-finite value")
+    if total_energy == 0:
+        return _encode_header(geometry, _ZERO_MODE)
+
+    row_masks = encode_row_masks(geometry, delta, maximum_size=budget // _ROW_MASK_DIVISOR)
+    budget -= len(row_masks) - get_bitmap_size(len(geometry.matrices))
+    is_nonzero = energies > 0
+    levels = allocate_levels(energies, budget - _DESCRIPTOR_SIZE * int(is_nonzero.sum()))
+    site_seed = read_hash_stream(sign_seed + b"/site/" + site_id.encode(), 0, 8)
+    site_signs, offsets = generate_site_signs(site_seed), _compute_code_offsets(levels)
+    codes, scales = np.empty(offsets[-1], np.uint8), np.zeros(geometry.block_count, np.float32)
+
+    def encode_chunk(chunk: Chunk) -> None:
+        block_kernels.encode_blocks(
+            delta[chunk.values],
+            energies[chunk.blocks],
+            levels[chunk.blocks],
+            generate_sign_bits(sign_seed, chunk.blocks),
+            site_signs,
+            CODE_TABLES,
+            codes[offsets[chunk.blocks.start] :],
+            scales[chunk.blocks],
+        )
+
+    run_tasks(encode_chunk, geometry.chunks, thread_count=thread_count)
+    scale_offset, scale_fields = _round_scales(scales[is_nonzero], site_seed)
     return b"".join(
         [
-            header,
-            unquantized.data,
-            *(scales.data for scales, _ in chunks),
-            struct.pack(f"<{len(chunks)}I", *word_counts),
-            struct.pack(f"<B{quantizer.radius + 1}H", quantizer.radius, *quantizer.frequencies),
-            compress_words(np.concatenate([words for _, words in chunks])),
+            _encode_header(geometry, _ROTATED_MODE),
+            struct.pack(_ROTATED_HEADER_FORMAT, site_seed, width, scale_offset),
+            encode_small_tensors(geometry, unquantized, width=width, dither_seed=site_seed),
+            row_masks,
+            encode_bitmap(is_nonzero),
+            (levels[is_nonzero].astype(np.int64) << _SCALE_FIELD_BITS | scale_fields).astype("<u2").data,
+            codes.data,
         ]
     )
 
 
-def get_maximum_delta_size(layout: Layout, bits: float) -> int:
-    """Return a size that `encode_delta` never exceeds, for any input, at `bits` or a lower rate."""
-    geometry = get_geometry(layout)
-    word_count = _get_maximum_word_count(geometry, bits)
-    frame_size = word_count + word_count // 256 + 64  # ZSTD_compressBound.
-    field_count = geometry.unquantized.value_count + geometry.block_count + len(geometry.chunks)
-    rotated_size = 4 * field_count + _MAXIMUM_DICTIONARY_SIZE + frame_size
-    plain_size = 4 * geometry.parameter_count if bits == UNCOMPRESSED_BITS else 0
-    return _HEADER_SIZE + max(rotated_size, plain_size)
-
-
 def measure_delta_norm(layout: Layout, payload: Buffer) -> float:
-    """Validate all of `payload` and return the decoded delta's norm, which includes quantization noise.
+    """Validate all of `payload`, and estimate the norm that the delta had before quantization.
 
     The result is finite and the same on any CPU. Raises `FormatError`.
     """
     delta = parse_delta(get_geometry(layout), payload)
-    squared_norm = kernels.sum_squares(delta.values)
-    if (blocks := delta.blocks) is not None:
-        energies = np.empty(blocks.scales.size, np.int32)
-        table, lengths = blocks.dictionary.table, blocks.dictionary.lengths
-        check_words(
-            word_kernels.measure_energies(blocks.words, blocks.word_offsets, table, lengths, energies)
-        )
-        squared_norm += BLOCK_SIZE * math.fsum(
-            (np.square(blocks.scales, dtype=np.float64) * energies).tolist()
-        )
-    return math.sqrt(squared_norm)
+    if not isinstance(delta, RotatedDelta):
+        return 0.0 if delta is None else math.sqrt(kernels.sum_squares(delta))
+    energies = np.empty(delta.levels.size)
+    block_kernels.measure_symbol_energies(delta.codes, delta.levels, CODE_TABLES, energies)
+    energies *= np.square(delta.scales, dtype=np.float64) / (1 + LEVEL_VARIANCES[delta.levels])
+    return math.sqrt(kernels.sum_squares(delta.unquantized) + BLOCK_SIZE * math.fsum(energies.tolist()))
 
 
 def decode_delta(layout: Layout, payload: Buffer, *, sign_seed: bytes, thread_count: int = 1) -> Vector:
-    """Return the values of a delta, bit for bit on any CPU, or raise `FormatError`."""
+    """Return the values of a delta of format 2 or 3, bit for bit on any CPU, or raise `FormatError`."""
+    if memoryview(payload)[: len(_PREAMBLE)] == delta_version_2.PREAMBLE:
+        return delta_version_2.decode_delta(layout, payload, sign_seed=sign_seed, thread_count=thread_count)
     geometry = get_geometry(layout)
     delta = parse_delta(geometry, payload)
-    values = delta.values + np.float32(0)  # A copy in which -0 is +0.
-    if (blocks := delta.blocks) is None:
-        return values
+    if not isinstance(delta, RotatedDelta):
+        return np.zeros(geometry.parameter_count, np.float32) if delta is None else delta.copy()
 
-    def dequantize_chunk(chunk_index: int, rotated: Vector) -> None:
-        words, scales = blocks.get_chunk_words(chunk_index), blocks.scales[get_chunk_blocks(chunk_index)]
-        table, lengths = blocks.dictionary.table, blocks.dictionary.lengths
-        check_words(word_kernels.dequantize_chunk(words, table, lengths, scales, rotated))
+    def dequantize_blocks(blocks: slice, rotated: Vector) -> None:
+        codes = delta.codes[delta.code_offsets[blocks.start] :]
+        block_kernels.dequantize_blocks(
+            codes, delta.levels[blocks], delta.scales[blocks], delta.site_signs, CODE_TABLES, rotated
+        )
 
-    return assemble_delta(geometry, values, dequantize_chunk, sign_seed=sign_seed, thread_count=thread_count)
+    values = assemble_delta(
+        geometry, delta.unquantized, dequantize_blocks, sign_seed=sign_seed, thread_count=thread_count
+    )
+    clear_masked_rows(geometry, delta.row_masks, values)
+    return values
 
 
 def assemble_delta(
     geometry: Geometry,
     unquantized: Vector,
-    fill_chunk: Callable[[int, Vector], None],
+    fill_blocks: Callable[[slice, Vector], None],
     *,
     sign_seed: bytes,
     thread_count: int,
 ) -> Vector:
-    """Return the vector of `unquantized` and of the rotated chunks that `fill_chunk(index, out)` stores."""
+    """Return the vector of `unquantized` and of the rotated blocks that `fill_blocks(blocks, out)` stores."""
     delta = np.empty(geometry.parameter_count, np.float32)
     geometry.unquantized.scatter(unquantized, delta)
 
-    def invert_chunk(chunk_index: int) -> None:
-        selection = geometry.chunks[chunk_index]
-        values = np.empty(selection.block_count * BLOCK_SIZE, np.float32)
-        fill_chunk(chunk_index, values)
-        kernels.invert_rotation(values, generate_sign_bits(sign_seed, chunk_index, values.size))
-        selection.scatter(values, delta)
+    def invert_chunk(chunk: Chunk) -> None:
+        is_padded = chunk.value_count % BLOCK_SIZE != 0
+        values = np.empty(chunk.block_count * BLOCK_SIZE, np.float32) if is_padded else delta[chunk.values]
+        fill_blocks(chunk.blocks, values)
+        kernels.invert_rotation(values, generate_sign_bits(sign_seed, chunk.blocks))
+        if is_padded:
+            chunk.scatter(values, delta)
 
-    with open_thread_pool(thread_count, len(geometry.chunks)) as map_tasks:
-        list(map_tasks(invert_chunk, range(len(geometry.chunks))))
+    run_tasks(invert_chunk, geometry.chunks, thread_count=thread_count)
     return delta
 
 
-def parse_delta(geometry: Geometry, payload: Buffer) -> Delta:
+def parse_delta(geometry: Geometry, payload: Buffer) -> RotatedDelta | Vector | None:
+    """Validate `payload`. The result is a vector for a plain delta, and None for an all-zero delta."""
     reader = Reader(payload, "delta")
     reader.read_preamble(_PREAMBLE)
     mode, parameter_count = reader.read_fields(_HEADER_FORMAT)
     if parameter_count != geometry.parameter_count:
         raise FormatError(f"the delta has {parameter_count} parameters, expected {geometry.parameter_count}")
-    if mode == _PLAIN_MODE:
-        values = reader.read_floats(parameter_count)
-        reader.check_end()
-        return Delta(values)
-    if mode != _ROTATED_MODE:
-        raise FormatError(f"the delta has mode {mode}, expected {_PLAIN_MODE} or {_ROTATED_MODE}")
-    values = reader.read_floats(geometry.unquantized.value_count)
-    scales = reader.read_floats(geometry.block_count).copy()  # A view would retain all of `payload`.
-    word_offsets = np.cumsum([0, *reader.read_fields(f"<{len(geometry.chunks)}I")], dtype=np.int64)
-    symbol_count = geometry.block_count * BLOCK_SIZE
-    if not 0 < word_offsets[-1] <= symbol_count:
-        raise FormatError(f"the delta declares {word_offsets[-1]} words, expected 1 to {symbol_count}")
-    (radius,) = reader.read_fields("<B")
-    dictionary = build_dictionary(reader.read_fields(f"<{radius + 1}H"))
-    words = decompress_words(reader.read_remainder(), int(word_offsets[-1]))
-    return Delta(values, RotatedBlocks(dictionary, scales, word_offsets, words))
+    delta: RotatedDelta | Vector | None = None
+    if mode == _ROTATED_MODE:
+        delta = _read_rotated_delta(reader, geometry)
+    elif mode == _PLAIN_MODE:
+        delta = reader.read_floats(parameter_count)
+    elif mode != _ZERO_MODE:
+        raise FormatError(f"the delta has mode {mode}, expected at most {_ZERO_MODE}")
+    reader.check_end()
+    return delta
 
 
-def check_words(are_valid: bool) -> None:
-    if not are_valid:
-        raise FormatError("the words of a chunk of the delta do not decode to exactly its blocks")
+def _read_rotated_delta(reader: Reader, geometry: Geometry) -> RotatedDelta:
+    site_seed, width, scale_offset = reader.read_fields(_ROTATED_HEADER_FORMAT)
+    unquantized = read_small_tensors(reader, geometry, width)
+    row_masks = read_row_masks(reader, geometry)
+    is_nonzero = reader.read_bitmap(geometry.block_count)
+    descriptors = np.frombuffer(reader.read_bytes(_DESCRIPTOR_SIZE * int(is_nonzero.sum())), "<u2")
+    patterns = (descriptors & _SCALE_FIELD_MASK).astype(np.uint32) + scale_offset
+    if (patterns >= _INFINITE_SCALE).any():
+        raise FormatError("the delta has a non-finite block scale")
+    levels, scales = np.full(is_nonzero.size, ZERO_LEVEL, np.uint8), np.zeros(is_nonzero.size, np.float32)
+    levels[is_nonzero] = descriptors >> _SCALE_FIELD_BITS
+    scales[is_nonzero] = (patterns << _SCALE_SHIFT).view(np.float32)
+    offsets = _compute_code_offsets(levels)
+    codes = np.frombuffer(reader.read_bytes(offsets[-1]), np.uint8)
+    return RotatedDelta(
+        unquantized, row_masks, generate_site_signs(site_seed), levels, scales, offsets, codes
+    )
 
 
-def _get_maximum_word_count(geometry: Geometry, bits: float) -> int:
-    # The last word of each chunk can be incomplete.
-    return math.ceil(geometry.block_count * BLOCK_SIZE * get_maximum_bits(bits) / 8) + len(geometry.chunks)
+def _encode_header(geometry: Geometry, mode: int) -> bytes:
+    return _PREAMBLE + struct.pack(_HEADER_FORMAT, mode, geometry.parameter_count)
 
 
-def _encode_chunk(
-    geometry: Geometry, delta: Vector, sign_seed: bytes, quantizer: Quantizer, chunk_index: int
-) -> tuple[Vector, Bytes]:
-    """Return the chunk's scales and words."""
-    selection = geometry.chunks[chunk_index]
-    values = np.empty(selection.block_count * BLOCK_SIZE, np.float32)
-    selection.gather(delta, values)
-    values[selection.value_count :] = 0
-    sign_bits = generate_sign_bits(sign_seed, chunk_index, values.size)
-    symbols, words = np.empty(values.size, np.int8), np.empty(values.size, np.uint8)
-    scales = np.empty(selection.block_count, np.float32)
-    kernels.quantize_blocks(values, sign_bits, quantizer.step, quantizer.radius, symbols, scales)
-    check_finite(scales, "the list of block scales")
-    transitions = build_dictionary(quantizer.frequencies).transitions
-    return scales, words[: word_kernels.encode_words(symbols, quantizer.radius, transitions, words)].copy()
+def _measure_energies(geometry: Geometry, delta: Vector, thread_count: int) -> NDArray[np.float64]:
+    energies = np.empty(geometry.block_count)
+    run_tasks(
+        lambda chunk: block_kernels.measure_block_energies(delta[chunk.values], energies[chunk.blocks]),
+        geometry.chunks,
+        thread_count=thread_count,
+    )
+    return energies
+
+
+def _compute_code_offsets(levels: Bytes) -> NDArray[np.int64]:
+    return np.concatenate([[0], np.cumsum(LEVEL_SIZES[levels])])
+
+
+def _round_scales(scales: Vector, site_seed: bytes) -> tuple[int, NDArray[np.int64]]:
+    """Round `scales` stochastically. Return their common offset, and the field of each."""
+    dither = generate_dither(site_seed + b"scales", scales.size) >> (32 - _SCALE_SHIFT)
+    patterns = (scales.view(np.uint32).astype(np.int64) + dither) >> _SCALE_SHIFT
+    if (maximum := int(patterns.max(initial=_SCALE_FIELD_MASK))) >= _INFINITE_SCALE:
+        raise FormatError("the encoder delta is so large that it has a non-finite block scale")
+    offset = maximum - _SCALE_FIELD_MASK
+    return offset, np.maximum(patterns - offset, 0)

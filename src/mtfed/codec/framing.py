@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from mtfed.codec.geometry import Vector, check_finite
 from mtfed.protocol.base import Buffer, T, decode, encode
@@ -17,6 +18,14 @@ def encode_header(header: object) -> bytes:
     """Encode a MessagePack header for `Reader.read_header`."""
     encoded = encode(header)
     return struct.pack("<I", len(encoded)) + encoded
+
+
+def get_bitmap_size(count: int) -> int:
+    return -(-count // 8)
+
+
+def encode_bitmap(flags: NDArray[np.bool_]) -> bytes:
+    return np.packbits(flags, bitorder="little").tobytes()
 
 
 class Reader:
@@ -44,6 +53,10 @@ class Reader:
         values = np.frombuffer(self.read_bytes(4 * count), dtype="<f4")
         check_finite(values, f"the {self._format_name}")
         return values
+
+    def read_bitmap(self, count: int) -> NDArray[np.bool_]:
+        packed = np.frombuffer(self.read_bytes(get_bitmap_size(count)), np.uint8)
+        return np.unpackbits(packed, count=count, bitorder="little").view(np.bool_)
 
     def read_preamble(self, preamble: bytes) -> None:
         """Check a four-byte magic number and a one-byte format version."""

@@ -15,7 +15,8 @@ BLOCK_SIZE = 4096
 """The values that share one rotation and one scale."""
 CHUNK_BLOCK_COUNT = 128
 CHUNK_SIZE = CHUNK_BLOCK_COUNT * BLOCK_SIZE
-"""The values whose words decode independently of all others: the unit of parallel work."""
+"""The values in one unit of parallel work."""
+_GROUP_SIZE = 128
 
 
 @dataclass(frozen=True)
@@ -23,16 +24,18 @@ class Selection:
     """Ranges of the encoder vector, treated as one concatenated vector."""
 
     ranges: tuple[slice, ...]
-    value_count: int
+
+    @functools.cached_property
+    def value_count(self) -> int:
+        return sum(part.stop - part.start for part in self.ranges)
 
     @property
     def block_count(self) -> int:
         return -(-self.value_count // BLOCK_SIZE)
 
-    def gather(self, source: Vector, destination: Vector) -> None:
-        """Copy the selected values of `source` to the start of `destination`."""
-        if self.ranges:
-            np.concatenate([source[part] for part in self.ranges], out=destination[: self.value_count])
+    def gather(self, source: Vector) -> Vector:
+        """Return a copy of the selected values of `source`."""
+        return np.concatenate([source[:0], *(source[part] for part in self.ranges)])
 
     def scatter(self, source: Vector, destination: Vector) -> None:
         """Copy the start of `source` to the selected values of `destination`."""
@@ -44,44 +47,64 @@ class Selection:
 
 
 @dataclass(frozen=True)
+class Chunk(Selection):
+    """Up to `CHUNK_BLOCK_COUNT` blocks of one tensor. A tensor's last block is padded with zeros."""
+
+    first_block: int
+
+    @property
+    def values(self) -> slice:
+        return self.ranges[0]
+
+    @property
+    def blocks(self) -> slice:
+        return slice(self.first_block, self.first_block + self.block_count)
+
+
+@dataclass(frozen=True)
+class Matrix:
+    """A quantized tensor. Its rows are the slices of its first dimension."""
+
+    values: slice
+    row_count: int
+
+    def get_rows(self, vector: Vector) -> Vector:
+        return vector[self.values].reshape(self.row_count, -1)
+
+
+@dataclass(frozen=True)
 class Geometry:
     parameter_count: int
-    chunks: tuple[Selection, ...]
-    """The quantized tensors, concatenated. Every chunk but the last has `CHUNK_SIZE` values."""
+    block_count: int
+    matrices: tuple[Matrix, ...]
+    chunks: tuple[Chunk, ...]
     unquantized: Selection
-
-    @functools.cached_property
-    def block_count(self) -> int:
-        return sum(chunk.block_count for chunk in self.chunks)
+    group_sizes: NDArray[np.int64]
+    """The division of `unquantized` into groups that share a bound. A group does not span tensors."""
 
 
 @functools.lru_cache(maxsize=16)
 def get_geometry(layout: Layout) -> Geometry:
-    chunks: list[list[slice]] = []
-    unquantized: list[slice] = []
-    offset = free_count = 0
-    for tensor in layout.tensors:
-        end = offset + tensor.size
-        if not tensor.is_quantized:
-            unquantized.append(slice(offset, end))
-            offset = end
-        while offset < end:
-            if free_count == 0:
-                chunks.append([])
-                free_count = CHUNK_SIZE
-            count = min(free_count, end - offset)
-            chunks[-1].append(slice(offset, offset + count))
-            offset += count
-            free_count -= count
-    return Geometry(offset, tuple(map(_create_selection, chunks)), _create_selection(unquantized))
-
-
-def _create_selection(ranges: list[slice]) -> Selection:
-    return Selection(tuple(ranges), sum(part.stop - part.start for part in ranges))
-
-
-def get_chunk_blocks(chunk_index: int) -> slice:
-    return slice(chunk_index * CHUNK_BLOCK_COUNT, (chunk_index + 1) * CHUNK_BLOCK_COUNT)
+    matrices, chunks, unquantized, group_sizes = [], [], [], []
+    block_count = 0
+    for tensor, part in layout.iterate_slices():
+        if tensor.is_quantized:
+            matrices.append(Matrix(part, tensor.shape[0] if len(tensor.shape) > 1 else 1))
+            for start in range(part.start, part.stop, CHUNK_SIZE):
+                chunks.append(Chunk((slice(start, min(start + CHUNK_SIZE, part.stop)),), block_count))
+                block_count += chunks[-1].block_count
+        else:
+            unquantized.append(part)
+            for start in range(0, tensor.size, _GROUP_SIZE):
+                group_sizes.append(min(_GROUP_SIZE, tensor.size - start))
+    return Geometry(
+        parameter_count=layout.parameter_count,
+        block_count=block_count,
+        matrices=tuple(matrices),
+        chunks=tuple(chunks),
+        unquantized=Selection(tuple(unquantized)),
+        group_sizes=np.array(group_sizes, np.int64),
+    )
 
 
 def check_finite(values: Vector, name: str) -> None:
@@ -90,10 +113,14 @@ def check_finite(values: Vector, name: str) -> None:
         raise FormatError(f"{name} has a non-finite value")
 
 
-def convert_vector(values: Vector, size: int, name: str) -> Vector:
-    """Return `values` as contiguous float32, or raise `FormatError` unless it has `size` finite values."""
+def check_shape(values: Vector, size: int, name: str) -> None:
     if values.shape != (size,):
         raise FormatError(f"{name} has shape {values.shape}, expected ({size},)")
+
+
+def convert_vector(values: Vector, size: int, name: str) -> Vector:
+    """Return `values` as contiguous float32, or raise `FormatError` unless it has `size` finite values."""
+    check_shape(values, size, name)
     vector = np.ascontiguousarray(values, dtype=np.float32)
     check_finite(vector, name)
     return vector

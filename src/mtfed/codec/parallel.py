@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Protocol, TypeVar
 
@@ -22,6 +22,12 @@ def open_thread_pool(thread_count: int, task_count: int) -> Iterator[MapFunction
     else:
         with ThreadPoolExecutor(min(thread_count, task_count), thread_name_prefix="codec") as executor:
             yield executor.map
+
+
+def run_tasks(function: Callable[[Item], None], items: Sequence[Item], *, thread_count: int) -> None:
+    """Call `function` for each of `items`, and return once all calls have ended."""
+    with open_thread_pool(thread_count, len(items)) as map_tasks:
+        list(map_tasks(function, items))
 
 
 def map_ahead(

@@ -13,19 +13,19 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from mtfed.codec import kernels, word_kernels
+from mtfed.codec import block_kernels, kernels
 from mtfed.codec.delta import (
-    Delta,
-    RotatedBlocks,
+    RotatedDelta,
     assemble_delta,
-    check_words,
     decode_delta,
     encode_delta,
     measure_delta_norm,
     parse_delta,
 )
-from mtfed.codec.geometry import BLOCK_SIZE, Vector, get_chunk_blocks, get_geometry
-from mtfed.codec.parallel import map_ahead, open_thread_pool
+from mtfed.codec.geometry import BLOCK_SIZE, Chunk, Vector, get_geometry
+from mtfed.codec.levels import CODE_TABLES
+from mtfed.codec.parallel import open_thread_pool
+from mtfed.codec.row_masks import clear_masked_rows
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Layout, TensorSpec
 
@@ -33,14 +33,13 @@ BATCH_LENGTH = 16
 """The deltas that one pass over the sum can add. A call with fewer costs more for each."""
 
 _BATCH_SIZE = 88 * 2**20
-"""A batch also ends once its words take this many bytes."""
-_MAXIMUM_PARSER_COUNT = 4
+"""A batch also ends once its codes take this many bytes."""
 _INTEGER_BITS = 52
-"""One less than float64 holds, which leaves room for the rounding of the terms."""
+"""One less than float64 holds, which leaves room for rounding and for the factor 1.12 below."""
 _ROTATED_RATIO = 64
-"""A rotated value is at most the delta's norm divided by this, the root of `BLOCK_SIZE`."""
+"""A rotated value is at most 1.12 times the delta's norm divided by this, the root of `BLOCK_SIZE`."""
 
-_Batch = Sequence[tuple[float, RotatedBlocks]]
+_Batch = Sequence[tuple[float, RotatedDelta]]
 _Integers = NDArray[np.float64]
 
 
@@ -54,76 +53,78 @@ class DeltaSum:
         self.exponent = exponent
         self._geometry = geometry = get_geometry(layout)
         self._unit = math.ldexp(1, exponent - _INTEGER_BITS)
-        self._rotated = np.zeros((geometry.block_count, BLOCK_SIZE))
+        buffer = np.zeros(8 * geometry.block_count * BLOCK_SIZE + kernels.CACHE_LINE_SIZE, np.uint8)
+        self._rotated = kernels.align_buffer(buffer).view(np.float64).reshape(-1, BLOCK_SIZE)
         """In multiples of `_unit / _ROTATED_RATIO`. The other sums are in multiples of `_unit`."""
         self._unquantized = np.zeros(geometry.unquantized.value_count)
         self._plain: _Integers | None = None
-        self._plain_count = 0
-        """The plain deltas in the sum. With none, adding `_plain` would still turn -0 into +0."""
+        self._rotated_count = 0
+        self._zero_counts = [np.zeros(matrix.row_count, np.int64) for matrix in geometry.matrices]
+        """For each row, the number of rotated deltas that mask it."""
 
     def add_deltas(self, weighted_payloads: Iterable[tuple[float, Buffer]], *, thread_count: int = 1) -> None:
         """Add each payload, or remove it if its weight is negative.
 
         The iterable is consumed in the calling thread, and only a bounded part is held at a time.
         """
-        chunk_count = len(self._geometry.chunks)
-        deltas = map_ahead(
-            lambda item: (item[0], parse_delta(self._geometry, item[1])),
-            weighted_payloads,
-            thread_count=min(thread_count, chunk_count, _MAXIMUM_PARSER_COUNT),
-        )
-        with open_thread_pool(thread_count, chunk_count) as map_tasks:
+        chunks = self._geometry.chunks
+        with open_thread_pool(thread_count, len(chunks)) as map_tasks:
             pending: Iterable[None] = ()
-            for batch in _create_batches(self._add_unrotated_values(deltas)):
-                list(pending)  # The threads added the previous batch while this one was being parsed.
-                pending = map_tasks(self._prepare_batch(batch), range(chunk_count))
+            for batch in _create_batches(self._add_unrotated_values(weighted_payloads)):
+                list(pending)  # The threads added the previous batch while this one was being read.
+                pending = map_tasks(self._prepare_batch(batch), chunks)
             list(pending)
 
     def decode_mean(self, *, sign_seed: bytes, total_weight: float, thread_count: int = 1) -> Vector:
         """Return the sum divided by `total_weight`, bit for bit on any CPU."""
         factor = self._unit / total_weight
 
-        def scale_chunk(chunk_index: int, values: Vector) -> None:
-            sums = self._rotated[get_chunk_blocks(chunk_index)].ravel()
-            kernels.scale_values(sums, factor / _ROTATED_RATIO, values)
+        def scale_blocks(blocks: slice, values: Vector) -> None:
+            kernels.scale_values(self._rotated[blocks].ravel(), factor / _ROTATED_RATIO, values)
 
         unquantized = (self._unquantized * factor).astype(np.float32)
         mean = assemble_delta(
-            self._geometry, unquantized, scale_chunk, sign_seed=sign_seed, thread_count=thread_count
+            self._geometry, unquantized, scale_blocks, sign_seed=sign_seed, thread_count=thread_count
         )
-        if self._plain is not None and self._plain_count:
-            mean += (self._plain * factor).astype(np.float32)
+        masks = {index: counts == self._rotated_count for index, counts in enumerate(self._zero_counts)}
+        clear_masked_rows(self._geometry, masks, mean)
+        if self._plain is not None:
+            # Adding +0 would turn -0 into +0, so a removed plain delta would affect the result.
+            np.add(mean, (self._plain * factor).astype(np.float32), out=mean, where=self._plain != 0)
         return mean
 
     def _add_unrotated_values(
-        self, deltas: Iterable[tuple[float, Delta]]
-    ) -> Iterator[tuple[float, RotatedBlocks]]:
-        """Add plain deltas and unquantized values, and yield what remains."""
-        for weight, delta in deltas:
-            if delta.blocks is not None:
-                kernels.add_rounded(self._unquantized, weight / self._unit, delta.values)
-                yield weight, delta.blocks
-            else:
-                self._plain = np.zeros(delta.values.size) if self._plain is None else self._plain
-                kernels.add_rounded(self._plain, weight / self._unit, delta.values)
-                self._plain_count += int(math.copysign(1, weight))
+        self, weighted_payloads: Iterable[tuple[float, Buffer]]
+    ) -> Iterator[tuple[float, RotatedDelta]]:
+        """Add plain deltas, unquantized values and row masks, and yield the deltas that have blocks."""
+        for weight, payload in weighted_payloads:
+            delta = parse_delta(self._geometry, payload)
+            if isinstance(delta, RotatedDelta):
+                kernels.add_rounded(self._unquantized, weight / self._unit, delta.unquantized)
+                sign = int(np.sign(weight))
+                self._rotated_count += sign
+                for index, mask in delta.row_masks.items():
+                    self._zero_counts[index] += sign * mask
+                yield weight, delta
+            elif delta is not None:
+                self._plain = np.zeros(delta.size) if self._plain is None else self._plain
+                kernels.add_rounded(self._plain, weight / self._unit, delta)
 
-    def _prepare_batch(self, batch: _Batch) -> Callable[[int], None]:
-        """Return a function that adds `batch` to the chunk at an index."""
-        parts = [blocks for _, blocks in batch]
+    def _prepare_batch(self, batch: _Batch) -> Callable[[Chunk], None]:
+        """Return a function that adds `batch` to a chunk."""
+        deltas = [delta for _, delta in batch]
         # Numba compiles once for each length of a tuple.
-        words = tuple(parts[min(index, len(parts) - 1)].words for index in range(BATCH_LENGTH))
-        word_offsets = np.stack([blocks.word_offsets for blocks in parts])
-        tables = np.stack([blocks.dictionary.table for blocks in parts])
-        lengths = np.stack([blocks.dictionary.lengths for blocks in parts])
+        codes = tuple(deltas[min(index, len(deltas) - 1)].codes for index in range(BATCH_LENGTH))
+        offsets = np.stack([delta.code_offsets for delta in deltas])
+        levels = np.stack([delta.levels for delta in deltas])
+        site_signs = np.stack([delta.site_signs for delta in deltas])
         weights = np.array([[weight / self._unit * _ROTATED_RATIO] for weight, _ in batch])
-        factors = np.rint(weights * np.stack([blocks.scales for blocks in parts]))
+        factors = np.rint(weights * np.stack([delta.scales for delta in deltas]))
 
-        def add_to_chunk(chunk_index: int) -> None:
-            check_words(
-                word_kernels.accumulate_chunk(
-                    words, word_offsets, tables, lengths, factors, chunk_index, self._rotated
-                )
+        def add_to_chunk(chunk: Chunk) -> None:
+            block_range = (chunk.blocks.start, chunk.blocks.stop)
+            block_kernels.accumulate_blocks(
+                codes, offsets, levels, factors, site_signs, CODE_TABLES, block_range, self._rotated
             )
 
         return add_to_chunk
@@ -141,11 +142,11 @@ def compile_kernels() -> None:
     kernels.add_scaled(values, 1.0, total.decode_mean(sign_seed=b"", total_weight=2.0))
 
 
-def _create_batches(items: Iterable[tuple[float, RotatedBlocks]]) -> Iterator[_Batch]:
-    batch: list[tuple[float, RotatedBlocks]] = []
+def _create_batches(items: Iterable[tuple[float, RotatedDelta]]) -> Iterator[_Batch]:
+    batch: list[tuple[float, RotatedDelta]] = []
     for item in items:
         batch.append(item)
-        if len(batch) == BATCH_LENGTH or sum(blocks.words.size for _, blocks in batch) >= _BATCH_SIZE:
+        if len(batch) == BATCH_LENGTH or sum(delta.codes.size for _, delta in batch) >= _BATCH_SIZE:
             yield batch
             batch = []
     if batch:

@@ -16,7 +16,7 @@ from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits
 from mtfed.protocol.learning import LearningState, TaskReport, TrainingDirective
 from mtfed.protocol.settings import BitRate, Settings
 
-PLAN_VERSION: Final = 2
+PLAN_VERSION: Final = 3
 """An unfinished round whose plan has an earlier version is refused."""
 
 
@@ -34,7 +34,7 @@ class Member(Struct, frozen=True, kw_only=True):
 class RoundPlan(Struct, frozen=True, kw_only=True):
     """Everything that is frozen when a round opens."""
 
-    format_version: Literal[1, 2] = PLAN_VERSION
+    format_version: Literal[1, 2, 3] = PLAN_VERSION
     """It identifies the arithmetic of aggregation. Version 1 rounded after each update, in site order."""
     required_capabilities: CapabilityBits = BASELINE_CAPABILITIES
     """A site that lacks one of these is told to upgrade, and the round does not wait for it."""
@@ -51,6 +51,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     anchor_versions: dict[Name, Count]
     untrained_tasks: tuple[Name, ...] = ()
     """Stale heads that have never been fresh. Their labels do not train the encoder."""
+    downlink_bits: BitRate = 32
+    """The rate of the step. Plans before version 3 have no such field."""
 
 
 class Assignment(Struct, frozen=True, kw_only=True):

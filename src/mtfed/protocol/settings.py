@@ -3,24 +3,42 @@
 from typing import Annotated, Literal
 
 from msgspec import Meta
+from msgspec.structs import asdict
 
 from mtfed.protocol.base import Name, Positive, PositiveCount, Struct
 from mtfed.protocol.learning import AggregationSettings, TaskSettings, TrainingSettings
 
 DEADLINE_FRACTION = 0.85
 
-BitRate = Annotated[float, Meta(ge=0.1, le=32)]
+BitRate = Annotated[float, Meta(ge=0.01, le=32)]
 """Bits on the wire per quantized parameter. 32 sends float32 values."""
+
+_FORMER_CODEC_DEFAULTS = {
+    "downlink_bits": 0.57,
+    "uplink_bits": 0.57,
+    "minimum_uplink_bits": 0.24,
+    "maximum_uplink_bits": 2.0,
+    "ingest_budget_megabytes": 1200.0,
+}
 
 
 class CodecSettings(Struct, frozen=True, kw_only=True):
-    downlink_bits: BitRate = 0.57
-    uplink_bits: BitRate = 0.57
+    """Overrides of the rates that `aggregation.rates` selects. None is automatic."""
+
+    downlink_bits: BitRate | None = None
+    uplink_bits: BitRate | None = None
     """The rate on a 1 Mbps link and on a link that is not measured yet."""
-    minimum_uplink_bits: BitRate = 0.24
-    maximum_uplink_bits: BitRate = 2.0
-    ingest_budget_megabytes: Positive = 1200.0
+    minimum_uplink_bits: BitRate | None = None
+    maximum_uplink_bits: BitRate | None = None
+    ingest_budget_megabytes: Positive | None = None
     """Rates above `uplink_bits` are granted while a round's uploads stay within this total."""
+
+    def get_overrides(self) -> "CodecSettings":
+        """Return these settings without the defaults of the first release, which stored every field."""
+        fields = asdict(self)
+        if None in fields.values():
+            return self
+        return CodecSettings(**dict(fields.items() - _FORMER_CODEC_DEFAULTS.items()))
 
 
 class SiteSettings(Struct, frozen=True, kw_only=True):

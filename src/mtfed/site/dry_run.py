@@ -3,6 +3,7 @@
 import asyncio
 from pathlib import Path
 
+from mtfed.aggregation.rates import select_nominal_bits
 from mtfed.aggregation.updates import encode_update
 from mtfed.codec import Model, create_initial_model, hash_model
 from mtfed.protocol import site_api
@@ -11,7 +12,7 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.learning import TaskReport, TaskSettings, TrainingDirective, TrainingSettings
 from mtfed.protocol.rounds import Assignment, Update
-from mtfed.protocol.settings import CodecSettings
+from mtfed.protocol.settings import Settings
 from mtfed.site.client import connect_site
 from mtfed.site.state import SiteState
 from mtfed.site.training import SiteTrainer, load_permitted_data
@@ -62,14 +63,15 @@ def _create_update(state: SiteState, tasks: dict[str, TaskSettings]) -> tuple[Dr
     first = trainer.train(initial, directive)
     base = Model(encoder=initial.encoder + first.encoder_delta, heads=first.head_deltas)
     del initial, first
+    bits = select_nominal_bits(definition.layout, Settings(tasks=tasks))
     assignment = Assignment(
         epoch=1,
         round_number=1,
         base_version=0,
         base_model_hash=hash_model(base),
         seconds_remaining=0,
-        uplink_bits=CodecSettings().uplink_bits,
-        minimum_uplink_bits=CodecSettings().minimum_uplink_bits,
+        uplink_bits=bits,
+        minimum_uplink_bits=bits,
         directive=directive,
     )
     result = trainer.train(base, directive)

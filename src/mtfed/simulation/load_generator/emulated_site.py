@@ -14,6 +14,7 @@ import numpy as np
 import uvloop
 
 from mtfed import codec
+from mtfed.aggregation.rates import select_nominal_bits
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.concurrency import run_concurrently
@@ -24,7 +25,6 @@ from mtfed.protocol.learning import TaskReport
 from mtfed.protocol.logs import configure_logging
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.rounds import Assignment, HeadUpdate, Update
-from mtfed.protocol.settings import CodecSettings
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import Phase
 from mtfed.simulation.load_generator.records import InvitedSite, ProcessArguments
@@ -81,7 +81,7 @@ async def _run_site(arguments: ProcessArguments, invited: InvitedSite, source: _
         request = site_api.EnrollRequest(token=invitation.token, public_key=credential.public_key)
         federation = await client.call(site_api.ENROLL, request)
         site = _EmulatedSite(arguments, invited, client, federation.definition, source)
-        await site.prepare_delta(CodecSettings().uplink_bits)
+        await site.prepare_delta(select_nominal_bits(federation.definition.layout, arguments.settings))
         label_counts = invited.site.draw_label_counts(list(federation.tasks))
         async with site.progress.announce_site(client):
             registration = site_api.RegisterTasksRequest(label_counts=label_counts)

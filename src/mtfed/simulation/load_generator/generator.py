@@ -77,7 +77,7 @@ async def generate_load(
         admin = await stack.enter_async_context(
             AdminClient(admin_directory, timeout_seconds=_ADMIN_TIMEOUT_SECONDS)
         )
-        deadline_seconds = (await admin.get_status()).settings.deadline_seconds
+        settings = (await admin.get_status()).settings
         invited_sites = await _invite_sites(stack, admin, sites)
         launcher = Launcher([_EMULATED_MODULE], log_path=output_directory / "fork-server.log")
         stack.push_async_callback(launcher.close)
@@ -89,7 +89,7 @@ async def generate_load(
             arguments = ProcessArguments(
                 workload=workload,
                 sites=tuple(group),
-                deadline_seconds=deadline_seconds,
+                settings=settings,
                 directory=str(directory),
                 data_directory=str(data_directories[site.index].absolute()) if site.is_real else None,
             )
@@ -103,7 +103,9 @@ async def generate_load(
         results = await _wait_for_rounds(admin, processes, workload.last_round, report_round)
         rounds = [await _describe_round(admin, result) for result in results]
     events = tuple(event for arguments in all_arguments for event in arguments.read_events())
-    run = LoadRun(deadline_seconds=deadline_seconds, sites=tuple(sites), rounds=tuple(rounds), events=events)
+    run = LoadRun(
+        deadline_seconds=settings.deadline_seconds, sites=tuple(sites), rounds=tuple(rounds), events=events
+    )
     (output_directory / RUN_FILE_NAME).write_bytes(msgspec.json.encode(run))
     return run
 

@@ -9,6 +9,7 @@ import msgspec
 from mtfed.protocol.base import Struct
 from mtfed.protocol.failpoints import Step
 from mtfed.protocol.manifest import RoundResult
+from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import Invitation
 from mtfed.simulation.load_generator.workload import LoadSite, Workload
 
@@ -32,7 +33,7 @@ class InvitedSite(Struct, frozen=True, kw_only=True):
 class ProcessArguments(Struct, frozen=True, kw_only=True):
     workload: Workload
     sites: tuple[InvitedSite, ...]
-    deadline_seconds: float
+    settings: Settings
     directory: str
     data_directory: str | None = None
     """Set for a real site, which has a process of its own."""
@@ -50,7 +51,7 @@ class ProcessArguments(Struct, frozen=True, kw_only=True):
 
     def record_assignment(self, site: LoadSite, round_number: int, seconds_remaining: float) -> float:
         """Record when the round opened, and return the seconds until the site's training is to end."""
-        age_seconds = max(0.0, self.deadline_seconds - seconds_remaining)
+        age_seconds = max(0.0, self.settings.deadline_seconds - seconds_remaining)
         self.record_event(site, Step.OPEN_WRITTEN, round_number, age_seconds=age_seconds)
         return max(0.0, site.training_seconds - age_seconds)
 
