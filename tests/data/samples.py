@@ -2,6 +2,7 @@
 
 from datetime import datetime, timedelta
 
+import numpy as np
 import polars as pl
 
 from mtfed.data.dataset import load_dataset
@@ -51,5 +52,9 @@ def write_meds(directory, events, labels=None, splits=None):
     return directory
 
 
+def assert_rows_equal(actual, expected):
+    np.testing.assert_equal(*({**vars(part), "features": part.features[:]} for part in (actual, expected)))
+
+
 def load_features(directory, features=FEATURES):
-    return load_dataset(directory, features=features, tasks=TASKS).features
+    return load_dataset(directory, features=features, tasks=TASKS).features[:]

@@ -5,10 +5,8 @@ import sys
 
 import numpy as np
 import polars as pl
-import psutil
 import pytest
 
-from mtfed.data.cache import copy_rows
 from mtfed.data.dataset import (
     compute_fingerprint,
     list_tasks,
@@ -17,11 +15,13 @@ from mtfed.data.dataset import (
     load_unlabelled_dataset,
 )
 from mtfed.data.features import LAST
+from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 from tests.data.samples import (
     FEATURES,
     NOW,
     TASKS,
+    assert_rows_equal,
     create_events,
     create_labels,
     load_features,
@@ -54,7 +54,7 @@ def test_tasks_share_rows_and_unknown_tasks_are_ignored(tmp_path):
     assert list_tasks(directory) == ["death", "stay", "病因 [a]"]
     assert dataset.subject_ids.tolist() == [1, 1, 2]
     assert dataset.prediction_times.tolist() == [NOW, subtract_hours(-3), NOW]
-    assert dataset.features[:, 0, LAST].tolist() == [1, 4, 0]
+    assert dataset.features[:][:, 0, LAST].tolist() == [1, 4, 0]
     np.testing.assert_array_equal(dataset.labels["death"], [1, np.nan, 0])
     np.testing.assert_array_equal(dataset.labels["stay"], [4, 7, np.nan])
     assert dataset.get_label_counts() == {"death": 2, "stay": 2}
@@ -175,15 +175,15 @@ def test_directory_without_labels_loads(tmp_path):
     assert load_site(directory, cache_directory=tmp_path / "cache").training.features.shape[:2] == (0, 3)
     dataset = load_unlabelled_dataset(directory, features=FEATURES)
     assert dataset.subject_ids.tolist() == [1, 2]
-    assert dataset.features[:, :2, LAST].tolist() == [[4, 0], [0, 1]]
+    assert dataset.features[:][:, :2, LAST].tolist() == [[4, 0], [0, 1]]
     write_parquet(tmp_path / "index.parquet", pl.DataFrame({"subject_id": [1], "prediction_time": [NOW]}))
     dataset = load_unlabelled_dataset(directory, features=FEATURES, index_path=tmp_path / "index.parquet")
-    assert dataset.features[:, 0, LAST].tolist() == [1]
+    assert dataset.features[:][:, 0, LAST].tolist() == [1]
 
 
 def assert_datasets_equal(actual, expected):
-    np.testing.assert_equal(vars(actual.training), vars(expected.training))
-    np.testing.assert_equal(vars(actual.validation), vars(expected.validation))
+    assert_rows_equal(actual.training, expected.training)
+    assert_rows_equal(actual.validation, expected.validation)
 
 
 def test_cache_follows_the_data_and_the_schema(tmp_path):
@@ -196,31 +196,14 @@ def test_cache_follows_the_data_and_the_schema(tmp_path):
         assert_datasets_equal(cached, load_site(directory, **options))
 
 
-def test_copying_cached_rows_equals_indexing_and_maps_no_page(tmp_path, monkeypatch):
-    monkeypatch.delattr("os.preadv", raising=False)  # As in some builds of Python for macOS.
-    directory, cache_directory = write_site(tmp_path / "site", 60), tmp_path / "cache"
-    expected, cached = load_site(directory), load_site(directory, cache_directory=cache_directory)
-    rows = np.array([3, 0, 3])
-    for part in ("training", "validation"):
-        expected_rows = getattr(expected, part).features[rows]
-        for dataset in (expected, cached):
-            np.testing.assert_equal(copy_rows(getattr(dataset, part).features, rows), expected_rows)
-    if sys.platform == "linux":
-        mappings = psutil.Process().memory_maps()
-        assert [item.rss for item in mappings if str(cache_directory) in item.path] == [0]
-    assert len(copy_rows(cached.training.features, rows[:0])) == 0
-    strided_rows = copy_rows(cached.training.features[::2], rows)
-    np.testing.assert_equal(strided_rows, expected.training.features[2 * rows])
-
-
 def test_cached_rows_outlive_a_replacement_and_refuse_a_truncation(tmp_path):
     directory, cache_directory, rows = write_site(tmp_path / "site", 30), tmp_path / "cache", np.arange(9)
     features = load_site(directory, cache_directory=cache_directory).training.features
     replacement = load_site(directory, cache_directory=cache_directory, features=FEATURES[::-1])
-    np.testing.assert_equal(copy_rows(features, rows), load_site(directory).training.features[rows])
+    np.testing.assert_equal(features[rows], load_site(directory).training.features[rows])
     (cache_directory / "features.cache").write_bytes(b"")
     with pytest.raises(DataError, match="truncated"):
-        copy_rows(replacement.training.features, rows)
+        replacement.training.features[rows]
 
 
 @pytest.mark.parametrize("size", [0, 5, 40, 1000, -1])
@@ -245,3 +228,22 @@ dataset = load_site_dataset(Path(), features=features, tasks=tasks, cache_direct
 print(dataset.training.row_count + dataset.validation.row_count, "polars" in sys.modules)
 """
     assert subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path, text=True) == "60 False\n"
+
+
+def test_corrupt_cache_is_rebuilt(tmp_path):
+    directory, cache_directory = write_site(tmp_path / "site", 30), tmp_path / "cache"
+    load_site(directory, cache_directory=cache_directory)
+    (path,) = cache_directory.iterdir()
+    content = path.read_bytes()
+    path.write_bytes(content[:800] + b"\x7f" * 200 + content[1000:])
+    assert_datasets_equal(load_site(directory, cache_directory=cache_directory), load_site(directory))
+
+
+def test_cache_size_follows_the_events(tmp_path):
+    features = [FeatureSpec(code=str(index)) for index in range(4096)]
+    events = [(index % 100, NOW, spec.code, None) for index, spec in enumerate(features)]
+    rows = [(subject, subtract_hours(-hours), True) for subject in range(100) for hours in range(400)]
+    directory = write_meds(tmp_path / "site", events, {"death": create_labels(rows)})
+    training = load_site(directory, features=features, cache_directory=tmp_path / "cache").training
+    assert training.select_rows(slice(1, None)).features[np.array([0, 5])].shape == (2, 4096, 14)
+    assert (tmp_path / "cache/features.cache").stat().st_size < 50 * len(events) + 20 * len(rows)

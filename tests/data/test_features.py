@@ -9,14 +9,16 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from mtfed.data.extraction import extract_features
+from mtfed.data.codes import CodeMatcher
+from mtfed.data.event_table import EventFeatures
+from mtfed.data.extraction import EventTableBuilder
 from mtfed.data.features import BIN_EDGE_HOURS, BIN_MASKS, BIN_VALUES, CHANNEL_COUNT, LAST, VALUE_LIMIT
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataError
 from tests.data.samples import (
     FEATURES,
     NOW,
     create_events,
+    create_labels,
     load_features,
     subtract_hours,
     write_meds,
@@ -39,7 +41,11 @@ ROWS = st.lists(st.tuples(st.integers(1, 4), TIMES), min_size=1, max_size=10, un
 
 def compute_features(events, rows, features=FEATURES):
     table = pl.DataFrame(rows, {"subject_id": pl.Int64, "prediction_time": pl.Datetime("us")}, orient="row")
-    return extract_features(create_events(events).lazy(), table, features)
+    with EventTableBuilder(features, len(events), None) as builder:
+        builder.add_events(
+            CodeMatcher(features).add_code_indexes(create_events(events)).drop_nulls("code_index")
+        )
+        return EventFeatures(builder.build_table(), *(column.to_numpy() for column in table))[:]
 
 
 def compute_expected_channels(events, subject_id, prediction_time, spec):
@@ -125,7 +131,17 @@ def test_letter_case_is_ignored_unless_the_schema_distinguishes_it():
     assert compute_features(events, [(1, NOW)], features)[0, :, LAST].tolist() == [1, 2, 3]
 
 
-def test_output_larger_than_memory_is_refused():
-    rows = pl.select(subject_id=pl.repeat(1, 10**7, dtype=pl.Int64), prediction_time=NOW)
-    with pytest.raises(DataError, match="10000000 prediction times with 4096 codes"):
-        extract_features(create_events([]).lazy(), rows, [FEATURES[0]] * 4096)
+def test_long_series_in_many_batches_and_temporary_files_match_their_definition(tmp_path, monkeypatch):
+    monkeypatch.setattr("mtfed.data.parquet.BATCH_ROW_COUNT", 300)
+    monkeypatch.setattr("mtfed.data.extraction.BUCKET_EVENT_COUNT", 200)
+    monkeypatch.setattr("mtfed.data.extraction.SPOOL_SIZE", 100)
+    monkeypatch.setattr("mtfed.data.event_table.RESIDENT_SIZE_LIMIT", 0)
+    generator = np.random.default_rng(0)
+    events = [
+        (index % 5, subtract_hours(hours), "HR", None if value < 65 else value)
+        for index, (hours, value) in enumerate(generator.integers([0, 60], [900, 100], (1000, 2)).tolist())
+    ]
+    rows = [(subject, subtract_hours(hours)) for subject in range(5) for hours in range(840, -40, -40)]
+    write_meds(tmp_path, events, {"death": create_labels([(*row, True) for row in rows])})
+    expected = [[compute_expected_channels(events, *row, spec) for spec in FEATURES] for row in rows]
+    np.testing.assert_allclose(load_features(tmp_path), expected, atol=1e-6)

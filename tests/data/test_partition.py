@@ -13,7 +13,7 @@ from mtfed.data.schema import read_features
 from mtfed.protocol.configuration import FederationConfiguration, read_toml
 from mtfed.protocol.errors import ConfigurationError, DataError
 from mtfed.simulation.scenario import Scenario
-from tests.data.samples import NOW, create_labels, write_meds
+from tests.data.samples import NOW, assert_rows_equal, create_labels, write_meds
 from tests.support.commands import invoke_successfully
 
 SUBJECTS = range(600)
@@ -31,7 +31,7 @@ def source(tmp_path):
         ),
         "cause": create_labels([(1, NOW, "x")], "categorical_value"),
     }
-    events = [(subject, NOW, "HR", subject) for subject in SUBJECTS]
+    events = [(subject, NOW, "HR", subject % 97) for subject in SUBJECTS]
     splits = {subject: ("held_out", "tuning", "train")[subject // 200] for subject in SUBJECTS}
     return write_meds(tmp_path / "source", events, labels, splits)
 
@@ -49,7 +49,7 @@ def test_sites_divide_the_subjects_and_keep_some_tasks(source, tmp_path):
     options = {"features": read_features(federation.features), "tasks": federation.tasks}
     original = load_dataset(source, **options)
     test_set = load_dataset(scenario.data.test_directory, **options)
-    np.testing.assert_equal(vars(test_set), vars(original.select_rows(slice(200))))
+    assert_rows_equal(test_set, original.select_rows(slice(200)))
     site_directories = list(scenario.data.sites_directory.iterdir())
     for directory in site_directories:
         dataset = load_dataset(directory, **options)

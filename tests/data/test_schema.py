@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from mtfed.data.inspection import inspect_events
-from mtfed.data.scaling import derive_features, estimate_scaling
+from mtfed.data.derivation import derive_features
+from mtfed.data.scaling import estimate_scaling
 from mtfed.data.schema import MAXIMUM_CODE_COUNT, read_features, write_features
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
@@ -35,6 +35,7 @@ def test_saved_forms_give_the_same_features(tmp_path, text):
         (b"A,1,0", "positive std"),
         (b"A,1,", "leave both empty"),
         (b"A,inf,1", "mean 'inf' is not a finite number"),
+        (b"A\x1b[2J,1,1", "has a control character"),
         (b",1,1", "the code is empty"),
         (b'A,"1,250",1', "ambiguous"),
         ("血糖,1,1".encode("gb18030"), "save it as UTF-8"),
@@ -52,7 +53,7 @@ def test_invalid_features_name_the_cause(tmp_path, content, message):
 
 
 def test_written_codes_stay_text_and_read_back(tmp_path):
-    codes = ["=1+1", "-A", "'=B", "'C", 'a,"b"\nc', "NA"]
+    codes = ["=1+1", "-A", "'=B", "'C", 'a,"b" c', "NA"]
     features = tuple(FeatureSpec(code=code, mean=-1.125, std=1e-7) for code in codes)
     write_features(tmp_path / "features.csv", features)
     assert read_features(tmp_path / "features.csv") == features
@@ -91,25 +92,3 @@ def test_schema_keeps_the_commonest_codes_and_ignores_held_out_subjects(tmp_path
         FeatureSpec(code="HR", mean=85, std=5),
         FeatureSpec(code="VENT"),
     )
-
-
-def test_inspection_names_each_deviating_code(tmp_path):
-    glucose = 140 + 40 * np.abs(NORMAL_VALUES)
-    cases = {
-        "matching": (glucose, 140, 54, None),
-        "millimoles": (glucose / 18, 140, 54, "wrong_unit"),
-        "micromoles": (88 + 20 * NORMAL_VALUES, 1.4, 1.3, "wrong_unit"),
-        "fahrenheit": (98.6 + NORMAL_VALUES, 37, 0.8, "wrong_unit"),
-        "typing_error": ([7.4, 7.3, 735], 7.4, 0.07, "impossible_values"),
-        "infinite": ([np.inf], 1, 1, "impossible_values"),
-        "sentinel": ([*(170 + NORMAL_VALUES), *[-1] * 2000], 170, 10, "impossible_values"),
-        "text_only": ([None], 1, 1, "missing_values"),
-        "absent": ([], 1, 1, "missing_code"),
-        "flag": ([None], None, None, None),
-    }
-    events = [(1, NOW, code, value) for code, (values, *_) in cases.items() for value in values]
-    features = [FeatureSpec(code=code, mean=mean, std=std) for code, (_, mean, std, _) in cases.items()]
-    findings = inspect_events(write_meds(tmp_path, events), features)
-    assert {finding.code: finding.kind for finding in findings} == {
-        code: case[3] for code, case in cases.items() if case[3]
-    }

@@ -156,12 +156,14 @@ async def test_check_names_each_failure_and_its_fix(start_federation):
     site = await federation.enroll(
         policy=Policy(minimum_subject_count=10_000, allowed_tasks=("sepsis", "Mortality"))
     )
-    write_dataset(site.read_configuration().data_directory, scale=1000)
     problems = await list_problems(site)
     assert all(result.fix for result in problems)
     details = " ".join(result.detail for result in problems)
-    assert "admit no task" in details and "task sepsis has" in details and "creatinine" in details
+    assert "admit no task" in details and "task sepsis has" in details
     assert "names Mortality" in details
+    write_dataset(site.read_configuration().data_directory, scale=1000)
+    (result,) = await list_problems(site)
+    assert result.status == "failed" and "creatinine" in result.detail
 
     await federation.admin.revoke("alpha")
     (result,) = await list_problems(site)

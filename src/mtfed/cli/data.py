@@ -16,6 +16,7 @@ from mtfed.cli.output import (
     show_progress,
 )
 from mtfed.data.schema import DEFAULT_CODE_COUNT, format_features, write_features
+from mtfed.storage.files import write_atomically
 
 app = typer.Typer(help="Create, convert and describe datasets.", no_args_is_help=True)
 
@@ -24,6 +25,17 @@ SiteCountOption = Annotated[int, typer.Option("--sites", "--site-count", help="T
 SeedOption = Annotated[int, typer.Option(min=0, max=10**12, help="The random seed.")]
 CodeCountOption = Annotated[
     int, typer.Option(help="Keep this many codes: those that the most subjects have.")
+]
+
+
+def _refuse_existing_file(path: Path | None) -> Path | None:
+    if path is not None and path.exists():
+        raise typer.BadParameter(f"{path} exists; choose a new file")
+    return path
+
+
+OutputFileOption = Annotated[
+    Path | None, typer.Option(help="The file to create, instead of printing.", callback=_refuse_existing_file)
 ]
 
 
@@ -101,19 +113,46 @@ def _print_next_step(output_directory: Path, site_count: int) -> None:
     print_line(f"  mtfed simulate {scenario} --output-directory run")
 
 
+@app.command("summarize")
+def summarize_data(directory: MedsArgument, output: OutputFileOption = None) -> None:
+    """Write a site's shareable summary for `data schema`: rounded counts and scalings of its common codes."""
+    from mtfed.data.summary import format_summary, summarize_site
+
+    summary = summarize_site(directory)
+    if output is None:
+        typer.echo(format_summary(summary), nl=False)
+    else:
+        write_atomically(output, format_summary(summary), mode=0o644)
+        print_line(f"Wrote {len(summary.codes)} codes to {output}. Review the file before you share it.")
+
+
 @app.command("schema")
 def derive_schema(
-    directory: MedsArgument,
-    output: Annotated[Path | None, typer.Option(help="The file to create, instead of printing.")] = None,
-    code_count: CodeCountOption = DEFAULT_CODE_COUNT,
+    sources: Annotated[
+        list[Path],
+        typer.Argument(help="Summaries from `data summarize`, or one MEDS directory that may be shared."),
+    ],
+    output: OutputFileOption = None,
+    code_count: Annotated[
+        int | None,
+        typer.Option(
+            help="Keep this many codes: those that the most subjects have. The default is 64 of those, and "
+            "up to 192 more from all families of codes, such as diagnoses and drugs."
+        ),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Derive features.csv from a public or reference dataset. Every site will see the result."""
-    from mtfed.data.scaling import derive_features
+    """Derive features.csv from sites' summaries or a reference dataset. Every site will see the result."""
+    from mtfed.data.derivation import combine_summaries, derive_features
+    from mtfed.data.summary import read_summary, summarize_site
 
-    if output is not None and output.exists():
-        raise typer.BadParameter(f"{output} exists; choose a new file", param_hint="--output")
-    features = derive_features(directory, code_count=code_count)
+    if len(sources) == 1 and not sources[0].is_file():
+        features = derive_features(sources[0], code_count=code_count)
+    else:
+        summaries = {
+            str(path): summarize_site(path) if path.is_dir() else read_summary(path) for path in sources
+        }
+        features = combine_summaries(summaries, code_count=code_count, report_warning=print_warning)
     if output is not None:
         write_features(output, features)
     if as_json:

@@ -6,13 +6,17 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from mtfed.data.event_table import EventFeatures
+
+Features = EventFeatures | NDArray[np.float32]
+"""`features[rows]` is [row_count, code_count, CHANNEL_COUNT], as described in `mtfed.data.features`."""
+
 
 @dataclass(frozen=True)
 class Dataset:
     """One row per distinct (subject_id, prediction_time)."""
 
-    features: NDArray[np.float32]
-    """[row_count, code_count, CHANNEL_COUNT], as described in `mtfed.data.features`."""
+    features: Features
     labels: Mapping[str, NDArray[np.float32]]
     """[row_count] per task, unscaled. NaN where a row has no label for the task."""
     subject_ids: NDArray[np.int64]
@@ -26,8 +30,9 @@ class Dataset:
         return {task: int(np.count_nonzero(~np.isnan(labels))) for task, labels in self.labels.items()}
 
     def select_rows(self, rows: slice | NDArray[np.integer] | NDArray[np.bool_]) -> "Dataset":
+        features = self.features
         return Dataset(
-            features=self.features[rows],
+            features=features.select_rows(rows) if isinstance(features, EventFeatures) else features[rows],
             labels={task: labels[rows] for task, labels in self.labels.items()},
             subject_ids=self.subject_ids[rows],
             prediction_times=self.prediction_times[rows],
@@ -40,10 +45,15 @@ class SiteDataset:
 
     training: Dataset
     validation: Dataset
+    warnings: tuple[str, ...] = ()
+    """Defects of the data that do not prevent training. They describe patients and must stay at the site."""
 
     @classmethod
-    def split_at(cls, dataset: Dataset, training_row_count: int) -> "SiteDataset":
+    def split_at(
+        cls, dataset: Dataset, training_row_count: int, warnings: tuple[str, ...] = ()
+    ) -> "SiteDataset":
         return cls(
             training=dataset.select_rows(slice(training_row_count)),
             validation=dataset.select_rows(slice(training_row_count, None)),
+            warnings=warnings,
         )

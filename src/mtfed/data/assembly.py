@@ -1,5 +1,6 @@
 """Choosing a dataset's rows from the labels and splits, and attaching their features."""
 
+import warnings
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -8,45 +9,58 @@ import polars as pl
 from numpy.typing import NDArray
 
 from mtfed.data.arrays import Dataset, SiteDataset
-from mtfed.data.directory import SPLITS_FILE, TRAIN_SPLIT, TUNING_SPLIT, list_parquet_files
-from mtfed.data.extraction import extract_features
-from mtfed.data.meds import ROW_KEY, TIME_TYPE, MedsReader, translate_errors
+from mtfed.data.codes import CodeMatcher
+from mtfed.data.directory import TRAIN_SPLIT, TUNING_SPLIT, list_parquet_files
+from mtfed.data.event_table import EventFeatures, EventTable
+from mtfed.data.extraction import EventTableBuilder
+from mtfed.data.inspection import inspect_profile
+from mtfed.data.mapping import read_directory_mapping
+from mtfed.data.meds import IS_REPEATED_ROW, ROW_KEY, ROW_SCHEMA, TIME_TYPE, MedsReader
+from mtfed.data.parquet import translate_errors
+from mtfed.data.profiling import EventProfiler, Profile
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataError
+from mtfed.protocol.errors import DataError, DataWarning
 
 VALIDATION_FRACTION = 0.1
 _LABEL_PREFIX = "label/"
 
 
 def assemble_site_dataset(
-    directory: Path, features: Sequence[FeatureSpec], task_types: Mapping[str, str]
+    directory: Path,
+    features: Sequence[FeatureSpec],
+    task_types: Mapping[str, str],
+    temporary_directory: Path | None,
 ) -> SiteDataset:
     reader = MedsReader(directory)
     splits = reader.read_splits()
-    labelled_rows = _read_labelled_rows(reader, task_types).join(splits, on="subject_id", how="left")
-    split = pl.col("split").fill_null(TRAIN_SPLIT)
-    rows = labelled_rows.filter(split.is_in([TRAIN_SPLIT, TUNING_SPLIT]))
+    rows = _read_labelled_rows(reader, task_types)
+    subjects = rows.select(pl.col("subject_id").unique()).join(splits, on="subject_id", how="left")
+    subjects = subjects.filter(pl.col("split").fill_null(TRAIN_SPLIT).is_in([TRAIN_SPLIT, TUNING_SPLIT]))
+    subject_ids = subjects["subject_id"]
     if TUNING_SPLIT in splits["split"]:
-        is_validation = rows["split"].eq_missing(TUNING_SPLIT)
+        validation_ids = subject_ids.filter(subjects["split"].eq_missing(TUNING_SPLIT))
     else:
-        is_validation = pl.Series(hash_subjects(rows["subject_id"].to_numpy()) < VALIDATION_FRACTION)
-    rows = rows.with_columns(is_validation=is_validation).sort("is_validation", *ROW_KEY)
-    training_rows = rows.filter(~pl.col("is_validation"))
-    if labelled_rows.height and splits.height and not training_rows.height:
+        validation_ids = subject_ids.filter(hash_subjects(subject_ids.to_numpy()) < VALIDATION_FRACTION)
+    if rows.height and splits.height and len(validation_ids) == len(subject_ids):
         names = ", ".join(splits["split"].unique().sort())
-        raise DataError(
-            f"no labelled subject is in split {TRAIN_SPLIT!r}; {directory / SPLITS_FILE} has {names}"
-        )
-    dataset = _attach_features(reader, rows, features, _list_labelled_tasks(training_rows))
-    return SiteDataset.split_at(dataset, training_rows.height)
+        raise DataError(f"no labelled subject is in split {TRAIN_SPLIT!r}; {directory} has {names}")
+    rows = rows.filter(_has_subject(subject_ids))
+    table, profile, messages = _extract_events(reader, rows, features, temporary_directory)
+    rows = rows.filter(~_has_subject(profile.absent_subject_ids))
+    is_validation = _has_subject(validation_ids)
+    training_rows = rows.filter(~is_validation)
+    rows = pl.concat([training_rows, rows.filter(is_validation)])
+    dataset = _create_dataset(table, rows, _list_labelled_tasks(training_rows))
+    return SiteDataset.split_at(dataset, training_rows.height, messages)
 
 
 def assemble_dataset(
     directory: Path, features: Sequence[FeatureSpec], task_types: Mapping[str, str], split: str | None
 ) -> Dataset:
     reader = MedsReader(directory)
-    rows = _select_split(reader, _read_labelled_rows(reader, task_types), split).sort(ROW_KEY)
-    return _attach_features(reader, rows, features, _list_labelled_tasks(rows))
+    return _load_scored_rows(
+        reader, _select_split(reader, _read_labelled_rows(reader, task_types), split), features
+    )
 
 
 def assemble_unlabelled_dataset(
@@ -54,16 +68,18 @@ def assemble_unlabelled_dataset(
 ) -> Dataset:
     reader = MedsReader(directory)
     if index_path is None:
+        tables = (
+            events.group_by("subject_id").agg(prediction_time=pl.col("time").max())
+            for events in reader.iterate_events()
+        )
         # The features of a subject with only static events do not depend on the prediction time.
-        last_time = pl.col("time").max().fill_null(pl.lit(0).cast(TIME_TYPE))
-        with translate_errors(directory):
-            rows = reader.scan_events().group_by("subject_id").agg(prediction_time=last_time).collect()
+        last_time = pl.col("prediction_time").max().fill_null(pl.lit(0).cast(TIME_TYPE))
+        rows = pl.concat([ROW_SCHEMA.to_frame(), *tables]).group_by("subject_id").agg(last_time)
     else:
         paths = list_parquet_files(index_path) or [index_path]
-        rows = reader.read_label_rows(paths).select(ROW_KEY).unique()
-    return _attach_features(
-        reader, _select_split(reader, rows.drop_nulls(), split).sort(ROW_KEY), features, []
-    )
+        rows = reader.read_label_rows(paths).select(ROW_KEY)
+    rows = rows.sort(ROW_KEY).filter(~IS_REPEATED_ROW)
+    return _load_scored_rows(reader, _select_split(reader, rows, split), features)
 
 
 def hash_subjects(subject_ids: NDArray[np.int64]) -> NDArray[np.float64]:
@@ -75,11 +91,20 @@ def hash_subjects(subject_ids: NDArray[np.int64]) -> NDArray[np.float64]:
 
 
 def _read_labelled_rows(reader: MedsReader, task_types: Mapping[str, str]) -> pl.DataFrame:
-    rows = pl.DataFrame(schema={"subject_id": pl.Int64, "prediction_time": TIME_TYPE})
+    """Return `ROW_KEY`, in sorted order, and one label column per task."""
+    rows = ROW_SCHEMA.to_frame()
     for task, task_type in task_types.items():
-        labels = reader.read_labels(task, task_type).rename({"label": _LABEL_PREFIX + task})
-        rows = rows.join(labels, on=ROW_KEY, how="full", coalesce=True)
+        column = _LABEL_PREFIX + task
+        labels = reader.read_labels(task, task_type).rename({"label": column})
+        # This full join needs no hash table: after the stable sort, a label follows the row with its key.
+        label = pl.when(IS_REPEATED_ROW.shift(-1)).then(pl.col(column).shift(-1)).otherwise(column)
+        rows = pl.concat([rows, labels], how="diagonal").sort(ROW_KEY, maintain_order=True)
+        rows = rows.with_columns(label).filter(~IS_REPEATED_ROW)
     return rows
+
+
+def _has_subject(subject_ids: pl.Series) -> pl.Expr:
+    return pl.col("subject_id").is_in(subject_ids.implode())
 
 
 def _list_labelled_tasks(rows: pl.DataFrame) -> list[str]:
@@ -95,22 +120,40 @@ def _select_split(reader: MedsReader, rows: pl.DataFrame, split: str | None) -> 
     if not subjects.height:
         names = ", ".join(splits["split"].unique().sort()) or "none"
         raise DataError(f"{reader.directory} has no split {split!r}; its splits are: {names}")
-    return rows.join(subjects, on="subject_id", how="semi")
+    return rows.filter(_has_subject(subjects["subject_id"]))
 
 
-def _attach_features(
-    reader: MedsReader, rows: pl.DataFrame, features: Sequence[FeatureSpec], tasks: Sequence[str]
-) -> Dataset:
-    with translate_errors(reader.directory):
-        channels = extract_features(reader.scan_events(), rows, features)
-    if rows.height and not channels.any():
-        raise DataError(
-            f"no row of {reader.directory} has an event with a code of the schema (such as "
-            f"{features[0].code!r}) at or before its prediction_time; check the codes, subject IDs and times"
-        )
+def _load_scored_rows(reader: MedsReader, rows: pl.DataFrame, features: Sequence[FeatureSpec]) -> Dataset:
+    table, _, messages = _extract_events(reader, rows, features, None)
+    for message in messages:
+        warnings.warn(message, DataWarning, stacklevel=4)
+    return _create_dataset(table, rows, _list_labelled_tasks(rows))
+
+
+def _extract_events(
+    reader: MedsReader, rows: pl.DataFrame, features: Sequence[FeatureSpec], temporary_directory: Path | None
+) -> tuple[EventTable, Profile, tuple[str, ...]]:
+    """Read the events once. Return those of the subjects in `rows`, their profile and its warnings."""
+    matcher = CodeMatcher(features)
+    profiler = EventProfiler(matcher, read_directory_mapping(reader.directory), rows)
+    subject_ids = rows["subject_id"].unique()
+    with (
+        translate_errors(reader.directory),
+        EventTableBuilder(features, reader.count_events(), temporary_directory) as builder,
+    ):
+        for batch in reader.iterate_events():
+            events = profiler.add_events(matcher.add_code_indexes(batch))
+            builder.add_events(events.filter(_has_subject(subject_ids)))
+        profile = profiler.build_profile()
+        messages = inspect_profile(profile, reader.directory)
+        return builder.build_table(profile.list_timed_code_indexes()), profile, messages
+
+
+def _create_dataset(table: EventTable, rows: pl.DataFrame, tasks: Sequence[str]) -> Dataset:
+    subject_ids, prediction_times = (rows[column].to_numpy(writable=True) for column in ROW_KEY)
     return Dataset(
-        features=channels,
+        features=EventFeatures(table, subject_ids, prediction_times),
         labels={task: rows[_LABEL_PREFIX + task].to_numpy(writable=True) for task in tasks},
-        subject_ids=rows["subject_id"].to_numpy(writable=True),
-        prediction_times=rows["prediction_time"].to_numpy(writable=True),
+        subject_ids=subject_ids,
+        prediction_times=prediction_times,
     )

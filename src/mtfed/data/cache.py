@@ -1,24 +1,25 @@
 """The feature cache: one file that is memory-mapped, so that a restart needs no extraction.
 
-Format: the header's length (8 bytes, little-endian), the header (MessagePack), zeros up to a multiple
-of 64 bytes, then subject IDs, prediction times, features and each task's labels, in native byte
-order. Each array has the training rows first.
+Format: the header's length (8 bytes, little-endian) and the header (MessagePack), then the arrays of
+`EventArrays`, the rows' subject IDs and prediction times, and each task's labels. Each array is in native
+byte order and starts at a multiple of 64 bytes. The training rows come first. The BLAKE3 hash of all
+that ends the file. A file of another format version is rebuilt from the data.
 """
 
-import math
 import mmap
-import os
-import weakref
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import Any, Literal
 
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from blake3 import blake3
+from numpy.typing import NDArray
 
 from mtfed.data.arrays import Dataset, SiteDataset
-from mtfed.data.features import CHANNEL_COUNT
-from mtfed.protocol.base import Count, Digest, Struct, decode, encode
-from mtfed.protocol.errors import DataError, FormatError
+from mtfed.data.channels import EventArrays
+from mtfed.data.event_table import BLOCK_SIZE, EventFeatures, EventTable
+from mtfed.protocol.base import Buffer, Count, Digest, Struct, decode, encode
+from mtfed.protocol.errors import FormatError
 from mtfed.storage.files import write_atomically
 
 _FILE_NAME = "features.cache"
@@ -27,103 +28,88 @@ _ALIGNMENT = 64
 
 
 class _Header(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     key: Digest
     tasks: tuple[str, ...]
-    code_count: Count
     training_row_count: Count
-    row_count: Count
-
-
-class _CacheMapping(mmap.mmap):
-    """A read-only mapping with a descriptor of the same file, which outlives the file's replacement."""
-
-    descriptor: int
-
-    def __new__(cls, path: Path) -> Self:
-        with path.open("rb") as file:
-            mapping = super().__new__(cls, file.fileno(), 0, access=mmap.ACCESS_READ)
-            mapping.descriptor = os.dup(file.fileno())
-        weakref.finalize(mapping, os.close, mapping.descriptor)
-        return mapping
+    warnings: tuple[str, ...]
+    arrays: tuple[tuple[str, Count], ...]
+    """Each array's NumPy type and length."""
 
 
 def write_cache(cache_directory: Path, key: Digest, dataset: SiteDataset) -> None:
+    """Store `dataset`, whose two parts must be rows of one loaded dataset."""
     parts = (dataset.training, dataset.validation)
-    tasks = tuple(dataset.training.labels)
+    assert isinstance(dataset.training.features, EventFeatures)
+    table = dataset.training.features.table
+    arrays: list[NDArray[Any]] = [
+        *table.arrays,
+        np.concatenate([part.subject_ids for part in parts]),
+        np.concatenate([part.prediction_times for part in parts]),
+        *(np.concatenate([part.labels[task] for part in parts]) for task in dataset.training.labels),
+    ]
     header = encode(
         _Header(
             key=key,
-            tasks=tasks,
-            code_count=dataset.training.features.shape[1],
+            tasks=tuple(dataset.training.labels),
             training_row_count=dataset.training.row_count,
-            row_count=sum(part.row_count for part in parts),
+            warnings=dataset.warnings,
+            arrays=tuple((array.dtype.str, len(array)) for array in arrays),
         )
     )
-    prefix = len(header).to_bytes(_LENGTH_SIZE, "little") + header
-    arrays: list[NDArray[Any]] = [
-        *(part.subject_ids for part in parts),
-        *(part.prediction_times for part in parts),
-        *(part.features for part in parts),
-        *(part.labels[task] for task in tasks for part in parts),
-    ]
-    cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    write_atomically(
-        cache_directory / _FILE_NAME,
-        [prefix + bytes(-len(prefix) % _ALIGNMENT), *(array.ravel().view(np.uint8).data for array in arrays)],
-    )
+
+    def iterate_content() -> Iterator[Buffer]:
+        prefix = len(header).to_bytes(_LENGTH_SIZE, "little") + header
+        yield prefix + bytes(-len(prefix) % _ALIGNMENT)
+        for array in arrays:
+            yield from table.iterate_bytes(array)
+            yield bytes(-array.nbytes % _ALIGNMENT)
+
+    write_atomically(cache_directory / _FILE_NAME, _append_checksum(iterate_content()))
 
 
 def read_cache(cache_directory: Path, key: Digest) -> SiteDataset | None:
-    """Map the features and copy the rest. Return None if the file is absent, short or has another `key`."""
+    """Map the events and copy the rows. Return None if the file is absent, corrupt or has another `key`."""
     try:
-        mapping = _CacheMapping(cache_directory / _FILE_NAME)
-        header_end = _LENGTH_SIZE + int.from_bytes(mapping[:_LENGTH_SIZE], "little")
-        header = decode(mapping[_LENGTH_SIZE:header_end], _Header)
-        if header.key != key:
-            return None
-        content = np.ndarray(len(mapping), np.uint8, buffer=mapping)
-        dataset = _map_arrays(header, content[header_end + -header_end % _ALIGNMENT :])
+        with (cache_directory / _FILE_NAME).open("rb") as file:
+            memory_map = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        offset = _LENGTH_SIZE + int.from_bytes(memory_map[:_LENGTH_SIZE], "little")
+        header = decode(memory_map[_LENGTH_SIZE:offset], _Header)
     except (FileNotFoundError, FormatError, ValueError):
         return None
-    mapping.madvise(mmap.MADV_DONTNEED)
-    return dataset
-
-
-def copy_rows(array: NDArray[Any], rows: NDArray[np.intp]) -> NDArray[Any]:
-    """Return `array[rows]`, for `rows` in `range(len(array))`.
-
-    A cache's rows are read from its file. Indexing the mapping would add the pages around each row to the
-    resident set, and soon the whole file. See journal/site-state.md.
-    """
-    owner: object = array
-    while isinstance(owner, np.ndarray):
-        owner = owner.base
-    if not (isinstance(owner, _CacheMapping) and array.flags.c_contiguous):
-        return array[rows]
-    start = array.ctypes.data - np.frombuffer(owner, np.uint8).ctypes.data
-    selection = np.empty((len(rows), *array.shape[1:]), array.dtype)
-    destination, size = selection.reshape(-1).view(np.uint8).data, array[:1].nbytes
-    for index, row in enumerate(rows.tolist()):
-        data = os.pread(owner.descriptor, size, start + row * size)  # Not every macOS build has `preadv`.
-        if len(data) != size:
-            raise DataError(f"{_FILE_NAME} was truncated while in use; restart the site to rebuild it")
-        destination[index * size : (index + 1) * size] = data
-    return selection
-
-
-def _map_arrays(header: _Header, content: NDArray[np.uint8]) -> SiteDataset:
-    def take_array(data_type: DTypeLike, *row_shape: int) -> NDArray[Any]:
-        nonlocal content
-        shape = (header.row_count, *row_shape)
-        size = math.prod(shape) * np.dtype(data_type).itemsize
-        array, content = content[:size], content[size:]
-        return array.view(data_type).reshape(shape)
-
+    if header.key != key or not _has_valid_checksum(memory_map):
+        return None
+    arrays: list[NDArray[Any]] = []
+    for data_type, length in header.arrays:
+        offset += -offset % _ALIGNMENT
+        arrays.append(np.ndarray(length, data_type, buffer=memory_map, offset=offset))
+        offset += arrays[-1].nbytes
+    event_array_count = len(EventArrays._fields)
+    table = EventTable(EventArrays(*arrays[:event_array_count]), (memory_map,))
+    subject_ids, prediction_times, *labels = (array.copy() for array in arrays[event_array_count:])
+    memory_map.madvise(mmap.MADV_DONTNEED)
     dataset = Dataset(
-        subject_ids=take_array(np.int64).copy(),
-        prediction_times=take_array("datetime64[us]").copy(),
-        features=take_array(np.float32, header.code_count, CHANNEL_COUNT),
-        labels={task: take_array(np.float32).copy() for task in header.tasks},
+        features=EventFeatures(table, subject_ids, prediction_times),
+        labels=dict(zip(header.tasks, labels, strict=True)),
+        subject_ids=subject_ids,
+        prediction_times=prediction_times,
     )
-    return SiteDataset.split_at(dataset, header.training_row_count)
+    return SiteDataset.split_at(dataset, header.training_row_count, header.warnings)
+
+
+def _append_checksum(blocks: Iterator[Buffer]) -> Iterator[Buffer]:
+    hasher = blake3()
+    for block in blocks:
+        hasher.update(block)
+        yield block
+    yield hasher.digest()
+
+
+def _has_valid_checksum(memory_map: mmap.mmap) -> bool:
+    """Verify the whole file, because the kernels do not check the offsets that it holds."""
+    hasher = blake3()
+    content = memoryview(memory_map)[: -blake3.digest_size]
+    for start in range(0, len(content), BLOCK_SIZE):
+        hasher.update(content[start : start + BLOCK_SIZE])
+        memory_map.madvise(mmap.MADV_DONTNEED)
+    return hasher.digest() == memory_map[len(content) :]

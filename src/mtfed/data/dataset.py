@@ -1,18 +1,25 @@
-"""Loading a MEDS directory as arrays. Polars and Numba are imported only when features are extracted."""
+"""Loading a MEDS directory as arrays. Polars is imported only when events are extracted.
 
-from collections.abc import Mapping, Sequence
+Each loader applies the directory's code mapping, and raises `DataMismatchError` for data that does not fit
+the schema.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
-from mtfed.data.arrays import Dataset, SiteDataset
+from mtfed.data.arrays import Dataset, Features, SiteDataset
 from mtfed.data.cache import read_cache, write_cache
 from mtfed.data.directory import compute_fingerprint, list_tasks, select_labelled_tasks
 from mtfed.data.features import FEATURE_FORMAT_VERSION
-from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.base import T, encode, hash_bytes
 from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import DataError
 from mtfed.protocol.learning import TaskSettings
+from mtfed.storage.files import translate_write_errors
 
 __all__ = [
     "Dataset",
+    "Features",
     "SiteDataset",
     "compute_fingerprint",
     "list_tasks",
@@ -20,6 +27,8 @@ __all__ = [
     "load_site_dataset",
     "load_unlabelled_dataset",
 ]
+
+_ATTEMPT_COUNT = 3
 
 
 def load_site_dataset(
@@ -31,15 +40,29 @@ def load_site_dataset(
 ) -> SiteDataset:
     """Load the training and validation rows for those of `tasks` that have training labels.
 
-    With `cache_directory`, which holds one dataset, the features are a read-only memory map.
+    With `cache_directory`, which holds one dataset, the events are a read-only memory map.
     """
+    return _load_consistently(
+        directory, lambda: _load_through_cache(directory, features, tasks, cache_directory)
+    )
+
+
+def _load_through_cache(
+    directory: Path,
+    features: Sequence[FeatureSpec],
+    tasks: Mapping[str, TaskSettings],
+    cache_directory: Path | None,
+) -> SiteDataset:
     task_types = _select_task_types(directory, tasks)
     key = hash_bytes(encode([FEATURE_FORMAT_VERSION, compute_fingerprint(directory), features, task_types]))
     if cache_directory and (cached := read_cache(cache_directory, key)):
         return cached
     from mtfed.data.assembly import assemble_site_dataset
 
-    dataset = assemble_site_dataset(directory, features, task_types)
+    if cache_directory is not None:
+        with translate_write_errors(cache_directory):
+            cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    dataset = assemble_site_dataset(directory, features, task_types, cache_directory)
     if cache_directory is None:
         return dataset
     write_cache(cache_directory, key, dataset)
@@ -56,7 +79,9 @@ def load_dataset(
     """Load the rows of `split`, or all rows, for those of `tasks` that have labels."""
     from mtfed.data.assembly import assemble_dataset
 
-    return assemble_dataset(directory, features, _select_task_types(directory, tasks), split)
+    return _load_consistently(
+        directory, lambda: assemble_dataset(directory, features, _select_task_types(directory, tasks), split)
+    )
 
 
 def load_unlabelled_dataset(
@@ -73,7 +98,24 @@ def load_unlabelled_dataset(
     """
     from mtfed.data.assembly import assemble_unlabelled_dataset
 
-    return assemble_unlabelled_dataset(directory, features, index_path, split)
+    return _load_consistently(
+        directory, lambda: assemble_unlabelled_dataset(directory, features, index_path, split)
+    )
+
+
+def _load_consistently(directory: Path, load_data: Callable[[], T]) -> T:
+    """Repeat `load_data` if a file of `directory` changes meanwhile, so that no result mixes two states."""
+    for _ in range(_ATTEMPT_COUNT):
+        fingerprint = compute_fingerprint(directory)
+        try:
+            result = load_data()
+        except DataError:
+            if compute_fingerprint(directory) == fingerprint:
+                raise
+        else:
+            if compute_fingerprint(directory) == fingerprint:
+                return result
+    raise DataError(f"the files in {directory} changed during each of {_ATTEMPT_COUNT} attempts to read them")
 
 
 def _select_task_types(directory: Path, tasks: Mapping[str, TaskSettings]) -> dict[str, str]:

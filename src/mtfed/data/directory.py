@@ -21,6 +21,12 @@ TRAIN_SPLIT = "train"
 TUNING_SPLIT = "tuning"
 HELD_OUT_SPLIT = "held_out"
 
+_SPLIT_DIRECTORY_NAMES = {
+    HELD_OUT_SPLIT: {HELD_OUT_SPLIT, "held-out", "heldout", "holdout", "test"},
+    TUNING_SPLIT: {TUNING_SPLIT, "validation", "valid", "val"},
+    TRAIN_SPLIT: {TRAIN_SPLIT, "training"},
+}
+
 
 def list_parquet_files(directory: Path) -> list[Path]:
     """List the Parquet files under `directory`, except hidden ones such as macOS's `._0.parquet`."""
@@ -58,6 +64,20 @@ def list_label_files(directory: Path, task: str) -> list[Path]:
             default=path,
         )
     return list_parquet_files(path)
+
+
+def list_split_files(directory: Path) -> list[tuple[str, Path]]:
+    """List the event and label files in a directory that is named after a split, held-out files first."""
+    paths = list_event_files(directory)
+    parents = {path: path.relative_to(directory).parts[1:-1] for path in paths}
+    for path in list_parquet_files(directory / LABELS_DIRECTORY):
+        parents[path] = path.relative_to(directory).parts[2:-1]
+    return [
+        (split, path)
+        for split, names in _SPLIT_DIRECTORY_NAMES.items()
+        for path, parts in parents.items()
+        if not names.isdisjoint(map(str.lower, parts))
+    ]
 
 
 def list_tasks(directory: Path) -> list[str]:

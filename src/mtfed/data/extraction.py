@@ -1,156 +1,156 @@
-"""Feature extraction: one sweep over the events of each subject and code.
+"""Building an `EventTable` from events in any order, with an external sort.
 
-Apart from the sort, time and memory are linear in the event count plus the output size, however
-many prediction times a subject has.
+Events are distributed to buckets by subject, and the buckets are sorted one at a time. Memory therefore
+does not grow with the event count. The temporary files have no name, so a crash leaves no patient data.
 """
 
+import contextlib
 import math
+import mmap
+import tempfile
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import polars as pl
-import psutil
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
-from mtfed.data.codes import match_codes
-from mtfed.data.features import (
-    AGE_MEAN_YEARS,
-    AGE_STD_YEARS,
-    BIN_COUNT,
-    BIN_EDGE_HOURS,
-    BIRTH_CODE,
-    CHANNEL_COUNT,
-    LAST,
-    LOG_COUNT,
-    MAXIMUM,
-    MEAN,
-    MINIMUM,
-    RECENCY,
-    SUMMARY_CHANNEL_COUNT,
-    VALUE_LIMIT,
-)
-from mtfed.protocol.compilation import compile_kernel
+from mtfed.data.channels import STATIC_TIME, EventArrays, compute_checkpoints
+from mtfed.data.event_table import EventTable
+from mtfed.data.features import BIRTH_CODE
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataError
+from mtfed.storage.files import translate_write_errors
 
-_MICROSECONDS_PER_HOUR = 3_600_000_000
-_MICROSECONDS_PER_YEAR = 8766 * _MICROSECONDS_PER_HOUR
-_STATIC_TIME = np.iinfo(np.int64).min
-_BIN_END_AGES = tuple(hours * _MICROSECONDS_PER_HOUR for hours in (*BIN_EDGE_HOURS, 0))
+BUCKET_EVENT_COUNT = 2_000_000
+SPOOL_SIZE = 2**25
+"""An array of more bytes than this moves from memory to a temporary file."""
+
+_EVENT_TYPES = {
+    "subject_id": np.int64,
+    "code_index": np.uint16,
+    "time": np.int64,
+    "numeric_value": np.float32,
+}
+_EVENT_RECORD = np.dtype(list(_EVENT_TYPES.items()))
 
 
-def extract_features(
-    events: pl.LazyFrame, rows: pl.DataFrame, features: Sequence[FeatureSpec]
-) -> NDArray[np.float32]:
-    """Compute the channels for `rows`, in which each subject is contiguous and sorted by prediction time."""
-    code_count = len(features)
-    output_size, memory_size = rows.height * code_count * CHANNEL_COUNT * 4, psutil.virtual_memory().total
-    if output_size > memory_size:
-        raise DataError(
-            f"{rows.height} prediction times with {code_count} codes need {output_size / 1e9:.1f} GB of "
-            f"features, but this machine has {memory_size / 1e9:.1f} GB; use fewer prediction times"
+class _SpooledArray(contextlib.AbstractContextManager["_SpooledArray"]):
+    """An array that is appended to, and then read."""
+
+    def __init__(self, data_type: DTypeLike, directory: Path | None) -> None:
+        self.length = 0
+        self._data_type, self._directory = np.dtype(data_type), directory
+        path = str(directory) if directory else None
+        self._file = tempfile.SpooledTemporaryFile(SPOOL_SIZE, dir=path)  # noqa: SIM115
+
+    def __exit__(self, *_: object) -> None:
+        with contextlib.suppress(OSError):  # After a failed write, closing repeats the error.
+            self._file.close()
+
+    def append_items(self, items: NDArray[Any]) -> range:
+        """Return the indexes of the appended `items`."""
+        with translate_write_errors(self._directory or Path("$TMPDIR")):
+            self._file.write(items.astype(self._data_type, copy=False).tobytes())
+            self._file.flush()
+        self.length += len(items)
+        return range(self.length - len(items), self.length)
+
+    def read_items(self, indexes: range) -> NDArray[Any]:
+        self._file.seek(indexes.start * self._data_type.itemsize)
+        return np.frombuffer(self._file.read(len(indexes) * self._data_type.itemsize), self._data_type)
+
+    def load_array(self) -> NDArray[Any]:
+        """Return all items. The `base` of a large result is a memory map."""
+        if self.length * self._data_type.itemsize <= SPOOL_SIZE:
+            return self.read_items(range(self.length))
+        memory_map = mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_READ)
+        return np.ndarray(self.length, self._data_type, buffer=memory_map)
+
+
+class EventTableBuilder(contextlib.ExitStack):
+    """Collects up to `event_count` events. The table remains valid after the builder is closed."""
+
+    def __init__(
+        self, features: Sequence[FeatureSpec], event_count: int, temporary_directory: Path | None
+    ) -> None:
+        super().__init__()
+
+        def create_array(data_type: DTypeLike) -> _SpooledArray:
+            return self.enter_context(_SpooledArray(data_type, temporary_directory))
+
+        self._is_birth = np.array([spec.code == BIRTH_CODE for spec in features], np.bool_)
+        self._means = np.array([spec.mean for spec in features], np.float64)
+        self._stds = np.array([spec.std for spec in features], np.float64)
+        self._buckets: list[list[range]] = [[] for _ in range(event_count // BUCKET_EVENT_COUNT + 1)]
+        self._unsorted_events = create_array(_EVENT_RECORD)
+        self._subject_ids, self._series_offsets = create_array(np.int64), create_array(np.int64)
+        self._code_indexes, self._event_offsets = create_array(np.uint16), create_array(np.int64)
+        self._times, self._values = create_array(np.int64), create_array(np.float32)
+        self._checkpoints = create_array(np.float64)
+
+    def add_events(self, events: pl.DataFrame) -> None:
+        """Add `events`, which have `subject_id`, `code_index`, `time` and `numeric_value`."""
+        table = events.select(
+            "subject_id",
+            "code_index",
+            pl.col("time").cast(pl.Int64).fill_null(STATIC_TIME),
+            pl.col("numeric_value").fill_null(math.nan),
+            bucket=pl.col("subject_id").hash() % len(self._buckets),
         )
-    subjects = rows["subject_id"].rle().struct.unnest()
-    subject_indexes = subjects.lazy().select(subject_id="value").with_row_index("subject_index")
-    table = (
-        events.join(match_codes(events, features).lazy(), on="code")
-        .join(subject_indexes, on="subject_id")
-        .select(
-            series=pl.col("subject_index").cast(pl.Int64) * code_count + pl.col("code_index"),
-            time=pl.col("time").cast(pl.Int64).fill_null(_STATIC_TIME),
-            value=pl.col("numeric_value").fill_null(math.nan),
-        )
-        .collect(engine="streaming")
+        for (bucket,), part in table.partition_by("bucket", as_dict=True, include_key=False).items():
+            self._buckets[bucket].append(self._unsorted_events.append_items(part.to_numpy(structured=True)))
+
+    def build_table(self, timed_code_indexes: Sequence[int] = ()) -> EventTable:
+        """Sort the events. Events of `timed_code_indexes` are dropped if they have no time."""
         # Sorting by value too makes repeats adjacent and the result independent of the row order.
-        .sort("series", "time", "value")
-    )
-    output = np.zeros((rows.height, code_count, CHANNEL_COUNT), np.float32)
-    _fill_channels(
-        (_to_array(table["series"]), _to_array(table["time"]), _to_array(table["value"])),
-        np.concatenate([[0], np.cumsum(subjects["len"].to_numpy(), dtype=np.int64)]),
-        _to_array(rows["prediction_time"].cast(pl.Int64)),
-        np.array([(spec.mean, spec.std) for spec in features], np.float64),
-        next((index for index, spec in enumerate(features) if spec.code == BIRTH_CODE), -1),
-        output,
-    )
-    return output
+        is_repeat = pl.all_horizontal(pl.all().eq_missing(pl.all().shift()))
+        lacks_time = pl.col("code_index").is_in(timed_code_indexes) & (pl.col("time") == STATIC_TIME)
+        for ranges in filter(None, self._buckets):
+            records = np.concatenate([self._unsorted_events.read_items(indexes) for indexes in ranges])
+            events = pl.DataFrame({name: records[name].copy() for name in _EVENT_TYPES})
+            self._append_series(events.sort(events.columns).filter(~is_repeat & ~lacks_time))
+        self._series_offsets.append_items(np.array([self._code_indexes.length]))
+        self._event_offsets.append_items(np.array([self._times.length]))
+        subject_ids, series_offsets = self._subject_ids.load_array(), self._series_offsets.load_array()
+        order = np.argsort(subject_ids)
+        arrays = EventArrays(
+            subject_ids=subject_ids[order],
+            series_starts=series_offsets[order],
+            series_stops=series_offsets[order + 1],
+            code_indexes=self._code_indexes.load_array(),
+            event_offsets=self._event_offsets.load_array(),
+            times=self._times.load_array(),
+            values=self._values.load_array(),
+            checkpoints=self._checkpoints.load_array(),
+            means=self._means,
+            stds=self._stds,
+            is_birth=self._is_birth,
+        )
+        for array in arrays:
+            array.flags.writeable = False  # Numba compiles once for each combination of these flags.
+        buffers: list[object] = [array.base for array in arrays]
+        return EventTable(arrays, tuple(buffer for buffer in buffers if isinstance(buffer, mmap.mmap)))
+
+    def _append_series(self, events: pl.DataFrame) -> None:
+        subject_ids, code_indexes, times, values = (column.to_numpy() for column in events)
+        is_subject_start = _mark_changes(subject_ids)
+        is_series_start = is_subject_start | _mark_changes(code_indexes)
+        standardized_values = (values - self._means[code_indexes]) / self._stds[code_indexes]
+        series_offset, event_offset = self._code_indexes.length, self._times.length
+        self._subject_ids.append_items(subject_ids[is_subject_start])
+        self._series_offsets.append_items(series_offset + np.flatnonzero(is_subject_start[is_series_start]))
+        self._code_indexes.append_items(code_indexes[is_series_start])
+        self._event_offsets.append_items(event_offset + np.flatnonzero(is_series_start))
+        self._times.append_items(times)
+        self._values.append_items(values)
+        self._checkpoints.append_items(
+            compute_checkpoints(standardized_values, is_series_start, event_offset)
+        )
 
 
-def _to_array(series: pl.Series) -> NDArray[Any]:
-    """Return a read-only array in every case, so that the kernel is compiled for one signature."""
-    array = series.to_numpy()
-    array.flags.writeable = False
-    return array
-
-
-@compile_kernel
-def _fill_channels(
-    events: tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.float32]],
-    row_offsets: NDArray[np.int64],
-    row_times: NDArray[np.int64],
-    scaling: NDArray[np.float64],
-    birth_index: int,
-    output: NDArray[np.float32],
-) -> None:
-    series, times, values = events
-    code_count = output.shape[1]
-    # Cursor b stands at the end of bin b. Its totals cover all events before it, so a bin's
-    # totals are the difference of two cursors, and the last cursor yields the summary channels.
-    cursors = np.empty(BIN_COUNT, np.int64)
-    event_counts = np.empty(BIN_COUNT + 1)
-    value_counts = np.empty(BIN_COUNT + 1)
-    value_sums = np.empty(BIN_COUNT + 1)
-    start = 0
-    while start < len(series):
-        stop = start + 1
-        while stop < len(series) and series[stop] == series[start]:
-            stop += 1
-        subject_index, code_index = series[start] // code_count, series[start] % code_count
-        mean, std = scaling[code_index, 0], scaling[code_index, 1]
-        cursors[:] = start
-        event_counts[:] = value_counts[:] = value_sums[:] = 0.0
-        last, minimum, maximum = 0.0, VALUE_LIMIT, -VALUE_LIMIT
-        for row in range(row_offsets[subject_index], row_offsets[subject_index + 1]):
-            channels = output[row, code_index]
-            for bin_index in range(BIN_COUNT):
-                end_time = row_times[row] - _BIN_END_AGES[bin_index]
-                while cursors[bin_index] < stop and times[cursors[bin_index]] <= end_time:
-                    index = cursors[bin_index]
-                    cursors[bin_index] += 1
-                    if index > start and _is_repeat(times, values, index):
-                        continue
-                    event_counts[bin_index + 1] += 1
-                    value = (values[index] - mean) / std
-                    if math.isnan(value):
-                        continue
-                    value = min(max(value, -VALUE_LIMIT), VALUE_LIMIT)
-                    value_counts[bin_index + 1] += 1
-                    value_sums[bin_index + 1] += value
-                    if bin_index == BIN_COUNT - 1:
-                        last, minimum, maximum = value, min(minimum, value), max(maximum, value)
-                if event_counts[bin_index + 1] > event_counts[bin_index]:
-                    channels[SUMMARY_CHANNEL_COUNT + BIN_COUNT + bin_index] = 1.0
-                value_count = value_counts[bin_index + 1] - value_counts[bin_index]
-                if value_count > 0:
-                    value_sum = value_sums[bin_index + 1] - value_sums[bin_index]
-                    channels[SUMMARY_CHANNEL_COUNT + bin_index] = value_sum / value_count
-            if event_counts[-1] > 0:
-                last_time = times[cursors[-1] - 1]
-                age = 0 if last_time == _STATIC_TIME else row_times[row] - last_time
-                channels[LOG_COUNT] = math.log1p(event_counts[-1]) / 2
-                channels[RECENCY] = 1 / (1 + math.log1p(age / _MICROSECONDS_PER_HOUR) / 4)
-                if code_index == birth_index and last_time != _STATIC_TIME:
-                    years = age / _MICROSECONDS_PER_YEAR
-                    channels[: MEAN + 1] = min((years - AGE_MEAN_YEARS) / AGE_STD_YEARS, VALUE_LIMIT)
-            if value_counts[-1] > 0:
-                channels[LAST], channels[MINIMUM], channels[MAXIMUM] = last, minimum, maximum
-                channels[MEAN] = value_sums[-1] / value_counts[-1]
-        start = stop
-
-
-@compile_kernel
-def _is_repeat(times: NDArray[np.int64], values: NDArray[np.float32], index: int) -> bool:
-    value, previous = values[index], values[index - 1]
-    is_same_value = value == previous or (math.isnan(value) and math.isnan(previous))
-    return bool(times[index] == times[index - 1] and is_same_value)
+def _mark_changes(items: NDArray[np.integer]) -> NDArray[np.bool_]:
+    """Mark the first item, and each item that differs from its predecessor."""
+    is_change = np.ones(len(items), np.bool_)
+    is_change[1:] = items[1:] != items[:-1]
+    return is_change

@@ -6,7 +6,7 @@ from pathlib import Path
 import polars as pl
 
 from mtfed.data.directory import IDENTIFIERS_FILE
-from mtfed.data.meds import scan_file, translate_errors
+from mtfed.data.parquet import read_table
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.errors import DataError
 
@@ -31,8 +31,7 @@ def read_original_identifiers(directory: Path) -> pl.DataFrame | None:
     path = directory / IDENTIFIERS_FILE
     if not path.exists():
         return None
-    with translate_errors(path):
-        return scan_file(path, IDENTIFIER_COLUMNS).select(IDENTIFIER_COLUMNS).collect()
+    return read_table(path, pl.Schema(zip(IDENTIFIER_COLUMNS, (pl.Int64, pl.String), strict=True)))
 
 
 def check_identifiers(subjects: pl.DataFrame, ids_with_events: pl.Series) -> pl.DataFrame:

@@ -1,80 +1,208 @@
-"""Comparing a site's events with the schema. The findings describe patient data and must stay at the site."""
+"""Deciding whether a dataset fits the schema. The messages describe patients and must stay at the site."""
 
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
 
-import numpy as np
 import polars as pl
-from numpy.typing import NDArray
 
-from mtfed.data.codes import match_codes
-from mtfed.data.features import VALUE_LIMIT
-from mtfed.data.meds import MedsReader, translate_errors
-from mtfed.data.scaling import estimate_scaling, remove_sentinels
-from mtfed.protocol.definition import FeatureSpec
+from mtfed.data.directory import MAPPING_FILE
+from mtfed.data.parquet import BATCH_ROW_COUNT
+from mtfed.data.profiling import DEFECT_FRACTION_LIMIT, Profile
+from mtfed.data.units import has_other_unit
+from mtfed.protocol.errors import DataMismatchError, MismatchReason
 
-_MINIMUM_VALUE_COUNT = 10
-_SHIFT_LIMIT = 3.0
-_SCALE_RATIO_LIMIT = 5.0
-_EXTREME_DISTANCE = 20.0
+_ABSENT_FRACTION_LIMIT = 0.1
+_EMPTY_FRACTION_LIMIT = 0.5
+_MINIMUM_DEFECT_COUNT = 3
+"""Fewer subjects than this do not show that a defect is systematic."""
+_DENSE_EVENT_COUNT = 10
+_COHORT_SUBJECT_COUNT = 20
+"""Fewer subjects than this may lack most codes by chance."""
+_SUFFICIENT_CODE_COUNT = 10
+_EXTREME_DISTANCE = 30.0
+_LISTED_COUNT = 8
+_VERIFICATION_ADVICE = f"If a code's data is correct as it is, mark it as verified in {MAPPING_FILE}."
 
 
 @dataclass(frozen=True)
-class Finding:
-    code: str
-    kind: Literal["missing_code", "missing_values", "wrong_unit", "impossible_values"]
+class _Finding:
     message: str
-    """The observation and its fix. It does not repeat `code`."""
+    reason: MismatchReason | None = None
+    """None makes the finding a warning."""
 
 
-def inspect_events(directory: Path, features: Sequence[FeatureSpec]) -> list[Finding]:
-    """List the schema's codes that are absent, seem to have another unit, or have impossible values."""
-    events = MedsReader(directory).scan_events()
-    with translate_errors(directory):
-        groups = (
-            events.join(match_codes(events, features).lazy(), on="code")
-            .group_by("code_index")
-            .agg(pl.col("numeric_value").drop_nulls().drop_nans())
-            .collect()
-        )
-    values = dict(zip(*groups, strict=True))
-    findings = []
-    for index, spec in enumerate(features):
-        if index not in values:
-            message = "no event has this code; if the site records it, map the local code to this name"
-            findings.append(Finding(spec.code, "missing_code", message))
-        elif spec.mean is not None and spec.std is not None:
-            findings += _inspect_values(spec.code, values[index].to_numpy(), spec.mean, spec.std)
-    return findings
+def inspect_profile(profile: Profile, directory: Path) -> tuple[str, ...]:
+    """Return the warnings, or raise `DataMismatchError` with every reason not to use the data."""
+    if not profile.rows.height:
+        return ()
+    findings = [
+        *_inspect_subjects(profile),
+        *_inspect_codes(profile),
+        *_inspect_times(profile),
+        *_inspect_values(profile),
+        *_inspect_rows(profile),
+    ]
+    if reasons := [finding.reason for finding in findings if finding.reason]:
+        sentences = [f"{finding.message}." for finding in findings if finding.reason]
+        if set(reasons) != {"missing_events"}:
+            sentences.append(_VERIFICATION_ADVICE)
+        raise DataMismatchError(reasons[0], f"{directory} does not fit the schema: {' '.join(sentences)}")
+    return tuple(finding.message for finding in findings)
 
 
-def _inspect_values(code: str, values: NDArray[np.float32], mean: float, std: float) -> Iterator[Finding]:
-    if not len(values):
-        yield Finding(code, "missing_values", "no event has a numeric_value, but the schema expects one")
-        return
-    schema = f"the schema has mean {mean:g} and std {std:g}"
-    finite_values = values[np.isfinite(values)]
-    if len(finite_values) >= _MINIMUM_VALUE_COUNT:
-        site_mean, site_std = estimate_scaling(finite_values)
-        # A smaller unit can stay within a few std of the mean, but it scales the mean and the std alike.
-        has_smaller_std = _SCALE_RATIO_LIMIT * site_std < std
-        is_scaled_down = has_smaller_std and _SCALE_RATIO_LIMIT * abs(site_mean) < abs(mean)
-        if is_scaled_down or abs(site_mean - mean) > _SHIFT_LIMIT * std:
-            message = (
-                f"the values have mean {site_mean:.4g} and std {site_std:.4g}, but {schema}; check the unit"
+def _inspect_subjects(profile: Profile) -> Iterator[_Finding]:
+    """Find the subjects whose events are missing, as after an incomplete copy."""
+    subjects = profile.rows.group_by("subject_id").len().join(profile.subjects, on="subject_id", how="left")
+    timed_count = pl.col("timed_count")
+    absent = subjects.filter(timed_count.is_null())
+    limit = max(_ABSENT_FRACTION_LIMIT * subjects.height, _MINIMUM_DEFECT_COUNT)
+    advice = "complete the event files, or correct the subject IDs"
+    if absent.height:
+        message = f"{absent['len'].sum()} of {profile.rows.height} rows have no event in data/"
+        if absent.height >= limit:
+            yield _Finding(f"{message}; {advice}", "missing_events")
+        else:
+            yield _Finding(
+                f"{message}; they are not trained on, and their predictions are uninformed; {advice}"
             )
-            yield Finding(code, "wrong_unit", message)
-            return
-    is_impossible = np.abs(values.astype(np.float64) - mean) > _EXTREME_DISTANCE * std
-    if len(finite_values):
-        sentinels = np.setdiff1d(finite_values, remove_sentinels(finite_values))
-        is_impossible |= np.isin(values, sentinels[np.abs(sentinels - mean) > 2 * std])
-    if len(impossible := values[is_impossible]):
+    # The static events may have a shard of their own. Subjects with only those are then not the lower
+    # end of a distribution of event counts, but a group apart from it.
+    static = subjects.filter(timed_count == 0)
+    low_count = subjects.filter(timed_count > 0)["timed_count"].quantile(0.1) or 0
+    if static.height >= limit and low_count >= _DENSE_EVENT_COUNT:
         message = (
-            f"{len(impossible)} of {len(values)} values, from {impossible.min():g} to {impossible.max():g}, "
-            f"are implausible ({schema}); they are clipped to {VALUE_LIMIT:g} std; "
-            "remove any that stand for a missing value"
+            f"{static['len'].sum()} of {profile.rows.height} rows have no event with a time, although "
+            f"most other subjects have at least {low_count:g}"
         )
-        yield Finding(code, "impossible_values", message)
+        yield _Finding(f"{message}; {advice}", "missing_events")
+
+
+def _inspect_rows(profile: Profile) -> Iterator[_Finding]:
+    """Find the rows whose subjects' events all follow the prediction time, or have other codes."""
+    is_early = pl.col("prediction_time") < pl.col("minimum_time")
+    is_empty = is_early.fill_null(True) & (pl.col("static_count").fill_null(0) == 0)
+    counts = pl.concat(
+        rows.join(profile.subjects, on="subject_id", how="left").select(
+            early=is_early.sum(), empty=is_empty.sum()
+        )
+        for rows in profile.rows.iter_slices(BATCH_ROW_COUNT)
+    )
+    early_count, empty_count = counts.sum().row(0)
+    row_count, advice = profile.rows.height, "check the codes, subject IDs and times"
+    suffix = f"with a code of the schema at or before their prediction_time; {advice}"
+    if empty_count > _EMPTY_FRACTION_LIMIT * row_count:
+        yield _Finding(f"{empty_count} of {row_count} rows have no event {suffix}", "missing_events")
+    elif early_count > _EMPTY_FRACTION_LIMIT * row_count:
+        # A prediction at admission has only static events, so this is not an error.
+        yield _Finding(f"{early_count} of {row_count} rows have only static events {suffix}")
+
+
+def _inspect_codes(profile: Profile) -> Iterator[_Finding]:
+    """Find a vocabulary that differs from the schema's. A site may lack rare codes, and have others."""
+    if profile.unknown_mapped_codes:
+        yield _Finding(
+            f"{MAPPING_FILE} maps to {_list_codes(profile.unknown_mapped_codes)}, which the schema lacks"
+        )
+    present_indexes = set(profile.series["code_index"].unique()) | profile.verified_indexes
+    is_cohort = profile.subjects.height >= _COHORT_SUBJECT_COUNT
+    for has_value in (True, False):
+        indexes = [
+            index for index, spec in enumerate(profile.features) if (spec.mean is not None) == has_value
+        ]
+        absent = [profile.features[index].code for index in indexes if index not in present_indexes]
+        if not absent:
+            continue
+        present_count, absent_fraction = len(indexes) - len(absent), len(absent) / len(indexes)
+        is_mostly_absent = absent_fraction > 0.8 and present_count < _SUFFICIENT_CODE_COUNT
+        if has_value:
+            unmatched = profile.unmatched_value_counts
+            unmatched_fraction = unmatched.total() / (unmatched.total() + profile.matched_value_count or 1)
+            renamed_fraction = min(absent_fraction, unmatched_fraction)
+            is_refused = (
+                (is_mostly_absent or renamed_fraction >= 0.4)
+                if is_cohort
+                else renamed_fraction > 0.8 and is_mostly_absent
+            )
+            is_suspect = is_cohort and (
+                renamed_fraction >= 0.2 or min(absent_fraction, len(unmatched) / len(indexes)) >= 0.4
+            )
+        else:
+            unmatched = Counter(
+                {
+                    code: count
+                    for code, count in profile.unmatched_event_counts.items()
+                    if code not in profile.unmatched_value_counts
+                }
+            )
+            is_suspect = (
+                is_cohort and is_mostly_absent and min(len(absent), len(unmatched)) >= _SUFFICIENT_CODE_COUNT
+            )
+            is_refused = is_suspect
+        if is_refused or is_suspect:
+            message = (
+                f"{len(absent)} of the schema's {len(indexes)} codes {'with' if has_value else 'without'} "
+                f"a value have no event: {_list_codes(absent)}"
+            )
+            if unmatched:
+                codes = _list_codes(sorted(unmatched, key=lambda code: (-unmatched[code], code)))
+                message += f"; map local codes such as {codes} in {MAPPING_FILE}"
+            yield _Finding(message, "unmapped_codes" if is_refused else None)
+
+
+def _inspect_times(profile: Profile) -> Iterator[_Finding]:
+    """Find results that would count as known before they were measured."""
+    consequence = "so later results would count as known at every prediction time; add their times"
+    defects = profile.count_subjects().filter(pl.col("untimed") + pl.col("placeholder") > 0)
+    for counts in defects.iter_rows(named=True):
+        code, total = profile.features[counts["code_index"]].code, counts["total"]
+        limit, untimed_count = DEFECT_FRACTION_LIMIT * total, counts["untimed"]
+        subjects = f"of {total} sampled subjects"
+        if count := counts["placeholder"]:
+            message = (
+                f"code {code!r} has the placeholder date {counts['placeholder_date']} in {count} {subjects}"
+            )
+            if count >= limit:
+                yield _Finding(f"{message}, {consequence}", "implausible_time")
+            else:
+                yield _Finding(f"{message}; those events are ignored")
+        message = (
+            f"code {code!r} usually has a time, but has a result without one in {untimed_count} {subjects}"
+        )
+        if counts["repeated"] >= limit:
+            message = f"code {code!r} has different results without a time in {counts['repeated']} {subjects}"
+            yield _Finding(f"{message}, {consequence}", "implausible_time")
+        elif 0 < untimed_count < limit:
+            yield _Finding(f"{message}; those results are ignored")
+        elif _MINIMUM_DEFECT_COUNT <= untimed_count < counts["timed"] / 2:
+            yield _Finding(f"{message}, {consequence}", "implausible_time")
+
+
+def _inspect_values(profile: Profile) -> Iterator[_Finding]:
+    sample = profile.series.filter(
+        pl.col("value_count") > 0, ~pl.col("code_index").is_in(profile.verified_indexes)
+    )
+    key = ("code_index", "unit")
+    for (index, unit), series in sample.sort(key).group_by(key, maintain_order=True):
+        spec = profile.features[index]
+        assert spec.mean is not None and spec.std is not None
+        values = series["value_sum"] / series["value_count"]
+        is_refused = has_other_unit(series, spec.mean, spec.std)
+        # One or two subjects cannot show a unit, but a prediction for them must not be silently wrong.
+        is_suspect = (
+            profile.subjects.height < _MINIMUM_DEFECT_COUNT
+            and ((values - spec.mean).abs() > _EXTREME_DISTANCE * spec.std).all()
+        )
+        if is_refused or is_suspect:
+            message = (
+                f"code {spec.code!r}{f' in unit {unit!r}' if unit else ''} has values around "
+                f"{values.quantile(0.1):.4g} to {values.quantile(0.9):.4g}, but the schema has mean "
+                f"{spec.mean:g} and std {spec.std:g}; convert the unit in {MAPPING_FILE}"
+            )
+            yield _Finding(message, "wrong_unit" if is_refused else None)
+
+
+def _list_codes(codes: Iterable[str]) -> str:
+    names = [repr(code) for code in codes]
+    return ", ".join(names[:_LISTED_COUNT] + ["..."] * (len(names) > _LISTED_COUNT))

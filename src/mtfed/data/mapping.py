@@ -1,5 +1,6 @@
 """Reading code_mapping.csv, which maps a hospital's local codes and units to the schema."""
 
+import functools
 import unicodedata
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -44,6 +45,16 @@ class CodeMapping:
             if rule := spellings.get(local_code.strip()):
                 return rule
         return None
+
+    @functools.cached_property
+    def renamed_codes(self) -> dict[str, str]:
+        """The schema's code for each normalized local code that has another name."""
+        return {
+            key: rule.code
+            for (key, _), spellings in self.rules.items()
+            for rule in spellings.values()
+            if rule.code and normalize_code(rule.code) != key
+        }
 
     def list_rules(self) -> list[MappingRule]:
         return [rule for spellings in self.rules.values() for rule in spellings.values()]

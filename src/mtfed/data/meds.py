@@ -1,12 +1,15 @@
 """Reading the Parquet files of a MEDS directory."""
 
-import contextlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import polars as pl
+import pyarrow as pa
 
 from mtfed.data import directory as layout
+from mtfed.data.codes import apply_mapping
+from mtfed.data.mapping import read_directory_mapping
+from mtfed.data.parquet import ParquetReader, read_table, translate_errors
 from mtfed.protocol.errors import DataError
 
 TIME_TYPE = pl.Datetime("us")
@@ -15,29 +18,21 @@ LABEL_COLUMNS = {
     "binary": ("boolean_value", "integer_value", "float_value"),
     "regression": ("float_value", "integer_value"),
 }
+EVENT_SCHEMA = pl.Schema(
+    {
+        "subject_id": pl.Int64(),
+        "time": TIME_TYPE,
+        "code": pl.String(),
+        "numeric_value": pl.Float32(),
+        "unit": pl.String(),
+    }
+)
+ROW_SCHEMA = pl.Schema({"subject_id": pl.Int64(), "prediction_time": TIME_TYPE})
+IS_REPEATED_ROW = pl.all_horizontal(pl.col(ROW_KEY).eq_missing(pl.col(ROW_KEY).shift()))
+"""For a table sorted by `ROW_KEY`. A hash table of 10 million keys would need several times the memory."""
 
-
-@contextlib.contextmanager
-def translate_errors(path: Path) -> Iterator[None]:
-    """Translate a Polars failure while reading `path` to `DataError`."""
-    try:
-        yield
-    except (pl.exceptions.PolarsError, OSError) as error:
-        raise DataError(f"cannot read {path}: {str(error).strip().splitlines()[0]}") from error
-
-
-def scan_file(path: Path, required_columns: Sequence[str]) -> pl.LazyFrame:
-    frame = pl.scan_parquet(path, glob=False, hive_partitioning=False)
-    with translate_errors(path):
-        schema = frame.collect_schema()
-    if missing := [name for name in required_columns if name not in schema]:
-        raise DataError(f"{path} has no column {', '.join(missing)}; it has {', '.join(schema.names())}")
-    if "subject_id" in required_columns and not schema["subject_id"].is_integer():
-        raise DataError(
-            f"{path}: column subject_id has type {schema['subject_id']}, but MEDS requires int64; "
-            "`mtfed data import` maps text identifiers"
-        )
-    return frame
+_VALUE_COLUMNS = ("numeric_value", "numerical_value")  # Early MEDS tools wrote the second.
+_SPLIT_SCHEMA = pl.Schema({"subject_id": pl.Int64, "split": pl.String})
 
 
 class TimeZoneCheck:
@@ -66,45 +61,39 @@ class MedsReader:
         self.directory = directory
         self._zone_check = TimeZoneCheck()
 
-    def _select_time(self, path: Path, frame: pl.LazyFrame, column: str) -> pl.Expr:
-        data_type = frame.collect_schema()[column]
-        if data_type == pl.Null:
-            return pl.col(column).cast(TIME_TYPE)
-        if not isinstance(data_type, pl.Datetime | pl.Date):
-            raise DataError(f"{path}: column {column} has type {data_type}, but MEDS requires a timestamp")
-        has_zone = isinstance(data_type, pl.Datetime) and data_type.time_zone is not None
-        self._zone_check.observe_column(f"column {column} of {path}", has_zone=has_zone)
-        return pl.col(column).cast(TIME_TYPE)
+    def count_events(self) -> int:
+        return sum(ParquetReader(path).row_count for path in layout.list_event_files(self.directory))
 
-    def scan_events(self) -> pl.LazyFrame:
-        """Scan `subject_id`, `time`, `code` and `numeric_value`. Collect within `translate_errors`."""
-        frames = []
+    def iterate_events(self) -> Iterator[pl.DataFrame]:
+        """Yield the events in batches of `EVENT_SCHEMA`, after the directory's code mapping."""
+        mapping = read_directory_mapping(self.directory)
         for path in layout.list_event_files(self.directory):
-            frame = scan_file(path, ["subject_id", "time", "code"])
-            value = pl.col("numeric_value") if "numeric_value" in frame.collect_schema() else pl.lit(None)
-            frames.append(
-                frame.select(
-                    pl.col("subject_id").cast(pl.Int64),
-                    self._select_time(path, frame, "time"),
-                    pl.col("code").cast(pl.String),
-                    numeric_value=value.cast(pl.Float32),
-                )
-            )
-        return pl.concat(frames)
+            file = ParquetReader(path)
+            value_columns = _list_value_columns(file)
+            for batch in file.iterate_batches(["subject_id", "time", "code"], [*value_columns, "unit"]):
+                values = (pl.col(name).cast(pl.Float32) for name in value_columns)
+                with translate_errors(path):
+                    events = batch.select(
+                        "subject_id",
+                        self._convert_times(file, batch["time"]),
+                        pl.col("code").cast(pl.String),
+                        numeric_value=pl.coalesce(*values, pl.lit(None, pl.Float32)),
+                        unit=(pl.col("unit") if "unit" in batch else pl.lit(None)).cast(pl.String),
+                    )
+                yield apply_mapping(events.drop_nulls(["subject_id", "code"]), mapping)
+
+    def read_events(self) -> pl.DataFrame:
+        return pl.concat([EVENT_SCHEMA.to_frame(), *self.iterate_events()])
 
     def read_label_rows(self, paths: Sequence[Path]) -> pl.DataFrame:
         """Read `ROW_KEY` and the numeric and Boolean value columns of the label files at `paths`."""
-        tables = []
-        for path in paths:
-            frame = scan_file(path, ROW_KEY)
-            value_columns = [name for name in LABEL_COLUMNS["binary"] if name in frame.collect_schema()]
-            time = self._select_time(path, frame, "prediction_time")
-            with translate_errors(path):
-                table = frame.select(pl.col("subject_id").cast(pl.Int64), time, *value_columns).collect()
-            for column in ROW_KEY:
-                if null_count := table[column].null_count():
-                    raise DataError(f"{path}: column {column} is null in {null_count} rows")
-            tables.append(table)
+        tables = [ROW_SCHEMA.to_frame()]
+        for file in map(ParquetReader, paths):
+            for batch in file.iterate_batches(ROW_KEY, LABEL_COLUMNS["binary"]):
+                for column in ROW_KEY:
+                    if null_count := batch[column].null_count():
+                        raise DataError(f"{file.path}: column {column} is null in {null_count} rows")
+                tables.append(batch.with_columns(self._convert_times(file, batch["prediction_time"])))
         return pl.concat(tables, how="diagonal_relaxed")
 
     def infer_task_type(self, task: str) -> str | None:
@@ -128,24 +117,56 @@ class MedsReader:
             label = pl.coalesce(
                 *(pl.col(name).cast(pl.Float32) for name in columns), pl.lit(None, pl.Float32)
             )
-            table = table.select(*ROW_KEY, label=label).drop_nulls().drop_nans().unique()
+            table = table.select(*ROW_KEY, label=label).drop_nulls().drop_nans().sort(ROW_KEY)
         is_valid = table["label"].is_in([0.0, 1.0]) if task_type == "binary" else table["label"].is_finite()
         if not is_valid.all():
             raise DataError(f"{path}: {table['label'].filter(~is_valid)[0]:g} is not a {task_type} label")
-        if (conflicts := table.filter(table.select(ROW_KEY).is_duplicated())).height:
-            subject_id, time, _ = conflicts.sort(ROW_KEY).row(0)
+        if (conflicts := table.filter(IS_REPEATED_ROW, pl.col("label").diff() != 0)).height:
+            subject_id, time, _ = conflicts.row(0)
             raise DataError(f"{path}: subject_id {subject_id} has different labels at prediction_time {time}")
-        return table
+        return table.filter(~IS_REPEATED_ROW)
 
     def read_splits(self) -> pl.DataFrame:
-        """Read `subject_id` and `split`. The result is empty without a split file."""
-        path = self.directory / layout.SPLITS_FILE
-        if not path.exists():
-            return pl.DataFrame(schema={"subject_id": pl.Int64, "split": pl.String})
-        frame = scan_file(path, ["subject_id", "split"])
-        split = pl.col("split").cast(pl.String).str.strip_chars().str.to_lowercase()
-        with translate_errors(path):
-            table = frame.select(pl.col("subject_id").cast(pl.Int64), split).drop_nulls().unique().collect()
-        if (conflicts := table.filter(pl.col("subject_id").is_duplicated())).height:
+        """Read `subject_id` and `split`.
+
+        A subject that the split file does not list has the split of its directory, such as data/held_out/.
+        """
+        listed = _SPLIT_SCHEMA.to_frame()
+        if (path := self.directory / layout.SPLITS_FILE).exists():
+            split = pl.col("split").str.strip_chars().str.to_lowercase()
+            listed = read_table(path, _SPLIT_SCHEMA).with_columns(split)
+        splits = listed.drop_nulls().unique()
+        if (conflicts := splits.filter(pl.col("subject_id").is_duplicated())).height:
             raise DataError(f"{path}: subject_id {conflicts['subject_id'].min()!s} is in more than one split")
-        return table
+        unlisted = (
+            batch.unique().with_columns(split=pl.lit(name))
+            for name, shard_path in layout.list_split_files(self.directory)
+            for batch in ParquetReader(shard_path).iterate_batches(["subject_id"])
+        )
+        return pl.concat([splits, *unlisted]).unique("subject_id", keep="first", maintain_order=True)
+
+    def _convert_times(self, file: ParquetReader, times: pl.Series) -> pl.Series:
+        if not times.count():
+            return pl.repeat(None, len(times), dtype=TIME_TYPE, eager=True).alias(times.name)
+        if not isinstance(times.dtype, pl.Datetime | pl.Date):
+            raise DataError(
+                f"{file.path}: column {times.name} has type {times.dtype}, but MEDS requires a timestamp"
+            )
+        has_zone = times.dtype != pl.Date and file.column_types[times.name].tz is not None
+        self._zone_check.observe_column(f"column {times.name} of {file.path}", has_zone=has_zone)
+        return times.cast(TIME_TYPE)
+
+
+def _list_value_columns(file: ParquetReader) -> list[str]:
+    """List the columns of `file` that hold the events' numbers, or refuse numbers under another name."""
+    if (names := [name for name in _VALUE_COLUMNS if name in file.column_types]) or not file.row_count:
+        return names
+    for name, data_type in file.column_types.items():
+        is_fractional = pa.types.is_floating(data_type) or pa.types.is_decimal(data_type)
+        is_named_as_value = "value" in name.lower() and "text" not in name.lower()
+        if name not in EVENT_SCHEMA and (is_named_as_value or (is_fractional and not name.endswith("id"))):
+            raise DataError(
+                f"{file.path} has column {name}, but MEDS names the events' numbers numeric_value; "
+                "rename it, or add a null column numeric_value if these events have no number"
+            )
+    return []

@@ -9,8 +9,9 @@ import polars as pl
 from numpy.typing import NDArray
 
 from mtfed.data import directory as layout
+from mtfed.data.derivation import derive_features
 from mtfed.data.identifiers import read_original_identifiers
-from mtfed.data.meds import MedsReader, translate_errors
+from mtfed.data.meds import MedsReader
 from mtfed.data.meds_writer import write_events, write_labels, write_metadata, write_table
 from mtfed.data.output import (
     SITES_DIRECTORY,
@@ -19,7 +20,6 @@ from mtfed.data.output import (
     stage_output,
     write_federation_files,
 )
-from mtfed.data.scaling import derive_features
 from mtfed.data.schema import DEFAULT_CODE_COUNT
 from mtfed.data.site_sizes import draw_site_sizes
 from mtfed.protocol.errors import ConfigurationError, DataError
@@ -87,12 +87,7 @@ def partition_dataset(
         write_federation_files(
             staging_directory, name=directory.resolve().name, seed=seed, features=features, tasks=tasks
         )
-        with translate_errors(directory):
-            events = (
-                reader.scan_events()
-                .join(site_indexes.lazy(), on="subject_id", maintain_order="left")
-                .collect()
-            )
+        events = reader.read_events().drop("unit").join(site_indexes, on="subject_id", maintain_order="left")
         site_events = events.partition_by("site_index", as_dict=True)
         for index in (*range(site_count), _TEST_INDEX):
             is_test = index == _TEST_INDEX

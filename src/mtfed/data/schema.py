@@ -10,6 +10,7 @@ from mtfed.data.csv_input.numbers import DECIMAL_MARKS, parse_number
 from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, open_table
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
+from mtfed.protocol.text import has_control_character
 from mtfed.storage.files import write_atomically
 
 COLUMNS = ("code", "mean", "std")
@@ -63,6 +64,8 @@ def read_features(path: Path) -> tuple[FeatureSpec, ...]:
             code, location = unescape_code(cell), f"{path}, line {line_number}"
             if not code:
                 raise DataError(f"{location}: the code is empty")
+            if has_control_character(code):
+                raise DataError(f"{location}: code {code!r} has a control character")
             if code in line_numbers:
                 raise DataError(f"{location}: code {code!r} is already on line {line_numbers[code]}")
             if len(line_numbers) == MAXIMUM_CODE_COUNT:

@@ -2,7 +2,6 @@
 
 import contextlib
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any
 
 import numpy as np
 import torch
@@ -10,8 +9,7 @@ from numpy.typing import NDArray
 from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, get_head
-from mtfed.data.cache import copy_rows
-from mtfed.data.dataset import Dataset
+from mtfed.data.dataset import Dataset, Features
 from mtfed.model.encoder import Encoder, load_encoder
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.definition import Definition, Layout
@@ -55,7 +53,7 @@ def compute_outputs(
     encoder: Encoder,
     model: Model,
     task_names: Iterable[str],
-    features: NDArray[Any],
+    features: Features,
     *,
     rows: NDArray[np.intp] | None = None,
     report_progress: ProgressCallback = ignore_progress,
@@ -81,8 +79,8 @@ def stack_heads(layout: Layout, model: Model, task_names: Iterable[str]) -> Vect
     return np.array(heads, dtype=np.float32).reshape(-1, layout.head_size)
 
 
-def gather_features(features: NDArray[Any], rows: NDArray[np.intp], device: torch.device) -> torch.Tensor:
-    return torch.from_numpy(copy_rows(features, rows)).to(device, torch.float32)
+def gather_features(features: Features, rows: NDArray[np.intp], device: torch.device) -> torch.Tensor:
+    return torch.from_numpy(features[rows]).to(device, torch.float32)
 
 
 @contextlib.contextmanager

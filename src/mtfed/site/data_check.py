@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 
 from mtfed.data.dataset import list_tasks
-from mtfed.data.inspection import inspect_events
 from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.site_api import FederationResponse
 from mtfed.site.check_result import CheckResult
@@ -15,7 +14,6 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
     configuration, definition = state.read_configuration(), federation.definition
     try:
         data = load_permitted_data(state, configuration, definition, federation.tasks)
-        findings = inspect_events(configuration.data_directory, definition.features)
     except (MtfedError, OSError) as error:
         yield CheckResult("data", "failed", str(error), "correct the data, or data_directory in site.toml")
         return
@@ -38,9 +36,8 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
         detail = f"allowed_tasks or labels/ names {', '.join(unknown_tasks)}, which the federation lacks"
         fix = f"none, unless one is meant to be a task of the federation: {', '.join(federation.tasks)}"
         yield CheckResult("data", "warning", detail, fix)
-    for finding in findings:
-        detail = f"code {finding.code}: {finding.kind.replace('_', ' ')}"
-        yield CheckResult("data", "warning", detail, finding.message)
+    for message in data.dataset.warnings:
+        yield CheckResult("data", "warning", message, "correct the data or its code mapping")
     try:
         SiteTrainer(configuration, definition, data)
     except DeclineError as error:

@@ -12,7 +12,7 @@ import numpy as np
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import MtfedError, StorageError
+from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError
 from mtfed.protocol.learning import TaskSettings, TrainingDirective
 from mtfed.protocol.site_api import DeclineReason
 from mtfed.site.configuration import SiteConfiguration
@@ -39,6 +39,8 @@ def translate_errors(reason: DeclineReason) -> Iterator[None]:
         yield
     except DeclineError:
         raise
+    except DataMismatchError as error:
+        raise DeclineError(DeclineReason(error.reason), str(error)) from error
     except StorageError as error:
         raise DeclineError(DeclineReason.DISK_FULL, str(error)) from error
     except (MtfedError, OSError) as error:
@@ -150,7 +152,11 @@ class TrainerCache:
             configuration = self._state.read_configuration()
         with translate_errors(DeclineReason.DATA_ERROR):
             inputs = (configuration, compute_fingerprint(configuration.data_directory), tasks)
-        if inputs != self._inputs or (retries_failure and isinstance(self._result, DeclineError)):
+        # A mismatch persists until the inputs change, and finding it again would read every event.
+        is_retriable = isinstance(self._result, DeclineError) and not isinstance(
+            self._result.__cause__, DataMismatchError
+        )
+        if inputs != self._inputs or (retries_failure and is_retriable):
             self._inputs, self._result, self.label_counts = inputs, None, None
             try:
                 with translate_errors(DeclineReason.DATA_ERROR):

@@ -1,0 +1,98 @@
+"""Reading a Parquet file in batches, with the column types of MEDS.
+
+PyArrow decodes the file, because it verifies page checksums and reads a fixed offset such as +05:30.
+"""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import polars as pl
+import pyarrow as pa
+from pyarrow import parquet
+
+from mtfed.protocol.errors import DataError
+
+BATCH_ROW_COUNT = 500_000
+_MAXIMUM_EXACT_FLOAT = 2**53
+
+
+@contextlib.contextmanager
+def translate_errors(path: Path) -> Iterator[None]:
+    """Translate a failure of PyArrow or Polars while reading `path` to `DataError`."""
+    try:
+        yield
+    except MemoryError as error:
+        raise DataError(f"{path} needs more memory than this process may use") from error
+    except (
+        pa.ArrowException,
+        pl.exceptions.PolarsError,
+        pl.exceptions.PanicException,
+        OSError,
+        UnicodeError,
+    ) as error:
+        first_line = str(error).strip().partition("\n")[0]
+        raise DataError(f"cannot read {path}: {first_line}") from error
+
+
+def read_table(path: Path, schema: pl.Schema) -> pl.DataFrame:
+    """Read the columns of `schema` from the Parquet file at `path`, or raise `DataError`."""
+    with translate_errors(path):
+        batches = ParquetReader(path).iterate_batches(schema.names())
+        return pl.concat([schema.to_frame(), *(batch.cast(schema) for batch in batches)])
+
+
+class ParquetReader:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        with self._open_file() as file:
+            self.row_count: int = file.metadata.num_rows
+            self.column_types: dict[str, pa.DataType] = {
+                field.name: field.type for field in file.schema_arrow
+            }
+
+    def iterate_batches(
+        self, columns: Sequence[str], optional_columns: Sequence[str] = ()
+    ) -> Iterator[pl.DataFrame]:
+        """Yield the rows, with `subject_id` as int64 and with times that have a zone as naive UTC.
+
+        A file without rows yields nothing, whichever columns it has.
+        """
+        if not self.row_count:
+            return
+        if missing := [name for name in columns if name not in self.column_types]:
+            raise DataError(
+                f"{self.path} has no column {', '.join(missing)}; it has {', '.join(self.column_types)}"
+            )
+        names = [*columns, *(name for name in optional_columns if name in self.column_types)]
+        row_count = 0
+        with self._open_file() as file:
+            for batch in file.iter_batches(BATCH_ROW_COUNT, columns=names, use_threads=False):
+                batch.validate(full=True)
+                row_count += batch.num_rows
+                yield pl.DataFrame([self._convert_column(name, batch[name]) for name in names])
+        if row_count != self.row_count:
+            raise DataError(f"cannot read {self.path}: it has {row_count} of its {self.row_count} rows")
+
+    @contextlib.contextmanager
+    def _open_file(self) -> Iterator[parquet.ParquetFile]:
+        with translate_errors(self.path), self.path.open("rb") as file:
+            yield parquet.ParquetFile(
+                file, pre_buffer=False, coerce_int96_timestamp_unit="us", page_checksum_verification=True
+            )
+
+    def _convert_column(self, name: str, column: pa.Array) -> pl.Series:
+        if pa.types.is_timestamp(column.type):
+            column = column.cast(pa.timestamp(column.type.unit))
+        series = pl.Series(name, column)
+        if name != "subject_id":
+            return series
+        is_exact_float = series.dtype == pl.Float64 and (series.abs() < _MAXIMUM_EXACT_FLOAT).all()
+        if series.dtype.is_integer() or series.dtype.is_decimal() or is_exact_float:
+            subject_ids = series.cast(pl.Int64)
+            if (subject_ids == series).all():
+                return subject_ids
+        raise DataError(
+            f"{self.path}: column subject_id has type {column.type}, but MEDS requires int64; "
+            "convert it, or export the table as CSV for `mtfed data import`, which maps any identifier"
+        )

@@ -1,0 +1,190 @@
+"""Statistics of a dataset's events, collected in one pass. They must stay at the site."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import datetime
+
+import polars as pl
+
+from mtfed.data.codes import CodeMatcher
+from mtfed.data.features import BIRTH_CODE
+from mtfed.data.mapping import CodeMapping
+from mtfed.data.meds import EVENT_SCHEMA, ROW_KEY
+from mtfed.data.scaling import SENTINELS
+from mtfed.protocol.definition import FeatureSpec
+
+DEFECT_FRACTION_LIMIT = 0.05
+"""If fewer of a code's subjects have an event with an invalid time, those events are dropped."""
+SAMPLE_SUBJECT_COUNT = 500
+_MERGE_ROW_COUNT = 1_000_000
+_SERIES_KEY = ("code_index", "unit", "subject_id")
+
+
+@dataclass(frozen=True, kw_only=True)
+class Profile:
+    features: Sequence[FeatureSpec]
+    verified_indexes: frozenset[int]
+    """The codes that the mapping exempts from the inspection."""
+    unknown_mapped_codes: Sequence[str]
+    """The codes that the mapping produces and the schema lacks."""
+    rows: pl.DataFrame
+    """`ROW_KEY` of the rows to train on or to score."""
+    subjects: pl.DataFrame
+    """One row per subject that has an event. The statistics cover the schema's codes."""
+    series: pl.DataFrame
+    """One row per code, unit and subject, for up to `SAMPLE_SUBJECT_COUNT` subjects per code and unit."""
+    unmatched_event_counts: Counter[str]
+    unmatched_value_counts: Counter[str]
+    """The number of events, and of events with a value, for each code outside the schema."""
+    matched_value_count: int
+
+    @property
+    def absent_subject_ids(self) -> pl.Series:
+        """The subjects of `rows` that have no event at all."""
+        subject_ids = self.rows["subject_id"].unique()
+        return subject_ids.filter(~subject_ids.is_in(self.subjects["subject_id"].implode()))
+
+    def count_subjects(self) -> pl.DataFrame:
+        """Count the sampled subjects of each inspected code, in total and by kind of time."""
+        return (
+            self.series.filter(~pl.col("code_index").is_in(self.verified_indexes))
+            .group_by("code_index")
+            .agg(
+                total=pl.len(),
+                timed=pl.col("minimum_time").count(),
+                untimed=pl.col("minimum_untimed_value").count(),
+                repeated=(pl.col("maximum_untimed_value") > pl.col("minimum_untimed_value")).sum(),
+                placeholder=pl.col("minimum_placeholder_time").count(),
+                placeholder_date=pl.col("minimum_placeholder_time").min().dt.date().cast(pl.String),
+            )
+            .sort("code_index")
+        )
+
+    def list_timed_code_indexes(self) -> list[int]:
+        """List the codes whose results have a time with few exceptions, which are therefore not static."""
+        untimed = pl.col("untimed")
+        counts = self.count_subjects().filter(untimed > 0, untimed < DEFECT_FRACTION_LIMIT * pl.col("total"))
+        return counts["code_index"].to_list()
+
+
+class EventProfiler:
+    def __init__(self, matcher: CodeMatcher, mapping: CodeMapping, rows: pl.DataFrame) -> None:
+        features = self._features = matcher.features
+        self._rows = rows.select(ROW_KEY)
+        indexes = {rule: matcher.find_index(rule.code) for rule in mapping.list_rules() if rule.code}
+        self._unknown_mapped_codes = sorted(
+            {str(rule.code) for rule, index in indexes.items() if index is None}
+        )
+        self._verified_indexes = frozenset(
+            index for rule, index in indexes.items() if rule.is_verified and index is not None
+        )
+        code_index = pl.col("code_index")
+        self._mean = pl.lit(pl.Series([spec.mean for spec in features], dtype=pl.Float64)).gather(code_index)
+        self._std = pl.lit(pl.Series([spec.std for spec in features], dtype=pl.Float64)).gather(code_index)
+        self._is_birth = code_index.is_in(
+            [index for index, spec in enumerate(features) if spec.code.startswith(BIRTH_CODE)]
+        )
+        self._is_placeholder = self._select_placeholders().fill_null(False)
+        self._subjects: list[pl.DataFrame] = []
+        self._series: list[pl.DataFrame] = []
+        self._unmatched_event_counts: Counter[str] = Counter()
+        self._unmatched_value_counts: Counter[str] = Counter()
+        self._matched_value_count = 0
+        self.add_events(matcher.add_code_indexes(EVENT_SCHEMA.to_frame()))
+
+    def add_events(self, events: pl.DataFrame) -> pl.DataFrame:
+        """Record `events`, and return those that have a `code_index` and no placeholder date."""
+        value, time = pl.col("numeric_value"), pl.col("time")
+        unmatched = events.filter(pl.col("code_index").is_null())
+        for code, event_count, value_count in (
+            unmatched.group_by("code").agg(pl.len(), value.is_finite().sum()).iter_rows()
+        ):
+            self._unmatched_event_counts[code] += event_count
+            self._unmatched_value_counts[code] += value_count
+        is_sentinel = value.is_in(pl.Series(SENTINELS, dtype=pl.Float32).implode()) & (
+            (value - self._mean).abs() > self._std
+        )
+        matched = (
+            events.drop("code")
+            .drop_nulls("code_index")
+            .with_columns(
+                is_placeholder=self._is_placeholder,
+                valid_time=pl.when(~self._is_birth & ~self._is_placeholder).then(time),
+                valid_value=pl.when(self._mean.is_not_null() & value.is_finite() & ~is_sentinel).then(value),
+            )
+        )
+        self._matched_value_count += matched["valid_value"].count()
+        self._series.append(_summarize_series(matched))
+        matched = matched.filter(is_placeholder=False)
+        self._subjects += [_summarize_subjects(matched), unmatched.select(pl.col("subject_id").unique())]
+        if sum(table.height for table in (*self._series[1:], *self._subjects[1:])) > _MERGE_ROW_COUNT:
+            self._merge_tables()
+        return matched
+
+    def build_profile(self) -> Profile:
+        self._merge_tables()
+        return Profile(
+            features=self._features,
+            verified_indexes=self._verified_indexes,
+            unknown_mapped_codes=self._unknown_mapped_codes,
+            rows=self._rows,
+            subjects=self._subjects[0],
+            series=self._series[0],
+            unmatched_event_counts=self._unmatched_event_counts,
+            unmatched_value_counts=+self._unmatched_value_counts,
+            matched_value_count=self._matched_value_count,
+        )
+
+    def _select_placeholders(self) -> pl.Expr:
+        """Select the dates that stand for "unknown", unless the dataset's own times start near them."""
+        time, first_year = (
+            pl.col("time"),
+            self._rows.select(pl.col("prediction_time").min().dt.year()).item() or 0,
+        )
+        is_minimum_date = (time < datetime(1900, 1, 2)) & (first_year > 1920)
+        # A code without a value, such as the sex, is often dated at the birth, which may be on 1970-01-01.
+        is_epoch = time.is_between(datetime(1969, 12, 31, 10), datetime(1970, 1, 1, 14)) & (first_year > 1990)
+        is_exempt = self._is_birth | pl.col("code_index").is_in(self._verified_indexes)
+        return (is_minimum_date | (is_epoch & self._mean.is_not_null())) & ~is_exempt
+
+    def _merge_tables(self) -> None:
+        """Merge the batches' statistics. The sample is the subjects with the lowest hashes."""
+        rank = pl.col("subject_id").hash().rank("ordinal").over("code_index", "unit")
+        self._series = [_merge_statistics(self._series, _SERIES_KEY).filter(rank <= SAMPLE_SUBJECT_COUNT)]
+        self._subjects = [_merge_statistics(self._subjects, ["subject_id"])]
+
+
+def _summarize_series(events: pl.DataFrame) -> pl.DataFrame:
+    value, time, untimed_value = pl.col("valid_value"), pl.col("valid_time"), pl.col("untimed_value")
+    return (
+        events.with_columns(
+            value.cast(pl.Float64),
+            untimed_value=pl.when(pl.col("time").is_null()).then(value),
+            placeholder_time=pl.when("is_placeholder").then("time"),
+        )
+        .group_by(_SERIES_KEY)
+        .agg(
+            value_count=value.count(),
+            value_sum=value.sum(),
+            minimum_value=value.min(),
+            maximum_value=value.max(),
+            minimum_time=time.min(),
+            maximum_time=time.max(),
+            minimum_untimed_value=untimed_value.min(),
+            maximum_untimed_value=untimed_value.max(),
+            minimum_placeholder_time=pl.col("placeholder_time").min(),
+        )
+    )
+
+
+def _summarize_subjects(events: pl.DataFrame) -> pl.DataFrame:
+    time = pl.col("valid_time")
+    return events.group_by("subject_id").agg(
+        static_count=time.null_count(), timed_count=time.count(), minimum_time=time.min()
+    )
+
+
+def _merge_statistics(tables: Sequence[pl.DataFrame], key: Sequence[str]) -> pl.DataFrame:
+    statistics = pl.col("^minimum_.*$").min(), pl.col("^maximum_.*$").max(), pl.col("^.*_(count|sum)$").sum()
+    return pl.concat(tables, how="diagonal").group_by(key).agg(statistics)

@@ -1,0 +1,245 @@
+"""Data that does not fit the schema is refused by every loader, and valid data raises no warning."""
+
+from datetime import datetime
+
+import numpy as np
+import polars as pl
+import pytest
+
+from mtfed.data.dataset import load_dataset, load_site_dataset, load_unlabelled_dataset
+from mtfed.data.directory import MAPPING_FILE
+from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import DataError, DataMismatchError, DataWarning
+from tests.data.samples import NOW, TASKS, create_events, create_labels, subtract_hours, write_meds
+
+SUBJECT_COUNT = 100
+SCALINGS = {
+    "BUN": (24, 19),
+    "CREATININE": (1.4, 1.3),
+    "PHOSPHATE": (3.6, 1.3),
+    "TEMPERATURE": (37, 0.7),
+    "TROPONIN": (9, 11),
+    "HR": (85, 16),
+}
+FEATURES = tuple(FeatureSpec(code=code, mean=mean, std=std) for code, (mean, std) in SCALINGS.items())
+CODE, TIME, VALUE, SUBJECT = map(pl.col, ("code", "time", "numeric_value", "subject_id"))
+
+
+def generate_events(subject_count=SUBJECT_COUNT, seed=0):
+    """Return two results per subject and code, which are log-normal with the schema's moments."""
+    generator, rows = np.random.default_rng(seed), []
+    for code, (mean, std) in SCALINGS.items():
+        variance = np.log1p((std / mean) ** 2)
+        values = generator.lognormal(np.log(mean) - variance / 2, np.sqrt(variance), subject_count)
+        rows += [
+            (subject, subtract_hours(hours), code, value * generator.normal(1, 0.003))
+            for subject, value in enumerate(values)
+            for hours in (1, 9)
+        ]
+    return create_events(rows)
+
+
+EVENTS = generate_events()
+
+
+def replace_cells(condition, column, replacement, events=EVENTS):
+    return events.with_columns(pl.when(~condition).then(column).otherwise(replacement))
+
+
+def write_site(directory, events, mapping=None, subject_count=SUBJECT_COUNT):
+    write_meds(
+        directory,
+        events,
+        {"death": create_labels([(subject, NOW, True) for subject in range(subject_count)])},
+    )
+    if mapping:
+        (directory / MAPPING_FILE).parent.mkdir(exist_ok=True)
+        (directory / MAPPING_FILE).write_text(mapping, encoding="utf-8")
+    return directory
+
+
+def load_site(directory, features=FEATURES):
+    return load_site_dataset(directory, features=features, tasks=TASKS, cache_directory=directory / "cache")
+
+
+def load_rows(directory, features=FEATURES):
+    return load_dataset(directory, features=features, tasks=TASKS).features[:]
+
+
+def load_indexed_rows(directory):
+    return load_unlabelled_dataset(directory, features=FEATURES, index_path=directory / "labels/death")
+
+
+MISMATCHES = {
+    "one_shard_copied": (EVENTS.filter(SUBJECT < 5), "missing_events", "95 of 100 rows have no event"),
+    "one_shard_missing": (EVENTS.filter(SUBJECT < 85), "missing_events", "15 of 100 rows have no event"),
+    "timed_shard_missing": (
+        pl.concat(
+            [
+                EVENTS.filter(SUBJECT < 60),
+                create_events([(subject, None, "SEX", None) for subject in range(100)]),
+            ]
+        ),
+        "missing_events",
+        "40 of 100 rows have no event with a time",
+    ),
+    "later_events": (EVENTS.with_columns(TIME + pl.duration(days=1)), "missing_events", "100 of 100 rows"),
+    "micromoles": (replace_cells(CODE == "CREATININE", VALUE, VALUE * 88.4), "wrong_unit", "'CREATININE'"),
+    "changed_unit": (
+        replace_cells((CODE == "CREATININE") & (SUBJECT < 25), VALUE, VALUE * 88.4),
+        "wrong_unit",
+        "'CREATININE'",
+    ),
+    "urea_millimoles": (replace_cells(CODE == "BUN", VALUE, VALUE * 0.357), "wrong_unit", "'BUN'"),
+    "phosphate_millimoles": (
+        replace_cells(CODE == "PHOSPHATE", VALUE, VALUE * 0.323),
+        "wrong_unit",
+        "'PHOSPHATE'",
+    ),
+    "fahrenheit": (
+        replace_cells(CODE == "TEMPERATURE", VALUE, VALUE * 1.8 + 32),
+        "wrong_unit",
+        "'TEMPERATURE'",
+    ),
+    "local_codes": (
+        replace_cells(CODE > "I", CODE, "L_" + CODE),
+        "unmapped_codes",
+        "3 of the schema's 6 .*'L_PHOSPHATE'",
+    ),
+    "only_local_codes": (EVENTS.with_columns(code="L_" + CODE), "unmapped_codes", "6 of the schema's 6"),
+    "absent_codes": (EVENTS.filter(CODE == "HR"), "unmapped_codes", "5 of the schema's 6"),
+    "untimed_results": (
+        replace_cells(CODE == "BUN", TIME, None),
+        "implausible_time",
+        "'BUN' has different results",
+    ),
+    "some_untimed_results": (
+        replace_cells((CODE == "BUN") & (SUBJECT < 20) & (subtract_hours(2) < TIME), TIME, None),
+        "implausible_time",
+        "'BUN' usually has a time",
+    ),
+    "minimum_date": (
+        replace_cells(CODE == "HR", TIME, datetime(1900, 1, 1)),
+        "implausible_time",
+        "'HR' .* 1900-01-01",
+    ),
+    "epoch": (
+        replace_cells(CODE == "HR", TIME, datetime(1970, 1, 1)),
+        "implausible_time",
+        "'HR' .* 1970-01-01",
+    ),
+}
+
+
+@pytest.mark.parametrize(("events", "reason", "message"), MISMATCHES.values(), ids=MISMATCHES)
+def test_mismatch_is_neither_trained_on_nor_scored(tmp_path, events, reason, message):
+    write_site(tmp_path, events)
+    for load_data in (load_site, load_rows, load_indexed_rows):
+        with pytest.raises(DataMismatchError, match=message) as error:
+            load_data(tmp_path)
+        assert error.value.reason == reason
+
+
+@pytest.mark.parametrize("subject_count", [1, 3, 8, 20, 60])
+def test_small_valid_sites_have_no_warning(tmp_path, subject_count):
+    rare_codes = [FeatureSpec(code=f"DIAGNOSIS//{index}") for index in range(300)]
+    for seed in range(5):
+        events = generate_events(subject_count, seed).filter(CODE != "TROPONIN")
+        directory = write_site(tmp_path / str(seed), events, subject_count=subject_count)
+        assert load_site(directory, (*FEATURES, *rare_codes)).warnings == ()
+
+
+def test_one_ward_and_short_stays_are_not_another_unit(tmp_path):
+    features = [
+        FeatureSpec(code="WARD", mean=2.8, std=1),
+        FeatureSpec(code="IS_PREGNANT", mean=0.02, std=0.14),
+        FeatureSpec(code="HOURS_IN_UNIT", mean=26, std=23),
+    ]
+    events = [
+        (subject, subtract_hours(hours), code, value)
+        for subject in range(SUBJECT_COUNT)
+        for hours in range(12)
+        for code, value in (("WARD", 1), ("IS_PREGNANT", 1), ("HOURS_IN_UNIT", 12 - hours))
+    ]
+    assert load_site(write_site(tmp_path, events), features).warnings == ()
+
+
+def test_unmapped_diagnoses_are_refused(tmp_path):
+    features = (*FEATURES, *(FeatureSpec(code=f"ICD10//I{index}") for index in range(20)))
+    diagnoses = create_events([(subject, NOW, f"I{subject % 20}", None) for subject in range(SUBJECT_COUNT)])
+    with pytest.raises(DataMismatchError, match="20 of the schema's 20 codes without a value"):
+        load_site(write_site(tmp_path, pl.concat([EVENTS, diagnoses])), features)
+
+
+def test_few_subjects_without_events_are_not_trained_on(tmp_path):
+    dataset = load_site(write_site(tmp_path, EVENTS.filter(SUBJECT < 96)))
+    assert sorted([*dataset.training.subject_ids, *dataset.validation.subject_ids]) == list(range(96))
+    assert "4 of 100 rows have no event" in dataset.warnings[0]
+    with pytest.warns(DataWarning, match="4 of 100 rows have no event"):
+        assert len(load_rows(tmp_path)) == SUBJECT_COUNT
+
+
+@pytest.mark.parametrize("time", [None, datetime(1899, 12, 30)])
+def test_single_result_without_a_valid_time_does_not_leak(tmp_path, time):
+    directory = write_site(tmp_path / "defective", pl.concat([EVENTS, create_events([(7, time, "BUN", 90)])]))
+    with pytest.warns(DataWarning, match="'BUN' .* 1 of 100 .* ignored"):
+        np.testing.assert_array_equal(load_rows(directory), load_rows(write_site(tmp_path / "valid", EVENTS)))
+
+
+@pytest.mark.parametrize(
+    "mapping",
+    [
+        "local_code,unit,code,factor,offset\n肌酐,umol/L,CREATININE,0.01131222,\n肌酐,mg/dL,CREATININE,,\n"
+        "TEMPERATURE,,TEMPERATURE,0.5555556,-17.77778\nhr,,,,\nHR,,HR,,\n",
+        "\ufeffCodes\r\nLocal Code;Code;Factor;Offset;Unit\r\n肌酐;creatinine;0,01131222;;µmol/l\r\n;;;;\r\n"
+        "肌酐;creatinine\r\nTemperature;TEMPERATURE;0,5555556;-17,77778\r\nhr\r\nHR;HR\r\n",
+    ],
+    ids=["plain", "spreadsheet"],
+)
+def test_mapping_gives_the_features_of_the_schema_units(tmp_path, mapping):
+    is_molar = (CODE == "CREATININE") & (SUBJECT < 50)
+    events = replace_cells(
+        CODE == "TEMPERATURE", VALUE, VALUE * 1.8 + 32, replace_cells(is_molar, VALUE, VALUE * 88.4)
+    )
+    events = pl.concat([events, create_events([(1, NOW, "hr", 3)])]).with_columns(
+        CODE.replace("CREATININE", "肌酐"),
+        unit=pl.when(is_molar).then(pl.lit("μmol/L")).otherwise(pl.lit("MG/DL")),
+    )
+    with pytest.raises(DataMismatchError):
+        load_site(write_site(tmp_path / "local", events))
+    directory = write_site(tmp_path / "local", events, mapping)
+    assert load_site(directory).warnings == ()
+    expected = load_rows(write_site(tmp_path / "valid", EVENTS))
+    np.testing.assert_allclose(load_rows(directory), expected, atol=1e-4)
+    np.testing.assert_allclose(load_indexed_rows(directory).features[:], expected, atol=1e-4)
+    (directory / MAPPING_FILE).unlink()
+    with pytest.raises(DataMismatchError):
+        load_site(directory)
+
+
+@pytest.mark.parametrize("mismatch", ["urea_millimoles", "untimed_results"])
+def test_verified_code_is_exempt(tmp_path, mismatch):
+    directory = write_site(tmp_path, MISMATCHES[mismatch][0], "local_code,code,verified\nBUN,BUN,yes\n")
+    assert load_site(directory).warnings == ()
+
+
+@pytest.mark.parametrize(
+    ("mapping", "message"),
+    [
+        ("local_code,code,scale\nBUN,BUN,2", "unknown column 'scale'"),
+        ("local_code,code,factor\nBUN,BUN,1/3", "line 2: factor '1/3' is not a finite number"),
+        ("local_code,code,factor\nBUN,BUN,0", "factor is 0"),
+        ("local_code,code,factor\nBUN,BUN,88.4", "'BUN' has values around"),
+        ("local_code,code\nBUN,HR\nBUN,BUN", "line 3: an earlier line"),
+        ("local_code,code\n,HR", "local_code is empty"),
+        ("local_code,unit,code\nBUN,mg/dL,HR", "maps 'BUN', but not in unit ''"),
+    ],
+)
+def test_invalid_mapping_names_the_cause(tmp_path, mapping, message):
+    with pytest.raises(DataError, match=message):
+        load_site(write_site(tmp_path, EVENTS, mapping))
+
+
+def test_mapping_to_an_unknown_code_is_reported(tmp_path):
+    (warning,) = load_site(write_site(tmp_path, EVENTS, "local_code,code\nBUN,UREA")).warnings
+    assert "maps to 'UREA', which the schema lacks" in warning

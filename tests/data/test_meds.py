@@ -1,0 +1,143 @@
+"""MEDS files as other tools write them, and our own files against the `meds` package's schemas."""
+
+import json
+from decimal import Decimal
+
+import meds
+import numpy as np
+import pyarrow as pa
+import pytest
+from pyarrow import parquet
+
+from mtfed.data.dataset import load_dataset, load_site_dataset
+from mtfed.data.derivation import derive_features
+from mtfed.data.features import BIRTH_CODE, LAST
+from mtfed.data.importing.importer import import_csv
+from mtfed.data.importing.records import LabelSource
+from mtfed.data.synthetic import synthesize_cohort
+from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import DataError
+from tests.data.samples import (
+    FEATURES,
+    NOW,
+    TASKS,
+    create_events,
+    create_labels,
+    load_features,
+    subtract_hours,
+    write_meds,
+    write_parquet,
+)
+
+EVENTS = create_events([(1, subtract_hours(hours), "HR", 70 + hours) for hours in range(-3, 30)])
+
+
+def cast_columns(directory, types):
+    for path in directory.rglob("*.parquet"):
+        table = parquet.read_table(path)
+        schema = pa.schema([(field.name, types.get(field.name, field.type)) for field in table.schema])
+        parquet.write_table(table.cast(schema), path)
+
+
+@pytest.mark.parametrize(
+    "types",
+    [
+        {"time": pa.timestamp("us", "+05:30"), "prediction_time": pa.timestamp("ms", "-03:00")},
+        {"subject_id": pa.decimal128(38, 0)},
+        {"subject_id": pa.float64()},
+        {"numeric_value": pa.decimal128(10, 2)},
+    ],
+)
+def test_other_column_types_give_the_same_features(tmp_path, types):
+    expected = load_features(write_meds(tmp_path, EVENTS))
+    cast_columns(tmp_path, types)
+    np.testing.assert_array_equal(load_features(tmp_path), expected)
+
+
+@pytest.mark.parametrize("subject_id", [1.5, Decimal("1.2"), 2.0**60])
+def test_inexact_identifier_is_refused(tmp_path, subject_id):
+    with pytest.raises(DataError, match="MEDS requires int64"):
+        load_features(write_meds(tmp_path, EVENTS.with_columns(subject_id=subject_id)))
+
+
+def test_files_without_rows_are_ignored(tmp_path):
+    expected = load_features(write_meds(tmp_path, EVENTS))
+    for name in ("data/1.parquet", "labels/death/1.parquet"):
+        parquet.write_table(pa.table({}), tmp_path / name)
+    np.testing.assert_array_equal(load_features(tmp_path), expected)
+
+
+def test_value_column_under_another_name_is_read_or_refused(tmp_path):
+    expected = load_features(write_meds(tmp_path, EVENTS))
+    write_meds(tmp_path, EVENTS.rename({"numeric_value": "numerical_value"}))
+    np.testing.assert_array_equal(load_features(tmp_path), expected)
+    for name in ("valuenum", "Numeric_Value", "result"):
+        with pytest.raises(DataError, match=f"has column {name}"):
+            load_features(write_meds(tmp_path, EVENTS.rename({"numeric_value": name})))
+
+
+def test_flipped_bit_is_refused_or_has_no_effect(tmp_path):
+    expected, path = load_features(write_meds(tmp_path, EVENTS)), tmp_path / "data/0.parquet"
+    parquet.write_table(EVENTS.to_arrow(), path, write_page_checksum=True)
+    content, refusal_count = path.read_bytes(), 0
+    for index in range(0, len(content) - parquet.read_metadata(path).serialized_size, 17):
+        path.write_bytes(content[:index] + bytes([content[index] ^ 1 << index % 8]) + content[index + 1 :])
+        try:
+            np.testing.assert_array_equal(load_features(tmp_path), expected)
+        except DataError:
+            refusal_count += 1
+    assert refusal_count > 20
+
+
+def test_split_directories_apply_without_a_split_file(tmp_path):
+    write_parquet(
+        tmp_path / "labels/death/0.parquet", create_labels([(subject, NOW, True) for subject in range(3)])
+    )
+    for subject, split in enumerate((meds.train_split, meds.tuning_split, meds.held_out_split)):
+        write_parquet(tmp_path / "data" / split / "0.parquet", EVENTS.with_columns(subject_id=subject))
+    site = load_site_dataset(tmp_path, features=FEATURES, tasks=TASKS)
+    held_out = load_dataset(tmp_path, features=FEATURES, tasks=TASKS, split="held_out")
+    assert [part.subject_ids.tolist() for part in (site.training, site.validation, held_out)] == [
+        [0],
+        [1],
+        [2],
+    ]
+
+
+def test_birth_and_death_codes_may_have_a_suffix(tmp_path):
+    events = [
+        (1, NOW.replace(year=1954), f"{meds.birth_code}//YEAR", None),
+        (1, NOW, f"{meds.death_code}//ICU", None),
+    ]
+    features = derive_features(write_meds(tmp_path, events))
+    assert features == (FeatureSpec(code=BIRTH_CODE),)
+    assert load_features(tmp_path, features)[0, 0, LAST] == pytest.approx(1, abs=1e-3)
+
+
+def validate_directory(directory):
+    for schema, pattern in (
+        (meds.DataSchema, f"{meds.data_subdirectory}/**/*.parquet"),
+        (meds.LabelSchema, "labels/**/*.parquet"),
+        (meds.CodeMetadataSchema, meds.code_metadata_filepath),
+        (meds.SubjectSplitSchema, meds.subject_splits_filepath),
+    ):
+        paths = list(directory.glob(pattern))
+        assert paths
+        for path in paths:
+            schema.validate(parquet.read_table(path))
+    meds.DatasetMetadataSchema.validate(json.loads((directory / meds.dataset_metadata_filepath).read_text()))
+
+
+def test_imported_files_conform_to_meds(tmp_path):
+    events_path, labels_path = tmp_path / "events.csv", tmp_path / "death.csv"
+    events_path.write_text(
+        "subject_id,time,code,numeric_value,unit\nA1,,SEX,F,\nA1,2024-01-02 08:00,HR,80,bpm\n"
+    )
+    labels_path.write_text("subject_id,prediction_time,label\nA1,2024-01-03 08:00,true\n")
+    import_csv([events_path], tmp_path / "meds", labels=[LabelSource(labels_path)])
+    validate_directory(tmp_path / "meds")
+
+
+def test_synthetic_files_conform_to_meds(tmp_path):
+    synthesize_cohort(tmp_path / "cohort", site_count=2, seed=0, subject_count=200)
+    validate_directory(tmp_path / "cohort/test")
