@@ -7,9 +7,9 @@ from aiohttp import web
 
 import mtfed
 from mtfed.admin.export import export_version
-from mtfed.protocol.errors import ConfigurationError, VerificationError
+from mtfed.protocol.errors import ConfigurationError, UnavailableError, VerificationError
 from mtfed.site.retained import RetainedFiles
-from tests.site.federation import wait_for_installation, wait_until
+from tests.site.federation import list_installations, wait_for_installation, wait_until
 from tests.support.commands import invoke_successfully
 
 
@@ -22,6 +22,7 @@ async def check_export(federation, state, *, tag=None):
     actual, expected = federation.directory / "actual", federation.directory / "expected"
     version = await asyncio.to_thread(mtfed.export_site_version, state.directory, actual, tag=tag)
     await export_version(federation.admin, version, output_directory=expected)
+    (expected / "validation.json").unlink(missing_ok=True)  # It comes from a later version's manifest.
     assert {path.name: path.read_bytes() for path in actual.iterdir()} == {
         path.name: path.read_bytes() for path in expected.iterdir()
     }
@@ -84,3 +85,59 @@ async def test_a_corrupt_file_is_refused_and_replaced_at_the_next_start(start_fe
     federation.start_site(state)
     await wait_until(lambda: retained.matches_record(record))
     assert await check_export(federation, state) == 1
+
+
+async def test_a_site_rebuilds_tagged_versions_without_delaying_its_rounds(start_federation):
+    federation = await start_federation(last_version=20)
+    state = await federation.enroll()
+    federation.start_site(state)
+    tagged = RetainedFiles(state).tagged
+    await wait_for_installation(state, 20)
+    for tag, version in (("clinical", 3), ("newest", 20)):
+        await federation.admin.set_tag(tag, version)
+        await wait_for_retention(tagged, version)
+        assert await check_export(federation, state, tag=tag) == version
+
+    is_requested, is_released = asyncio.Event(), asyncio.Event()
+
+    async def block_old_step(exchange, forward):
+        if exchange.path.endswith("/10/step"):
+            is_requested.set()
+            await is_released.wait()
+        return await forward()
+
+    federation.proxy.intercept = block_old_step
+    await federation.admin.delete_tag("clinical")
+    await federation.admin.set_tag("clinical", 12)
+    await wait_until(is_requested.is_set)
+    await federation.apply(last_version=23)
+    await wait_for_installation(state, 23)
+    with pytest.raises(UnavailableError, match="version 12"):
+        await check_export(federation, state, tag="clinical")
+    is_released.set()
+    await wait_until(lambda: [record.version for record in tagged.list_records(1)] == [20, 12])
+
+    await federation.stop_site(state)
+    assert [await check_export(federation, state, tag=tag) for tag in ("clinical", "newest", None)] == [
+        12,
+        20,
+        23,
+    ]
+    assert [record.version for record in list_installations(state)] == list(range(24))
+    with pytest.raises(ConfigurationError, match="its tags are: clinical, newest"):
+        await check_export(federation, state, tag="absent")
+
+
+async def test_a_new_site_fetches_an_old_tag_from_a_snapshot_in_segments(start_federation):
+    federation = await start_federation(last_version=66)
+    federation.start_site(await federation.enroll())
+    await federation.wait_for_version(66)
+    await federation.admin.set_tag("clinical", 65)
+    state = await federation.enroll("beta")
+    federation.start_site(state)
+    await wait_for_retention(RetainedFiles(state).tagged, 65)
+    assert await check_export(federation, state, tag="clinical") == 65
+    ranges = [
+        item.headers.get("Range") for item in federation.proxy.exchanges if item.path.endswith("/64/snapshot")
+    ]
+    assert "bytes=0-131072" in ranges

@@ -1,0 +1,155 @@
+"""`mtfed recalibrate`, and exports whose encoder must not score."""
+
+import json
+from datetime import datetime
+
+import numpy as np
+import polars as pl
+import pytest
+import safetensors.torch
+from msgspec.structs import replace
+
+import mtfed
+from mtfed.model.export import export_model, load_export
+from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
+from mtfed.protocol.errors import ConfigurationError, DataError, VerificationError
+from mtfed.protocol.learning import TaskSettings
+from mtfed.simulation.in_process import InProcessFederation, define_federation, load_sites
+from tests.support.commands import invoke_successfully
+
+TASKS = {
+    "sepsis": TaskSettings(type="binary", quorum=1),
+    "days": TaskSettings(type="regression", mean=5, std=2, quorum=1),
+}
+
+
+def write_hospital(directory, *, offset, subject_count=3000):
+    """Write a dataset whose logit and standardized label are shifted by `offset`. Subject 0 has no event."""
+    generator = np.random.default_rng(0)
+    values = generator.normal(size=subject_count).astype(np.float32)
+    subjects = pl.DataFrame({"subject_id": range(subject_count)})
+    rows = subjects.with_columns(prediction_time=datetime(2024, 1, 2))
+    tables = {
+        "data/0": subjects.with_columns(
+            time=datetime(2024, 1, 1), code=pl.lit("lactate"), numeric_value=values
+        )[1:],
+        "labels/sepsis/0": rows.with_columns(
+            boolean_value=2 * values + offset > generator.logistic(size=subject_count)
+        ),
+        "labels/days/0": rows.with_columns(float_value=5 + 2 * (values + offset)),
+        "metadata/subject_splits": subjects.with_columns(
+            split=np.resize(["train", "tuning", "held_out"], subject_count)
+        ),
+    }
+    for name, table in tables.items():
+        table.write_parquet(directory / f"{name}.parquet", mkdir=True)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def model_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("recalibration")
+    write_hospital(directory / "sites" / "other", offset=0)
+    (directory / "features.csv").write_text("code,mean,std\nlactate,0,1\n")
+    configuration = FederationConfiguration(
+        name="test",
+        features=directory / "features.csv",
+        tasks=TASKS,
+        model=ModelConfiguration(encoder="tests.model.encoders:Plain"),
+    )
+    definition, model = define_federation(configuration)
+    settings = replace(configuration.get_settings(), encoder_quorum=1)
+    datasets = load_sites(directory / "sites", definition, settings)
+    federation = InProcessFederation(definition, model, settings=settings, datasets=datasets)
+    for _ in range(10):
+        manifest = federation.run_round()
+    export_model(directory / "model", definition=definition, manifest=manifest, model=federation.model)
+    return directory / "model"
+
+
+@pytest.fixture(scope="module")
+def data_directory(tmp_path_factory):
+    return write_hospital(tmp_path_factory.mktemp("hospital"), offset=-3)
+
+
+def test_a_recalibrated_export_matches_the_held_out_prevalence_and_says_so(
+    model_directory, data_directory, tmp_path
+):
+    invoke_successfully("recalibrate", model_directory, data_directory, "--output-directory", tmp_path)
+    before, after = mtfed.load_model(model_directory), mtfed.load_model(tmp_path)
+    assert after.recalibrations["sepsis"].row_count == 2000
+    for task, tolerance in (("sepsis", 0.03), ("days", 0.2)):
+        old, new = (
+            model.predict(data_directory, tasks=[task], split="held_out") for model in (before, after)
+        )
+        assert abs(new["prediction"].mean() - new["label"].mean()) < tolerance
+        assert abs(old["prediction"].mean() - old["label"].mean()) > 5 * tolerance
+        assert new["is_recalibrated"].all()
+    old, new = (model.evaluate(data_directory)["sepsis"].auroc for model in (before, after))
+    assert new == pytest.approx(old, abs=1e-5)
+    assert "recalibrated" in invoke_successfully("evaluate", tmp_path, data_directory).stdout
+    result = invoke_successfully("predict", tmp_path, data_directory, "--output-directory", tmp_path / "out")
+    assert "recalibrated for" in result.stdout
+
+
+def test_a_second_recalibration_replaces_the_first_and_keeps_other_tasks(
+    model_directory, data_directory, tmp_path
+):
+    original = mtfed.load_model(model_directory)
+    expected = original.recalibrate(data_directory, tmp_path / "direct")
+    first = original.recalibrate(write_hospital(tmp_path / "data", offset=2), tmp_path / "first")
+    mtfed.load_model(tmp_path / "first").recalibrate(data_directory, tmp_path / "second", tasks=["sepsis"])
+    actual = mtfed.load_model(tmp_path / "second").recalibrations
+    assert actual["sepsis"].offset == pytest.approx(expected["sepsis"].offset, abs=1e-5)
+    assert actual["days"] == first["days"]
+
+
+@pytest.mark.parametrize("name", ["heads.sepsis.bias", "heads.sepsis.weight", "heads.days.bias"])
+def test_a_changed_tensor_of_a_recalibrated_export_is_refused(
+    model_directory, data_directory, tmp_path, name
+):
+    mtfed.load_model(model_directory).recalibrate(data_directory, tmp_path, tasks=["sepsis"])
+    tensors = safetensors.torch.load((tmp_path / "model.safetensors").read_bytes())
+    safetensors.torch.save_file(tensors | {name: tensors[name] + 1}, tmp_path / "model.safetensors")
+    with pytest.raises(VerificationError, match=r"model\.safetensors"):
+        load_export(tmp_path)
+
+
+def test_a_task_without_positives_is_left_as_it_is(model_directory, tmp_path):
+    arguments = (
+        "recalibrate",
+        model_directory,
+        write_hospital(tmp_path / "data", offset=-18),
+        "--output-directory",
+    )
+    result = invoke_successfully(*arguments, tmp_path / "days", "--json")
+    assert list(json.loads(result.stdout)["tasks"]) == ["days"]
+    assert "sepsis is not recalibrated: a class has only 0 subjects" in result.stderr
+    with pytest.raises(DataError, match="5 subjects in each class"):
+        invoke_successfully(*arguments, tmp_path / "sepsis", "--task", "sepsis")
+    assert not (tmp_path / "sepsis").exists()
+
+
+@pytest.mark.parametrize(
+    ("encoder", "message"),
+    [
+        ("MeanOverPresentCodes", "NaN or infinite for 1 of 3,000 rows, such as subject_id 0"),
+        ("BatchCentered", "depends on the other rows"),
+        ("PermanentDropout", "is random"),
+    ],
+)
+def test_an_export_with_an_invalid_encoder_scores_nothing(
+    model_directory, data_directory, tmp_path, encoder, message
+):
+    export = load_export(model_directory)
+    definition = replace(export.definition, encoder=f"tests.model.encoders:{encoder}")
+    export_model(tmp_path, definition=definition, manifest=export.manifest, model=export.model)
+    for score_dataset in (mtfed.load_model(tmp_path).predict, mtfed.load_model(tmp_path).evaluate):
+        with pytest.raises(ConfigurationError, match=message):
+            score_dataset(data_directory)
+
+
+def test_nan_is_never_written_as_a_positive_prediction(model_directory, data_directory, tmp_path):
+    model = mtfed.load_model(model_directory)
+    with pytest.raises(DataError, match="NaN"):
+        model.write_predictions(model.predict(data_directory).with_columns(prediction=np.nan), tmp_path)
