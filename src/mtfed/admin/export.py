@@ -10,8 +10,6 @@ from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.storage.files import write_atomically
 
-VALIDATION_FILE_NAME = "validation.json"
-
 
 async def export_version(
     archive: Archive,
@@ -34,18 +32,12 @@ async def export_version(
     record = await archive.get_version(version if tag is None else await archive.get_tagged_version(tag))
     model = await archive.fetch_model(record.version, report_progress=report_progress)
     if output_directory is not None:
-        from mtfed.model.export import export_model  # Imports PyTorch.
+        from mtfed.model.export import VALIDATION_FILE_NAME, export_model  # Imports PyTorch.
 
         definition, manifest = await archive.get_definition(), await archive.read_manifest(record)
         export_model(output_directory, definition=definition, manifest=manifest, model=model)
-        await _write_validation(archive, record.version, output_directory / VALIDATION_FILE_NAME)
+        for validation in await archive.list_validation(record.version, 1):
+            write_atomically(output_directory / VALIDATION_FILE_NAME, format_json(validation), mode=0o644)
     if snapshot_path is not None:
         write_atomically(snapshot_path, codec.iterate_snapshot_parts(model), mode=0o644)
     return record
-
-
-async def _write_validation(archive: Archive, version: int, path: Path) -> None:
-    """Write the metrics of `version` if the sites have scored it, and remove those of an earlier export."""
-    path.unlink(missing_ok=True)
-    for validation in await archive.list_validation(version, 1):
-        write_atomically(path, format_json(validation), mode=0o644)
