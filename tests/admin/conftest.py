@@ -6,10 +6,15 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 
 from mtfed.admin.backup import create_backup
+from mtfed.coordinator.dashboard.routes import create_dashboard_routes
+from mtfed.protocol.base import hash_bytes
 from mtfed.simulation.cluster import run_cluster
 from tests.admin.federation import BACKUP_VERSION, get_site_directories, write_federation, write_sites
+from tests.admin.large_history import TOKEN, LargeHistory
 
 
 @dataclass(frozen=True)
@@ -45,3 +50,13 @@ def backup(shared_backup, tmp_path):
         shutil.copytree(shared_backup.directory, tmp_path / "backup"),
         shutil.copytree(shared_backup.admin_directory, tmp_path / "admin"),
     )
+
+
+@pytest.fixture
+async def large_history_url():
+    application = web.Application()
+    application.add_routes(
+        create_dashboard_routes(LargeHistory(), get_admin_token_hash=lambda: hash_bytes(TOKEN.encode()))
+    )
+    async with TestServer(application) as server:
+        yield str(server.make_url("/"))

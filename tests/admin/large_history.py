@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from mtfed.coordinator.dashboard.views import Highlights
 from mtfed.protocol.admin_api import ClusterStatus, ReplicaStatus, SiteStatus
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import BlobKind, ReplicaAddress
@@ -9,14 +10,18 @@ from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.learning import LearningState, TaskSettings
 from mtfed.protocol.manifest import HeadRecord, IncludedUpdate, Manifest, Refusal, RoundResult
 from mtfed.protocol.settings import Settings
-from mtfed.protocol.validation import MetricSummary
+from mtfed.protocol.site_api import DeclineReason
+from mtfed.protocol.validation import BestVersion, ValidationSummary
 from tests.support.records import DIGEST, create_receipt, create_version_record
 
+TOKEN = "token"
 LATEST_VERSION = 52_560
 MARKUP = "<img src=x onerror=alert(1)>"
-TASKS = (MARKUP, "constructor", "__proto__", "败血症")
+TASKS = (MARKUP, "constructor", "__proto__", "败血症" * 20)
 SITE_IDS = (MARKUP, *(f"site-{index:03}" for index in range(999)))
 SETTINGS = Settings(tasks={task: TaskSettings(type="binary") for task in TASKS})
+BEST_VERSION = 12_345
+VALIDATION = ValidationSummary(site_count=1000, subject_count=9000, coverage=1.0, auroc=0.8)
 
 
 def create_manifest():
@@ -25,7 +30,8 @@ def create_manifest():
         is_stale=False,
         changed_version=1,
         site_weights=dict.fromkeys(SITE_IDS, 0.001),
-        metrics={"auroc": MetricSummary(site_count=1000, mean=0.8, percentile_10=0.7, percentile_90=0.9)},
+        parent_validation=VALIDATION,
+        lending_tasks=TASKS,
     )
     return Manifest(
         epoch=1,
@@ -64,6 +70,14 @@ class LargeHistory:
             uplink_kilobits_per_second=1000,
             uplink_bits=0.57,
         )
+        slow_site = replace(
+            site,
+            site_id=SITE_IDS[-1],
+            outcome="late",
+            uplink_kilobits_per_second=9,
+            decline_reason=DeclineReason.OUT_OF_TIME,
+            declined_round=7,
+        )
         address = ReplicaAddress(name=MARKUP, host="localhost", port=1)
         return ClusterStatus(
             name=MARKUP,
@@ -74,10 +88,19 @@ class LargeHistory:
             latest=create_version_record(LATEST_VERSION),
             last_round_number=LATEST_VERSION + 1,
             current_round=None,
-            sites=tuple(replace(site, site_id=site_id) for site_id in SITE_IDS),
+            sites=(*(replace(site, site_id=site_id) for site_id in SITE_IDS[:-1]), slow_site),
+            seconds_to_next_round=75,
+            refused_round_count=1,
+            refusal_reason=RefusalReason.NO_ENCODER_QUORUM,
             replicas=(
                 ReplicaStatus(address=address, state="unreachable", is_leader=False, alerts=(MARKUP,)),
             ),
+        )
+
+    async def get_highlights(self):
+        best = BestVersion(version=BEST_VERSION, score=0.9, summary=replace(VALIDATION, auroc=0.9))
+        return Highlights(
+            tags={MARKUP: 7}, best_versions=dict.fromkeys(TASKS, best), task_alerts={MARKUP: MARKUP}
         )
 
     async def list_versions(self, first_version, version_count):

@@ -6,6 +6,7 @@ from aiohttp import web
 
 from mtfed.coordinator import registry, serving
 from mtfed.coordinator.authentication import authorize_admin
+from mtfed.coordinator.dashboard.views import Highlights
 from mtfed.coordinator.listing_routes import create_listing_routes
 from mtfed.coordinator.node import Node
 from mtfed.coordinator.status import get_cluster_status
@@ -28,6 +29,16 @@ class AdminReads:
     async def get_status(self) -> admin_api.ClusterStatus:
         self._node.require_ready()
         return await get_cluster_status(self._node)
+
+    async def get_highlights(self) -> Highlights:
+        self._node.require_ready()
+        view = self._node.view
+        ranking = await self._node.listings.update_ranking(view.round.latest.version)
+        return Highlights(
+            tags=view.tags.versions,
+            best_versions=ranking.find_best_versions(),
+            task_alerts=ranking.list_alerts(view.settings.settings.tasks),
+        )
 
     async def list_versions(self, first_version: int, version_count: int) -> list[VersionRecord]:
         self._node.require_ready()

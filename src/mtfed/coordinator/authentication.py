@@ -17,14 +17,14 @@ REQUESTS_PER_SECOND = 200.0
 REQUEST_BURST = 1000.0
 
 
-def is_admin_token(token: bytes, admin_token_hash: Digest) -> bool:
-    return hmac.compare_digest(hash_bytes(token), admin_token_hash)
+def has_admin_token(request: web.Request, admin_token_hash: Digest) -> bool:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    is_valid = hmac.compare_digest(hash_bytes(token.encode(errors="replace")), admin_token_hash)
+    return scheme.lower() == "bearer" and is_valid
 
 
 def authorize_admin(node: Node, request: web.Request) -> None:
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    is_valid = is_admin_token(token.encode(errors="replace"), node.configuration.admin_token_hash)
-    if scheme.lower() != "bearer" or not is_valid:
+    if not has_admin_token(request, node.configuration.admin_token_hash):
         raise RequestError(ErrorCode.UNAUTHORIZED, "the administration token is missing or wrong")
     node.require_ready()
 

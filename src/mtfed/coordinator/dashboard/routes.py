@@ -1,6 +1,5 @@
-"""The dashboard's HTTP routes. Each is a GET, and all but the redirects need the administration token."""
+"""The dashboard's HTTP routes. Each is a GET. The page's files are public, and its data needs the token."""
 
-import base64
 from collections.abc import Awaitable, Callable
 from importlib import resources
 from pathlib import PurePosixPath
@@ -8,7 +7,7 @@ from pathlib import PurePosixPath
 import msgspec
 from aiohttp import web
 
-from mtfed.coordinator.authentication import is_admin_token
+from mtfed.coordinator.authentication import has_admin_token
 from mtfed.coordinator.dashboard.views import DashboardSource, HistoryViews
 from mtfed.protocol.base import Digest
 from mtfed.protocol.errors import RequestError, UnavailableError
@@ -34,12 +33,17 @@ def create_dashboard_routes(
 ) -> list[web.RouteDef]:
     views = HistoryViews(source)
     queries: dict[str, Callable[..., Awaitable[object]]] = {
+        "session": _accept_session,
         "status": source.get_status,
+        "highlights": source.get_highlights,
         f"versions/{{version:{_NUMBER}}}": views.get_manifest,
         f"rounds/{{last_round:{_NUMBER}}}": views.list_recent_rounds,
         f"curves/{{last_version:{_NUMBER}}}/{{version_count:{_NUMBER}}}": views.list_curve_points,
     }
-    handlers = {f"api/{path}": _create_query_handler(query) for path, query in queries.items()}
+    handlers = {
+        f"api/{path}": _require_token(_create_query_handler(query), get_admin_token_hash)
+        for path, query in queries.items()
+    }
     for file in (resources.files(__package__) / "static").iterdir():
         if content_type := _CONTENT_TYPES.get(PurePosixPath(file.name).suffix):
             path = "" if file.name == "index.html" else file.name
@@ -48,7 +52,7 @@ def create_dashboard_routes(
         web.get("/", _redirect_to_dashboard),
         web.get(DASHBOARD_PATH.rstrip("/"), _redirect_to_dashboard),
         *(
-            web.get(DASHBOARD_PATH + path, _require_token(handler, get_admin_token_hash))
+            web.get(DASHBOARD_PATH + path, _add_security_headers(handler))
             for path, handler in handlers.items()
         ),
     ]
@@ -56,6 +60,10 @@ def create_dashboard_routes(
 
 async def _redirect_to_dashboard(request: web.Request) -> web.Response:
     return web.Response(status=302, headers={"Location": DASHBOARD_PATH})
+
+
+async def _accept_session() -> None:
+    """Do nothing. The route's token check tells the sign-in form whether the token is right."""
 
 
 def _create_file_handler(body: bytes, content_type: str) -> _Handler:
@@ -80,31 +88,21 @@ def _create_query_handler(query: Callable[..., Awaitable[object]]) -> _Handler:
 
 def _require_token(handler: _Handler, get_admin_token_hash: Callable[[], Digest]) -> _Handler:
     async def serve_if_authorized(request: web.Request) -> web.Response:
-        token = _parse_token(request.headers.get("Authorization", ""))
-        if is_admin_token(token, get_admin_token_hash()):
-            response = await handler(request)
-        else:
-            response = web.Response(
+        if not has_admin_token(request, get_admin_token_hash()):
+            return web.Response(
                 status=401,
-                text="Sign in with any user name, and the contents of admin/token as the password.",
-                headers={"WWW-Authenticate": 'Basic realm="mtfed dashboard", charset="UTF-8"'},
+                text="the administration token is missing or wrong",
+                headers={"WWW-Authenticate": "Bearer"},
             )
-        response.headers.update(_SECURITY_HEADERS)
-        return response
+        return await handler(request)
 
     return serve_if_authorized
 
 
-def _parse_token(authorization: str) -> bytes:
-    """Return the bearer token or the Basic password, or no bytes.
+def _add_security_headers(handler: _Handler) -> _Handler:
+    async def serve_with_headers(request: web.Request) -> web.Response:
+        response = await handler(request)
+        response.headers.update(_SECURITY_HEADERS)
+        return response
 
-    A browser attaches Basic credentials to cross-site requests too. The administration API therefore
-    accepts only bearer tokens, and no route here changes anything.
-    """
-    scheme, _, credentials = authorization.partition(" ")
-    try:
-        if scheme.lower() == "basic":
-            return base64.b64decode(credentials).partition(b":")[2].strip()
-        return credentials.encode() if scheme.lower() == "bearer" else b""
-    except ValueError:
-        return b""
+    return serve_with_headers

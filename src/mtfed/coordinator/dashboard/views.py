@@ -5,14 +5,13 @@ from collections import OrderedDict
 from collections.abc import Sequence
 from typing import Protocol
 
-import msgspec
-
 from mtfed.protocol.admin_api import ClusterStatus
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
+from mtfed.protocol.listings import extract_validation
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
-from mtfed.protocol.validation import MetricSummary
+from mtfed.protocol.validation import BestVersion, ValidationSummary
 from mtfed.storage import records
 
 MAXIMUM_POINT_COUNT = 128
@@ -20,10 +19,18 @@ RECENT_ROUND_COUNT = 60
 _CACHED_POINT_COUNT = 4 * MAXIMUM_POINT_COUNT
 
 
+class Highlights(Struct, frozen=True, kw_only=True):
+    tags: dict[str, int]
+    best_versions: dict[str, BestVersion]
+    task_alerts: dict[str, str]
+
+
 class DashboardSource(Protocol):
     """The reads of the administration API, inside the replica."""
 
     async def get_status(self) -> ClusterStatus: ...
+
+    async def get_highlights(self) -> Highlights: ...
 
     async def list_versions(self, first_version: int, version_count: int) -> Sequence[VersionRecord]: ...
 
@@ -35,8 +42,7 @@ class DashboardSource(Protocol):
 class CurvePoint(Struct, frozen=True, kw_only=True):
     version: int
     """The version that the sites evaluated, which is the parent of the one that records the metrics."""
-    metrics: dict[str, dict[str, MetricSummary]]
-    """By task, then by metric."""
+    tasks: dict[str, ValidationSummary]
     stale_tasks: tuple[str, ...]
 
 
@@ -48,16 +54,6 @@ class RoundView(Struct, frozen=True, kw_only=True):
     refusal_message: str | None
     finished_at: float
     seal_to_finish_seconds: float
-
-
-class _HeadMetrics(msgspec.Struct):
-    metrics: dict[str, MetricSummary] = {}
-
-
-class _ManifestMetrics(msgspec.Struct):
-    """The part of a `Manifest` that a curve needs. Decoding skips the list of updates."""
-
-    heads: dict[str, _HeadMetrics]
 
 
 def sample_versions(last_version: int, version_count: int) -> list[int]:
@@ -98,11 +94,10 @@ class HistoryViews:
     async def _get_point(self, version: int) -> CurvePoint:
         if version not in self._points:
             record = await self._get_version(version)
-            heads = decode(await self._read_manifest(record), _ManifestMetrics).heads
+            validation = extract_validation(await self._read_manifest(record))
+            scored = await self._get_version(validation.version)
             self._points[version] = CurvePoint(
-                version=version - 1,
-                metrics={task: head.metrics for task, head in heads.items()},
-                stale_tasks=record.stale_tasks,
+                version=scored.version, tasks=validation.tasks, stale_tasks=scored.stale_tasks
             )
             if len(self._points) > _CACHED_POINT_COUNT:
                 self._points.popitem(last=False)

@@ -1,70 +1,71 @@
-// One learning curve: the mean over sites, the band between two percentiles, and the stale rounds.
+// One validation curve, with its standard error, its best version and the versions in which the head was stale.
 
-import { createSvg, formatCount } from "./dom.js";
+import { attachCursor } from "./cursor.js";
+import { createSvg } from "./dom.js";
+import { formatCount } from "./format.js";
 
-const WIDTH = 240;
-const HEIGHT = 84;
-const PLOT = { left: 27, right: WIDTH - 4, top: 5, bottom: HEIGHT - 14 };
+const WIDTH = 250;
+const HEIGHT = 92;
+const PLOT = { left: 36, right: WIDTH - 6, top: 7, bottom: HEIGHT - 18 };
 
 function createScale(domainStart, domainEnd, rangeStart, rangeEnd) {
   return (value) => rangeStart + ((value - domainStart) / (domainEnd - domainStart || 1)) * (rangeEnd - rangeStart);
 }
 
-function selectValueRange(summaries) {
-  // The first versions are far from the rest, so only their means, not their bands, set the range.
-  const laterSummaries = summaries.slice(Math.floor(summaries.length / 4));
-  const values = [
-    ...summaries.map((summary) => summary.mean),
-    ...laterSummaries.flatMap((summary) => [summary.percentile_10, summary.percentile_90]),
-  ];
+function selectValueRange(points, reference) {
+  // The first versions are far from the rest, so they do not set the range and are drawn at its edge.
+  const firstIndex = points[0].version === 0 ? Math.min(3, Math.floor(points.length / 4)) : 0;
+  const values = points.slice(firstIndex).map((point) => point.value);
+  const { value, standardError } = points.at(-1);
+  values.push(reference ?? value, value - standardError, value + standardError);
   const [minimum, maximum] = [Math.min(...values), Math.max(...values)];
-  const tick = 10 ** Math.floor(Math.log10(Math.max(maximum - minimum, 0.02) / 2));
+  const tick = 10 ** Math.floor(Math.log10(Math.max(maximum - minimum, Math.abs(maximum) / 40, 1e-6) / 2));
   const low = Math.floor(minimum / tick) * tick;
   return [low, Math.max(low + tick, Math.ceil(maximum / tick) * tick)];
 }
 
-function describePoint({ version, summary, isStale }) {
-  const lines = [`Version ${version}`];
-  if (summary) {
-    const [mean, low, high] = [summary.mean, summary.percentile_10, summary.percentile_90].map((x) => x.toFixed(3));
-    lines.push(`Mean ${mean}; ${low} to ${high} over ${summary.site_count} sites`);
-  }
-  if (isStale) lines.push("The head missed its quorum in the following round");
-  return lines.join("\n");
+function formatTick(value) {
+  return value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 }
 
-/** Each point is {version, summary, isStale}. At least one has a summary. */
-export function createCurve(points, label) {
-  const measured = points.filter((point) => point.summary);
+/**
+ * Return the chart and its caption. Each point is {version, value, standardError, text, isStale, isBest}.
+ * `reference` is the ideal value of the metric, if it has one.
+ */
+export function createCurve(points, { key, label, reference }) {
   const [firstVersion, lastVersion] = [points[0].version, points.at(-1).version];
-  const [low, high] = selectValueRange(measured.map((point) => point.summary));
+  const [low, high] = selectValueRange(points, reference);
   const getX = createScale(firstVersion, lastVersion, PLOT.left, PLOT.right);
   const scaleValue = createScale(low, high, PLOT.bottom, PLOT.top);
   const getY = (value) => scaleValue(Math.min(high, Math.max(low, value)));
-  const listCoordinates = (field) =>
-    measured.map(({ version, summary }) => `${getX(version).toFixed(1)},${getY(summary[field]).toFixed(1)}`);
-  const columnWidth = (PLOT.right - PLOT.left) / Math.max(1, points.length - 1);
-  const createColumn = ({ version }, className, ...children) => {
-    const x = Math.max(PLOT.left, getX(version) - columnWidth / 2);
-    const width = Math.min(PLOT.right, getX(version) + columnWidth / 2) - x;
-    return createSvg("rect", { class: className, x, width, y: PLOT.top, height: PLOT.bottom - PLOT.top }, children);
+  const listCoordinates = (errorFactor) =>
+    points.map(({ version, value, standardError }) => `${getX(version)},${getY(value + errorFactor * standardError)}`);
+  const createColumn = (className, index) => {
+    const getEdge = (offset) => getX((points[index].version + (points[index + offset] ?? points[index]).version) / 2);
+    const size = { width: Math.max(1, getEdge(1) - getEdge(-1)), height: PLOT.bottom - PLOT.top };
+    return createSvg("rect", { class: className, x: getEdge(-1), y: PLOT.top, ...size });
   };
-  const createGridline = (value) => [
-    createSvg("line", { class: "gridline", x1: PLOT.left, x2: PLOT.right, y1: getY(value), y2: getY(value) }),
-    createSvg("text", { x: PLOT.left - 4, y: getY(value) + 3, "text-anchor": "end" }, value.toFixed(high < 10 ? 2 : 0)),
-  ];
-  const band = [...listCoordinates("percentile_90"), ...listCoordinates("percentile_10").reverse()];
-  const last = measured.at(-1);
-  return createSvg(
+  const createLine = (className, value) =>
+    createSvg("line", { class: className, x1: PLOT.left, x2: PLOT.right, y1: getY(value), y2: getY(value) });
+  const createMarker = (className, { version, value }, radius) =>
+    createSvg("circle", { class: className, cx: getX(version), cy: getY(value), r: radius });
+  const items = points.map(({ version, text }, index) => ({ id: version, version, text, element: createColumn("column", index) }));
+  const chart = createSvg(
     "svg",
-    { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": label },
-    [low, (low + high) / 2, high].flatMap(createGridline),
-    points.filter((point) => point.isStale).map((point) => createColumn(point, "stale-range")),
-    createSvg("polygon", { class: "band", points: band.join(" ") }),
-    createSvg("polyline", { class: "line", points: listCoordinates("mean").join(" ") }),
-    createSvg("circle", { class: "end", cx: getX(last.version), cy: getY(last.summary.mean), r: 2.6 }),
+    { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, "aria-label": label },
+    [low, (low + high) / 2, high].map((value) => [
+      createLine("gridline", value),
+      createSvg("text", { x: PLOT.left - 4, y: getY(value) + 4, "text-anchor": "end" }, formatTick(value)),
+    ]),
+    reference !== undefined && createLine("reference", reference),
+    points.map((point, index) => point.isStale && createColumn("stale-range", index)),
+    createSvg("polygon", { class: "band", points: [...listCoordinates(1), ...listCoordinates(-1).reverse()].join(" ") }),
+    createSvg("polyline", { class: "line", points: listCoordinates(0).join(" ") }),
+    createMarker("end", points.at(-1), 2.6),
+    points.map((point) => point.isBest && createMarker("best", point, 4)),
     createSvg("text", { x: PLOT.left, y: HEIGHT - 2 }, `v${formatCount(firstVersion)}`),
     createSvg("text", { x: PLOT.right, y: HEIGHT - 2, "text-anchor": "end" }, `v${formatCount(lastVersion)}`),
-    points.map((point) => createColumn(point, "hover", createSvg("title", {}, describePoint(point)))),
+    items.map((item) => item.element),
   );
+  return [chart, attachCursor(chart, key, items)];
 }

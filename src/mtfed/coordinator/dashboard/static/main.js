@@ -1,99 +1,110 @@
-// Polls the replica's status, and fetches history only when the round, the version or the view changes.
+// Polls the replica's status. History has its own queue, so that a slow read never delays the status.
 
+import { fetchCached, fetchJson, UnauthorizedError } from "./api.js";
 import { renderAffinity } from "./affinity.js";
-import { getElement } from "./dom.js";
-import { renderAlerts, renderOverview, renderRounds } from "./overview.js";
+import { getElement, renderIfChanged } from "./dom.js";
+import { renderHeader } from "./header.js";
+import { getSelectedVersion, selectVersion } from "./navigation.js";
+import { renderOverview, renderRounds } from "./overview.js";
+import { endSession, startSession } from "./session.js";
 import { renderSites } from "./sites.js";
 import { renderTaskProgress, renderTasks } from "./tasks.js";
-import { renderVersion, renderVersionError } from "./version.js";
+import { renderTags, renderVersion, renderVersionError } from "./version.js";
 
-const POLL_INTERVAL_MILLISECONDS = 2000;
-const REQUEST_TIMEOUT_MILLISECONDS = 30_000;
+const POLL_INTERVAL_SECONDS = 2;
+const STATUS_TIMEOUT_SECONDS = 10;
+const MAXIMUM_STATUS_AGE_SECONDS = 5;
 
-const cachedResponses = new Map();
-const renderedKeys = new Map();
 let status = null;
-let pendingRefresh = Promise.resolve();
+let statusTime = 0;
+let statusFailure = null;
+let historyQueue = Promise.resolve();
+let isHistoryQueued = false;
 
-async function fetchJson(path) {
-  // `location.origin` omits credentials in the page's URL, which `fetch` would reject.
-  const response = await fetch(`${location.origin}/dashboard/api/${path}`, {
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS),
-  });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+/** This also runs on a timer, because a request to a frozen replica fails only at its timeout. */
+function updateHeader() {
+  const ageSeconds = Math.abs(Date.now() - statusTime) / 1000;
+  const silence = ageSeconds > MAXIMUM_STATUS_AGE_SECONDS ? `${location.host} has not answered yet` : null;
+  renderHeader(status, { failure: statusFailure ?? silence, ageSeconds });
 }
 
-/** Fetch `path` unless the last response under `name` had the same path and `revision`. */
-async function fetchCached(name, path, revision = "") {
-  const key = `${status.epoch} ${path} ${revision}`;
-  if (cachedResponses.get(name)?.key !== key) cachedResponses.set(name, { key, value: await fetchJson(path) });
-  return cachedResponses.get(name).value;
-}
-
-/** Redraw only when `inputs` differ from the last call's, so that tooltips and selections survive. */
-function renderIfChanged(name, inputs, render) {
-  const key = JSON.stringify(inputs);
-  if (renderedKeys.get(name) !== key) render();
-  renderedKeys.set(name, key);
-}
-
-async function refreshVersion(latestManifest) {
-  const text = getElement("version-input").value;
+async function refreshStatus() {
   try {
-    if (!/^\d{0,12}$/.test(text)) throw new Error(`there is no version ${text}`);
-    const manifest = text ? await fetchCached("version", `versions/${text}`) : latestManifest;
-    renderIfChanged("version", [status.epoch, manifest.version], () => renderVersion(manifest));
+    status = await fetchJson("status", { timeoutSeconds: STATUS_TIMEOUT_SECONDS });
+    renderOverview(status);
+    renderTaskProgress(status);
+    renderSites(status);
+    [statusTime, statusFailure] = [Date.now(), null];
+    queueHistoryRefresh();
+  } catch (error) {
+    if (error instanceof UnauthorizedError) endSession("The token is no longer valid. Sign in with the current one.");
+    statusFailure = error.message;
+  }
+  updateHeader();
+}
+
+async function refreshVersion({ epoch, latest }, latestManifest, bestVersions) {
+  const version = getSelectedVersion();
+  try {
+    if (!/^\d{0,12}$/.test(version)) throw new Error(`there is no version ${version}`);
+    const manifest = version ? await fetchCached("version", `versions/${version}`, epoch) : latestManifest;
+    const isScored = manifest.version < latest.version;
+    const [point] = isScored ? await fetchCached("scores", `curves/${manifest.version + 1}/1`, epoch) : [];
+    renderIfChanged("version", [epoch, manifest.version, isScored, bestVersions], () =>
+      renderVersion(manifest, point?.tasks ?? null, bestVersions),
+    );
   } catch (error) {
     renderIfChanged("version", error.message, () => renderVersionError(error.message));
   }
 }
 
-async function refreshPage() {
-  status = await fetchJson("status");
-  const { epoch, latest, settings, sites } = status;
-  renderOverview(status);
-  renderTaskProgress(status);
-  renderIfChanged("sites", sites, () => renderSites(status));
-  const [rounds, manifest, curvePoints] = await Promise.all([
-    fetchCached("rounds", `rounds/${status.last_round_number}`, status.current_round === null),
-    fetchCached("latest", `versions/${latest.version}`),
-    fetchCached("curves", `curves/${latest.version}/${getElement("range").value}`),
-  ]);
-  renderAlerts(status, rounds);
-  renderIfChanged("rounds", [epoch, rounds], () => renderRounds(status, rounds));
+async function refreshHistory(current) {
+  const { epoch, latest, settings, sites } = current;
   const view = [getElement("metric").value, getElement("range").value];
-  renderIfChanged("tasks", [latest, settings, view], () => renderTasks(status, manifest, curvePoints));
+  const [rounds, manifest, curvePoints, highlights] = await Promise.all([
+    fetchCached("rounds", `rounds/${current.last_round_number}`, [epoch, current.current_round === null]),
+    fetchCached("latest", `versions/${latest.version}`, epoch),
+    fetchCached("curves", `curves/${latest.version}/${getElement("range").value}`, epoch),
+    fetchJson("highlights"),
+  ]);
+  renderIfChanged("rounds", [latest, rounds], () => renderRounds(current, rounds));
+  renderIfChanged("tasks", [latest, settings, sites.length, view, highlights], () =>
+    renderTasks(current, { manifest, curvePoints, highlights }),
+  );
   renderIfChanged("affinity", latest, () => renderAffinity(manifest));
-  await refreshVersion(manifest);
+  renderIfChanged("tags", highlights.tags, () => renderTags(highlights.tags));
+  await refreshVersion(current, manifest, highlights.best_versions);
 }
 
 /** Refreshes run one after another, so an older response never replaces a newer one. */
-function scheduleRefresh() {
-  const banner = getElement("error");
-  pendingRefresh = pendingRefresh.then(refreshPage).then(
-    () => (banner.hidden = true),
-    (error) => {
-      banner.textContent = `This page is out of date; retrying. Another replica may answer. Cause: ${error.message}`;
-      banner.hidden = false;
-    },
-  );
-  return pendingRefresh;
+function queueHistoryRefresh() {
+  if (!status || isHistoryQueued) return;
+  isHistoryQueued = true;
+  historyQueue = historyQueue.then(async () => {
+    isHistoryQueued = false;
+    getElement("history-error").textContent = await refreshHistory(status).then(
+      () => "",
+      (error) => `The rounds, tasks and versions below are out of date: ${error.message}.`,
+    );
+  });
 }
 
-function selectVersionFromUrl() {
-  const match = /^#version=(\d+)$/.exec(location.hash);
-  if (!match) return;
-  getElement("version-input").value = match[1];
-  scheduleRefresh().then(() => getElement("version-section").scrollIntoView());
+function showSelectedVersion() {
+  getElement("version-input").value = getSelectedVersion();
+  queueHistoryRefresh();
 }
 
-for (const id of ["metric", "range", "version-input"]) getElement(id).addEventListener("change", scheduleRefresh);
+await startSession();
+statusTime = Date.now();
+for (const id of ["metric", "range"]) getElement(id).addEventListener("change", queueHistoryRefresh);
+getElement("version-input").addEventListener("change", (event) => selectVersion(event.target.value));
 getElement("site-filter").addEventListener("input", () => status && renderSites(status));
-window.addEventListener("hashchange", selectVersionFromUrl);
-selectVersionFromUrl();
+window.addEventListener("popstate", showSelectedVersion);
+showSelectedVersion();
+setInterval(updateHeader, 1000);
 
 for (;;) {
-  if (!document.hidden) await scheduleRefresh();
-  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLISECONDS));
+  await refreshStatus();
+  await new Promise((resolve) => setTimeout(resolve, 1000 * POLL_INTERVAL_SECONDS));
+  await new Promise(requestAnimationFrame); // This waits while the tab is hidden.
 }

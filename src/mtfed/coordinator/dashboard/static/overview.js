@@ -1,82 +1,64 @@
-// The header, the alerts, the current round, the recent rounds and the replicas.
+// The alerts, the current round, the recent rounds and the replicas.
 
-import {
-  createBadge,
-  createHtml,
-  createQuorumMeter,
-  createRow,
-  createText,
-  formatBytes,
-  formatCount,
-  formatDuration,
-  getElement,
-  renderTable,
-} from "./dom.js";
+import { attachCursor } from "./cursor.js";
+import { createBadge, createHtml, createQuorumMeter, createRow, createText, getElement, renderIfChanged, replaceContent } from "./dom.js";
+import { formatAddress, formatBytes, formatCount, formatCountdown, formatQuantity } from "./format.js";
+import { describeActivity } from "./header.js";
+import { renderTable } from "./table.js";
 
-function describeActivity({ settings, sites, latest, is_paused, current_round }) {
-  const siteCount = sites.filter((site) => site.state === "enrolled" && Object.keys(site.label_counts).length).length;
-  if (is_paused) return ["Paused", "warning", "No round opens until `mtfed admin resume`."];
-  if (current_round) return ["Training", "good", ""];
-  if (latest.version >= (settings.last_version ?? Infinity)) {
-    return ["Finished", "neutral", `last_version is ${settings.last_version}.`];
-  }
-  if (siteCount < settings.minimum_site_count) {
-    return ["Waiting for sites", "warning", `${siteCount} of ${settings.minimum_site_count} have registered a task.`];
-  }
-  return ["Training", "good", `A round opens at least every ${formatDuration(settings.round_seconds)}.`];
+function describeDeadline({ state, is_extended, seconds_remaining }) {
+  if (state !== "open") return "Aggregating";
+  const countdown = formatCountdown(seconds_remaining);
+  return is_extended ? `No quorum at the deadline; extended for ${countdown}` : `${countdown} to the deadline`;
 }
 
-function renderRound(status, explanation) {
-  const round = status.current_round;
+function createRoundContent(status) {
+  const { current_round: round, seconds_to_next_round: seconds } = status;
   if (!round) {
-    getElement("round").replaceChildren(
-      createText("label", "Current round"),
-      createText("figure", "None open"),
-      createText("note", explanation),
-    );
-    return;
+    return [
+      createText("label", seconds > 0 ? "Next round" : "Current round"),
+      createText("figure", seconds > 0 ? `in ${formatCountdown(seconds)}` : "None open"),
+      createText("note", describeActivity(status)[2]),
+    ];
   }
-  const deadlineText =
-    round.seconds_remaining > 0 ? `${formatDuration(round.seconds_remaining)} to the deadline` : "Past the deadline";
-  getElement("round").replaceChildren(
-    createRow(createText("label", `Round ${formatCount(round.round_number)}`), createBadge(round.state, "accent")),
+  return [
+    createRow(
+      createText("label", `Round ${formatCount(round.round_number)}`),
+      round.is_extended ? createBadge("extended", "warning") : createBadge(round.state, "accent"),
+    ),
     createText("figure", formatCount(round.receipt_count), createText("note", `of ${round.member_count} updates`)),
     createQuorumMeter(round.receipt_count, round.member_count, round.quorums.encoder),
-    createRow(
-      createText("note", `Encoder quorum ${round.quorums.encoder}`),
-      createText("note", round.state === "open" ? deadlineText : "Aggregating"),
-    ),
-  );
+    createRow(createText("note", `Encoder quorum ${round.quorums.encoder}`), createText("note", describeDeadline(round))),
+  ];
 }
 
-function createRoundBar(round, maximumCount) {
+function createRoundItem(round, maximumCount) {
   const isRefused = round.version === null;
-  const outcome = isRefused ? `refused: ${round.refusal_message}` : `version ${round.version}`;
-  const lines = [`Round ${round.round_number}, ${outcome}`, `${round.update_count} updates`];
-  if (round.stale_tasks.length) lines.push(`Stale: ${round.stale_tasks.join(", ")}`);
-  if (round.finished_at) lines.push(new Date(1000 * round.finished_at).toLocaleString());
-  return createHtml("a", {
-    class: isRefused ? "critical" : round.stale_tasks.length ? "warning" : "accent",
-    title: lines.join("\n"),
-    style: { height: `${(100 * round.update_count) / maximumCount}%` },
-    ...(!isRefused && { href: `#version=${round.version}` }),
-  });
+  const details = [
+    `Round ${round.round_number}: ${isRefused ? `refused, ${round.refusal_message}` : formatQuantity(round.update_count, "update")}`,
+    round.stale_tasks.length > 0 && formatQuantity(round.stale_tasks.length, "stale head"),
+    round.finished_at && new Date(1000 * round.finished_at).toLocaleString(),
+    !isRefused && `aggregated in ${round.seal_to_finish_seconds.toFixed(2)} s`,
+  ];
+  const tone = isRefused ? "critical" : round.stale_tasks.length ? "warning" : "accent";
+  const bar = createHtml("div", { class: tone, style: { height: `${(100 * round.update_count) / maximumCount}%` } });
+  const text = details.filter(Boolean).join(" · ");
+  return { id: round.round_number, version: round.version, text, element: createHtml("div", { class: "column" }, bar) };
 }
 
 export function renderRounds(status, rounds) {
   const maximumCount = Math.max(1, ...rounds.map((round) => round.update_count));
   const refusedCount = rounds.filter((round) => round.version === null).length;
-  const last = rounds.at(-1);
-  getElement("rounds").replaceChildren(
+  const items = rounds.map((round) => createRoundItem(round, maximumCount));
+  const chart = createHtml("div", { class: "rounds", "aria-label": "Updates by round" }, items.map((item) => item.element));
+  const note = `${refusedCount} of the last ${formatQuantity(rounds.length, "round")} refused`;
+  replaceContent(
+    getElement("rounds"),
     createRow(
       createText("label", `Version ${formatCount(status.latest.version)}`),
-      createText("note", `epoch ${status.epoch} · step ${formatBytes(status.latest.step_size)}`),
+      createText("note", `${note} · step ${formatBytes(status.latest.step_size)}`),
     ),
-    createHtml("div", { class: "rounds" }, rounds.map((round) => createRoundBar(round, maximumCount))),
-    createRow(
-      createText("note", `Updates in the last ${rounds.length} rounds · ${refusedCount} refused`),
-      last && createText("note", `Seal to finish ${last.seal_to_finish_seconds.toFixed(2)} s`),
-    ),
+    items.length ? [chart, attachCursor(chart, "rounds", items)] : createHtml("p", { class: "empty" }, "No round has finished yet."),
   );
 }
 
@@ -86,25 +68,32 @@ function createReplicaBadge({ state, is_leader }) {
 }
 
 const REPLICA_COLUMNS = [
-  ["Replica", ({ address }) => createHtml("span", { title: `${address.host}:${address.port}` }, address.name)],
-  ["State", createReplicaBadge],
-  ["Version", (replica) => replica.version, "number"],
-  ["Free disk", ({ free_disk_bytes: size }) => (size === null ? null : formatBytes(size)), "number"],
-  ["Certificate", ({ certificate_days_remaining: days }) => (days === null ? null : `${days.toFixed(0)} days`), "number"],
+  { heading: "Replica", className: "name", getContent: ({ address }) => address.name },
+  { heading: "State", getContent: createReplicaBadge },
+  { heading: "Address", className: "name", getContent: ({ address }) => formatAddress(address) },
+  { heading: "Version", className: "number", getContent: (replica) => replica.version },
+  { heading: "Free disk", className: "number", getContent: ({ free_disk_bytes: size }) => (size === null ? null : formatBytes(size)) },
+  {
+    heading: "Certificate",
+    className: "number",
+    getContent: ({ certificate_days_remaining: days }) => (days === null ? null : `${days.toFixed(0)} days`),
+  },
 ];
 
-export function renderAlerts(status, rounds) {
-  const alerts = status.replicas.flatMap(({ address, alerts }) => alerts.map((text) => `${address.name}: ${text}`));
-  const last = rounds.at(-1);
-  if (last?.version === null) alerts.push(`Round ${last.round_number} was refused: ${last.refusal_message}`);
-  getElement("alerts").replaceChildren(...alerts.map((text) => createHtml("p", { class: "banner warning" }, text)));
+function listAlerts({ alerts, replicas, refused_round_count: refusedCount, refusal_reason: reason, latest }) {
+  const refusal = `${formatQuantity(refusedCount, "round")} refused since version ${latest.version}`;
+  return [
+    ...alerts,
+    ...(reason ? [`${refusal}: ${reason.replaceAll("_", " ")}`] : []),
+    ...replicas.flatMap((replica) => replica.alerts.map((text) => `${replica.address.name}: ${text}`)),
+  ];
 }
 
 export function renderOverview(status) {
-  const [activity, tone, explanation] = describeActivity(status);
-  document.title = `${status.name} · mtfed`;
-  getElement("name").textContent = status.name;
-  getElement("activity").replaceChildren(createBadge(activity, tone));
-  renderRound(status, explanation);
+  const alerts = listAlerts(status);
+  renderIfChanged("alerts", alerts, () =>
+    replaceContent(getElement("alerts"), alerts.map((text) => createHtml("p", { class: "banner warning" }, text))),
+  );
+  replaceContent(getElement("round"), createRoundContent(status));
   renderTable(getElement("replicas"), REPLICA_COLUMNS, status.replicas);
 }

@@ -1,11 +1,17 @@
 // Each site's outcome and link, as a map of all sites and as a filterable table.
 
-import { createBadge, createHtml, createText, formatCount, getElement, renderTable } from "./dom.js";
+import { createBadge, createHtml, createText, getElement, replaceContent } from "./dom.js";
+import { formatAge, formatCount } from "./format.js";
+import { renderTable } from "./table.js";
 
 // The table lists the outcomes in this order, so that problems come first.
 const OUTCOME_TONES = {
   absent: "critical",
+  outdated: "critical",
+  stalled: "critical",
   declined: "warning",
+  behind: "warning",
+  late: "warning",
   active: "accent",
   included: "accent",
   uploaded: "good",
@@ -18,40 +24,70 @@ function getOutcome(site) {
   return site.state === "enrolled" ? site.outcome : site.state;
 }
 
-function describeOutcome(site) {
-  return getOutcome(site) + (site.decline_reason ? `: ${site.decline_reason.replaceAll("_", " ")}` : "");
+function getTone(outcome) {
+  return OUTCOME_TONES[outcome] ?? "critical";
 }
 
-function formatLink(kilobits) {
-  return kilobits === null ? null : `${(kilobits / 1000).toFixed(kilobits < 10_000 ? 2 : 0)} Mbit/s`;
+export function hasProblem(site) {
+  return ["critical", "warning"].includes(getTone(getOutcome(site)));
+}
+
+function describeDetails({ phase, decline_reason: reason, declined_round: round }) {
+  const details = [phase, reason && `declined${round ? ` round ${round}` : ""}: ${reason}`];
+  return details.filter(Boolean).join("; ").replaceAll("_", " ");
+}
+
+function formatUplink({ uplink_kilobits_per_second: rate }) {
+  if (rate === null) return null;
+  return rate < 1000 ? `${rate} kbit/s` : `${(rate / 1000).toFixed(rate < 10_000 ? 1 : 0)} Mbit/s`;
+}
+
+function countLabels(site) {
+  return Object.values(site.label_counts).reduce((sum, count) => sum + count, 0);
 }
 
 const SITE_COLUMNS = [
-  ["Site", (site) => site.site_id],
-  ["Last outcome", (site) => createBadge(describeOutcome(site), OUTCOME_TONES[getOutcome(site)])],
-  ["Uplink", (site) => formatLink(site.uplink_kilobits_per_second), "number"],
-  ["Bits", (site) => site.uplink_bits?.toFixed(2), "number"],
-  ["Labels", (site) => formatCount(Object.values(site.label_counts).reduce((sum, count) => sum + count, 0)), "number"],
-  ["Tasks", (site) => Object.keys(site.label_counts).join(", "), "list"],
+  { heading: "Site", className: "name", getContent: (site) => site.site_id, getSortKey: (site) => site.site_id },
+  {
+    heading: "Outcome",
+    className: "outcome",
+    getContent: (site) => [createBadge(getOutcome(site), getTone(getOutcome(site))), " ", createText("note", describeDetails(site))],
+    getSortKey: (site) => OUTCOMES.indexOf(getOutcome(site)),
+  },
+  {
+    heading: "Last seen",
+    className: "number",
+    getContent: ({ seconds_since_seen: seconds }) => (seconds === null ? null : formatAge(seconds)),
+    getSortKey: (site) => site.seconds_since_seen,
+  },
+  {
+    heading: "Last round",
+    className: "number",
+    getContent: (site) => site.last_update_round,
+    getSortKey: (site) => site.last_update_round,
+  },
+  { heading: "Uplink", className: "number", getContent: formatUplink, getSortKey: (site) => site.uplink_kilobits_per_second },
+  { heading: "Bits", className: "number", getContent: (site) => site.uplink_bits?.toFixed(2), getSortKey: (site) => site.uplink_bits },
+  { heading: "Labels", className: "number", getContent: (site) => formatCount(countLabels(site)), getSortKey: countLabels },
+  { heading: "Tasks", className: "list", getContent: (site) => Object.keys(site.label_counts).join(", ") },
 ];
 
 export function renderSites({ sites }) {
-  const createSwatch = (outcome, title = "") => createHtml("span", { class: `swatch ${OUTCOME_TONES[outcome]}`, title });
-  const legend = OUTCOMES.flatMap((outcome) => {
+  const createSwatch = (outcome, title = "") => createHtml("span", { class: `swatch ${getTone(outcome)}`, title });
+  const legend = OUTCOMES.map((outcome) => {
     const count = sites.filter((site) => getOutcome(site) === outcome).length;
-    return count ? [createText("", createSwatch(outcome), `${formatCount(count)} ${outcome}`)] : [];
+    return count > 0 && createText("", createSwatch(outcome), `${formatCount(count)} ${outcome}`);
   });
-  getElement("site-legend").replaceChildren(...legend);
-  getElement("site-map").replaceChildren(
-    ...sites.map((site) => createSwatch(getOutcome(site), `${site.site_id}\n${describeOutcome(site)}`)),
+  replaceContent(getElement("site-legend"), legend);
+  replaceContent(
+    getElement("site-map"),
+    sites.map((site) => createSwatch(getOutcome(site), `${site.site_id}: ${getOutcome(site)}`)),
   );
   const query = getElement("site-filter").value.trim().toLowerCase();
   const isMatch = (site) =>
-    [site.site_id, describeOutcome(site), ...Object.keys(site.label_counts)].some((text) =>
+    [site.site_id, getOutcome(site), describeDetails(site), ...Object.keys(site.label_counts)].some((text) =>
       text.toLowerCase().includes(query),
     );
-  const getRank = (site) => OUTCOMES.indexOf(getOutcome(site));
-  const matches = sites.filter(isMatch).sort((first, second) => getRank(first) - getRank(second));
   const emptyText = sites.length ? "No site matches." : "No site yet. Run `mtfed admin invite`.";
-  renderTable(getElement("sites"), SITE_COLUMNS, matches, emptyText);
+  renderTable(getElement("sites"), SITE_COLUMNS, sites.filter(isMatch), { emptyText, sortHeading: "Outcome" });
 }

@@ -1,43 +1,90 @@
-// The contents of one version, from its manifest.
+// The contents of one version: its tags, each task's metrics and sites, and its updates.
 
-import { createBadge, createHtml, formatBytes, formatCount, getElement, renderTable } from "./dom.js";
+import { createBadge, createHtml, getElement, getOwn, replaceContent } from "./dom.js";
+import { formatBytes, formatCount, formatQuantity } from "./format.js";
+import { formatMetric, getMetrics } from "./metrics.js";
+import { createVersionLink } from "./navigation.js";
+import { renderTable } from "./table.js";
 
-const HEAD_COLUMNS = [
-  ["Task", ([task]) => task],
-  ["Head", ([, head]) => (head.is_stale ? createBadge("stale", "warning") : createBadge("fresh", "good"))],
-  ["Applied", ([, head]) => Object.keys(head.site_weights).length, "number"],
-  ["Withheld", ([, head]) => head.withheld_sites.length, "number"],
-  ["Quorum", ([, head]) => head.quorum, "number"],
-  ["Changed at", ([, head]) => `v${head.changed_version}`, "number"],
-  ["Lending tasks", ([, head]) => head.lending_tasks.join(", "), "list"],
-];
+let selectedTask = null;
 
-export function renderVersion(manifest) {
+function renderUpdates(manifest) {
+  const head = selectedTask !== null && getOwn(manifest.heads, selectedTask);
+  const updates = manifest.updates.filter(({ receipt }) => !head || receipt.summary.tasks.includes(selectedTask));
+  const getSiteId = ({ receipt }) => receipt.site_id;
+  const getWeight = (update) => (head ? (getOwn(head.site_weights, getSiteId(update)) ?? null) : update.weight);
   const describeHeads = ({ receipt }) =>
     receipt.summary.tasks.map((task) => (manifest.heads[task].is_stale ? `${task} (withheld)` : task)).join(", ");
-  const updateColumns = [
-    ["Site", ({ receipt }) => receipt.site_id],
-    ["Digest", ({ receipt }) => createHtml("code", { title: receipt.digest }, receipt.digest.slice(0, 10))],
-    ["Size", ({ receipt }) => formatBytes(receipt.size), "number"],
-    ["Weight", ({ weight }) => weight.toFixed(4), "number"],
-    ["Heads", describeHeads, "list"],
+  const columns = [
+    { heading: "Site", className: "name", getContent: getSiteId, getSortKey: getSiteId },
+    { heading: "Weight", className: "number", getContent: (update) => getWeight(update)?.toFixed(4) ?? "withheld", getSortKey: getWeight },
+    { heading: "Size", className: "number", getContent: ({ receipt }) => formatBytes(receipt.size), getSortKey: ({ receipt }) => receipt.size },
+    { heading: "Digest", getContent: ({ receipt }) => createHtml("code", {}, receipt.digest.slice(0, 12)) },
+    { heading: "Heads", className: "list", getContent: describeHeads },
   ];
-  const hashes = [
-    ["Model", manifest.model_hash],
-    ["Step", manifest.step_hash],
-    ["Parent manifest", manifest.parent_hash],
+  const part = head ? `the head of ${selectedTask}` : "the encoder. Select a task above to list its sites";
+  getElement("version-updates-title").textContent = `${formatQuantity(updates.length, "update")} to ${part}`;
+  renderTable(getElement("version-updates"), columns, updates, { emptyText: "No updates." });
+}
+
+function renderHeads(manifest, validation, bestVersions) {
+  const createTaskButton = (task) => {
+    const click = () => {
+      selectedTask = selectedTask === task ? null : task;
+      renderHeads(manifest, validation, bestVersions);
+      renderUpdates(manifest);
+    };
+    return createHtml("button", { type: "button", "data-key": task, "aria-pressed": selectedTask === task, listeners: { click } }, task);
+  };
+  const createMetricColumn = (heading, name) => ({
+    heading,
+    className: "number",
+    getContent: ([task]) => formatMetric(getMetrics(manifest.settings.tasks[task].type)[name], getOwn(validation, task)),
+  });
+  const createBadges = ([task, head]) => [
+    head.is_stale ? createBadge("stale", "warning") : createBadge("fresh", "good"),
+    getOwn(bestVersions, task)?.version === manifest.version && [" ", createBadge("best", "accent")],
   ];
+  const columns = [
+    { heading: "Task", className: "name", getContent: ([task]) => createTaskButton(task) },
+    { heading: "Head", getContent: createBadges },
+    createMetricColumn("AUROC or R²", "score"),
+    createMetricColumn("Loss", "loss"),
+    createMetricColumn("Predicted/observed", "calibration"),
+    { heading: "Applied", className: "number", getContent: ([, head]) => Object.keys(head.site_weights).length },
+    { heading: "Withheld", className: "number", getContent: ([, head]) => head.withheld_sites.length },
+    { heading: "Quorum", className: "number", getContent: ([, head]) => head.quorum },
+    { heading: "Changed at", className: "number", getContent: ([, head]) => `v${head.changed_version}` },
+    { heading: "Lending tasks", className: "list", getContent: ([, head]) => head.lending_tasks.join(", ") },
+  ];
+  renderTable(getElement("version-heads"), columns, Object.entries(manifest.heads));
+}
+
+export function renderTags(tags) {
+  const links = Object.entries(tags).map(([tag, version]) =>
+    createVersionLink(version, `${tag}: v${version}`, { class: "badge accent", "data-key": tag }),
+  );
+  replaceContent(getElement("tags"), links);
+}
+
+/** `validation` is null for the latest version, which the sites have not scored yet. */
+export function renderVersion(manifest, validation, bestVersions) {
+  const facts = [
+    `Round ${formatCount(manifest.round_number)}`,
+    `epoch ${manifest.epoch}`,
+    `encoder quorum ${manifest.encoder_quorum}`,
+    manifest.is_optimizer_reset && "optimizer reset",
+    !validation && "the sites score this version in the next round",
+  ];
+  const hashes = { Model: manifest.model_hash, Step: manifest.step_hash, "Parent manifest": manifest.parent_hash };
   getElement("version-title").textContent = `Version ${formatCount(manifest.version)}`;
-  getElement("version-summary").textContent =
-    `Round ${formatCount(manifest.round_number)} · epoch ${manifest.epoch} · ${manifest.updates.length} updates` +
-    ` · encoder quorum ${manifest.encoder_quorum}${manifest.is_optimizer_reset ? " · optimizer reset" : ""}`;
-  renderTable(getElement("version-heads"), HEAD_COLUMNS, Object.entries(manifest.heads));
-  renderTable(getElement("version-updates"), updateColumns, manifest.updates, "Version 0 has no updates.");
-  getElement("version-hashes").replaceChildren(
-    ...hashes.flatMap(([name, hash]) => [
-      createHtml("dt", {}, name),
-      createHtml("dd", {}, createHtml("code", {}, hash ?? "–")),
-    ]),
+  getElement("version-summary").textContent = facts.filter(Boolean).join(" · ");
+  getElement("version-contents").hidden = false;
+  renderHeads(manifest, validation, bestVersions);
+  renderUpdates(manifest);
+  replaceContent(
+    getElement("version-hashes"),
+    Object.entries(hashes).map(([name, hash]) => [createHtml("dt", {}, name), createHtml("dd", {}, createHtml("code", {}, hash ?? "–"))]),
   );
   getElement("version-settings").textContent = JSON.stringify(manifest.settings, null, 2);
 }
@@ -45,5 +92,5 @@ export function renderVersion(manifest) {
 export function renderVersionError(message) {
   getElement("version-title").textContent = "Version";
   getElement("version-summary").textContent = message;
-  for (const part of ["heads", "updates", "hashes", "settings"]) getElement(`version-${part}`).replaceChildren();
+  getElement("version-contents").hidden = true;
 }

@@ -1,0 +1,29 @@
+// Numbers and times as text.
+
+export function formatCount(count) {
+  return count.toLocaleString("en-US");
+}
+
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+export function formatBytes(size) {
+  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(1, size)) / 3));
+  return `${(size / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
+}
+
+export function formatCountdown(seconds) {
+  const wholeSeconds = Math.max(0, Math.round(seconds));
+  return `${Math.floor(wholeSeconds / 60)}:${String(wholeSeconds % 60).padStart(2, "0")}`;
+}
+
+export function formatAge(seconds) {
+  const units = [["days", 86_400], ["h", 3600], ["min", 60]];
+  const [unit, unitSeconds] = units.find(([, length]) => seconds >= 2 * length) ?? ["s", 1];
+  return `${Math.floor(seconds / unitSeconds)} ${unit} ago`;
+}
+
+export function formatAddress({ host, port }) {
+  return `${host.includes(":") ? `[${host}]` : host}:${port}`;
+}

@@ -1,0 +1,60 @@
+// The header, which stays in view: the federation's state, or the age of the data if the replica is lost.
+
+import { createBadge, createHtml, createText, getElement, renderIfChanged, replaceContent } from "./dom.js";
+import { formatAddress, formatAge, formatCountdown, formatQuantity } from "./format.js";
+import { hasProblem } from "./sites.js";
+
+/** Return the federation's state, its tone, and the reason why no round is open. */
+export function describeActivity(status) {
+  const { settings, sites, latest } = status;
+  const siteCount = sites.filter((site) => site.state === "enrolled" && Object.keys(site.label_counts).length).length;
+  const schedule = `A round opens at least every ${formatCountdown(settings.round_seconds)}.`;
+  if (status.is_stalled) return ["Stalled", "critical", schedule];
+  if (status.is_paused) return ["Paused", "warning", "No round opens until `mtfed admin resume`."];
+  if (status.current_round?.is_extended) return ["Waiting for a quorum", "warning", ""];
+  if (status.current_round) return ["Training", "good", ""];
+  if (latest.version >= (settings.last_version ?? Infinity)) {
+    return ["Finished", "neutral", `last_version is ${settings.last_version}.`];
+  }
+  if (siteCount < settings.minimum_site_count) {
+    return ["Waiting for sites", "warning", `${siteCount} of ${settings.minimum_site_count} have registered a task.`];
+  }
+  return ["Training", "good", schedule];
+}
+
+function createStateBadges(status) {
+  const [activity, tone] = describeActivity(status);
+  const replicaCount = status.replicas.filter((replica) => replica.state !== "ready").length;
+  const siteCount = status.sites.filter(hasProblem).length;
+  const alertCount = [status, ...status.replicas].flatMap(({ alerts }) => alerts).length;
+  return [
+    createBadge(activity, tone),
+    replicaCount > 0 && createBadge(`${formatQuantity(replicaCount, "replica")} not ready`, "critical"),
+    siteCount > 0 && createBadge(`${formatQuantity(siteCount, "site")} not contributing`, "warning"),
+    alertCount > 0 && createBadge(formatQuantity(alertCount, "alert"), "warning"),
+  ];
+}
+
+function createReplicaLinks(status) {
+  const links = (status?.replicas ?? [])
+    .map(({ address }) => new URL(`https://${formatAddress(address)}${location.pathname}`))
+    .filter((url) => url.host !== location.host)
+    .map((url, index) => [index > 0 && " or ", createHtml("a", { href: url, "data-key": url }, url.host)]);
+  return links.length > 0 && [" Try ", links, "."];
+}
+
+/** `failure` says why `status`, which is `ageSeconds` old, is not current. It is null while it is. */
+export function renderHeader(status, { failure, ageSeconds }) {
+  const name = status?.name ?? "mtfed";
+  document.body.classList.toggle("outdated", failure !== null);
+  getElement("connection").hidden = failure === null;
+  renderIfChanged("header", [failure, status], () => {
+    document.title = `${name} · mtfed`;
+    getElement("name").textContent = name;
+    replaceContent(getElement("activity"), failure ? createBadge("No connection", "critical") : status && createStateBadges(status));
+    const text = [`This page is out of date: ${failure}. `, createText("age"), "Retrying.", createReplicaLinks(status)];
+    replaceContent(getElement("connection"), text);
+  });
+  const ageText = status ? `Last updated ${formatAge(ageSeconds)}. ` : "";
+  if (failure) getElement("connection").querySelector(".age").textContent = ageText;
+}

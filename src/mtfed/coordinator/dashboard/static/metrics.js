@@ -1,0 +1,22 @@
+// The fields of a validation summary that the page shows.
+
+const SCORE_FIELDS = { binary: ["auroc", "AUROC"], regression: ["r2", "R²"] };
+const LOSS_FIELDS = { binary: ["log_loss", "log loss"], regression: ["squared_error", "squared error"] };
+
+/** Return the metrics of a task of `type`, by the values of the metric selector. */
+export function getMetrics(type) {
+  const createMetric = ([field, label], format, options) => ({ field, label, format, ...options });
+  return {
+    score: createMetric(SCORE_FIELDS[type], (value) => value.toFixed(3), { errorField: "score_standard_error" }),
+    loss: createMetric(LOSS_FIELDS[type], (value) => value.toPrecision(4)),
+    calibration: createMetric(["predicted_over_observed", "predicted/observed"], (value) => value.toFixed(2), {
+      reference: 1,
+    }),
+  };
+}
+
+/** Return the metric with its standard error, or null if `summary` lacks it. */
+export function formatMetric({ field, format, errorField }, summary) {
+  if (summary?.[field] == null) return null;
+  return format(summary[field]) + (summary[errorField] ? ` ± ${format(summary[errorField])}` : "");
+}
