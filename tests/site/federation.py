@@ -71,6 +71,10 @@ async def wait_for_installation(state, version):
     await wait_until(lambda: any(record.version >= version for record in list_installations(state)))
 
 
+async def get_site_status(admin, site_id):
+    return next(site for site in (await admin.get_status()).sites if site.site_id == site_id)
+
+
 def decode_piece(exchange):
     """Return the exchange's `UploadRequest` if it carries data."""
     request = decode(exchange.body, site_api.UploadRequest) if exchange.path == site_api.UPLOAD.path else None

@@ -60,7 +60,7 @@ async def test_an_update_counts_once_after_a_proxy_drops_idle_connections(start_
     federation = await start_federation()
     site = await federation.enroll()
     federation.proxy.idle_timeout_seconds = 1
-    install_hook(lambda step, _: time.sleep(1.2) if step == Step.SITE_TRAINED else None)
+    install_hook(lambda step, _: time.sleep(1.2) if step == Step.SITE_UPDATE_STORED else None)
     federation.start_site(site)
     await federation.wait_for_version(1)
 

@@ -173,14 +173,11 @@ class LivenessTable:
             return moment.is_recovering
         return any(_is_working(observation, moment) for observation in self._sites[site_id].values())
 
-    def has_older_instance(self, caller: Caller, now: float) -> bool:
-        """Whether an earlier process of the caller's site is still running, without a failure."""
-        instances = self._sites.get(caller.site_id, {})
-        own = instances.get(caller.instance_id)
-        return own is not None and any(
-            other.first_seen_at < own.first_seen_at and now < other.expires_at and not other.failure_reason
-            for other in instances.values()
-        )
+    def is_copy(self, caller: Caller, now: float) -> bool:
+        """Whether another running process of the site has precedence: the earliest without a failure."""
+        running = [item for item in self.list_observations([caller.site_id]) if now < item.expires_at]
+        running.sort(key=lambda item: (item.failure_reason is not None, item.first_seen_at))
+        return caller.instance_id != 0 and bool(running) and running[0].instance_id != caller.instance_id
 
     def list_duplicated_sites(self, *, since: float) -> list[str]:
         """Return the sites of which two processes were running at the same time, at `since` or later."""

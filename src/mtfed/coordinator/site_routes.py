@@ -15,7 +15,7 @@ from mtfed.coordinator.authentication import SiteAuthenticator, parse_caller
 from mtfed.coordinator.ingest import Ingest
 from mtfed.coordinator.node import Node
 from mtfed.protocol import site_api
-from mtfed.protocol.base import decode
+from mtfed.protocol.base import decode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, Service
 from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
@@ -69,6 +69,7 @@ class SiteRoutes:
             self._create_route(site_api.LIST_VERSIONS, self._list_versions),
             self._create_route(site_api.UPLOAD, self._upload),
             self._create_route(site_api.DECLINE, self._decline),
+            self._create_route(site_api.HEARTBEAT, self._receive_heartbeat),
             self._create_route(site_api.GET_OUTCOME, self._get_outcome),
             self._create_route(site_api.PROBE, self._probe),
         ]
@@ -99,12 +100,16 @@ class SiteRoutes:
         return site, body
 
     def _check_capabilities(self, site: _Site, required: int) -> None:
-        try:
-            _check_release(site.caller, required)
-        except RequestError:
+        """Refuse a site that is too old, with a code that every release knows and shows to its operator."""
+        if required & ~site.caller.capabilities:
             caller = replace(site.caller, failure_reason=DeclineReason.OUTDATED_RELEASE)
             self._monitor.table.record_request(caller, Phase.CONNECTING, self._monitor.get_moment())
-            raise
+            missing = list_missing_capabilities(required=required, announced=caller.capabilities)
+            raise RequestError(
+                ErrorCode.PROTOCOL_MISMATCH,
+                f"this site's mtfed is too old for the federation (it lacks {', '.join(missing)}). Upgrade "
+                f"it to mtfed {_RELEASE} or later and restart it; it keeps its identity and state",
+            )
 
     async def _synchronize(self, site: _Site) -> None:
         """Make the view linearizable, and refuse the site if that shows it to be revoked."""
@@ -139,9 +144,12 @@ class SiteRoutes:
         caller, body = await self._read_request(request)
         enrollment = decode(body, site_api.EnrollRequest)
         self._authenticator.verify_request(request, body, enrollment.public_key)
-        _check_release(caller, BASELINE_CAPABILITIES)  # Before the invitation is used up.
-        await registry.enroll_site(self._view, caller.site_id, enrollment)
         site = _Site(caller, enrollment.public_key, request.protocol)
+        await self._view.synchronize()
+        invited = self._view.sites.get(caller.site_id)
+        if invited and hash_bytes(enrollment.token) in (invited.unused_token_hash, invited.used_token_hash):
+            self._check_capabilities(site, BASELINE_CAPABILITIES)  # Before the invitation is used up.
+        await registry.enroll_site(self._view, caller.site_id, enrollment)
         return serving.create_response(await self._get_federation(site, Empty()))
 
     async def _get_federation(self, site: _Site, _: Empty) -> site_api.FederationResponse:
@@ -158,7 +166,7 @@ class SiteRoutes:
     async def _register_tasks(self, site: _Site, request: site_api.RegisterTasksRequest) -> Empty:
         """A copy of a running site changes nothing. A successor repeats the request after each poll."""
         self._record_request(site, Phase.CONNECTING)
-        if not self._monitor.table.has_older_instance(site.caller, time.monotonic()):
+        if not self._monitor.table.is_copy(site.caller, time.monotonic()):
             await registry.register_tasks(self._view, site.site_id, request.label_counts)
         return Empty()
 
@@ -321,16 +329,6 @@ class SiteRoutes:
             self._record_request(site, Phase.DOWNLOADING, transfer_size=latest.step_size)
         return await serving.send_file(
             request, node.blobs.get_path(key), on_chunk=node.metrics.downloaded_bytes.inc
-        )
-
-
-def _check_release(caller: Caller, required: int) -> None:
-    """Refuse a site that is too old, with a code that every release knows and shows to its operator."""
-    if missing := list_missing_capabilities(required=required, announced=caller.capabilities):
-        raise RequestError(
-            ErrorCode.PROTOCOL_MISMATCH,
-            f"this site's mtfed is too old for the federation (it lacks {', '.join(missing)}). Upgrade "
-            f"it to mtfed {_RELEASE} or later and restart it; it keeps its identity and state",
         )
 
 

@@ -1,0 +1,130 @@
+"""The rules by which a round waits for a site. Round 5 opens at time 100."""
+
+import itertools
+import math
+
+import pytest
+
+from mtfed.coordinator.liveness import LivenessTable, Moment
+from mtfed.protocol.site_api import Caller, DeclineReason, Phase, PollRequest
+
+SITE = Caller(site_id="a", known_version=None, instance_id=1)
+SECOND_PROCESS = Caller(site_id="a", known_version=None, instance_id=2)
+
+
+def create_moment(now, *, round_number=5, outage=(-math.inf, 0)):
+    return Moment(now, round_number, min(now, 100), now > 102, *outage)
+
+
+def create_table(observer_id=1):
+    """Return a table in which the site has been training since time 101."""
+    table = LivenessTable(observer_id)
+    table.record_request(SITE, Phase.TRAINING, create_moment(101))
+    return table
+
+
+def list_awaited_times(table, *times, **options):
+    return [now for now in times if table.is_awaited("a", create_moment(now, **options))]
+
+
+def merge_tables(destination, source):
+    for observation in source.list_observations(["a"]):
+        destination.merge_observation(observation)
+
+
+def test_a_silent_site_is_awaited_for_13_seconds_and_again_if_it_resumes():
+    table = create_table()
+    assert list_awaited_times(table, 113.9, 114) == [113.9]
+    table.record_request(SITE, Phase.TRAINING, create_moment(116))
+    assert list_awaited_times(table, 117) == [117]
+
+
+def test_a_site_whose_connection_closed_is_awaited_for_3_seconds():
+    table = create_table()
+    table.start_timeout("a", 1, 103, is_disconnected=True)
+    assert list_awaited_times(table, 105.9, 106) == [105.9]
+
+
+def test_a_transfer_on_a_slow_link_postpones_the_timeout():
+    table = create_table()
+    table.record_request(
+        SITE, Phase.DOWNLOADING, create_moment(102), transfer_size=500_000, uplink_kilobits_per_second=250
+    )
+    table.record_request(SITE, Phase.DOWNLOADING, create_moment(103))
+    assert list_awaited_times(table, 130.9, 131) == [130.9]
+
+
+def test_a_site_that_polls_a_silent_replica_is_awaited_until_it_could_have_failed_over():
+    table = LivenessTable(1)
+    poll = PollRequest(handled_round=4, wait_seconds=25)
+    table.record_request(SITE, Phase.IDLE, create_moment(99), poll=poll)
+    assert list_awaited_times(table, 130) == [130]
+    table.start_timeout("a", 1, 100, is_disconnected=False)
+    assert list_awaited_times(table, 112, 113) == [112]
+
+
+@pytest.mark.parametrize("phase", [Phase.CATCHING_UP, Phase.STALLED])
+def test_a_site_that_is_behind_or_stalled_is_not_awaited(phase):
+    table = create_table()
+    table.record_request(SITE, phase, create_moment(102))
+    assert list_awaited_times(table, 102) == []
+
+
+def test_a_decline_applies_to_one_round():
+    table = create_table()
+    table.record_decline(SITE, 5, DeclineReason.DATA_ERROR)
+    assert list_awaited_times(table, 102) == []
+    assert list_awaited_times(table, 102, round_number=6) == [102]
+
+
+def test_a_process_that_starts_during_a_round_is_awaited_only_for_its_upload():
+    table = create_table()
+    table.start_timeout("a", 1, 103, is_disconnected=True)
+    table.record_request(SECOND_PROCESS, Phase.TRAINING, create_moment(104))
+    assert list_awaited_times(table, 107) == []
+    assert list_awaited_times(table, 107, round_number=6) == [107]
+    table.record_request(SECOND_PROCESS, Phase.UPLOADING, create_moment(108))
+    assert list_awaited_times(table, 109) == [109]
+    assert table.list_duplicated_sites(since=0) == []
+
+
+def test_sites_get_time_to_reconnect_after_an_outage_of_the_cluster():
+    assert list_awaited_times(create_table(), 212, 213, outage=(103, 200)) == [212]
+    assert list_awaited_times(create_table(), 212, outage=(150, 200)) == []
+    assert list_awaited_times(LivenessTable(1), 212, 213, outage=(-math.inf, 200)) == [212]
+
+
+def test_a_site_that_delays_rounds_in_vain_is_skipped_for_longer_each_time_until_it_delivers():
+    table, skipped_seconds = create_table(), []
+    for round_number in range(5, 9):
+        table.record_miss("a", create_moment(102, round_number=round_number), weight=1, round_seconds=10)
+        skipped_seconds += [item.skipped_until - 102 for item in table.list_observations(["a"])]
+    assert skipped_seconds == [0, 20, 60, 140]
+    assert list_awaited_times(table, 103, round_number=9) == []
+    table.record_delivery(SITE, 9)
+    assert list_awaited_times(table, 103, round_number=10) == [103]
+
+
+def test_a_declining_copy_does_not_exclude_the_original_and_is_detected():
+    table = create_table()
+    for now in (102, 105, 108):
+        table.record_request(SECOND_PROCESS, Phase.IDLE, create_moment(now))
+        table.record_request(SITE, Phase.TRAINING, create_moment(now))
+    table.record_decline(SECOND_PROCESS, 5, DeclineReason.POLICY)
+    assert list_awaited_times(table, 109) == [109]
+    assert table.is_copy(SECOND_PROCESS, 109) and not table.is_copy(SITE, 109)
+    assert (table.list_duplicated_sites(since=108), table.list_duplicated_sites(since=109)) == (["a"], [])
+
+
+def test_reports_give_the_same_result_in_any_order():
+    stale, first, second = LivenessTable(1), create_table(1), LivenessTable(2)
+    merge_tables(stale, first)
+    merge_tables(second, first)
+    first.start_timeout("a", 1, 103, is_disconnected=True)
+    second.record_request(SITE, Phase.TRAINING, create_moment(104))
+    for sources, expected in [((stale, first), []), ((stale, first, second), [116])]:
+        for ordered_sources in itertools.permutations(sources):
+            leader = LivenessTable(3)
+            for source in ordered_sources:
+                merge_tables(leader, source)
+            assert list_awaited_times(leader, 110 if not expected else 116, 117) == expected

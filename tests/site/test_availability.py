@@ -1,0 +1,198 @@
+"""A site that cannot take part delays nothing, says why, and returns by itself."""
+
+import asyncio
+import os
+import shutil
+import threading
+
+import msgspec
+import pytest
+
+from mtfed.coordinator.replica import run_replica
+from mtfed.protocol import site_api
+from mtfed.protocol.base import encode
+from mtfed.site import progress
+from mtfed.site.activity import read_activity
+from mtfed.site.state import SiteState
+from tests.formats.sample import update_site_configuration
+from tests.site.federation import (
+    cancel_task,
+    get_site_status,
+    list_installations,
+    wait_for_installation,
+    wait_until,
+    write_dataset,
+)
+
+
+async def wait_for_outcome(federation, site_id, outcome):
+    async def get_matching_status():
+        status = await get_site_status(federation.admin, site_id)
+        return status if status.outcome == outcome else None
+
+    return await wait_until(get_matching_status)
+
+
+async def wait_for_alert(federation, text):
+    async def has_alert():
+        return any(text in alert for alert in (await federation.admin.get_status()).alerts)
+
+    await wait_until(has_alert)
+
+
+def add_fields(value, expected):
+    """Add a field to every structure of a decoded message, as a later release might."""
+    if isinstance(expected, msgspec.inspect.StructType) and isinstance(value, dict):
+        for field in expected.fields:
+            add_fields(value.get(field.encode_name), field.type)
+        value["added_later"] = [1.5]
+    elif isinstance(expected, msgspec.inspect.UnionType):
+        for member in expected.types:
+            add_fields(value, member)
+    elif isinstance(expected, msgspec.inspect.DictType):
+        for item in (value or {}).values():
+            add_fields(item, expected.value_type)
+    elif isinstance(expected, msgspec.inspect.CollectionType):
+        for item in value or ():
+            add_fields(item, expected.item_type)
+
+
+async def test_a_site_takes_part_when_every_response_has_new_fields(start_federation):
+    federation = await start_federation(last_version=2)
+    endpoints = {
+        value.path: value for value in vars(site_api).values() if isinstance(value, site_api.Endpoint)
+    }
+
+    async def extend_response(exchange, forward):
+        response = await forward()
+        if exchange.path in endpoints and response.status == 200:
+            document = msgspec.msgpack.decode(response.body)
+            add_fields(document, msgspec.inspect.type_info(endpoints[exchange.path].response_type))
+            response.body = encode(document)
+        return response
+
+    federation.proxy.intercept = extend_response
+    site = await federation.enroll()
+    federation.start_site(site)
+    await wait_for_installation(site, 2)
+    assert await federation.list_contributors(2) == ["alpha"]
+
+
+async def test_a_site_that_cannot_read_its_assignment_reports_that_it_is_outdated(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll()
+
+    async def change_a_field_type(exchange, forward):
+        response = await forward()
+        if exchange.path == site_api.POLL.path and response.status == 200:
+            document = msgspec.msgpack.decode(response.body)
+            if document["assignment"]:
+                document["assignment"]["directive"] = "changed"
+            response.body = encode(document)
+        return response
+
+    federation.proxy.intercept = change_a_field_type
+    federation.start_site(site)
+    await wait_for_outcome(federation, "alpha", "outdated")
+    assert (await federation.admin.get_status()).current_round.awaited_sites == ()
+    assert "install the coordinator's release" in read_activity(site).problem
+
+
+async def test_a_site_whose_first_load_fails_is_shown_and_joins_once_it_can(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll(registers_tasks=False)
+    shutil.rmtree(site.cache_directory)
+    site.cache_directory.touch()  # As on a full disk, the cache cannot be written.
+    federation.start_site(site)
+    status = await wait_for_outcome(federation, "alpha", "declined")
+    assert status.decline_reason is not None and status.label_counts == {}
+    site.cache_directory.unlink()
+    await federation.wait_for_version(1)
+    assert (await wait_for_outcome(federation, "alpha", "included")).decline_reason is None
+
+
+async def test_a_copy_without_labels_raises_an_alert_and_does_not_exclude_the_original(start_federation):
+    federation = await start_federation(minimum_site_count=2)
+    site, other = await federation.enroll(), await federation.enroll("beta")
+    copy = SiteState(shutil.copytree(site.directory, federation.directory / "copy"))
+    write_dataset(federation.directory / "unlabelled", tasks=())
+    update_site_configuration(copy, data_directory=federation.directory / "unlabelled")
+    federation.start_site(copy)
+    await wait_for_outcome(federation, "alpha", "declined")
+    federation.start_site(site)
+    federation.start_site(other)
+    await wait_for_alert(federation, "two processes ran with one identity within the last hour: alpha")
+
+    await federation.apply(last_version=5)
+    await federation.wait_for_version(5)
+    for version in range(2, 6):
+        assert await federation.list_contributors(version) == ["alpha", "beta"]
+
+
+async def test_a_blocked_read_is_shown_at_the_site_and_delays_no_round(start_federation, monkeypatch):
+    federation = await start_federation(minimum_site_count=2)
+    site, other = await federation.enroll(), await federation.enroll("beta")
+    federation.start_site(site)
+    federation.start_site(other)
+    await wait_for_installation(site, 1)
+    await federation.stop_site(other)
+    monkeypatch.setattr(progress, "COMPUTATION_TIMEOUT_SECONDS", 1.0)
+    is_mounted, scan_directory = threading.Event(), os.scandir
+
+    def scan_when_mounted(path):
+        if "alpha-data" in str(path):
+            is_mounted.wait()
+        return scan_directory(path)
+
+    monkeypatch.setattr(os, "scandir", scan_when_mounted)
+    try:
+        await federation.apply(last_version=2)
+        await wait_for_outcome(federation, "alpha", "stalled")
+        assert "alpha" not in (await federation.admin.get_status()).current_round.awaited_sites
+        assert "waiting for a read of its data directory" in await wait_until(
+            lambda: read_activity(site).problem
+        )
+    finally:
+        is_mounted.set()
+    await wait_for_installation(site, 2)
+    assert read_activity(site).problem is None
+
+
+@pytest.mark.parametrize("fork_version", [1, 3, 5])
+async def test_a_site_stops_at_a_history_without_its_version(start_federation, tmp_path, fork_version):
+    federation = await start_federation(minimum_site_count=2)
+    site, other = await federation.enroll(), await federation.enroll("beta", tasks=("sepsis",))
+
+    async def train_alone(state, version):
+        await federation.apply(
+            last_version=version, sites={"beta" if state is site else "alpha": {"tasks": []}}
+        )
+        federation.start_site(state)
+        await wait_for_installation(state, version)
+        await federation.stop_site(state)
+
+    async def restart_replica(source, destination):
+        await cancel_task(federation.replica_task)
+        shutil.rmtree(destination, ignore_errors=True)
+        shutil.copytree(source, destination)
+        federation.replica_task = asyncio.create_task(run_replica(tmp_path / "replica"))
+
+    for state in (site, other):
+        federation.start_site(state)
+    for state in (site, other):
+        await wait_for_installation(state, 1)
+        await federation.stop_site(state)
+    try:
+        await restart_replica(tmp_path / "replica", tmp_path / "old-disk")
+        await train_alone(site, 2)
+        await restart_replica(tmp_path / "old-disk", tmp_path / "replica")
+        await train_alone(other, fork_version)
+        installations, models = list_installations(site), sorted(site.model_directory.rglob("snapshot/*"))
+
+        federation.start_site(site)
+        await wait_for_alert(federation, "sites have installed a version that this cluster has lost: alpha")
+        assert "mtfed site accept-epoch" in read_activity(site).problem
+        assert list_installations(site) == installations
+        assert sorted(site.model_directory.rglob("snapshot/*")) == models != []
+    finally:
+        await cancel_task(federation.replica_task)
