@@ -39,6 +39,11 @@ def test_number_spellings(text, expected):
         "2024-03-04T15:06:00",
         "2024-03-04 15:06:00.0000000",
         "2024/3/4 15:06",
+        "2024-03-04 15.06",
+        "2024-03-04T15.06.00",
+        "2024-03-04-15.06.00.000000",
+        "2024-03-04 1506",
+        "2024-03-04 15h06",
         "2024.03.04 15:06:00",
         "2024-03-04 3:06 PM",
         "2024年3月4日 15时06分",
@@ -55,14 +60,14 @@ def test_number_spellings(text, expected):
     ],
 )
 def test_unambiguous_time_spellings(text):
-    assert parse_time(text, has_date_order=False) == (datetime(2024, 3, 4, 15, 6),) * 2
+    assert parse_time(text, has_date_order=False).readings == (datetime(2024, 3, 4, 15, 6),) * 2
 
 
 @pytest.mark.parametrize(
     "text", ["2024-03-04T07:06Z", "2024-03-04 15:06:00+08", "2024/3/4 1:36 -0530", "4 Mar 2024 07:06 UTC"]
 )
 def test_time_zone_spellings(text):
-    assert parse_time(text, has_date_order=False)[0] == datetime(2024, 3, 4, 7, 6, tzinfo=UTC)
+    assert parse_time(text, has_date_order=False).readings[0] == datetime(2024, 3, 4, 7, 6, tzinfo=UTC)
 
 
 @pytest.mark.parametrize(
@@ -75,7 +80,7 @@ def test_time_zone_spellings(text):
     ],
 )
 def test_day_and_month_order_is_left_open(text, expected):
-    assert parse_time(text, has_date_order=True) == expected
+    assert parse_time(text, has_date_order=True).readings == expected
 
 
 @pytest.mark.parametrize(
@@ -88,6 +93,10 @@ def test_day_and_month_order_is_left_open(text, expected):
         ("2024-02-03 25:00", "not a valid date"),
         ("2024-02-03 10:00 CST", "known spelling"),
         ("2024-02", "known spelling"),
+        ("-95", "--time-unit"),
+        ("2024-03-14-08:00", "time of day or a UTC offset"),
+        ("2024-03-14 14:45.5", "known spelling"),
+        ("2024-03-14 14,75", "known spelling"),
         ("08:30", "known spelling"),
     ],
 )

@@ -1,18 +1,21 @@
 """Importing CSV exports."""
 
 import gzip
+import json
 import re
 from datetime import datetime
 
+import meds
 import polars as pl
 import pytest
 from pyarrow import parquet
 
 from mtfed.data.dataset import list_tasks
 from mtfed.data.identifiers import read_original_identifiers
-from mtfed.data.importing import importer, parsing
+from mtfed.data.importing import parsing, shards
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
+from mtfed.data.meds import MedsReader
 from mtfed.protocol.errors import ConfigurationError, DataError
 
 HEADER = "subject_id,time,code,numeric_value\n"
@@ -72,18 +75,18 @@ def test_saved_forms_give_the_same_events(run_import, tmp_path, text):
     assert read_original_identifiers(tmp_path / "meds") is None
 
 
-def test_column_types_are_those_of_the_meds_schemas(run_import, tmp_path):
+def test_the_meds_package_accepts_every_file(run_import, tmp_path):
     run_import(EVENTS, LABEL_HEADER + "1,2024-05-01,1")
-    types = {
-        path.relative_to(tmp_path / "meds").as_posix(): list(map(str, parquet.read_schema(path).types))
-        for path in tmp_path.rglob("*.parquet")
-    }
-    assert types == {
-        "data/0.parquet": ["int64", "timestamp[us]", "string", "float", "large_string"],
-        "labels/death/0.parquet": ["int64", "timestamp[us]", "bool"],
-        "metadata/codes.parquet": ["string", "string", "list<element: string>"],
-        "metadata/subject_splits.parquet": ["int64", "string"],
-    }
+    for name, schema in {
+        "data/0.parquet": meds.DataSchema,
+        "labels/death/0.parquet": meds.LabelSchema,
+        meds.code_metadata_filepath: meds.CodeMetadataSchema,
+        meds.subject_splits_filepath: meds.SubjectSplitSchema,
+    }.items():
+        schema.validate(parquet.read_table(tmp_path / "meds" / name))
+    metadata = json.loads((tmp_path / "meds" / meds.dataset_metadata_filepath).read_text())
+    meds.DatasetMetadataSchema.validate(metadata)
+    assert metadata["meds_version"].startswith("0.4")
 
 
 def test_gzip_and_renamed_columns(run_import, tmp_path):
@@ -146,14 +149,14 @@ def test_ambiguous_cells_need_an_option(run_import, tmp_path, rows, options, exp
 
 def test_batches_and_shards_do_not_change_the_result(run_import, tmp_path, monkeypatch):
     monkeypatch.setattr(parsing, "BATCH_ROW_COUNT", 7)
-    monkeypatch.setattr(importer, "SHARD_ROW_COUNT", 20)
+    monkeypatch.setattr(shards, "SHARD_ROW_COUNT", 20)
     # Only the last row shows that the day comes first and that commas are decimal marks.
     rows = [f'{subject},{day}/1/2024,A,"1,250"' for day in (9, 5, 2) for subject in range(20)]
     run_import(HEADER + "\n".join([*rows, '20,13/1/2024,A,"1,25"']))
-    shards = [pl.read_parquet(path) for path in (tmp_path / "meds/data").iterdir()]
-    assert len(shards) > 1
-    assert all(shard.equals(shard.sort("subject_id", "time")) for shard in shards)
-    assert sum(shard["subject_id"].n_unique() for shard in shards) == 21
+    tables = [pl.read_parquet(path) for path in (tmp_path / "meds/data").iterdir()]
+    assert len(tables) > 1
+    assert all(shard.equals(shard.sort("subject_id", "time")) for shard in tables)
+    assert sum(shard["subject_id"].n_unique() for shard in tables) == 21
     expected = [
         (subject, datetime(2024, 1, day), "A", 1.25, None) for subject in range(20) for day in (2, 5, 9)
     ]
@@ -163,7 +166,7 @@ def test_batches_and_shards_do_not_change_the_result(run_import, tmp_path, monke
 def test_text_identifiers_map_back_to_the_originals(run_import, tmp_path):
     identifiers = ["002-1039", "007", "7", "病人 <1>", "12345678901234567890123", "=1+1"]
     events = HEADER + "".join(f"{name},,INDEX,{index}\n" for index, name in enumerate(identifiers))
-    summary = run_import(events, LABEL_HEADER + "002-1039,2024-01-01,1\n")
+    summary = run_import(events, LABEL_HEADER + "002-1039,2024-01-01,1\n", similar_identifiers="distinct")
     originals = dict(read_original_identifiers(tmp_path / "meds").rows())
     assert {row[3]: originals[row[0]] for row in read_rows(tmp_path)} == dict(enumerate(identifiers))
     assert originals[read_rows(tmp_path, "labels/death")[0][0]] == "002-1039"
@@ -208,7 +211,7 @@ def test_label_layouts(run_import, tmp_path, labels, task, expected):
     [
         ("", None, "no header with column"),
         (HEADER, None, "no row with a subject_id and a code"),
-        (EVENTS.replace("numeric_value", "result"), None, "no header with column numeric_value .*'result'"),
+        (EVENTS.replace("numeric_value", "result"), None, "no column numeric_value, .*'result'"),
         (EVENTS.replace("subject_id", "MRN"), None, "pass --rename OLD=NEW"),
         (HEADER.replace("\n", ",Code\n") + "1,,A,1,B", None, "column code appears 2 times"),
         (HEADER + "1,,A,1,5", None, "line 2 has 5 cells"),
@@ -219,7 +222,7 @@ def test_label_layouts(run_import, tmp_path, labels, task, expected):
         (HEADER.replace(",", ";") + "1;;A;1.250", None, "'1.250' is ambiguous"),
         (
             HEADER + "1,2024-01-01T08:00Z,A,1",
-            LABEL_HEADER + "1,2024-01-02,1",
+            LABEL_HEADER + "1,2024-01-02 08:00,1",
             "column time .*column prediction_time",
         ),
         (EVENTS, LABEL_HEADER + "1,2024-01-02T08:00Z,1", "column prediction_time .*column time"),
@@ -233,7 +236,7 @@ def test_label_layouts(run_import, tmp_path, labels, task, expected):
         (
             EVENTS + "007,,A,1",
             LABEL_HEADER + "1,2024-01-02,1\n7,2024-01-02,1",
-            "'7' has labels but no events, and '007'",
+            "'7' and '007' may be one patient",
         ),
         (EVENTS, "subject_id,prediction_time,task,label\n1,2024-01-02,../a,1", "task name '../a'"),
     ],
@@ -254,3 +257,156 @@ def test_existing_output_is_kept(run_import, tmp_path):
     with pytest.raises(ConfigurationError, match="is not empty"):
         run_import(HEADER + "9,,A,1")
     assert read_rows(tmp_path) == EXPECTED_ROWS
+
+
+@pytest.mark.parametrize(
+    "spellings",
+    [
+        ("417", "00417"),
+        ("3000", "3e3"),
+        ("417", "417.00"),
+        ("417", "\uff14\uff11\uff17"),
+        ("ZY-0042", "zy42"),
+        ("123456", "123 456"),
+    ],
+)
+def test_two_spellings_of_an_identifier_need_an_option(run_import, tmp_path, spellings):
+    events = HEADER + "".join(f"{identifier},,A,1\n" for identifier in spellings)
+    with pytest.raises(DataError, match="{!r} and {!r} .*--similar-identifiers".format(*spellings)):
+        run_import(events)
+    assert run_import(events, similar_identifiers="same").subject_count == 1
+    first, second = read_rows(tmp_path)
+    assert first == second
+
+
+def test_identifiers_that_only_share_digits_stay_distinct(run_import):
+    identifiers = ["003-11234", "031-1234", "5", "-5", "50", "0a1bcdef", "a01bcdef", "A5", "5.5"]
+    assert run_import(HEADER + "".join(f"{name},,A,1\n" for name in identifiers)).subject_count == 9
+
+
+@pytest.mark.parametrize("separator", ",\t")
+def test_stray_quotes_do_not_hide_rows(run_import, tmp_path, separator):
+    events = HEADER.replace("\n", ",note\n") + '1,,A,1,"left arm\n2,,A,2,\n3,,A,3,wound of 2"\n'
+    with pytest.raises(DataError, match=r"line 2 .*whole rows.*--literal-quotes"):
+        run_import(events.replace(",", separator))
+    run_import(events.replace(",", separator), has_literal_quotes=True)
+    assert [row[3] for row in read_rows(tmp_path)] == [1, 2, 3]
+
+
+def test_a_quoted_note_may_have_lines_with_separators(run_import, tmp_path):
+    run_import(HEADER.replace("\n", ",note\n") + '1,,A,1,"seen\nfever, cough, BP 120, pale, weak"\n')
+    assert read_rows(tmp_path) == [(1, None, "A", 1, None)]
+
+
+@pytest.mark.parametrize(
+    ("rows", "line_number"),
+    [("1,,A,7,\n2,,A,2,400,", 3), ("2,,A,serum,24,\n1,,A,7,", 2), ("1,,A,4,5,\n2,,A,3,9,", 2)],
+)
+def test_an_unquoted_separator_is_refused_before_an_empty_column(run_import, rows, line_number):
+    with pytest.raises(DataError, match=f"line {line_number} has 6 cells"):
+        run_import(HEADER.replace("\n", ",note\n") + rows)
+
+
+@pytest.mark.parametrize("task", [None, "kidney_injury"])
+def test_spellings_of_a_task_are_one_task(run_import, task):
+    labels = (
+        "subject_id,prediction_time,task,label\n1,2024-05-01,kidney_injury,0\n2,2024-05-01,Kidney Injury,1"
+    )
+    tasks = run_import(EVENTS, labels, task=task).tasks
+    assert {name: summary.label_count for name, summary in tasks.items()} == {"kidney_injury": 2}
+
+
+@pytest.mark.parametrize("separator", ",;\t")
+def test_a_list_of_one_code_does_not_settle_the_numbers_of_another(run_import, tmp_path, separator):
+    events = (HEADER + '1,,PH,7.125\n1,,SEGMENTS,"3#4"').replace(",", separator).replace("#", ",")
+    with pytest.raises(DataError, match=r"line 2: '7.125' .*--number-format"):
+        run_import(events)
+    run_import(events, number_format="decimal-point")
+    assert [row[3:] for row in read_rows(tmp_path)] == [(7.125, None), (None, "3,4")]
+
+
+def test_a_number_format_that_contradicts_the_file_is_refused(run_import):
+    with pytest.raises(DataError, match="not decimal-comma as specified: line 3"):
+        run_import(HEADER + "1,,PH,7.125\n2,,PH,7.4", number_format="decimal-comma")
+
+
+def test_flagged_results_keep_their_number(run_import, tmp_path):
+    cells = ["6.5↑", "6.5 L", "6.5(H)", "*6.5", "H 6.5", "6.5 HH", "6.5 偏高", "6.5 mmol/L H", "6.5 L mmol/L"]
+    summary = run_import(HEADER + "".join(f"1,,K,{cell}\n" for cell in [*cells, "2+", "L4", "120/80"]))
+    assert [row[3] for row in read_rows(tmp_path)] == [6.5] * len(cells) + [None] * 3
+    assert get_remark_counts(summary)["value read without its flag"] == len(cells)
+
+
+def test_a_two_digit_birth_year_precedes_the_other_events(run_import, tmp_path):
+    rows = "1,02-JAN-24,MEDS_BIRTH,\n1,05-MAY-23 08:00,A,1\n2,02-JAN-24,MEDS_BIRTH,\n2,03-JAN-24 08:00,A,1"
+    run_import(HEADER + rows)
+    assert [row[1].year for row in read_rows(tmp_path)] == [1924, 2023, 2024, 2024]
+
+
+def test_placeholder_dates_are_counted(run_import):
+    summary = run_import(
+        HEADER + "1,1899-12-30 09:00,A,1\n1,1970-01-01 00:00,A,1\n1,1970-01-01 00:00,MEDS_BIRTH,",
+        LABEL_HEADER + "1,2024-01-01,1\n1,9999-12-31,0",
+    )
+    assert get_remark_counts(summary) == {"placeholder date, which stands for an unknown time": 2}
+    assert summary.tasks["death"].label_count == 1
+
+
+@pytest.mark.parametrize("date", ["2024-01-02", "2024-01-02+08:00"])
+def test_a_date_begins_at_the_offset_of_the_other_times(run_import, tmp_path, date):
+    run_import(HEADER + f"1,{date},A,1\n2,2024-01-02T00:00+08:00,A,1")
+    assert [row[1] for row in read_rows(tmp_path)] == [datetime(2024, 1, 1, 16)] * 2
+
+
+@pytest.mark.parametrize(
+    ("events", "message", "options", "expected"),
+    [
+        (
+            "subject_id,time,K,NA\n1,,4,140\n2,,5,",
+            "--wide",
+            {"is_wide": True},
+            [(None, "K", 4), (None, "NA", 140), (None, "K", 5)],
+        ),
+        (
+            HEADER + "1,-30,K,4\n1,90,K,5",
+            "offsets.*--time-unit",
+            {"time_unit": "minutes"},
+            [(datetime(1999, 12, 31, 23, 30), "K", 4), (datetime(2000, 1, 1, 1, 30), "K", 5)],
+        ),
+        (
+            "subject_id,time,code,rank\n1,,I10,1",
+            "--rename 'rank='",
+            {"renames": {"rank": ""}},
+            [(None, "I10", None)],
+        ),
+    ],
+)
+def test_other_layouts_take_the_option_that_the_error_names(
+    run_import, tmp_path, events, message, options, expected
+):
+    with pytest.raises(DataError, match=message):
+        run_import(events)
+    run_import(events, **options)
+    assert [row[1:4] for row in read_rows(tmp_path)] == expected
+
+
+def test_events_need_no_value_column_and_labels_may_have_empty_ones(run_import, tmp_path):
+    run_import(
+        "subject_id,visit_id,time,code,description\n1,77,,I10,hypertension",
+        "subject_id,prediction_time,boolean_value,integer_value,float_value\n1,2024-01-01,true,,",
+    )
+    assert read_rows(tmp_path) == [(1, None, "I10", None, None)]
+    assert repr(read_rows(tmp_path, "labels/death")[0][2]) == "True"
+
+
+def test_two_units_of_a_code_need_a_mapping(run_import, tmp_path):
+    events = HEADER.replace("\n", ",Units\n") + "1,,HB,12,g/dL\n2,,HB,13,G/DL\n3,,HB,140,g/L"
+    mapping_path = tmp_path / "mapping.csv"
+    mapping_path.write_text("local_code,code\nHB,HEMOGLOBIN")
+    for options in ({}, {"mapping_path": mapping_path}):
+        with pytest.raises(DataError, match=r"'g/dL' \(.*line 2\) and 'g/L' \(.*line 4\)"):
+            run_import(events, **options)
+    mapping_path.write_text("local_code,unit,code,factor\nHB,g/dL,HEMOGLOBIN,\nHB,g/L,HEMOGLOBIN,0.1")
+    run_import(events, mapping_path=mapping_path)
+    converted = MedsReader(tmp_path / "meds").read_events().select("code", "numeric_value")
+    assert converted.rows() == [("HEMOGLOBIN", value) for value in (12, 13, 14)]

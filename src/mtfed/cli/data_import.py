@@ -11,16 +11,20 @@ from mtfed.cli.output import (
     print_json,
     print_line,
     print_table,
+    print_warning,
     show_progress,
 )
 from mtfed.data.importing.records import ImportOptions, ImportSummary, LabelSource
 
 
 def import_data(
-    events: Annotated[
-        list[Path], typer.Argument(help="CSV files with columns subject_id, time, code and numeric_value.")
-    ],
     output_directory: OutputDirectoryOption,
+    events: Annotated[
+        list[Path] | None,
+        typer.Argument(
+            help="CSV files with columns subject_id, time, code, and optionally numeric_value, unit."
+        ),
+    ] = None,
     labels: Annotated[
         list[str] | None,
         typer.Option(
@@ -28,6 +32,15 @@ def import_data(
             help="A CSV file with columns subject_id, prediction_time and label. Without TASK=, the task is "
             "in a task column, or is the file's name. Repeatable.",
         ),
+    ] = None,
+    append: Annotated[
+        bool,
+        typer.Option(
+            "--append", help="Add to the dataset in the output directory. A site may be running on it."
+        ),
+    ] = False,
+    mapping: Annotated[
+        Path | None, typer.Option(help="A CSV file that maps local codes and units to the schema.")
     ] = None,
     rename: Annotated[
         list[str] | None,
@@ -42,26 +55,55 @@ def import_data(
         Literal["decimal-point", "decimal-comma"] | None,
         typer.Option(help="How to read 1,234, if no other number in the file settles it."),
     ] = None,
+    time_unit: Annotated[
+        Literal["seconds", "minutes", "hours", "days"] | None,
+        typer.Option(help="Read all times as offsets in this unit, for example since admission."),
+    ] = None,
+    similar_identifiers: Annotated[
+        Literal["same", "distinct"] | None,
+        typer.Option(help="Whether spellings such as 00417 and 417 are one patient."),
+    ] = None,
+    wide: Annotated[
+        bool, typer.Option("--wide", help="An event file without a code column has one column per code.")
+    ] = False,
+    literal_quotes: Annotated[
+        bool, typer.Option("--literal-quotes", help="The files quote no cell, so a quotation mark is text.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Convert CSV exports of events and labels to a MEDS directory."""
     from mtfed.data.importing.importer import import_csv
 
+    if not (events or (append and (labels or mapping))):
+        raise typer.BadParameter("give an event file, or --append with --labels", param_hint="EVENTS")
     if malformed := [entry for entry in rename or [] if "=" not in entry]:
         raise typer.BadParameter(f"{malformed[0]!r} is not of the form OLD=NEW", param_hint="--rename")
     renames = dict(entry.rsplit("=", 1) for entry in rename or [])
     options = ImportOptions(
-        encoding=encoding, date_order=date_order, number_format=number_format, renames=renames
+        is_append=append,
+        encoding=encoding,
+        date_order=date_order,
+        number_format=number_format,
+        time_unit=time_unit,
+        renames=renames,
+        is_wide=wide,
+        has_literal_quotes=literal_quotes,
+        similar_identifiers=similar_identifiers,
+        mapping_path=mapping,
     )
     sources = [_parse_label_source(entry) for entry in labels or []]
     with show_progress() as report_progress:
         summary = import_csv(
-            events, output_directory, labels=sources, options=options, report_progress=report_progress
+            events or [], output_directory, labels=sources, options=options, report_progress=report_progress
         )
+    for warning in summary.warnings:
+        print_warning(warning)
     if as_json:
         print_json(summary)
     else:
         _print_import_summary(summary, output_directory)
+        if append:
+            _print_changes(summary)
 
 
 def _parse_label_source(entry: str) -> LabelSource:
@@ -92,3 +134,13 @@ def _print_import_summary(summary: ImportSummary, output_directory: Path) -> Non
     print_line(
         f"Wrote {summary.subject_count:,} subjects with {summary.code_count:,} codes to {output_directory}."
     )
+
+
+def _print_changes(summary: ImportSummary) -> None:
+    changes = {"events": summary.event_changes}
+    changes |= {f"{name} labels": task.changes for name, task in summary.tasks.items()}
+    rows = (
+        (name, counts.added_row_count, counts.replaced_row_count, counts.unchanged_row_count)
+        for name, counts in changes.items()
+    )
+    print_table(["rows", "added", "replaced", "stored already"], rows)

@@ -9,28 +9,83 @@ from pathlib import Path
 import msgspec
 import tomli_w
 
+from mtfed.data.directory import EVENTS_DIRECTORY, LABELS_DIRECTORY
 from mtfed.data.schema import write_features
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
+from mtfed.storage.files import (
+    create_directory,
+    lock_directory,
+    remove_path,
+    replace_durably,
+    synchronize_path,
+)
 
 SITES_DIRECTORY = "sites"
 TEST_DIRECTORY = "test"
+
+_STAGING_PREFIX = ".incomplete-"
+_COMMITTED_DIRECTORY = ".committed"
 
 
 @contextlib.contextmanager
 def stage_output(output_directory: Path) -> Iterator[Path]:
     """Yield a temporary directory whose entries move to `output_directory` if the block succeeds."""
-    if any(output_directory.glob("[!.]*")):
-        raise ConfigurationError(f"output directory {output_directory} is not empty; choose a new one")
-    output_directory.mkdir(parents=True, exist_ok=True)
-    staging_directory = Path(tempfile.mkdtemp(prefix=".incomplete-", dir=output_directory))
-    try:
+    with _create_staging_directory(output_directory) as staging_directory:
+        if any(output_directory.glob("[!.]*")):
+            raise ConfigurationError(f"output directory {output_directory} is not empty; choose a new one")
         yield staging_directory
         for path in list(staging_directory.iterdir()):
             path.rename(output_directory / path.name)
-    finally:
-        shutil.rmtree(staging_directory)
+
+
+@contextlib.contextmanager
+def stage_update(directory: Path) -> Iterator[Path]:
+    """Yield a temporary directory whose files replace those of the MEDS `directory` if the block succeeds.
+
+    One rename commits the update. If the process dies after it, the next update completes this one first.
+    """
+    with _create_staging_directory(directory) as staging_directory:
+        _apply_committed_update(directory)
+        update_directory = staging_directory / "update"
+        update_directory.mkdir(mode=0o700)
+        yield update_directory
+        for path in update_directory.rglob("*"):
+            synchronize_path(path)
+        replace_durably(update_directory, directory / _COMMITTED_DIRECTORY)
+        try:
+            _apply_committed_update(directory)
+        except (KeyboardInterrupt, SystemExit):
+            _apply_committed_update(directory)
+            raise
+
+
+@contextlib.contextmanager
+def _create_staging_directory(directory: Path) -> Iterator[Path]:
+    """Lock `directory`, and remove the patient data that a killed process staged in it."""
+    with lock_directory(directory):
+        for path in directory.glob(f"{_STAGING_PREFIX}*"):
+            shutil.rmtree(path)
+        with tempfile.TemporaryDirectory(prefix=_STAGING_PREFIX, dir=directory) as name:
+            yield Path(name)
+
+
+def _apply_committed_update(directory: Path) -> None:
+    """Move the metadata, then the events, then the labels, so that no label precedes its events."""
+    source_directory = directory / _COMMITTED_DIRECTORY
+    paths = [path.relative_to(source_directory) for path in source_directory.rglob("*") if path.is_file()]
+    ranks = {EVENTS_DIRECTORY: 1, LABELS_DIRECTORY: 2}
+    parents = {(directory / path).parent for path in paths}
+    for parent in parents:
+        create_directory(parent)
+    for path in sorted(paths, key=lambda path: (ranks.get(path.parts[0], 0), path)):
+        with contextlib.suppress(FileNotFoundError):
+            shutil.copymode(directory / path, source_directory / path)
+        (source_directory / path).replace(directory / path)
+    for parent in parents:
+        synchronize_path(parent)
+    remove_path(source_directory)
 
 
 def format_site_name(site_index: int) -> str:

@@ -2,13 +2,32 @@
 
 import re
 import unicodedata
+from typing import NamedTuple
 
 from mtfed.data.csv_input.conventions import Readings
 
 DECIMAL_MARKS = ("decimal-point", "decimal-comma")
 MAXIMUM_MAGNITUDE = 1e30
 
-_BOUND = re.compile(r"(<=?|>=?|=<|=>|≤|≥|≦|≧)\s*")
+_FLAG = r"[(\[]?(?:[↑↓▲▼*!]|hh?|ll?|hi|lo|high|low|critical|abnormal|normal|偏?[高低]|危急值?){1,3}[)\]]?"
+_RESULT = re.compile(
+    rf"""
+    (?P<leading_flag>[↑↓▲▼*!]{{1,3}}|{_FLAG}\s)? \s*+
+    (?P<bound><=?|>=?|=<|=>|[≤≥≦≧])? \s*+
+    (?P<number>[-+\u2212]?[.,]?\d(?:[\d.,'\u2019]|\ (?=\d))*+(?:e[-+]?\d+)?) \s*+
+    (?:(?P<inner_flag>{_FLAG}\s)? (?P<unit>%|°[cf]|mmhg|bpm|[a-zμ]{{0,5}}/[a-zμ]{{1,4}}))? \s*+
+    (?P<flag>{_FLAG}|\([an]\)|(?<=\s)[an])?
+    """,
+    re.VERBOSE | re.IGNORECASE,
+)
+
+
+class ResultCell(NamedTuple):
+    number: str
+    is_bound: bool = False
+    is_flagged: bool = False
+    """Whether the laboratory marked the result, for example as high or low."""
+    unit: str | None = None
 
 
 def _compile_pattern(decimal_mark: str, group_mark: str) -> re.Pattern[str]:
@@ -36,8 +55,9 @@ def _convert_match(match: re.Match[str] | None) -> float | None:
     return value if abs(value) <= MAXIMUM_MAGNITUDE else None
 
 
-def strip_bound(text: str) -> tuple[str, bool]:
-    """Remove the comparison from a result such as `<10`. Return the rest, and whether there was one."""
-    text = unicodedata.normalize("NFKC", text)
-    match = _BOUND.match(text)
-    return (text[match.end() :], True) if match else (text, False)
+def split_result(text: str) -> ResultCell:
+    """Separate the number of a result such as `<10`, `6.8 H` or `4.1 mmol/L` from its annotations."""
+    if (match := _RESULT.fullmatch(unicodedata.normalize("NFKC", text))) is None:
+        return ResultCell(text)
+    is_flagged = bool(match["leading_flag"] or match["inner_flag"] or match["flag"])
+    return ResultCell(match["number"], bool(match["bound"]), is_flagged, match["unit"])

@@ -20,35 +20,57 @@ MISSING_MARKERS = frozenset(
 )
 """In lower case: what spreadsheets, databases, R and pandas write for an absent number or time."""
 
+_QUOTE_ADVICE = "check the quotation marks"
+
 
 def normalize_column_name(name: str) -> str:
     """Make `Subject ID`, `subjectId` and `subject_id` equal."""
     return re.sub(r"[\W_]", "", name).casefold()
 
 
+class QuotingError(DataError):
+    """The quotation marks of a file do not delimit its cells."""
+
+
 class MissingColumnError(DataError):
     """No line of a file names all of the required columns."""
+
+    def __init__(self, message: str, missing_columns: Sequence[str]) -> None:
+        super().__init__(message)
+        self.missing_columns = missing_columns
 
 
 class CsvTable:
     """The rows below the first line that names all of `required_columns`."""
 
     def __init__(
-        self, path: Path, lines: Iterator[str], required_columns: Sequence[str], renames: Mapping[str, str]
+        self,
+        path: Path,
+        lines: Iterator[str],
+        required_columns: Sequence[str],
+        renames: Mapping[str, str],
+        has_literal_quotes: bool,
     ) -> None:
         self.path = path
-        self._renames = {
-            normalize_column_name(old): normalize_column_name(new) for old, new in renames.items()
-        }
+        self._renames = {normalize_column_name(old): new for old, new in renames.items()}
         self._header_line, self.separator, self.header = self._find_header(lines, required_columns)
-        self._reader = csv.reader(lines, delimiter=self.separator, skipinitialspace=True, strict=True)
+        self.column_names = self._rename_columns(self.header)
+        self._reader = csv.reader(
+            lines,
+            delimiter=self.separator,
+            skipinitialspace=True,
+            strict=True,
+            quoting=csv.QUOTE_NONE if has_literal_quotes else csv.QUOTE_MINIMAL,
+        )
+        self._first_lines_by_cell_count: dict[int, int] = {}
+        self._width = max(index for index, name in enumerate(self.header) if name.strip()) + 1
         self.empty_row_count = 0
 
     def find_column(self, name: str) -> int | None:
         indexes = [
             index
-            for index, key in enumerate(self._get_keys(self.header))
-            if key == normalize_column_name(name)
+            for index, column_name in enumerate(self.column_names)
+            if normalize_column_name(column_name) == normalize_column_name(name)
         ]
         if len(indexes) > 1:
             raise DataError(
@@ -58,30 +80,74 @@ class CsvTable:
 
     def iterate_rows(self, columns: Sequence[str]) -> Iterator[tuple[int, list[str]]]:
         """Yield each row's line number and its stripped cells in `columns`, which must exist."""
-        indexes = [index for name in columns if (index := self.find_column(name)) is not None]
+        return self.iterate_cells(
+            [index for name in columns if (index := self.find_column(name)) is not None]
+        )
+
+    def iterate_cells(self, indexes: Sequence[int]) -> Iterator[tuple[int, list[str]]]:
+        """Yield each row's line number and its stripped cells at `indexes`."""
         header_cells = [self.header[index].strip() for index in indexes]
-        width = max(index for index, name in enumerate(self.header) if name.strip()) + 1
+        # A concatenated export repeats the header, and may repeat the byte-order mark before it.
+        marked_header_cells = ["\ufeff" * (index == 0) + self.header[index].strip() for index in indexes]
         line_number = self._header_line + 1
         try:
             for row in self._reader:
-                if len(row) < width:
-                    row += [""] * (width - len(row))
-                elif len(row) > width and "".join(row[len(self.header) :]).strip():
-                    raise DataError(
-                        f"{self.path}, line {line_number} has {len(row)} cells, but the header has {width}; "
-                        f"quote each cell that contains {self.separator!r}, such as a name or a number"
-                    )
+                next_line_number = self._header_line + self._reader.line_num + 1
+                cell_count = len(row)
+                if cell_count < self._width:
+                    row += [""] * (self._width - cell_count)
                 cells = [row[index].strip() for index in indexes]
+                if next_line_number > line_number + 1:
+                    self._check_quoted_lines(line_number, row, indexes)
                 if not any(cells):
                     self.empty_row_count += 1
-                elif cells != header_cells:  # Concatenated exports repeat the header.
+                elif cells != header_cells and cells != marked_header_cells:
+                    if cell_count > self._width or cell_count not in self._first_lines_by_cell_count:
+                        self._check_cell_count(line_number, row[:cell_count], indexes)
                     yield line_number, cells
-                line_number = self._header_line + self._reader.line_num + 1
+                line_number = next_line_number
         except csv.Error as error:
-            raise DataError(f"{self.path}, line {line_number}: {error}; check the quotation marks") from error
+            raise QuotingError(f"{self.path}, line {line_number}: {error}; {_QUOTE_ADVICE}") from error
 
-    def _get_keys(self, cells: Sequence[str]) -> list[str]:
-        return [self._renames.get(key, key) for key in map(normalize_column_name, cells)]
+    def _check_quoted_lines(self, line_number: int, row: list[str], indexes: Sequence[int]) -> None:
+        """Refuse a cell whose lines look like `row` itself, because two stray quotes enclose whole rows."""
+        shapes = {index: shape for index in indexes if "0" in (shape := _mask_numbers(row[index]))}
+        for line in (line for cell in row for line in cell.splitlines()[1:]):
+            cells = line.split(self.separator)
+            if len(cells) >= min(len(indexes), 3) and (
+                (len(cells) >= self._width and self.separator != ",")
+                or any(_mask_numbers(cell) == shapes.get(index) for index, cell in enumerate(cells))
+            ):
+                raise QuotingError(
+                    f"{self.path}, line {line_number} has a quoted cell that contains whole rows, "
+                    f"such as {line[:100]!r}; {_QUOTE_ADVICE}"
+                )
+
+    def _check_cell_count(self, line_number: int, row: list[str], indexes: Sequence[int]) -> None:
+        """Refuse a row that an unquoted separator shifted. Every row may end with the same empty cells."""
+        first_lines = self._first_lines_by_cell_count
+        first_lines.setdefault(len(row), line_number)
+        cell_count = len(row)
+        if len(first_lines) > 1 and max(first_lines) > len(self.header):
+            cell_count = max(first_lines)
+            line_number = first_lines[cell_count]
+        elif cell_count <= self._width or not (
+            "".join(row[len(self.header) :]).strip() or self._has_split_number(row, max(indexes))
+        ):
+            return
+        raise DataError(
+            f"{self.path}, line {line_number} has {cell_count} cells, but the header has {self._width}; "
+            f"quote each cell that contains {self.separator!r}, such as a name or a number"
+        )
+
+    def _has_split_number(self, row: list[str], index: int) -> bool:
+        has_surplus_cell = len(row) > len(self.header) or index + 1 == self._width
+        return (
+            self.separator == "," and has_surplus_cell and row[index].isdigit() and row[index + 1].isdigit()
+        )
+
+    def _rename_columns(self, cells: Sequence[str]) -> list[str]:
+        return [self._renames.get(normalize_column_name(cell), cell).strip() for cell in cells]
 
     def _find_header(
         self, lines: Iterator[str], required_columns: Sequence[str]
@@ -92,7 +158,7 @@ class CsvTable:
                 cells = next(
                     csv.reader([line.lstrip("\ufeff")], delimiter=separator, skipinitialspace=True), []
                 )
-                keys = self._get_keys(cells)
+                keys = set(map(normalize_column_name, self._rename_columns(cells)))
                 missing = [name for name in required_columns if normalize_column_name(name) not in keys]
                 if not missing:
                     return line_number, separator, cells
@@ -100,8 +166,13 @@ class CsvTable:
         missing, cells = closest
         raise MissingColumnError(
             f"{self.path} has no header with column {', '.join(missing)} "
-            f"in its first {MAXIMUM_HEADER_LINE} lines; the closest line has {str(cells)[:200]}"
+            f"in its first {MAXIMUM_HEADER_LINE} lines; the closest line has {str(cells)[:200]}",
+            missing,
         )
+
+
+def _mask_numbers(cell: str) -> str:
+    return re.sub(r"\d[\d.]*", "0", cell.strip())
 
 
 @contextlib.contextmanager
@@ -112,6 +183,7 @@ def open_table(
     encoding: str = "utf-8",
     encoding_advice: str = "save it as UTF-8",
     renames: Mapping[str, str] = {},
+    has_literal_quotes: bool = False,
 ) -> Iterator[tuple[CsvTable, BinaryIO]]:
     """Yield the table and the underlying file, whose position measures progress. `.gz` is decompressed."""
     try:
@@ -122,7 +194,7 @@ def open_table(
             except LookupError as error:
                 raise ConfigurationError(f"unknown encoding {encoding!r}") from error
             with text:
-                yield CsvTable(path, text, required_columns, renames), file
+                yield CsvTable(path, text, required_columns, renames, has_literal_quotes), file
     except UnicodeError as error:
         raise DataError(f"{path} is not CSV text in encoding {encoding}; {encoding_advice}") from error
     except (FileNotFoundError, IsADirectoryError) as error:

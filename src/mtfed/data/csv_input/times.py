@@ -1,107 +1,147 @@
-"""Reading dates and times, without guessing the order of day and month."""
+"""Reading dates and times, without guessing the order of day and month.
 
+A cell is split into a date, a time of day and a zone, and `strptime` reads each part in fixed formats.
+"""
+
+import contextlib
+import functools
 import re
 import unicodedata
-from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from datetime import UTC, datetime, timedelta, tzinfo
+from typing import NamedTuple
 
 from mtfed.data.csv_input.conventions import Readings
 
 DATE_ORDERS = ("day-first", "month-first")
+OFFSET_ORIGIN = datetime(2000, 1, 1)
 
-_MONTH_NAMES = "january february march april may june july august september october november december"
-_MONTHS = {
-    spelling: number
-    for number, name in enumerate(_MONTH_NAMES.split(), 1)
-    for spelling in (name, name[:3], name[:4])
-}
-_ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d")
-_COMPACT = re.compile(r"((?:18|19|2\d)\d\d)(\d\d)(\d\d)(?:[t ]?(\d\d):?(\d\d):?(\d\d)?(.*))?")
-_DATE_AND_TIME = re.compile(
+# `fromisoformat` also accepts other text: it reads the time 14.45 as 14:00:00.45.
+_ISO_TIME = re.compile(r"\d{4}-\d\d-\d\d[T ]\d\d:\d\d(:\d\d(\.\d+)?)?(Z|[-+]\d\d:\d\d)?")
+_COMPACT_DATE = re.compile(r"^((?:18|19|2\d|99)\d\d)(\d\d)(\d\d)")
+_PARTS = re.compile(
     r"""
     (?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,\s]+)?
     (?P<first>\d{1,4}|[a-z]{3,9}) (?:st|nd|rd|th)? (?P<separator>[-/.,\s年]*)
     (?P<second>(?<!\d)\d{1,2}|[a-z]{3,9}) (?:st|nd|rd|th)? [-/.,\s月]*
     (?P<third>(?<!\d)\d{1,4}) [.日]?
     (?:
-        (?:[t,:_\s]+|\sat\s|(?<=日)) (?P<leading_meridiem>上午|下午)? \s*
-        (?P<hour>\d{1,2}) [:.时] (?P<minute>\d{1,2}) 分?
-        (?:[:.]? (?P<seconds>(?<!\d)\d{1,2}) (?:[.,:](?P<fraction>\d+))? 秒?)? \s*
-        (?:(?P<meridiem>[ap])\.?m\.?)? \s*
-        (?P<zone>z|(?:utc|gmt)?[-+]\d{1,2}(?::?\d\d)?|utc|gmt)?
-    )?
+        (?:[t,:_\s]+|\sat\s|\s-\s|(?<=日)|-(?=\d\d\.)) (?P<leading_meridiem>上午|下午)? \s*
+        (?P<clock>
+            \d{1,2} (?P<mark>[:.]) \d{1,2} (?P=mark) \d{1,2} (?:[.,:]\d+)?
+            | \d{1,2} [:.h] \d{1,2}
+            | \d{1,2} [时点] (?:\d{1,2} (?:分 (?:\d{1,2} 秒?)?)?)?
+            | \d{6} (?:[.,]\d+)? | \d{4} | \d\d | \d (?=\s*[ap])
+        ) \s*
+        (?:(?P<meridiem>[ap])\.?m\.?)?
+    )? \s*
+    (?P<zone>z|(?:utc|gmt)?[-+]\d{1,2}(?::?\d\d)?|utc|gmt)?
     """,
     re.VERBOSE,
 )
-_SERIAL_NUMBER = re.compile(r"-?\d+([.,]\d+)?")
-_OFFSET = re.compile(r"([-+])(\d{1,2}?):?(\d\d)?$")
+_NUMBER = re.compile(r"[-+]?\d+([.,]\d+)?")
+_ZONE_OFFSET = re.compile(r"([-+])(\d{1,2}?):?(\d\d)?$")
 
 
-def parse_time(text: str, *, has_date_order: bool) -> Readings[datetime]:
-    """Read `text` day first and month first, or raise `ValueError` with the reason."""
-    if _ISO_DATE.match(text):
-        try:
+class TimeCell(NamedTuple):
+    readings: Readings[datetime]
+    """Day first and month first."""
+    has_time_of_day: bool = True
+    has_century: bool = True
+
+
+def parse_time(text: str, *, has_date_order: bool) -> TimeCell:
+    """Read `text`, or raise `ValueError` with the reason."""
+    if _ISO_TIME.fullmatch(text):
+        with contextlib.suppress(ValueError):
             time = datetime.fromisoformat(text)
-        except ValueError:
-            pass
-        else:
-            return time, time
+            return TimeCell((time, time))
     text = unicodedata.normalize("NFKC", text).casefold()
-    if compact := _COMPACT.fullmatch(text):
-        year, month, day, hour, minute, seconds, rest = compact.groups("")
-        text = f"{year}-{month}-{day}" + (f" {hour}:{minute}:{seconds or 0}{rest}" if hour else "")
-    if _SERIAL_NUMBER.fullmatch(text):
-        raise ValueError(
-            "is a number, perhaps a spreadsheet's serial date; format the column as a date and time"
-        )
-    if (match := _DATE_AND_TIME.fullmatch(text)) is None:
+    if (match := _PARTS.fullmatch(_COMPACT_DATE.sub(r"\1-\2-\3 ", text))) is None:
+        if _NUMBER.fullmatch(text):
+            raise ValueError(
+                "is a number. For offsets, such as minutes since admission, pass --time-unit; "
+                "for a spreadsheet's serial date, format the column as a date and time"
+            )
         raise ValueError("is not a date in a known spelling; write it like 2024-01-31 14:30:00")
-    day_first, month_first = (_create_time(date, match) for date in _read_date(match, has_date_order))
-    if day_first is None and month_first is None:
+    if not match["clock"] and (match["zone"] or "").startswith("-"):
+        raise ValueError(
+            f"is ambiguous: {match['zone']} can be a time of day or a UTC offset; "
+            "write it like 2024-01-31 14:30 or 2024-01-31 00:00-05:00"
+        )
+    dates, has_century = _parse_date(*match.group("first", "second", "third", "separator"), has_date_order)
+    try:
+        time_of_day = _parse_clock(match["clock"] or "0", match["meridiem"] or match["leading_meridiem"])
+        zone = _parse_zone(match["zone"]) if match["zone"] else None
+        first, second = (date and date.replace(tzinfo=zone) + time_of_day for date in dates)
+    except (ValueError, OverflowError):
+        first = second = None
+    if first is None and second is None:
         raise ValueError("is not a valid date and time")
-    return day_first, month_first
+    return TimeCell((first, second), bool(match["clock"]), has_century)
 
 
-def _read_date(match: re.Match[str], has_date_order: bool) -> list[tuple[int, int, int]]:
-    """Return (year, month, day) for day first and for month first."""
-    fields = match.group("first", "second", "third")
-    first, second, third = (int(field) if field.isdigit() else _MONTHS.get(field, 0) for field in fields)
-    if fields[0].isdigit() and len(fields[0]) == 4:
-        return [(first, second, third)] * 2
-    has_month_name = not (fields[0] + fields[1]).isdigit()
-    if len(fields[2]) == 2:
+def parse_offset(text: str, unit: str) -> TimeCell:
+    """Read a number of `unit`, such as "minutes", since `OFFSET_ORIGIN`, or raise `ValueError`."""
+    if not _NUMBER.fullmatch(text) or re.search(r",\d{3}$", text):
+        raise ValueError(f"is not a plain number of {unit}, which --time-unit requires")
+    try:
+        time = OFFSET_ORIGIN + timedelta(**{unit: float(text.replace(",", "."))})
+    except OverflowError as error:
+        raise ValueError(f"is too large for an offset in {unit}") from error
+    return TimeCell((time, time))
+
+
+@functools.lru_cache(maxsize=1 << 16)
+def _parse_date(
+    first: str, second: str, third: str, separator: str, has_date_order: bool
+) -> tuple[Readings[datetime], bool]:
+    """Return the date read day first and month first, and whether its year has four digits."""
+    text = re.sub(r"\bsept\b", "sep", f"{first} {second} {third}")
+    if first.isdigit() and len(first) == 4:
+        date = _match_formats(text, "%Y %m %d", "%Y %b %d", "%Y %B %d")
+        return (date, date), True
+    has_month_name, has_century = not (first + second).isdigit(), len(third) == 4
+    if len(third) == 2:
         if not (has_date_order or has_month_name):
             raise ValueError(
                 "has a two-digit year; write four digits, or pass --date-order if the year is last"
             )
         # Records lie in the past: in 2027, year 45 is 1945.
-        third += 2000 if third <= datetime.now(UTC).year % 100 else 1900
-    elif len(fields[2]) != 4:
+        century = 20 if int(third) <= datetime.now(UTC).year % 100 else 19
+        text = f"{text[:-2]}{century}{third}"
+    elif not has_century:
         raise ValueError("has no year")
-    day_first, month_first = (third, second, first), (third, first, second)
     if has_month_name:
-        return [day_first if fields[0].isdigit() else month_first] * 2
-    if match["separator"].startswith(".") and not has_date_order and second <= 12:
-        return [day_first] * 2  # Locales that separate with dots put the day first.
-    return [day_first, month_first]
+        date = _match_formats(text, "%d %b %Y", "%d %B %Y", "%b %d %Y", "%B %d %Y")
+        return (date, date), has_century
+    day_first = _match_formats(text, "%d %m %Y")
+    if day_first and separator.startswith(".") and not has_date_order:
+        return (day_first, day_first), has_century  # Locales that separate with dots put the day first.
+    return (day_first, _match_formats(text, "%m %d %Y")), has_century
 
 
-def _create_time(date: tuple[int, int, int], match: re.Match[str]) -> datetime | None:
-    hour, minute, seconds = (int(match[name] or 0) for name in ("hour", "minute", "seconds"))
-    if (meridiem := match["meridiem"] or match["leading_meridiem"]) and hour <= 12:
-        hour = hour % 12 + (12 if meridiem in ("p", "下午") else 0)
-    microseconds = int((match["fraction"] or "").ljust(6, "0")[:6])
-    try:
-        if (hour, minute, seconds) == (24, 0, 0):
-            return datetime(*date, tzinfo=_read_zone(match["zone"])) + timedelta(days=1)
-        return datetime(*date, hour, minute, seconds, microseconds, _read_zone(match["zone"]))
-    except (ValueError, OverflowError):
-        return None
+def _match_formats(text: str, *date_formats: str) -> datetime | None:
+    for date_format in date_formats:
+        with contextlib.suppress(ValueError):
+            return datetime.strptime(text, date_format)
+    return None
 
 
-def _read_zone(text: str | None) -> tzinfo | None:
-    if text is None:
-        return None
-    if (match := _OFFSET.search(text)) is None:
+@functools.lru_cache(maxsize=1 << 17)
+def _parse_clock(text: str, meridiem: str | None) -> timedelta:
+    fields = re.findall(r"\d+", re.sub(r"^(\d\d)(\d\d)", r"\1:\2:", text))
+    hour, minute, second, fraction = (*fields, "0", "0", "0")[:4]
+    if hour == "24" and not int(minute + second + fraction):
+        return timedelta(days=1)
+    hour_format = "%H"
+    if meridiem and int(hour) <= 12:
+        hour, hour_format = f"{int(hour) or 12} {'pm' if meridiem in ('p', '下午') else 'am'}", "%I %p"
+    time = datetime.strptime(f"{hour}:{minute}:{second}.{fraction[:6]}", f"{hour_format}:%M:%S.%f")
+    return time - datetime(time.year, time.month, time.day)
+
+
+@functools.lru_cache(maxsize=256)
+def _parse_zone(text: str) -> tzinfo | None:
+    if (match := _ZONE_OFFSET.search(text)) is None:
         return UTC
-    offset = timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
-    return timezone(-offset if match[1] == "-" else offset)
+    return datetime.strptime(f"{match[1]}{match[2]:0>2}{match[3] or '00'}", "%z").tzinfo

@@ -5,19 +5,22 @@ until the end of the file has shown which one applies.
 """
 
 import itertools
-from collections.abc import Callable, Iterator, Sequence
-from datetime import UTC, datetime, timedelta
+from collections.abc import Callable, Iterator
+from datetime import UTC, date, datetime, timedelta
 from typing import Any
 
 import polars as pl
 
 from mtfed.data.csv_input.conventions import ConventionResolver, Conventions
-from mtfed.data.csv_input.numbers import DECIMAL_MARKS, parse_number, strip_bound
+from mtfed.data.csv_input.numbers import parse_number, split_result
 from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable
-from mtfed.data.csv_input.times import DATE_ORDERS, parse_time
+from mtfed.data.csv_input.times import DATE_ORDERS, parse_offset, parse_time
 from mtfed.data.identifiers import map_identifier
+from mtfed.data.importing.decimal_marks import DecimalMarkResolver
+from mtfed.data.importing.layouts import RowSource
 from mtfed.data.importing.records import FileSummary, ImportOptions, Remark
-from mtfed.data.meds import TIME_TYPE, TimeZoneCheck
+from mtfed.data.importing.zones import ZoneTracker
+from mtfed.data.meds import TIME_TYPE
 from mtfed.protocol.errors import DataError
 
 BATCH_ROW_COUNT = 200_000
@@ -30,142 +33,155 @@ _BOOLEANS = {
     **dict.fromkeys(["true", "t", "yes", "y", "是"], 1.0),
     **dict.fromkeys(["false", "f", "no", "n", "否"], 0.0),
 }
+_EVENT_COLUMNS = {"identifier": "subject_id", "time": "time", "name": "code", "value": "numeric_value"}
+_LABEL_COLUMNS = {"identifier": "subject_id", "time": "prediction_time", "name": "task", "value": "label"}
+_TIME_SCHEMA = {
+    **dict.fromkeys(["time_0", "time_1"], pl.Int64),
+    **dict.fromkeys(["is_date", "has_zone", "has_century"], pl.Boolean),
+}
+_VALUE_SCHEMA = {
+    **dict.fromkeys(["number_0", "number_1"], pl.Float64),
+    **dict.fromkeys(["is_bound", "is_flagged"], pl.Boolean),
+    "value_unit": pl.String,
+}
+
+
+
+def is_placeholder(*time_columns: str) -> pl.Expr:
+    """Select the rows whose first non-null time is a date that software writes for an unknown time."""
+    day = pl.coalesce(time_columns).cast(TIME_TYPE).dt.date()
+    return (day <= date(1900, 1, 1)) | (day == date(1970, 1, 1)) | (day >= date(9999, 1, 1))
+
+
+def is_missing(field: str) -> pl.Expr:
+    return pl.col(field).str.to_lowercase().is_in(list(MISSING_MARKERS))
+
+
+def record_remark(summary: FileSummary, description: str, rows: pl.DataFrame, example_field: str) -> None:
+    if rows.height:
+        first_line, example = rows.select("line", example_field).row(rows["line"].arg_min())
+        remark = summary.remarks.setdefault(description, Remark(0, first_line, example))
+        remark.row_count += rows.height
+        if first_line < remark.first_line:
+            remark.first_line, remark.example = first_line, example
 
 
 class FileParser:
-    """Parses a file whose `columns` are a subject, a time, a value and optionally a code or task."""
-
     def __init__(
-        self, table: CsvTable, columns: Sequence[str], options: ImportOptions, zone_check: TimeZoneCheck
+        self, table: CsvTable, options: ImportOptions, zones: ZoneTracker, *, has_labels: bool
     ) -> None:
-        self._table, self._columns, self._options, self._zone_check = table, columns, options, zone_check
+        self._table, self._options, self._zones, self._has_labels = table, options, zones, has_labels
+        self._column_names = _LABEL_COLUMNS if has_labels else _EVENT_COLUMNS
         self._zone_kinds: set[bool] = set()
         self._dates = ConventionResolver(
             table, Conventions(names=DATE_ORDERS, advice="pass --date-order", choice=options.date_order)
         )
-        self._numbers = ConventionResolver(
-            table,
-            Conventions(
-                names=DECIMAL_MARKS,
-                advice="pass --number-format",
-                choice=options.number_format,
-                has_default=True,
-            ),
-        )
+        self._numbers = DecimalMarkResolver(table, options.number_format)
         self.summary = FileSummary(table.path)
 
-    def iterate_batches(self, *, has_labels: bool) -> Iterator[pl.DataFrame]:
-        """Yield `line`, the cells (`identifier`, `time`, `value`, `name`) and their parsed forms."""
-        rows = self._table.iterate_rows(self._columns)
-        names = ["identifier", "time", "value", "name"][: len(self._columns)]
+    def iterate_batches(self, source: RowSource) -> Iterator[pl.DataFrame]:
+        """Yield `line`, the fields of `source`, `subject_id`, `_TIME_SCHEMA` and `_VALUE_SCHEMA`."""
         while True:
             lines: list[int] = []
             cells: list[str] = []
-            for line_number, row in itertools.islice(rows, BATCH_ROW_COUNT):
+            for line_number, row in itertools.islice(source.rows, BATCH_ROW_COUNT):
                 lines.append(line_number)
                 cells += row
             self.summary.empty_row_count = self._table.empty_row_count
             if not lines:
                 return
-            columns = {name: cells[index :: len(names)] for index, name in enumerate(names)}
-            yield self._parse_batch(pl.DataFrame({"line": lines, **columns}), has_labels)
+            columns = {name: cells[index :: len(source.fields)] for index, name in enumerate(source.fields)}
+            defaults = {name: pl.lit("") for name in ("value", "unit") if name not in columns}
+            yield self._parse_batch(pl.DataFrame({"line": lines, **columns}).with_columns(**defaults))
 
     def select_time(self) -> pl.Expr:
-        """Call after the last batch, like `select_number`."""
+        """Return each row's time. Call it after the last batch of the last file."""
         index = self._dates.resolve_index()
-        return pl.coalesce(f"time_{index}", f"time_{1 - index}").cast(TIME_TYPE)
+        offset = pl.when("has_zone").then(0).otherwise(self._zones.utc_offset // _MICROSECOND)
+        return (pl.coalesce(f"time_{index}", f"time_{1 - index}") - offset).cast(TIME_TYPE)
 
     def select_number(self) -> pl.Expr:
-        index = self._numbers.resolve_index()
-        return pl.coalesce(f"number_{index}", f"number_{1 - index}").cast(pl.Float32)
+        return self._numbers.select_number()
 
-    def record_rows(
-        self, batch: pl.DataFrame, condition: pl.Expr, description: str, example_column: str
-    ) -> None:
-        if (rows := batch.filter(condition)).height:
-            remark = Remark(0, rows["line"][0], rows[example_column][0])
-            self.summary.remarks.setdefault(description, remark).row_count += rows.height
-
-    def _skip_rows(self, batch: pl.DataFrame, condition: pl.Expr, column: str) -> pl.DataFrame:
-        self.record_rows(batch, condition, f"skipped: no {column}", "identifier")
+    def skip_rows(self, batch: pl.DataFrame, condition: pl.Expr, reason: str, field: str) -> pl.DataFrame:
+        record_remark(self.summary, f"skipped: {reason}", batch.filter(condition), field)
         return batch.filter(~condition)
 
-    def _parse_batch(self, batch: pl.DataFrame, has_labels: bool) -> pl.DataFrame:
-        # Fixed-width exports pad with NUL.
-        batch = batch.with_columns(pl.col(pl.String).str.strip_chars("\0 "))
-        is_anonymous = pl.col("identifier").str.to_lowercase().is_in(_MISSING_IDENTIFIERS)
-        batch = self._skip_rows(batch, is_anonymous, self._columns[0])
-        if "name" in batch:
-            batch = self._skip_rows(batch, pl.col("name").is_in(["", "NULL", "\\N"]), self._columns[3])
-        if has_labels:
-            for column, name in (("time", "prediction_time"), ("value", "label")):
-                batch = self._skip_rows(
-                    batch, pl.col(column).str.to_lowercase().is_in(list(MISSING_MARKERS)), name
-                )
+    def _parse_batch(self, batch: pl.DataFrame) -> pl.DataFrame:
+        # Fixed-width exports pad with NUL, and concatenated files have a byte-order mark inside.
+        batch = batch.with_columns(pl.col(pl.String).str.strip_chars("\0 \ufeff\u200b"))
+        conditions = {
+            "identifier": pl.col("identifier").str.to_lowercase().is_in(_MISSING_IDENTIFIERS),
+            "name": pl.col("name").is_in(["", "NULL", "\\N"]),
+        } | {field: is_missing(field) for field in ("time", "value") if self._has_labels}
+        for field, condition in conditions.items():
+            batch = self.skip_rows(batch, condition, f"no {self._column_names[field]}", "identifier")
         batch = self._parse_column(
-            batch, 0, lambda _, text: (map_identifier(text),), {"subject_id": pl.Int64}
+            batch, "identifier", lambda _, text: (map_identifier(text),), {"subject_id": pl.Int64}
         )
-        batch = self._parse_column(batch, 1, self._parse_time, {"time_0": pl.Int64, "time_1": pl.Int64})
-        parse_value = self._parse_label if has_labels else self._parse_value
-        schema = {
-            "number_0": pl.Float64,
-            "number_1": pl.Float64,
-            "is_bound": pl.Boolean,
-            "is_text": pl.Boolean,
-        }
-        batch = self._parse_column(batch, 2, parse_value, schema)
-        self.record_rows(batch, pl.col("is_bound"), "value read as its bound", "value")
+        batch = self._parse_column(batch, "time", self._parse_time, _TIME_SCHEMA)
+        parse_value = _parse_label if self._has_labels else _parse_result
+        batch = self._parse_column(batch, "value", lambda _, text: parse_value(text), _VALUE_SCHEMA)
+        self._numbers.observe_batch(batch)
+        record_remark(self.summary, "value read as its bound", batch.filter("is_bound"), "value")
+        record_remark(self.summary, "value read without its flag", batch.filter("is_flagged"), "value")
         return batch
 
     def _parse_column(
         self,
         batch: pl.DataFrame,
-        index: int,
-        parse: Callable[[int, str], tuple[object, ...]],
+        field: str,
+        parse_cell: Callable[[int, str], tuple[object, ...]],
         schema: dict[str, Any],
     ) -> pl.DataFrame:
-        column = ("identifier", "time", "value")[index]
-        distinct = batch.select("line", column).unique(column, keep="first", maintain_order=True)
+        distinct = batch.select("line", field).unique(field, keep="first", maintain_order=True)
         results = []
         for line_number, text in distinct.iter_rows():
             try:
-                results.append(parse(line_number, text))
+                results.append(parse_cell(line_number, text))
             except ValueError as error:
                 location = f"{self._table.path}, line {line_number}"
-                raise DataError(f"{location}: {self._columns[index]} {text[:100]!r} {error}") from error
-        parsed = pl.DataFrame(results, schema, orient="row").with_columns(distinct[column])
-        return batch.join(parsed, on=column, how="left", maintain_order="left")
+                raise DataError(f"{location}: {self._column_names[field]} {text[:100]!r} {error}") from error
+        parsed = pl.DataFrame(results, schema, orient="row").with_columns(distinct[field])
+        return batch.join(parsed, on=field, how="left", maintain_order="left")
 
-    def _parse_time(self, line_number: int, text: str) -> tuple[int | None, ...]:
+    def _parse_time(self, line_number: int, text: str) -> tuple[object, ...]:
         if text.lower() in MISSING_MARKERS:
-            return None, None
-        first, second = parse_time(text, has_date_order=self._options.date_order is not None)
+            return None, None, False, False, True
+        if self._options.time_unit:
+            cell = parse_offset(text, self._options.time_unit)
+        else:
+            cell = parse_time(text, has_date_order=self._options.date_order is not None)
+        first, second = cell.readings
         time = first or second
-        has_zone = time is not None and time.tzinfo is not None
-        if has_zone not in self._zone_kinds:
+        offset = time.utcoffset() if time else None
+        has_zone = offset is not None
+        if has_zone not in self._zone_kinds and (has_zone or cell.has_time_of_day):
             self._zone_kinds.add(has_zone)
-            column = f"column {self._columns[1]} of {self._table.path} (line {line_number}: {text!r})"
-            self._zone_check.observe_column(column, has_zone=has_zone)
+            column = f"column {self._column_names['time']} of {self._table.path}"
+            self._zones.observe_offset(f"{column} (line {line_number}: {text!r})", offset)
         if first == second:
-            return _count_microseconds(first), None
-        self._dates.observe_cell(line_number, text, (first, second))
-        return _count_microseconds(first), _count_microseconds(second)
+            second = None
+        else:
+            self._dates.observe_cell(line_number, text, cell.readings)
+        flags = not cell.has_time_of_day, has_zone, cell.has_century
+        return _count_microseconds(first), _count_microseconds(second), *flags
 
-    def _parse_value(self, line_number: int, text: str) -> tuple[float | None, float | None, bool, bool]:
-        number, is_bound = strip_bound(text)
-        readings = parse_number(number)
-        if readings == (None, None):
-            return None, None, False, text.lower() not in MISSING_MARKERS
-        self._numbers.observe_cell(line_number, text, readings)
-        return *readings, is_bound, False
 
-    def _parse_label(self, line_number: int, text: str) -> tuple[float | None, float | None, bool, bool]:
-        if (value := _BOOLEANS.get(text.casefold())) is not None:
-            return value, value, False, False
-        result = self._parse_value(line_number, text)
-        if result[:2] == (None, None):
-            raise ValueError("is not a number, true, false, yes or no")
-        return result
+def _parse_result(text: str) -> tuple[object, ...]:
+    cell = split_result(text)
+    if (readings := parse_number(cell.number)) == (None, None):
+        return None, None, False, False, None
+    return *readings, cell.is_bound, cell.is_flagged, cell.unit
+
+
+def _parse_label(text: str) -> tuple[object, ...]:
+    if (value := _BOOLEANS.get(text.casefold())) is not None:
+        return value, value, False, False, None
+    result = _parse_result(text)
+    if result[:2] == (None, None) or result[-1]:
+        raise ValueError("is not a number, true, false, yes or no")
+    return result
 
 
 def _count_microseconds(time: datetime | None) -> int | None:

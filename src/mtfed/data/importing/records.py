@@ -3,17 +3,30 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Literal
 
 
 @dataclass(frozen=True, kw_only=True)
 class ImportOptions:
+    is_append: bool = False
+    """Whether the output directory may hold a dataset, to which the files are added."""
     encoding: str = "utf-8"
     date_order: str | None = None
     """One of `DATE_ORDERS`. Needed only if no cell of a file settles it, like `number_format`."""
     number_format: str | None = None
     """One of `DECIMAL_MARKS`."""
+    time_unit: str | None = None
+    """The unit of times that are offsets, as a keyword of `timedelta`."""
     renames: Mapping[str, str] = field(default_factory=dict)
-    """Maps a column name in the files to the MEDS name."""
+    """Maps a column name in the files to the MEDS name, or to "" for a column to ignore."""
+    is_wide: bool = False
+    """Whether an event file without a `code` column has one column per code."""
+    has_literal_quotes: bool = False
+    """Whether a quotation mark is an ordinary character."""
+    similar_identifiers: Literal["same", "distinct"] | None = None
+    """Whether spellings such as 00417 and 417 are one subject. None refuses them."""
+    mapping_path: Path | None = None
+    """The code mapping to store in the output directory."""
 
 
 @dataclass(frozen=True)
@@ -41,18 +54,32 @@ class FileSummary:
     """Keyed by description."""
 
 
+@dataclass
+class ChangeCounts:
+    added_row_count: int = 0
+    replaced_row_count: int = 0
+    """The stored rows that added rows with the same key replaced."""
+    unchanged_row_count: int = 0
+    """The imported rows that were stored already."""
+
+
 @dataclass(frozen=True, kw_only=True)
 class TaskSummary:
     type: str
     label_count: int
     label_count_without_events: int
+    changes: ChangeCounts
 
 
 @dataclass(frozen=True, kw_only=True)
 class ImportSummary:
+    """The counts of subjects, codes and identifiers describe the whole output directory."""
+
     subject_count: int
     code_count: int
     mapped_identifier_count: int
     is_converted_to_utc: bool
     files: list[FileSummary]
     tasks: dict[str, TaskSummary]
+    event_changes: ChangeCounts
+    warnings: list[str]

@@ -1,0 +1,150 @@
+"""Importing event files. Memory holds one batch or one shard."""
+
+from datetime import timedelta
+from pathlib import Path
+
+import polars as pl
+
+from mtfed.data.features import BIRTH_CODE
+from mtfed.data.importing.layouts import open_export, read_event_rows
+from mtfed.data.importing.parsing import FileParser, is_missing, is_placeholder, record_remark
+from mtfed.data.importing.records import FileSummary, ImportOptions
+from mtfed.data.importing.shards import ShardSet
+from mtfed.data.importing.zones import ZoneTracker
+from mtfed.protocol.errors import DataError
+from mtfed.protocol.progress import ProgressCallback
+
+_COLUMNS = ["subject_id", "time", "code", "numeric_value", "text_value", "unit"]
+_ROW_GROUP_SIZE = 8192
+
+
+class EventImporter:
+    def __init__(
+        self,
+        scratch_directory: Path,
+        options: ImportOptions,
+        zones: ZoneTracker,
+        report_progress: ProgressCallback,
+    ) -> None:
+        self._scratch_directory, self._options, self._zones = scratch_directory, options, zones
+        self._report_progress = report_progress
+        self._batches: list[tuple[FileParser, Path]] = []
+        self.subjects = pl.DataFrame(
+            schema={"identifier": pl.String, "subject_id": pl.Int64, "row_count": pl.get_index_type()}
+        )
+        self.codes: set[str] = set()
+        self.unit_locations: dict[tuple[str, str], str] = {}
+        """Where each code first has a number in each unit."""
+
+    def read_files(self, paths: list[Path]) -> list[FileSummary]:
+        """Stage the files as Parquet batches, and collect their subjects, codes and units."""
+        summaries = [self._stage_file(path) for path in paths]
+        if self._batches:
+            self.subjects = (
+                self._scan_batches()
+                .group_by("identifier", "subject_id")
+                .len("row_count")
+                .collect(engine="streaming")
+            )
+        return summaries
+
+    def write_shards(self, shards: ShardSet, subjects: pl.DataFrame) -> None:
+        """Merge the staged events into `shards`. `subjects` has the `subject_id` of each `identifier`."""
+        row_counts = self.subjects.drop("subject_id").join(subjects, on="identifier")
+        assignments = shards.assign_shards(row_counts.group_by("subject_id").agg(pl.sum("row_count")))
+        self._resolve_batches(subjects.join(assignments, on="subject_id"))
+        # A result replaces a stored one of the same time, but one day can have several results.
+        local_time = pl.col("time") + self._zones.utc_offset
+        is_date = local_time == local_time.dt.truncate("1d")
+        key = [
+            *map(pl.col, ("subject_id", "time", "code")),
+            *(pl.when(is_date).then(name) for name in ("numeric_value", "text_value")),
+        ]
+        indexes = assignments["shard_index"].unique()
+        for completed_count, index in enumerate(indexes, 1):
+            rows = self._scan_batches().filter(shard_index=index).collect()
+            stored = shards.read_shard(index, rows.select(_COLUMNS).schema)
+            rows = self._correct_births(rows, stored).select(*_COLUMNS, "is_primary")
+            shards.merge_rows(index, stored, rows, key)
+            self._report_progress("Writing shards", completed_count, len(indexes))
+
+    def _scan_batches(self) -> pl.LazyFrame:
+        return pl.scan_parquet([path for _, path in self._batches], glob=False)
+
+    def _stage_file(self, path: Path) -> FileSummary:
+        required_columns = ["subject_id", "time"] + ([] if self._options.is_wide else ["code"])
+        with open_export(path, required_columns, self._options) as (table, file):
+            parser = FileParser(table, self._options, self._zones, has_labels=False)
+            for batch in parser.iterate_batches(read_event_rows(table)):
+                batch = batch.with_columns(
+                    unit=pl.coalesce("value_unit", pl.when(~is_missing("unit")).then("unit"))
+                )
+                self._summarize_batch(parser.summary, batch)
+                batch_path = self._scratch_directory / f"{len(self._batches)}.parquet"
+                batch.write_parquet(batch_path, compression="lz4")
+                self._batches.append((parser, batch_path))
+                if file.seekable():
+                    self._report_progress(f"Reading {path.name}", file.tell(), path.stat().st_size)
+        if not parser.summary.imported_row_count and (parser.summary.remarks or not self._options.is_append):
+            raise DataError(f"{path} has no row with a subject_id and a code")
+        return parser.summary
+
+    def _summarize_batch(self, summary: FileSummary, batch: pl.DataFrame) -> None:
+        summary.imported_row_count += batch.height
+        self.codes.update(batch["name"].unique())
+        results = batch.select("name", "unit", "line", pl.coalesce("number_0", "number_1")).drop_nulls()
+        for code, unit, line_number, _ in results.unique(
+            ["name", "unit"], keep="first", maintain_order=True
+        ).iter_rows():
+            self.unit_locations.setdefault((code, unit), f"{summary.path}, line {line_number}")
+        placeholders = batch.filter(is_placeholder("time_0", "time_1"), ~_is_birth("name"))
+        record_remark(summary, "no time, imported as static", batch.filter(is_missing("time")), "name")
+        record_remark(summary, "no time of day, read as 00:00", batch.filter("is_date"), "time")
+        record_remark(summary, "placeholder date, which stands for an unknown time", placeholders, "time")
+
+    def _resolve_batches(self, assignments: pl.DataFrame) -> None:
+        """Rewrite each batch with its final values, sorted by shard so that a shard reads few row groups."""
+        is_text = pl.col("numeric_value").is_null() & ~is_missing("value")
+        is_annotated = pl.col("is_bound") | pl.col("is_flagged") | pl.col("value_unit").is_not_null()
+        for batch_index, (parser, path) in enumerate(self._batches):
+            batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=parser.select_number())
+            description = "value is not a number, kept only as text_value"
+            record_remark(parser.summary, description, batch.filter(is_text), "value")
+            batch.select(
+                "identifier",
+                "numeric_value",
+                "unit",
+                "has_century",
+                "line",
+                batch_index=batch_index,
+                time=parser.select_time(),
+                code="name",
+                text_value=pl.when(is_text | is_annotated).then("value"),
+            ).join(assignments, on="identifier", maintain_order="left").drop("identifier").sort(
+                "shard_index", maintain_order=True
+            ).write_parquet(path, compression="lz4", row_group_size=_ROW_GROUP_SIZE)
+
+    def _correct_births(self, rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:
+        """Remark on births after most of the subject's events, and move those with a two-digit year."""
+        births = rows.with_row_index().filter(_is_birth("code"))
+        if not births.height:
+            return rows
+        events = pl.concat([table.select(_COLUMNS[:3]) for table in (rows, stored)], how="vertical_relaxed")
+        events = events.filter(~_is_birth("code"), ~is_placeholder("time"))
+        medians = events.group_by("subject_id").agg(median=pl.median("time"))
+        births = births.join(medians, "subject_id").filter(
+            pl.col("time") > pl.col("median") + timedelta(days=1)
+        )
+        for (batch_index, has_century), group in births.group_by("batch_index", "has_century"):
+            description = "birth follows the subject's other events"
+            description += "" if has_century else ", read as a century earlier"
+            examples = group.with_columns(pl.col("time").dt.date().cast(pl.String))
+            record_remark(self._batches[batch_index][0].summary, description, examples, "time")
+        is_moved = pl.int_range(pl.len()).is_in(births.filter(has_century=False)["index"].implode())
+        return rows.with_columns(
+            pl.when(is_moved).then(pl.col("time").dt.offset_by("-100y")).otherwise("time")
+        )
+
+
+def _is_birth(column: str) -> pl.Expr:
+    return pl.col(column).str.contains(f"(?i)^{BIRTH_CODE}")

@@ -1,0 +1,137 @@
+"""Importing label files. Memory holds all of their labels."""
+
+import re
+from pathlib import Path
+
+import msgspec
+import polars as pl
+
+from mtfed.data.importing.layouts import open_export, read_label_rows
+from mtfed.data.importing.parsing import FileParser, is_placeholder
+from mtfed.data.importing.records import FileSummary, ImportOptions, LabelSource, TaskSummary
+from mtfed.data.importing.shards import ShardSet
+from mtfed.data.importing.zones import ZoneTracker
+from mtfed.data.meds import ROW_KEY
+from mtfed.protocol.base import Name
+from mtfed.protocol.errors import DataError
+from mtfed.protocol.text import has_control_character
+
+
+class LabelImporter:
+    def __init__(self, directory: Path, options: ImportOptions, zones: ZoneTracker) -> None:
+        """`directory` holds the stored labels, in one subdirectory per task."""
+        self._directory, self._options, self._zones = directory, options, zones
+        self._files: list[tuple[FileParser, pl.DataFrame]] = []
+        self._task_names = {_normalize_task(path.name): path.name for path in directory.glob("[!.]*")}
+        self.subject_ids: dict[str, int] = {}
+
+    def read_file(self, source: LabelSource) -> FileSummary:
+        with open_export(source.path, ROW_KEY, self._options) as (table, _):
+            parser = FileParser(table, self._options, self._zones, has_labels=True)
+            task = source.task or source.path.name.partition(".")[0]
+            batches = list(parser.iterate_batches(read_label_rows(table, task)))
+        if not any(batch.height for batch in batches):
+            if self._options.is_append:
+                return parser.summary
+            raise DataError(f"{source.path} has no row with a subject_id, a prediction_time and a label")
+        rows = pl.concat(batches)
+        has_placeholder = is_placeholder("time_0", "time_1")
+        # If most labels have such a date, it is the origin of a dataset with relative times.
+        if rows.select(has_placeholder.mean()).item() <= 0.5:
+            rows = parser.skip_rows(rows, has_placeholder, "placeholder date", "time")
+        spellings = rows["name"].unique(maintain_order=True).to_list()
+        if source.task:
+            spellings = [name for name in spellings if _normalize_task(name) == _normalize_task(task)]
+            if not spellings:
+                raise DataError(f"{source.path} has no row whose task is {task!r}")
+            rows = parser.skip_rows(rows, ~pl.col("name").is_in(spellings), "another task", "name")
+        names = {name: self._resolve_task_name(source.path, source.task or name) for name in spellings}
+        parser.summary.imported_row_count = rows.height
+        self.subject_ids.update(rows.select("identifier", "subject_id").unique().iter_rows())
+        self._files.append((parser, rows.with_columns(task=pl.col("name").replace(names))))
+        return parser.summary
+
+    def write_tasks(
+        self, staging_directory: Path, subjects: pl.DataFrame, *, has_zoned_columns: bool
+    ) -> dict[str, TaskSummary]:
+        """`subjects` has `subject_id` and `has_events` for each `identifier`."""
+        if not self._files:
+            return {}
+        labels = pl.concat(
+            rows.select(
+                "identifier",
+                "task",
+                "line",
+                path=pl.lit(str(parser.summary.path)),
+                prediction_time=parser.select_time(),
+                label=pl.coalesce(parser.select_number(), "number_0", "number_1").cast(pl.Float32),
+                is_float=pl.col("value_column") == "float_value",
+            )
+            for parser, rows in self._files
+        ).join(subjects, on="identifier", maintain_order="left")
+        summaries = {}
+        for (task,), rows in labels.group_by("task", maintain_order=True):
+            shards = ShardSet(self._directory / task, staging_directory / task, "prediction_time")
+            shards.has_zoned_columns |= has_zoned_columns
+            if not (shards.files or rows["has_events"].any()):
+                raise DataError(
+                    f"no subject with a {task} label has events: {_locate_row(rows, 0)} has subject_id "
+                    f"{rows['identifier'][0]!r}, and the events have identifiers like "
+                    f"{subjects.filter('has_events')['identifier'].min()!r}"
+                )
+            summaries[task] = _write_task(shards, task, rows)
+        return summaries
+
+    def _resolve_task_name(self, path: Path, spelling: str) -> str:
+        """Return the stored spelling of a task's name, or else the first that was read."""
+        if (key := _normalize_task(spelling)) not in self._task_names:
+            try:
+                is_valid = not has_control_character(msgspec.convert(spelling, Name))
+            except msgspec.ValidationError:
+                is_valid = False
+            if not is_valid:
+                raise DataError(
+                    f"{path}: task name {spelling!r} must have 1 to 64 characters, "
+                    "no slash or control character, and no leading dot"
+                )
+        return self._task_names.setdefault(key, spelling)
+
+
+def _normalize_task(name: str) -> str:
+    return re.sub(r"[-\s_]+", "_", name.strip()).casefold()
+
+
+def _locate_row(rows: pl.DataFrame, index: int) -> str:
+    return f"{rows['path'][index]}, line {rows['line'][index]}"
+
+
+def _write_task(shards: ShardSet, task: str, rows: pl.DataFrame) -> TaskSummary:
+    rows = rows.unique([*ROW_KEY, "label"], keep="first", maintain_order=True)
+    if (conflicts := rows.filter(rows.select(ROW_KEY).is_duplicated())).height:
+        conflicts = conflicts.sort(ROW_KEY, maintain_order=True)
+        raise DataError(
+            f"{_locate_row(conflicts, 0)} and {_locate_row(conflicts, 1)} give different {task} labels "
+            "for one subject and prediction_time"
+        )
+    non_binary = rows.filter(~pl.col("label").is_in([0.0, 1.0]))
+    is_binary = not (rows["is_float"].any() or non_binary.height)
+    if shards.files:
+        is_binary = any(batch["boolean_value"].count() for batch in shards.iterate_batches(["boolean_value"]))
+    if is_binary and non_binary.height:
+        raise DataError(
+            f"{_locate_row(non_binary, 0)} has the label {non_binary['label'][0]:g}, but the stored {task} "
+            f"labels are binary. To change the type, delete labels/{task} and import all of its labels"
+        )
+    label = pl.col("label")
+    value = label.cast(pl.Boolean).alias("boolean_value") if is_binary else label.alias("float_value")
+    labels = rows.select(*ROW_KEY, value)
+    assignments = shards.assign_shards(labels.group_by("subject_id").len("row_count"))
+    for (index,), group in labels.join(assignments, on="subject_id").group_by("shard_index"):
+        stored = shards.read_shard(index, labels.schema)
+        shards.merge_rows(index, stored, group.drop("shard_index"), list(map(pl.col, ROW_KEY)))
+    return TaskSummary(
+        type="binary" if is_binary else "regression",
+        label_count=rows.height,
+        label_count_without_events=rows.filter(has_events=False).height,
+        changes=shards.changes,
+    )

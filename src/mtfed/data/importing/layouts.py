@@ -1,0 +1,124 @@
+"""Reading the column layouts of event and label files as rows of one form."""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import BinaryIO
+
+from mtfed.data.csv_input.numbers import parse_number, split_result
+from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, MissingColumnError, QuotingError, open_table
+from mtfed.data.importing.records import ImportOptions
+from mtfed.protocol.errors import DataError
+
+LABEL_VALUE_COLUMNS = ("boolean_value", "float_value", "integer_value", "label", "value")
+
+_Row = tuple[int, list[str]]
+
+
+@dataclass(frozen=True)
+class RowSource:
+    fields: list[str]
+    """`identifier`, `time`, `name` (a code or a task), and some of `value`, `unit` and `value_column`."""
+    rows: Iterator[_Row]
+    """Each row's line number, and its cells in the order of `fields`."""
+
+
+@contextlib.contextmanager
+def open_export(
+    path: Path, required_columns: Sequence[str], options: ImportOptions
+) -> Iterator[tuple[CsvTable, BinaryIO]]:
+    """Like `open_table`, but each error names the option that resolves it."""
+    try:
+        with open_table(
+            path,
+            required_columns,
+            encoding=options.encoding,
+            encoding_advice="pass its encoding with --encoding, for example gb18030, cp1252 or utf-16",
+            renames=options.renames,
+            has_literal_quotes=options.has_literal_quotes,
+        ) as table_and_file:
+            yield table_and_file
+    except MissingColumnError as error:
+        advice = "For a column with another name, pass --rename OLD=NEW"
+        if "code" in error.missing_columns:
+            advice += ". For a file with one column per code, pass --wide or write one row per result"
+        raise DataError(f"{error}. {advice}") from error
+    except QuotingError as error:
+        raise DataError(f"{error}, or pass --literal-quotes if the export quotes no cell") from error
+
+
+def read_event_rows(table: CsvTable) -> RowSource:
+    columns = _find_columns(
+        table, identifier="subject_id", time="time", name="code", value="numeric_value", unit="unit"
+    )
+    if "name" not in columns:
+        key_indexes = [columns["identifier"], columns["time"]]
+        return RowSource(["identifier", "time", "name", "value"], _iterate_wide_rows(table, key_indexes))
+    for spelling in ("units", "uom", "valueuom", "value_unit", "result_unit", "unit_of_measure", "单位"):
+        columns = _find_columns(table, unit=spelling) | columns
+    indexes = list(columns.values())
+    rows = table.iterate_cells(indexes) if "value" in columns else _iterate_valueless_rows(table, indexes)
+    return RowSource(list(columns), rows)
+
+
+def read_label_rows(table: CsvTable, task: str) -> RowSource:
+    """`task` applies to a file without a `task` column, and may name the column of the labels."""
+    value_columns = _find_columns(table, label=task) or _find_columns(
+        table, **{name: name for name in LABEL_VALUE_COLUMNS}
+    )
+    if not value_columns:
+        raise DataError(
+            f"{table.path} has columns {', '.join(table.header)}; one must hold the labels, named "
+            f"{', '.join(LABEL_VALUE_COLUMNS)}, or as the task ({task})"
+        )
+    key_columns = _find_columns(table, identifier="subject_id", time="prediction_time", name="task")
+
+    def iterate_rows() -> Iterator[_Row]:
+        for line_number, cells in table.iterate_cells([*key_columns.values(), *value_columns.values()]):
+            values = zip(cells[len(key_columns) :], value_columns, strict=True)
+            filled = {cell: column for cell, column in values if cell.lower() not in MISSING_MARKERS}
+            if len(filled) > 1:
+                raise DataError(
+                    f"{table.path}, line {line_number} has values in {' and '.join(filled.values())}; "
+                    "exactly one must hold the label. To ignore a column, pass --rename COLUMN="
+                )
+            value, value_column = next(iter(filled.items()), ("", ""))
+            yield line_number, [*cells[:2], cells[2] if "name" in key_columns else task, value, value_column]
+
+    return RowSource(["identifier", "time", "name", "value", "value_column"], iterate_rows())
+
+
+def _find_columns(table: CsvTable, **names: str) -> dict[str, int]:
+    """Map each field to the index of the column that `names` gives it, if `table` has that column."""
+    return {field: index for field, name in names.items() if (index := table.find_column(name)) is not None}
+
+
+def _list_other_columns(table: CsvTable, indexes: Sequence[int]) -> dict[int, str]:
+    return {index: name for index, name in enumerate(table.column_names) if name and index not in indexes}
+
+
+def _iterate_wide_rows(table: CsvTable, key_indexes: Sequence[int]) -> Iterator[_Row]:
+    codes = _list_other_columns(table, key_indexes)
+    for line_number, (identifier, time, *values) in table.iterate_cells([*key_indexes, *codes]):
+        for code, value in zip(codes.values(), values, strict=True):
+            if value.lower() not in MISSING_MARKERS:
+                yield line_number, [identifier, time, code, value]
+
+
+def _iterate_valueless_rows(table: CsvTable, indexes: Sequence[int]) -> Iterator[_Row]:
+    """Refuse numbers in another column, which may be the results under another name."""
+    others = {
+        index: name
+        for index, name in _list_other_columns(table, indexes).items()
+        if not name.lower().endswith("id")
+    }
+    for line_number, cells in table.iterate_cells([*indexes, *others]):
+        for name, cell in zip(others.values(), cells[len(indexes) :], strict=True):
+            if parse_number(split_result(cell).number) != (None, None):
+                raise DataError(
+                    f"{table.path} has no column numeric_value, but line {line_number} has "
+                    f"{cell!r} in column {name!r}. Pass --rename '{name}=numeric_value' if that column holds "
+                    f"the results, or --rename '{name}=' to ignore it"
+                )
+        yield line_number, cells[: len(indexes)]
