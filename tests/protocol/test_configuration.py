@@ -14,7 +14,7 @@ FEDERATION = 'name = "wuyan"\nfeatures = "features.csv"\n[tasks.mortality]\ntype
         (FederationConfiguration, "round_second = 10\n" + FEDERATION, "did you mean `round_seconds`"),
         (FederationConfiguration, FEDERATION + "round_seconds = 10", "belongs under another"),
         (FederationConfiguration, FEDERATION.replace("tasks.", "task."), "did you mean `tasks`"),
-        (FederationConfiguration, FEDERATION.replace("binary", "Binary"), "did you mean `binary`"),
+        (FederationConfiguration, FEDERATION.replace("binary", "binry"), "did you mean `binary`"),
         (FederationConfiguration, "xyz = 1\n" + FEDERATION, "unknown field `xyz`$"),
         (SiteConfiguration, 'data_directory = "."\n[policy]\nallow_tasks = []', "mean `allowed_tasks`"),
         (Scenario, '[[faults]]\nkind = "kil"', "did you mean `kill`"),
@@ -25,3 +25,20 @@ def test_a_misspelled_key_or_choice_gets_a_suggestion(tmp_path, value_type, text
     path.write_text(text)
     with pytest.raises(ConfigurationError, match=expected):
         read_toml(path, value_type)
+
+
+def test_letter_case_of_choices_and_quoted_numbers_do_not_matter(tmp_path):
+    path = tmp_path / "federation.toml"
+    path.write_text(
+        'pace = "CONTINUOUS"\nseed = "7"\n' + FEDERATION.replace("binary", "Binary").replace("wu", "Wu")
+    )
+    federation = read_toml(path, FederationConfiguration)
+    assert (federation.pace, federation.seed, federation.name) == ("continuous", 7, "Wuyan")
+    assert federation.tasks["mortality"].type == "binary"
+
+
+def test_an_invisible_character_is_named(tmp_path):
+    path = tmp_path / "federation.toml"
+    path.write_text("seed =\u00a07\n" + FEDERATION, encoding="utf-8")
+    with pytest.raises(ConfigurationError, match=r"line 1, .*no-break space"):
+        read_toml(path, FederationConfiguration)

@@ -1,8 +1,10 @@
 """Reading and writing TOML files, among them federation.toml."""
 
 import difflib
+import functools
 import re
 import tomllib
+import unicodedata
 from pathlib import Path
 from typing import Literal
 
@@ -47,14 +49,46 @@ def read_toml(path: Path, value_type: type[T]) -> T:
         return path.absolute().parent / Path(value).expanduser()
 
     try:
-        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        return msgspec.convert(document, value_type, dec_hook=resolve_path)
+        text = path.read_text(encoding="utf-8-sig")
+        document = _normalize_choices(tomllib.loads(text), msgspec.inspect.type_info(value_type))
+        return msgspec.convert(document, value_type, strict=False, dec_hook=resolve_path)
     except OSError as error:
         raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise ConfigurationError(f"{path} is not UTF-8 text; save it as UTF-8") from error
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+    except tomllib.TOMLDecodeError as error:
+        raise ConfigurationError(f"{path}: {error}{_name_invalid_character(str(error), text)}") from error
+    except msgspec.ValidationError as error:
         raise ConfigurationError(f"{path}: {error}{_suggest_correction(str(error), value_type)}") from error
+
+
+def _normalize_choices(value: object, value_type: msgspec.inspect.Type | None) -> object:
+    """Return `value` with each choice of an enumeration, such as "Binary", in lower case."""
+    match value_type, value:
+        case msgspec.inspect.UnionType(types=types), _:
+            return functools.reduce(_normalize_choices, types, value)
+        case msgspec.inspect.LiteralType() | msgspec.inspect.EnumType(), str(choice):
+            return unicodedata.normalize("NFKC", choice).strip().lower()
+        case msgspec.inspect.StructType(fields=fields), dict(table):
+            field_types = {field.encode_name: field.type for field in fields}
+            return {key: _normalize_choices(child, field_types.get(key)) for key, child in table.items()}
+        case msgspec.inspect.DictType(value_type=child_type), dict(table):
+            return {key: _normalize_choices(child, child_type) for key, child in table.items()}
+        case msgspec.inspect.CollectionType(item_type=child_type), list(items):
+            return [_normalize_choices(child, child_type) for child in items]
+    return value
+
+
+def _name_invalid_character(message: str, text: str) -> str:
+    """Name a no-break space or a typographic quote at the position that `message` gives.
+
+    The line itself is not quoted, because it may hold a password.
+    """
+    if match := re.search(r"line (\d+), column (\d+)", message):
+        character = text.split("\n")[int(match[1]) - 1][int(match[2]) - 1 : int(match[2])]
+        if not character.isascii():
+            return f"; replace the {unicodedata.name(character, 'character').lower()} there with ASCII"
+    return ""
 
 
 def _suggest_correction(message: str, value_type: type) -> str:

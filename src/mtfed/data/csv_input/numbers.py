@@ -9,6 +9,7 @@ from mtfed.data.csv_input.conventions import Readings
 DECIMAL_MARKS = ("decimal-point", "decimal-comma")
 MAXIMUM_MAGNITUDE = 1e30
 
+_ACCOUNTING_NEGATIVE = re.compile(r"\((.+)\)|(.+)-")
 _FLAG = r"[(\[]?(?:[↑↓▲▼*!]|hh?|ll?|hi|lo|high|low|critical|abnormal|normal|偏?[高低]|危急值?){1,3}[)\]]?"
 _RESULT = re.compile(
     rf"""
@@ -43,6 +44,8 @@ _PATTERNS = (_compile_pattern(".", ","), _compile_pattern(",", "."))
 def parse_number(text: str) -> Readings[float]:
     """Read `text` with a decimal point and with a decimal comma. Thousands may be grouped."""
     text = unicodedata.normalize("NFKC", text).replace("\u2212", "-")
+    if negative := _ACCOUNTING_NEGATIVE.fullmatch(text):
+        text = f"-{negative[1] or negative[2]}"
     return _convert_match(_PATTERNS[0].fullmatch(text)), _convert_match(_PATTERNS[1].fullmatch(text))
 
 

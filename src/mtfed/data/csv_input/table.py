@@ -99,7 +99,7 @@ class CsvTable:
                 cells = [row[index].strip() for index in indexes]
                 if next_line_number > line_number + 1:
                     self._check_quoted_lines(line_number, row, indexes)
-                if not any(cells):
+                if not any(cells) or (cell_count == 1 and row[0].startswith("```")):  # A Markdown fence.
                     self.empty_row_count += 1
                 elif cells != header_cells and cells != marked_header_cells:
                     if cell_count > self._width or cell_count not in self._first_lines_by_cell_count:

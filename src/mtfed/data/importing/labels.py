@@ -1,6 +1,7 @@
 """Importing label files. Memory holds all of their labels."""
 
 import re
+import unicodedata
 from pathlib import Path
 
 import msgspec
@@ -39,7 +40,8 @@ class LabelImporter:
         # If most labels have such a date, it is the origin of a dataset with relative times.
         if rows.select(has_placeholder.mean()).item() <= 0.5:
             rows = parser.skip_rows(rows, has_placeholder, "placeholder date", "time")
-        spellings = rows["name"].unique(maintain_order=True).to_list()
+        counts = rows["name"].value_counts().sort("count", "name", descending=[True, False])
+        spellings = sorted(counts["name"], key=lambda name: name != _normalize_task(name))
         if source.task:
             spellings = [name for name in spellings if _normalize_task(name) == _normalize_task(task)]
             if not spellings:
@@ -83,7 +85,7 @@ class LabelImporter:
         return summaries
 
     def _resolve_task_name(self, path: Path, spelling: str) -> str:
-        """Return the stored spelling of a task's name, or else the first that was read."""
+        """Return the stored spelling of a task's name, or else the first that was passed."""
         if (key := _normalize_task(spelling)) not in self._task_names:
             try:
                 is_valid = not has_control_character(msgspec.convert(spelling, Name))
@@ -98,7 +100,7 @@ class LabelImporter:
 
 
 def _normalize_task(name: str) -> str:
-    return re.sub(r"[-\s_]+", "_", name.strip()).casefold()
+    return re.sub(r"[-\s_]+", "_", unicodedata.normalize("NFKC", name).strip(" .")).casefold()
 
 
 def _locate_row(rows: pl.DataFrame, index: int) -> str:

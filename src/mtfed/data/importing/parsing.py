@@ -46,7 +46,6 @@ _VALUE_SCHEMA = {
 }
 
 
-
 def is_placeholder(*time_columns: str) -> pl.Expr:
     """Select the rows whose first non-null time is a date that software writes for an unknown time."""
     day = pl.coalesce(time_columns).cast(TIME_TYPE).dt.date()
