@@ -8,7 +8,6 @@ import polars as pl
 from mtfed.data.directory import IDENTIFIERS_FILE
 from mtfed.data.parquet import read_table
 from mtfed.protocol.base import hash_bytes
-from mtfed.protocol.errors import DataError
 
 IDENTIFIER_COLUMNS = ("subject_id", "original_subject_id")
 
@@ -32,31 +31,3 @@ def read_original_identifiers(directory: Path) -> pl.DataFrame | None:
     if not path.exists():
         return None
     return read_table(path, pl.Schema(zip(IDENTIFIER_COLUMNS, (pl.Int64, pl.String), strict=True)))
-
-
-def check_identifiers(subjects: pl.DataFrame, ids_with_events: pl.Series) -> pl.DataFrame:
-    """Return `IDENTIFIER_COLUMNS` for the distinct (`identifier`, `subject_id`) pairs in `subjects`.
-
-    Raise `DataError` if two patients would merge, or if a label's identifier is a respelling of an event's.
-    """
-    identifier = pl.col("identifier")
-    is_integer = identifier == pl.col("subject_id").cast(pl.String) + ".0"
-    subjects = subjects.with_columns(
-        pl.when(is_integer).then(identifier.str.strip_suffix(".0")).otherwise(identifier)
-    )
-    subjects = subjects.unique().sort("subject_id", "identifier")
-    if (collisions := subjects.filter(pl.col("subject_id").is_duplicated())).height:
-        first, second = collisions["identifier"][:2]
-        raise DataError(f"identifiers {first!r} and {second!r} map to the same subject_id; rename one")
-    key = identifier.str.to_lowercase().str.replace_all(r"[\W_]", "").str.strip_chars_start("0")
-    keyed = subjects.with_columns(key=key, has_events=pl.col("subject_id").is_in(ids_with_events.implode()))
-    respellings = keyed.filter(has_events=False).join(
-        keyed.filter(has_events=True), on="key", maintain_order="left"
-    )
-    if respellings.height:
-        first, second = respellings.select("identifier", "identifier_right").row(0)
-        raise DataError(
-            f"subject_id {first!r} has labels but no events, and {second!r} has events; spell each "
-            "identifier the same way in all files (spreadsheets drop leading zeros)"
-        )
-    return subjects.select("subject_id", original_subject_id="identifier")
