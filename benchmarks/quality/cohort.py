@@ -7,11 +7,14 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from benchmarks.quality.pooling import PooledRows, pool_datasets
+from benchmarks.quality.scoring import TaskResult, measure_outputs
 from mtfed.codec import Model
 from mtfed.data.cache import read_cache, write_cache
 from mtfed.data.dataset import Dataset, SiteDataset, compute_fingerprint, load_dataset
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
-from mtfed.model.evaluation import evaluate_model
+from mtfed.model.encoder import load_encoder
+from mtfed.model.evaluation import compute_outputs
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, read_toml
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.settings import Settings
@@ -36,12 +39,25 @@ class Cohort:
             for site_id, site in self.sites.items()
         }
 
+    def pool_sites(self) -> tuple[PooledRows, PooledRows]:
+        """Return the training rows and the validation rows of all sites."""
+        return (
+            pool_datasets([site.training for site in self.sites.values()], self.settings.tasks),
+            pool_datasets([site.validation for site in self.sites.values()], self.settings.tasks),
+        )
+
+    def measure_model(self, model: Model, *, device: str = "cpu") -> dict[str, TaskResult]:
+        """Return the test score and risk ratio of each task that `model` has a head for."""
+        names = [name for name in self.settings.tasks if name in model.heads]
+        outputs = compute_outputs(
+            load_encoder(self.definition, device=device), model, names, self.test.features
+        )
+        return measure_outputs(
+            dict(zip(names, outputs.T, strict=True)), self.test.labels, self.settings.tasks
+        )
+
     def score_model(self, model: Model, *, device: str = "cpu") -> Scores:
-        """Score the tasks that `model` has a head for on the test set."""
-        tasks = {name: task for name, task in self.settings.tasks.items() if name in model.heads}
-        metrics = evaluate_model(self.definition, model, tasks, self.test, device=device)
-        scores = {name: value.r2 if value.auroc is None else value.auroc for name, value in metrics.items()}
-        return {name: round(score, 5) for name, score in scores.items() if score is not None}
+        return {name: result.score for name, result in self.measure_model(model, device=device).items()}
 
 
 def load_cohort(directory: Path, *, encoder: str | None = None, seed: int | None = None) -> Cohort:
