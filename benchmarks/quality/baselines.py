@@ -9,10 +9,10 @@ from typing import Annotated
 import msgspec
 import typer
 
-from benchmarks.quality.central import tune_pooled_model
 from benchmarks.quality.cohort import Cohort, load_cohort
 from benchmarks.quality.scoring import TaskResult
 from benchmarks.quality.tabular import measure_boosting_baseline, measure_linear_baseline
+from benchmarks.quality.tuning import tune_pooled_model
 
 
 class Baseline(StrEnum):

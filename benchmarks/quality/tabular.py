@@ -103,10 +103,12 @@ def _search_path(path: Iterator[Predictor], problem: Problem) -> tuple[float, Pr
 
 def _fit_linear_models(problem: Problem, *, is_scaled: bool) -> Iterator[Predictor]:
     scaler = StandardScaler(with_std=is_scaled)
-    inputs = scaler.fit_transform(problem.inputs)
+    is_binary = problem.task.type == "binary"
+    # The normal equations of ridge regression are ill-conditioned in float32.
+    inputs = scaler.fit_transform(problem.inputs if is_binary else problem.inputs.astype(np.float64))
     classifier = LogisticRegression(warm_start=True, max_iter=2000)
     for penalty in _PENALTIES:
-        model = classifier.set_params(C=1 / penalty) if problem.task.type == "binary" else Ridge(penalty)
+        model = classifier.set_params(C=1 / penalty) if is_binary else Ridge(penalty)
         model.fit(inputs, problem.targets)
         weights = model.coef_.ravel() / (scaler.scale_ if is_scaled else 1)
         yield _create_linear_predictor(weights.astype(np.float32), model.intercept_ - scaler.mean_ @ weights)
