@@ -38,7 +38,7 @@ async def measure_start_times(directory: Path) -> dict[str, list[float]]:
                 start_time = time.monotonic()
                 await cluster.start()
                 times[name].append(time.monotonic() - start_time)
-        await cluster.verify()
+        await cluster.verify_writes()
         return times
 
 

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import aiohttp
 import psutil
+from msgspec.structs import replace
 
 from mtfed.admin.certificates import CertificateAuthority
 from mtfed.protocol.cluster import PORT_COUNT, ReplicaAddress, ReplicaConfiguration, ReplicaPaths
@@ -162,6 +163,19 @@ class Cluster:
             self.network.start_relays(address, replica.paths)
         return replica
 
+    async def copy_replica(self, replica, *, has_own_address):
+        """Copy a stopped replica to other ports, which the other replicas do not know."""
+        port = self.reserve_address(replica.name).port
+        address = replace(replica.address, port=port) if has_own_address else replica.address
+        addresses = tuple(address if other is replica else other.address for other in self.replicas)
+        configuration = replace(replica.configuration, listen_port=port, replicas=addresses)
+        copy = Replica(self._directory / "copy", configuration, self._authority)
+        self._stack.push_async_callback(copy.session.close)
+        self._stack.callback(copy.delete_disks)
+        shutil.copy(replica.paths.certificate, copy.paths.certificate)
+        copy.restore_disk(replica.copy_disk())
+        return copy
+
     async def replace_replica(self, old_replica):
         """Create the next generation at a new address, which only its own configuration has."""
         address = self.reserve_address(old_replica.name, old_replica.address.generation + 1)
@@ -228,7 +242,7 @@ class Cluster:
             Membership(replica.gateway, replica.address, len(self.replicas)).list_members
         )
 
-    async def verify(self):
+    async def verify_writes(self):
         """Check that every replica becomes a voter, and has every acknowledged write at its revision."""
         await self.wait_until(lambda: all(replica.is_ready for replica in self.replicas))
         for replica in self.replicas:

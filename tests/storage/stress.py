@@ -175,7 +175,7 @@ async def run_stress_test(directory, *, replica_count, fault_count, seed):
                 assert not client.done(), client.result()
         finally:
             await cancel_tasks(clients)
-        await cluster.verify()
+        await cluster.verify_writes()
         return injector.counts, len(cluster.acknowledged_revisions)
 
 

@@ -14,7 +14,7 @@ from tests.storage.corruption import overwrite_database_header
 async def test_whole_cluster_restarts_with_no_operator(cluster):
     cluster.kill_all()
     await cluster.start()
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 @pytest.mark.parametrize("fault", ["wipe", "roll back", "roll back to the initial disk"])
@@ -37,7 +37,7 @@ async def test_write_on_one_intact_disk_survives(new_cluster, fault):
         await cluster.wait_for_log(replica, f"Missing: {holder.name}")
     assert len(faulty.list_processes()) == len(behind.list_processes()) == 1
     await cluster.start()
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 async def test_survivor_without_quorum_joins_the_cold_start(cluster):
@@ -45,7 +45,7 @@ async def test_survivor_without_quorum_joins_the_cold_start(cluster):
         replica.kill()
     cluster.replicas[1].wipe_disk()
     await cluster.start()
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 async def test_cold_start_excludes_a_corrupt_database_with_the_newest_log(cluster):
@@ -54,7 +54,7 @@ async def test_cold_start_excludes_a_corrupt_database_with_the_newest_log(cluste
     cluster.kill_all()
     overwrite_database_header(cluster.replicas[1].disk.etcd_directory)
     await cluster.start()
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 @pytest.mark.parametrize("step", ["add", "promote", "unmark"])
@@ -66,7 +66,7 @@ async def test_power_loss_during_a_rejoin(cluster, step):
     await cluster.write(cluster.replicas[1])
     cluster.kill_all()
     await cluster.start()
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 async def test_running_learner_joins_the_cold_start(cluster):
@@ -78,14 +78,14 @@ async def test_running_learner_joins_the_cold_start(cluster):
         replica.kill()
     learner.send_signal(signal.SIGCONT)
     await cluster.start()
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 async def test_replacement_of_a_lost_machine_ends_a_halt(cluster):
     cluster.kill_all()
     await cluster.replace_replica(cluster.replicas[0])
     await cluster.start()
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 @pytest.mark.parametrize("step", ["launch", "launched", "unmark"])
@@ -96,7 +96,7 @@ async def test_crash_during_bootstrap(new_cluster, step):
     new_cluster.kill_all()
     await new_cluster.start()
     await new_cluster.write(new_cluster.replicas[0])
-    await new_cluster.verify()
+    await new_cluster.verify_writes()
 
 
 async def test_lost_majority_halts_and_founds_no_second_cluster(new_cluster):

@@ -158,7 +158,7 @@ async def test_etcd_accepts_writes_again_after_a_space_alarm(cluster):
     await retry_until_available(lambda: replica.gateway.call("/v3/maintenance/alarm", alarm, Message))
     await cluster.write(replica)
     assert any("space quota" in replica.read_log() for replica in cluster.replicas)
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 @pytest.mark.parametrize("new_cluster", [1], indirect=True)

@@ -1,5 +1,6 @@
 """A replica returns while the others have a quorum."""
 
+import asyncio
 import signal
 
 import pytest
@@ -24,7 +25,7 @@ async def test_current_disk_restarts_without_a_membership_change(cluster):
         await cluster.write(cluster.replicas[index - 1])
         await cluster.start()
         assert await replica.fetch_member_id() == member_id
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 async def test_etcd_dies_with_its_supervisor(cluster):
@@ -39,37 +40,44 @@ async def test_killed_etcd_is_restarted(cluster):
     replica = cluster.replicas[0]
     replica.list_processes()[-1].kill()
     await cluster.wait_for_log(replica, "the disk is current")
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 @pytest.mark.parametrize("is_restarted_after_copy", [False, True])
 async def test_rolled_back_disk_rejoins_as_a_new_member(cluster, is_restarted_after_copy):
-    replica = await cluster.find_follower()
-    member_id = await replica.fetch_member_id()
-    replica.send_signal(signal.SIGSTOP)
-    copy = replica.copy_disk()
-    replica.send_signal(signal.SIGCONT)
-    if is_restarted_after_copy:
-        await cluster.start(replica)
-    await cluster.write(replica, 20)
-    replica.kill()
-    term = replica.disk.read_log().last_term
-    replica.restore_disk(copy)
-    await cluster.start()
-    await cluster.verify()
-    # A leader that was elected in the meantime does not know what the member once acknowledged.
-    is_detectable = is_restarted_after_copy or replica.disk.read_log().last_term == term
-    assert await replica.fetch_member_id() != member_id or not is_detectable
+    """A leader that is elected meanwhile does not know what was acknowledged, so that trial is repeated."""
+    is_detectable = False
+    while not is_detectable:
+        replica = await cluster.find_follower()
+        member_id = await replica.fetch_member_id()
+        replica.send_signal(signal.SIGSTOP)
+        copy = replica.copy_disk()
+        replica.send_signal(signal.SIGCONT)
+        if is_restarted_after_copy:
+            await cluster.start(replica)
+        await cluster.write(replica, 20)
+        replica.kill()
+        term = replica.disk.read_log().last_term
+        replica.restore_disk(copy)
+        await cluster.start()
+        await cluster.verify_writes()
+        is_detectable = is_restarted_after_copy or replica.disk.read_log().last_term == term
+    assert await replica.fetch_member_id() != member_id
 
 
 async def test_corrupt_data_is_replaced(cluster):
     replica = cluster.replicas[0]
+    # Without a snapshot, etcd would rebuild a lost database from its log.
+    await asyncio.gather(*(cluster.write(replica, 70) for _ in range(30)))
+    await cluster.wait_until(lambda: any(replica.disk.etcd_directory.glob("member/snap/*.snap")))
     for corrupt_data in DETECTABLE_CORRUPTIONS:
         await cluster.write(replica)
+        member_id = await replica.fetch_member_id()
         replica.kill()
         corrupt_data(replica.disk.etcd_directory)
         await cluster.start()
-        await cluster.verify()
+        await cluster.verify_writes()
+        assert await replica.fetch_member_id() != member_id, corrupt_data.__name__
 
 
 async def test_silently_altered_database_is_replaced(cluster):
@@ -81,7 +89,7 @@ async def test_silently_altered_database_is_replaced(cluster):
     alter_database_values(replica.disk.etcd_directory)
     await cluster.start()
     await cluster.wait_for_log(replica, "rejoining as a learner")
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 async def test_full_disk_recovers_once_space_returns(cluster):
@@ -92,7 +100,7 @@ async def test_full_disk_recovers_once_space_returns(cluster):
     await cluster.write(cluster.replicas[1])
     assert not replica.is_ready
     replica.process.send_signal(signal.SIGUSR1)
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 async def test_crash_at_every_step_of_the_rejoin(cluster):
@@ -104,7 +112,7 @@ async def test_crash_at_every_step_of_the_rejoin(cluster):
         assert replica.has_fault_fired
         await cluster.write(cluster.replicas[1])
         await cluster.start()
-        await cluster.verify()
+        await cluster.verify_writes()
 
 
 @five_replicas
@@ -112,7 +120,7 @@ async def test_two_empty_disks_rejoin_together(cluster):
     for replica in cluster.replicas[:2]:
         replica.wipe_disk()
     await cluster.start()
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 @five_replicas
@@ -127,7 +135,7 @@ async def test_paused_rejoiner_blocks_no_other_and_its_delayed_request_is_harmle
     await cluster.write(other)
     assert [member.is_learner for member in await cluster.list_members(survivor)] == [False] * 5
     paused.send_signal(signal.SIGCONT)
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 async def test_partitioned_replica_with_an_empty_disk_waits(cluster):
@@ -138,7 +146,7 @@ async def test_partitioned_replica_with_an_empty_disk_waits(cluster):
         await cluster.wait_for_log(replica, f"{cluster.replicas[1].name} (https:")
         await cluster.write(cluster.replicas[1])
         assert len(replica.list_processes()) == 1
-    await cluster.verify()
+    await cluster.verify_writes()
 
 
 @pytest.mark.parametrize("is_leader", [False, True])
@@ -158,7 +166,7 @@ async def test_old_generation_never_evicts_its_replacement(cluster, is_leader):
     membership = Membership(new_replica.gateway, old_replica.address, 3)
     with pytest.raises(ConfigurationError, match="replaced by generation 2"):
         await retry_until_available(membership.register)
-    await cluster.verify()
+    await cluster.verify_writes()
     assert await new_replica.fetch_member_id() == member_id
 
 

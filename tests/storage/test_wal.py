@@ -61,4 +61,4 @@ async def test_rejoin_and_cold_start_after_snapshots_and_a_new_segment(cluster):
     for replica, applied_index in zip(cluster.replicas, applied_indexes, strict=True):
         assert abs(replica.disk.read_log().last_index - applied_index) < 10
     await cluster.start()
-    await cluster.verify()
+    await cluster.verify_writes()

@@ -67,4 +67,4 @@ async def _read_etcd_copy(paths: ReplicaPaths, configuration: ReplicaConfigurati
             with contextlib.suppress(UnavailableError):
                 return await store.get_range("")
             await asyncio.sleep(_POLL_SECONDS)
-        raise FormatError(f"cannot read {disk.etcd_directory}: {process.describe_exit()}")
+        raise FormatError(f"cannot read {disk.etcd_directory}: {process.output.describe_exit()}")

@@ -4,23 +4,24 @@ import asyncio
 import contextlib
 import itertools
 import logging
-import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 
 import aiohttp
 
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, ReplicaPaths, Service
-from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.storage.etcd import decisions
+from mtfed.storage.etcd.binary import check_cluster_version
 from mtfed.storage.etcd.decisions import Attempt, Report, Role
 from mtfed.storage.etcd.disk import MemberDisk
+from mtfed.storage.etcd.exchange import PeerReports, ReportExchange
 from mtfed.storage.etcd.gateway import Gateway
+from mtfed.storage.etcd.maintenance import fetch_cluster_version
 from mtfed.storage.etcd.member import RunningMember
 from mtfed.storage.etcd.membership import Membership, check_generation, promote_learner
 from mtfed.storage.etcd.process import create_launcher, describe_cluster, get_member_name
 from mtfed.storage.etcd.store import EtcdStore
-from mtfed.storage.etcd.survey import Survey, Surveyor
 from mtfed.storage.metadata import MetadataStore
 
 CatchUp = Callable[[MetadataStore], Awaitable[None]]
@@ -29,6 +30,7 @@ _logger = logging.getLogger(__name__)
 _POLL_SECONDS = 0.1
 _MAXIMUM_RETRY_SECONDS = 5.0
 _LOG_INTERVAL_SECONDS = 30.0
+_DUPLICATE_REPORT_SECONDS = 3600.0
 _LEADERLESS_TIMEOUT_SECONDS = 15.0
 """Each consecutive expiry adds this much again, so that slow machines get enough time."""
 
@@ -55,16 +57,17 @@ class EtcdSupervisor:
     ) -> None:
         self._configuration = configuration
         self._disk = MemberDisk(paths)
-        self._surveyor = Surveyor(configuration, get_addresses, session)
-        self._address = self._surveyor.own_address
+        self._exchange = ReportExchange(configuration, get_addresses, session)
+        self._address = self._exchange.own_address
         self._launcher = create_launcher(paths, configuration, self._disk.etcd_directory)
         self._gateway = self._launcher.create_gateway(session)
         self._has_unusable_data = False
-        self._has_start_failed = False
+        self.start_failure: str | None = None
+        """Why the last attempt failed, until the member has caught up."""
         self._retry_seconds = 0.0
         self._timeout_count = 0
         self._log_times: dict[str, float] = {}
-        self.routes = [self._surveyor.route]
+        self.routes = [self._exchange.route]
 
     @contextlib.asynccontextmanager
     async def run(self, catch_up: CatchUp) -> AsyncIterator[MetadataStore]:
@@ -72,7 +75,7 @@ class EtcdSupervisor:
 
         `catch_up` is idempotent: it is retried after an `UnavailableError`, and cancelled if etcd
         fails. With an old or empty disk it also runs before the member starts, through the leader.
-        Raise `ConfigurationError` if the replica has been replaced.
+        Raise `ConfigurationError` if the replica has been replaced or fenced, or etcd has the wrong version.
         """
         while True:
             await asyncio.sleep(self._retry_seconds)
@@ -82,7 +85,7 @@ class EtcdSupervisor:
                     await self._start_member(stack, catch_up)
                 except UnavailableError as error:
                     self._log_state(f"restarting: {error}", logging.WARNING)
-                    self._has_start_failed = True
+                    self.start_failure = f"the metadata store does not start: {error}"
                     continue
                 start_time = time.monotonic()
                 yield EtcdStore(self._gateway)
@@ -91,15 +94,26 @@ class EtcdSupervisor:
                     self._retry_seconds = 0.0
                 return
 
+    def describe_duplicate(self) -> str | None:
+        """Describe the copy of this replica that ran in the last hour, if one did."""
+        duplicate = self._exchange.last_duplicate
+        if duplicate is None or time.monotonic() - duplicate.monotonic_time > _DUPLICATE_REPORT_SECONDS:
+            return None
+        return (
+            f"a second process ran as {self._address.name} on {duplicate.host} and was fenced; "
+            "delete that copy of the replica's directory"
+        )
+
     async def wait_until_failed(self) -> None:
         """Return when the member must be restarted, by leaving `run` and entering it again."""
         _logger.warning("restarting: %s", await self._member.wait_until_failed())
 
     async def _start_member(self, stack: contextlib.AsyncExitStack, catch_up: CatchUp) -> None:
+        self._check_fence()
         attempt = await asyncio.to_thread(self._create_attempt)
-        stack.enter_context(self._surveyor.publish_report(Report(attempt=attempt)))
+        stack.enter_context(self._exchange.publish_report(Report(attempt=attempt)))
         permission = await self._wait_for_permission()
-        if isinstance(permission, Survey):
+        if isinstance(permission, PeerReports):
             await self._start_without_quorum(stack, permission.reports)
         elif attempt.log is not None and await permission.can_restart(attempt.log):
             _logger.info("the disk is current: restarting the member")
@@ -109,35 +123,55 @@ class EtcdSupervisor:
             await catch_up(EtcdStore(permission.gateway))
             await self._rejoin_as_learner(stack, permission)
         await self._member.run_unless_failed(self._finish_start(catch_up))
-        self._has_start_failed = False
+        self.start_failure = None
         self._timeout_count = 0
         self._log_times.clear()
         _logger.info("the member is a voter, and has caught up")
+
+    def _check_fence(self) -> None:
+        if self._exchange.is_duplicate:
+            self._disk.mark_fenced()
+        if self._disk.fence_marker.exists():
+            raise ConfigurationError(
+                f"this directory is fenced ({self._disk.fence_marker}): it ran while another copy of "
+                f"replica {self._address.name} answered at the replica's address. Delete it. To move the "
+                "replica, run `mtfed coordinator replace`"
+            )
 
     def _create_attempt(self) -> Attempt:
         self._launcher.probe_ports()
         return Attempt(
             name=self._address.name,
-            attempt_id=secrets.token_hex(16),
+            attempt_id=self._exchange.create_attempt_id(),
             log=None if self._has_unusable_data else self._disk.read_log(),
             is_marked_for_bootstrap=self._disk.bootstrap_marker.exists(),
-            follows_failure=self._has_start_failed,
+            follows_failure=self.start_failure is not None,
         )
 
-    async def _wait_for_permission(self) -> Membership | Survey:
+    async def _wait_for_permission(self) -> Membership | PeerReports:
         """Return the leader that committed the barrier, or an agreed view in which this member starts."""
         while True:
-            survey = await self._surveyor.collect_reports()
-            addresses = self._surveyor.get_addresses()
+            peers, _ = await asyncio.gather(
+                self._exchange.collect_reports(), self._exchange.probe_own_address()
+            )
+            self._check_fence()
+            addresses = self._exchange.get_addresses()
             check_generation(self._address, addresses[self._address.name].generation)
-            if not survey.failures:
-                survey.reports[0] = self._surveyor.update_report(view=decisions.compute_view(survey.reports))
-                if self._address.name in decisions.list_first_members(survey.reports):
-                    return survey
-            state = _describe_survey(survey)
-            for name in (report.attempt.name for report in survey.reports if report.role == Role.LEADER):
-                membership = self._create_membership(self._surveyor.create_gateway(addresses[name]))
+            if not peers.failures:
+                peers.reports[0] = self._exchange.update_report(view=decisions.compute_view(peers.reports))
+                if self._address.name in decisions.list_first_members(peers.reports):
+                    return peers
+            state = _describe_reports(peers)
+            for name in (report.attempt.name for report in peers.reports if report.role == Role.LEADER):
+                # A copy of this directory on another host must not evict the member that the peers use.
+                if name not in self._exchange.caller_names:
+                    url = self._exchange.advertised_address.get_url(Service.PEER)
+                    state = f"waiting for {name} to reach this process at {url}"
+                    continue
+                membership = self._create_membership(self._exchange.create_gateway(addresses[name]))
                 try:
+                    cluster_version = await fetch_cluster_version(membership.gateway)
+                    check_cluster_version(self._launcher.executable, cluster_version)
                     await membership.register()
                 except UnavailableError as error:
                     state = f"waiting for a write to commit through {name}: {error}"
@@ -154,7 +188,7 @@ class EtcdSupervisor:
         _logger.info("bootstrapping a new cluster")
         await asyncio.to_thread(self._disk.delete_etcd_data)
         self._has_unusable_data = False
-        addresses = self._surveyor.get_addresses().values()
+        addresses = self._exchange.get_addresses().values()
         peer_urls = {get_member_name(address): address.get_url(Service.ETCD_PEER) for address in addresses}
         token = f"{self._configuration.federation_id}/{self._configuration.epoch}"
         options = {**describe_cluster(peer_urls, is_new=True), "initial-cluster-token": token}
@@ -163,12 +197,12 @@ class EtcdSupervisor:
     async def _rejoin_as_learner(self, stack: contextlib.AsyncExitStack, membership: Membership) -> None:
         await asyncio.to_thread(self._disk.begin_rejoin)
         self._has_unusable_data = False
-        member_id, peer_urls = await membership.replace_member(self._surveyor.is_reachable)
+        member_id, peer_urls = await membership.replace_member(self._exchange.is_reachable)
         await self._launch_etcd(stack, Role.LEARNER, describe_cluster(peer_urls, is_new=False))
         await self._member.run_unless_failed(self._wait_for_promotion(member_id, membership.gateway))
 
     async def _wait_for_promotion(self, member_id: int, leader: Gateway) -> None:
-        for gateway in itertools.chain([leader], itertools.cycle(self._surveyor.list_peer_gateways())):
+        for gateway in itertools.chain([leader], itertools.cycle(self._exchange.list_peer_gateways())):
             status = await self._member.wait_for_status()
             if status.header.member_id != member_id:
                 raise UnavailableError("etcd read an outdated member list from a peer")
@@ -199,11 +233,11 @@ class EtcdSupervisor:
     async def _launch_etcd(
         self, stack: contextlib.AsyncExitStack, role: Role, options: Mapping[str, str]
     ) -> None:
-        self._surveyor.update_report(role=role)
+        self._exchange.update_report(role=role)
         self._member = RunningMember(
             await stack.enter_async_context(self._launcher.start(options)),
             self._gateway,
-            self._surveyor,
+            self._exchange,
             leaderless_timeout_seconds=_LEADERLESS_TIMEOUT_SECONDS * (1 + self._timeout_count),
         )
         stack.push_async_callback(self._close_member)
@@ -227,15 +261,15 @@ class EtcdSupervisor:
             _logger.log(level, "%s", message)
 
 
-def _describe_survey(survey: Survey) -> str:
-    if survey.failures:
-        missing = "; ".join(f"{name} ({reason})" for name, reason in survey.failures.items())
+def _describe_reports(peers: PeerReports) -> str:
+    if peers.failures:
+        missing = "; ".join(f"{name} ({reason})" for name, reason in peers.failures.items())
         return f"waiting for a quorum of the other replicas, or for all to answer. Missing: {missing}"
-    if not decisions.is_view_agreed(survey.reports):
+    if not decisions.is_view_agreed(peers.reports):
         return "every replica answers: waiting for a leader, or for all members to stop for a cold start"
-    if names := decisions.list_first_members(survey.reports):
+    if names := decisions.list_first_members(peers.reports):
         return f"waiting for {', '.join(names)} to elect a leader"
-    names = sorted(report.attempt.name for report in survey.reports if report.attempt.log is None)
+    names = sorted(report.attempt.name for report in peers.reports if report.attempt.log is None)
     return (
         f"halted: the disks of {', '.join(names)} are empty or corrupt, so no majority has the metadata."
         " Run `mtfed coordinator recover` on a surviving replica, or `mtfed coordinator restore`"

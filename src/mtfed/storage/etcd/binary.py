@@ -31,9 +31,8 @@ def find_etcd() -> Path | None:
     if name is None:
         return None
     executable = Path(name).absolute()
-    version = read_version(executable)
-    if version < MINIMUM_VERSION:
-        raise ConfigurationError(f"{executable} is etcd {'.'.join(map(str, version))}. {_ADVICE}")
+    if read_version(executable) < MINIMUM_VERSION:
+        raise ConfigurationError(f"{_describe_executable(executable)}. {_ADVICE}")
     return executable
 
 
@@ -43,6 +42,26 @@ def require_etcd() -> Path:
     if executable is None:
         raise ConfigurationError(f"etcd was not found. {_ADVICE}")
     return executable
+
+
+def check_cluster_version(executable: Path, cluster_version: str) -> None:
+    """Raise `ConfigurationError` unless `executable` has the cluster's minor version or the next one."""
+    if match := re.match(r"(\d+)\.(\d+)", cluster_version):
+        major, minor = map(int, match.groups())
+        is_decided = (major, minor) > (3, 0)  # A new cluster reports "not_decided", and then 3.0.
+        if is_decided and read_version(executable)[:2] not in ((major, minor), (major, minor + 1)):
+            raise create_version_error(executable, match[0])
+
+
+def create_version_error(executable: Path, cluster_version: str) -> ConfigurationError:
+    return ConfigurationError(
+        f"{_describe_executable(executable)}, but the cluster's data needs etcd {cluster_version}. Install "
+        "that version, and set MTFED_ETCD to its path. The replica's data is unchanged"
+    )
+
+
+def _describe_executable(executable: Path) -> str:
+    return f"{executable} is etcd {'.'.join(map(str, read_version(executable)))}"
 
 
 @functools.cache

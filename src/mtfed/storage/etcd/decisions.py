@@ -34,7 +34,7 @@ class Attempt(Struct, frozen=True, kw_only=True):
     """Whether the previous attempt failed before the member had caught up."""
 
     @property
-    def is_pristine(self) -> bool:
+    def is_unused(self) -> bool:
         return self.is_marked_for_bootstrap and (self.log is None or self.log.last_term <= _BOOTSTRAP_TERM)
 
 
@@ -60,7 +60,7 @@ def is_view_agreed(reports: Sequence[Report]) -> bool:
 
 
 def can_bootstrap(reports: Sequence[Report]) -> bool:
-    return all(report.attempt.is_pristine for report in reports)
+    return all(report.attempt.is_unused for report in reports)
 
 
 def list_first_members(reports: Sequence[Report]) -> list[str]:

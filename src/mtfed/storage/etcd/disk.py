@@ -1,4 +1,4 @@
-"""The files of one member: etcd's data directory and two marker files."""
+"""The files of one member: etcd's data directory and the marker files."""
 
 import shutil
 
@@ -18,6 +18,8 @@ class MemberDisk:
         """Exists from `mtfed init` until the member first belongs to a quorum."""
         self.rejoin_marker = self._directory / "rejoining"
         """Exists from the decision to discard etcd's data until the new member is a voter."""
+        self.fence_marker = self._directory / "fenced"
+        """Exists once this directory has run as a copy of a running replica."""
 
     def read_log(self) -> LogState | None:
         """Return the state of the log, or None if the member cannot start from it."""
@@ -25,6 +27,9 @@ class MemberDisk:
             return None if self.rejoin_marker.exists() else read_log_state(self.etcd_directory)
         except OSError as error:
             raise StorageError(f"cannot read {self.etcd_directory}: {error}") from error
+
+    def mark_fenced(self) -> None:
+        write_atomically(self.fence_marker, _MARKER_CONTENTS)
 
     def begin_rejoin(self) -> None:
         write_atomically(self.rejoin_marker, _MARKER_CONTENTS)

@@ -53,6 +53,14 @@ class _Alarms(Message, frozen=True, kw_only=True):
     alarms: list[_Alarm] = []
 
 
+class _Versions(Message, frozen=True, kw_only=True):
+    cluster: str = msgspec.field(name="etcdcluster")
+
+
+async def fetch_cluster_version(gateway: Gateway) -> str:
+    return (await gateway.call("/version", None, _Versions)).cluster
+
+
 async def fetch_status(gateway: Gateway) -> Status:
     """After a start, etcd answers only once it has committed and applied a write."""
     return await gateway.call("/v3/maintenance/status", {}, Status)

@@ -9,10 +9,10 @@ from collections.abc import Coroutine
 from mtfed.protocol.concurrency import cancel_tasks
 from mtfed.protocol.errors import UnavailableError
 from mtfed.storage.etcd.decisions import Role, is_blocking_cold_start
+from mtfed.storage.etcd.exchange import ReportExchange
 from mtfed.storage.etcd.gateway import Gateway
 from mtfed.storage.etcd.maintenance import Status, fetch_status, is_diverged, reclaim_space
 from mtfed.storage.etcd.process import EtcdProcess
-from mtfed.storage.etcd.survey import Surveyor
 
 _logger = logging.getLogger(__name__)
 _STATUS_POLL_SECONDS = 0.05
@@ -22,14 +22,19 @@ _COMPARISON_INTERVAL_SECONDS = 60.0
 
 
 class RunningMember:
-    """Watches `process`, and keeps the role in the surveyor's report current, until `close`."""
+    """Watches `process`, and keeps the role in the exchange's report current, until `close`."""
 
     def __init__(
-        self, process: EtcdProcess, gateway: Gateway, surveyor: Surveyor, *, leaderless_timeout_seconds: float
+        self,
+        process: EtcdProcess,
+        gateway: Gateway,
+        exchange: ReportExchange,
+        *,
+        leaderless_timeout_seconds: float,
     ) -> None:
         self._process = process
         self._gateway = gateway
-        self._surveyor = surveyor
+        self._exchange = exchange
         self._is_diverged = asyncio.Event()
         self.has_timed_out = False
         """Whether it had no leader for `leaderless_timeout_seconds` while every replica answered."""
@@ -37,12 +42,12 @@ class RunningMember:
             asyncio.create_task(self._watch_exit()),
             asyncio.create_task(self._watch_leader(leaderless_timeout_seconds)),
             asyncio.create_task(self._watch_contents()),
-            asyncio.create_task(self._watch_generation()),
+            asyncio.create_task(self._watch_identity()),
         ]
 
     @property
     def has_unusable_data(self) -> bool:
-        return self._process.has_unusable_data or self._is_diverged.is_set()
+        return self._process.output.has_unusable_data or self._is_diverged.is_set()
 
     async def close(self) -> None:
         await cancel_tasks(self._watchers)
@@ -72,7 +77,7 @@ class RunningMember:
 
     async def verify_contents(self) -> None:
         """Fail the member if a majority disagrees with its database, which has no checksums."""
-        if await is_diverged(self._gateway, self._surveyor.list_peer_gateways()):
+        if await is_diverged(self._gateway, self._exchange.list_peer_gateways()):
             self._is_diverged.set()
             raise UnavailableError("the member's database differs from that of a majority")
 
@@ -80,12 +85,12 @@ class RunningMember:
         status = await fetch_status(self._gateway)
         if not status.is_learner:
             is_leader = status.leader == status.header.member_id
-            self._surveyor.update_report(role=Role.LEADER if is_leader else Role.VOTER)
+            self._exchange.update_report(role=Role.LEADER if is_leader else Role.VOTER)
         return status
 
     async def _watch_exit(self) -> str:
         await asyncio.wait([self._process.exited])
-        return self._process.describe_exit()
+        return self._process.output.describe_exit()
 
     async def _watch_contents(self) -> str:
         while not self._is_diverged.is_set():
@@ -101,19 +106,21 @@ class RunningMember:
         while True:
             await asyncio.sleep(_HEALTH_INTERVAL_SECONDS)
             # While a replica does not answer, a member that stopped could not start again.
-            if await self._check_health() or (survey := await self._surveyor.collect_reports()).failures:
+            if await self._check_health() or (peers := await self._exchange.collect_reports()).failures:
                 deadline = time.monotonic() + timeout_seconds
-            elif is_blocking_cold_start(survey.reports[0], survey.reports):
+            elif is_blocking_cold_start(peers.reports[0], peers.reports):
                 return "too few members are running for a quorum, so all stop for a cold start"
             elif time.monotonic() > deadline:
                 self.has_timed_out = True
                 return f"every replica answers, but the member has had no leader for {timeout_seconds:.0f} s"
 
-    async def _watch_generation(self) -> str:
+    async def _watch_identity(self) -> str:
         # Peers stop calling a replaced replica. If it leads, its replacement cannot register until it stops.
-        while not self._surveyor.is_replaced():
+        while not self._exchange.is_replaced():
             await asyncio.sleep(_GENERATION_INTERVAL_SECONDS)
-            await self._surveyor.collect_reports()
+            await asyncio.gather(self._exchange.collect_reports(), self._exchange.probe_own_address())
+            if self._exchange.is_duplicate:
+                return "another process answers at the replica's address"
         return "the replica has been replaced"
 
     async def _check_health(self) -> bool:

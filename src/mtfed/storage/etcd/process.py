@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
-import re
 import socket
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
@@ -15,8 +14,9 @@ from msgspec.structs import replace
 
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.errors import UnavailableError
-from mtfed.storage.etcd.binary import read_version, require_etcd
+from mtfed.storage.etcd.binary import create_version_error, read_version, require_etcd
 from mtfed.storage.etcd.gateway import Gateway
+from mtfed.storage.etcd.output import EtcdOutput
 
 _logger = logging.getLogger(__name__)
 
@@ -31,11 +31,6 @@ kill -9 $!
 wait $!
 """
 _LINE_SIZE_LIMIT = 1 << 24
-_FATAL_LINE = re.compile(r'"level":"(fatal|panic)"|^panic: |^fatal error: |permanently removed')
-_ENVIRONMENT_FAILURE = re.compile(
-    "no space left|quota exceeded|file too large|read-only file system|permission denied|too many open files"
-    "|out of memory|cannot allocate|temporarily unavailable|already in use|already locked|tls: "
-)
 _WILDCARD_TO_LOOPBACK = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 
@@ -71,7 +66,10 @@ class Launcher:
 
     @contextlib.asynccontextmanager
     async def start(self, options: Mapping[str, str]) -> AsyncIterator["EtcdProcess"]:
-        """Run etcd in this process group, with the additional command-line `options`."""
+        """Run etcd in this process group, with the additional command-line `options`.
+
+        Leaving the block raises `ConfigurationError` if etcd exited because it is older than its data.
+        """
         arguments = [f"--{name}={value}" for name, value in {**self._create_options(), **options}.items()]
         shell = await asyncio.create_subprocess_exec(
             *("/bin/sh", "-c", _WATCHDOG_SCRIPT, "etcd-watchdog", str(self.executable), *arguments),
@@ -88,6 +86,8 @@ class Launcher:
             yield process
         finally:
             await process.stop()
+            if (version := process.output.required_version) is not None:
+                raise create_version_error(self.executable, version)
 
     def _get_listen_url(self, host: str, service: Service) -> str:
         return replace(self.listen_address, host=host).get_url(service)
@@ -125,18 +125,9 @@ class EtcdProcess:
 
     def __init__(self, shell: asyncio.subprocess.Process) -> None:
         self._shell = shell
-        self._fatal_line: str | None = None
-        self._last_error_line = "it logged no error, and may have been killed"
+        self.output = EtcdOutput()
         self.exited = asyncio.create_task(self._read_output())
         """Done once etcd has exited."""
-
-    @property
-    def has_unusable_data(self) -> bool:
-        """Whether etcd exited because its data is corrupt or belongs to a removed member."""
-        return self._fatal_line is not None and not _ENVIRONMENT_FAILURE.search(self._fatal_line)
-
-    def describe_exit(self) -> str:
-        return f"etcd exited: {(self._fatal_line or self._last_error_line)[:1000]}"
 
     async def stop(self) -> None:
         assert self._shell.stdin is not None
@@ -149,10 +140,7 @@ class EtcdProcess:
         async for data in self._shell.stdout:
             line = data.decode(errors="replace").rstrip()
             _logger.debug("etcd: %s", line)
-            if '"level":"warn"' not in line:
-                self._last_error_line = line
-            if self._fatal_line is None and _FATAL_LINE.search(line):
-                self._fatal_line = line
+            self.output.add_line(line)
 
 
 def create_launcher(

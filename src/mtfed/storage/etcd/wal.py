@@ -11,8 +11,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 import google_crc32c
+from google.protobuf.message import DecodeError
 
 from mtfed.protocol.base import Struct
+from mtfed.storage.etcd import wal_messages
 
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
@@ -57,9 +59,9 @@ def mark_log_committed(etcd_directory: Path, log: LogState) -> None:
     """Append a hard state whose commit index is the end of `log`. Use it only on a copy of a member."""
     segment = _list_segments(etcd_directory)[-1]
     *_, last_record = _iterate_records(segment)
-    state = _encode_integers({1: log.current_term, 3: log.last_index})
+    state = wal_messages.HardState(term=log.current_term, commit=log.last_index).SerializeToString()
     crc = google_crc32c.extend(last_record.crc, state)
-    record = _encode_integers({1: _RecordType.STATE, 2: crc}) + bytes([3 << 3 | 2, len(state)]) + state
+    record = wal_messages.Record(type=_RecordType.STATE, crc=crc, data=state).SerializeToString()
     padding = -len(record) % 8
     header = _FRAME_HEADER.pack(len(record) | (0x80 | padding if padding else 0) << _LENGTH_BITS)
     with segment.open("r+b") as file:
@@ -79,19 +81,17 @@ def _summarize_segments(segments: list[Path]) -> LogState | None:
         for record in _iterate_records(segment):
             latest[record.type] = record.data
             if record.type == _RecordType.SNAPSHOT:
-                snapshots.append(_decode_fields(record.data)[0])
-    metadata, entry, state = (
-        _decode_fields(latest.get(record_type, b""))[0]
-        for record_type in (_RecordType.METADATA, _RecordType.ENTRY, _RecordType.STATE)
-    )
+                snapshots.append(wal_messages.Snapshot.FromString(record.data))
+    entry = wal_messages.Entry.FromString(latest.get(_RecordType.ENTRY, b""))
+    state = wal_messages.HardState.FromString(latest.get(_RecordType.STATE, b""))
     # A snapshot from the leader ends the log, but etcd uses it only once the hard state covers it.
-    ends = [(snapshot[1], snapshot[2]) for snapshot in snapshots if snapshot[1] <= state.get(3, 0)]
-    last_index, last_term = max([(entry.get(3, 0), entry.get(2, 0)), *ends])
-    if last_index == 0 or not metadata:
+    ends = [entry, *(snapshot for snapshot in snapshots if snapshot.index <= state.commit)]
+    last_index, last_term = max((end.index, end.term) for end in ends)
+    if last_index == 0 or _RecordType.METADATA not in latest:
         return None
     return LogState(
-        member_id=metadata[1],
-        current_term=max(state.get(1, 0), last_term),
+        member_id=wal_messages.Metadata.FromString(latest[_RecordType.METADATA]).node_id,
+        current_term=max(state.term, last_term),
         last_term=last_term,
         last_index=last_index,
     )
@@ -108,42 +108,10 @@ def _iterate_records(segment: Path) -> Iterator[_Record]:
             if size == 0 or offset > file_size:  # Zeros follow the last record of a preallocated segment.
                 return
             try:
-                integers, data = _decode_fields(file.read(padded_size)[:size])
-                record = _Record(integers[1], integers[2], data, offset)
-            except LookupError:
+                record = wal_messages.Record.FromString(file.read(padded_size)[:size])
+            except DecodeError:
                 return
-            crc = record.crc if record.type == _RecordType.CRC else google_crc32c.extend(crc, data)
-            if crc != record.crc:
+            crc = record.crc if record.type == _RecordType.CRC else google_crc32c.extend(crc, record.data)
+            if crc != record.crc or not record.HasField("type"):
                 return
-            yield record
-
-
-def _decode_fields(message: bytes) -> tuple[dict[int, int], bytes]:
-    """Return a protobuf message's integer fields by number, and the byte string that may end it."""
-    integers: dict[int, int] = {}
-    offset = 0
-    while offset < len(message):
-        tag = message[offset]
-        value = shift = 0
-        while True:
-            offset += 1
-            value |= (message[offset] & 0x7F) << shift
-            shift += 7
-            if message[offset] < 0x80 or shift == 70:
-                break
-        offset += 1
-        if tag & 7:
-            return integers, message[offset : offset + value]
-        integers[tag >> 3] = value
-    return integers, b""
-
-
-def _encode_integers(fields: dict[int, int]) -> bytes:
-    message = bytearray()
-    for number, value in fields.items():
-        message.append(number << 3)
-        while value >= 0x80:
-            message.append(value & 0x7F | 0x80)
-            value >>= 7
-        message.append(value)
-    return bytes(message)
+            yield _Record(record.type, record.crc, record.data, offset)

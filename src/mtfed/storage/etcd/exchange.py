@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import secrets
+import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal
@@ -13,9 +15,10 @@ from msgspec.structs import replace
 from mtfed.protocol.base import Name, PositiveCount, Struct, decode, encode
 from mtfed.protocol.client import call_endpoint
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, Service
+from mtfed.protocol.concurrency import create_shared_task
 from mtfed.protocol.endpoint import CONTENT_TYPE, Endpoint
 from mtfed.protocol.errors import FormatError, RequestError, UnavailableError
-from mtfed.storage.etcd.decisions import Report
+from mtfed.storage.etcd.decisions import Report, Role
 from mtfed.storage.etcd.gateway import Gateway
 
 _TIMEOUT_SECONDS = 3.0
@@ -35,14 +38,20 @@ EXCHANGE_REPORTS = Endpoint("/supervisor/report", PeerState, PeerState)
 
 
 @dataclass(frozen=True)
-class Survey:
+class PeerReports:
     reports: list[Report]
     """This replica's own report is the first."""
     failures: dict[str, str]
     """The reason for each missing report, by replica name."""
 
 
-class Surveyor:
+@dataclass(frozen=True)
+class Duplicate:
+    host: str | None
+    monotonic_time: float
+
+
+class ReportExchange:
     """Publishes this replica's report, and collects those of the other replicas."""
 
     def __init__(
@@ -58,6 +67,20 @@ class Surveyor:
         self._session = session
         self._addresses = {address.name: address for address in configuration.replicas}
         self.own_address = configuration.get_own_address()
+        self.advertised_address = self.own_address
+        """The address at which the peers call this replica, which its own file may contradict."""
+        self.caller_names: set[str] = set()
+        """The peers that have reached this process at `advertised_address` in the current attempt."""
+        self.is_duplicate = False
+        """Whether another process of this replica has answered at `advertised_address`."""
+        self.last_duplicate: Duplicate | None = None
+        """The last other process of this replica that found this one at `advertised_address`."""
+        self._process_id = secrets.token_hex(16)
+        self._callbacks: dict[str, asyncio.Task[bool]] = {}
+
+    def create_attempt_id(self) -> str:
+        """Return a unique ID that also identifies this process."""
+        return self._process_id + secrets.token_hex(16)
 
     def get_addresses(self) -> dict[str, ReplicaAddress]:
         """Return the newest known address of each replica, by name."""
@@ -76,6 +99,7 @@ class Surveyor:
     @contextlib.contextmanager
     def publish_report(self, report: Report) -> Iterator[None]:
         self._report = report
+        self.caller_names.clear()
         try:
             yield
         finally:
@@ -86,22 +110,33 @@ class Surveyor:
         self._report = replace(self._report, **changes)
         return self._report
 
-    async def collect_reports(self) -> Survey:
+    async def collect_reports(self) -> PeerReports:
         addresses = self._list_peer_addresses()
         results = await asyncio.gather(*map(self._fetch_report, addresses))
         assert self._report is not None
-        survey = Survey([self._report], {})
+        peers = PeerReports([self._report], {})
         for address, result in zip(addresses, results, strict=True):
             if self._addresses[address.name] != address:
-                survey.failures[address.name] = "it has been replaced"
+                peers.failures[address.name] = "it has been replaced"
             elif isinstance(result, str):
-                survey.failures[address.name] = result
+                peers.failures[address.name] = result
             else:
-                survey.reports.append(result)
-        return survey
+                peers.reports.append(result)
+        return peers
 
     async def is_reachable(self, name: str) -> bool:
         return isinstance(await self._fetch_report(self.get_addresses()[name]), Report)
+
+    async def probe_own_address(self) -> None:
+        """Set `is_duplicate` if the process that the peers reach is not this one."""
+        report = await self._fetch_report(self.advertised_address)
+        self.is_duplicate |= isinstance(report, Report) and self._is_from_other_process(report)
+
+    def _is_from_other_process(self, report: Report) -> bool:
+        return not report.attempt.attempt_id.startswith(self._process_id)
+
+    def _is_own_generation(self, replica: ReplicaAddress | PeerState) -> bool:
+        return (replica.name, replica.generation) == (self.own_address.name, self.own_address.generation)
 
     def _list_peer_addresses(self) -> list[ReplicaAddress]:
         return [address for name, address in self.get_addresses().items() if name != self.own_address.name]
@@ -123,14 +158,28 @@ class Surveyor:
             return f"{url} belongs to federation {peer_state.federation_id}, epoch {peer_state.epoch}"
         if (peer_state.name, peer_state.generation) != (address.name, address.generation):
             return f"{url} is replica {peer_state.name}, generation {peer_state.generation}"
+        self.advertised_address = next(
+            filter(self._is_own_generation, peer_state.addresses), self.own_address
+        )
         return peer_state.report or "its supervisor is restarting"
 
     async def _handle_exchange(self, request: web.Request) -> web.Response:
         try:
-            self._accept_peer_state(decode(await request.read(), PeerState))
+            caller = decode(await request.read(), PeerState)
         except FormatError as error:
             raise web.HTTPBadRequest(text=str(error)) from error
+        if self._accept_peer_state(caller) and caller.report is not None:
+            self.caller_names.add(caller.name)
+            if self._is_own_generation(caller) and self._is_from_other_process(caller.report):
+                self.last_duplicate = Duplicate(request.remote, time.monotonic())
+            elif caller.report.role is Role.STOPPED and self._report and self._report.role is Role.LEADER:
+                self._start_callback(caller.name)
         return web.Response(body=encode(self._get_own_state()), content_type=CONTENT_TYPE)
+
+    def _start_callback(self, name: str) -> None:
+        """A starting replica waits for a call from the leader, and the periodic one takes seconds."""
+        if name in self._addresses and (name not in self._callbacks or self._callbacks[name].done()):
+            self._callbacks[name] = create_shared_task(self.is_reachable(name))
 
     def _get_own_state(self) -> PeerState:
         return PeerState(

@@ -1,0 +1,57 @@
+"""Finds the cause of etcd's exit in its output.
+
+A member's data is discarded only on a known sign of corruption. Any other failure keeps it.
+"""
+
+import re
+
+_FATAL_LINE = re.compile(r'"level":"(fatal|panic)"|^panic: |^fatal error: |permanently removed')
+_UNUSABLE_DATA = re.compile(
+    "permanently removed"
+    "|crc mismatch|proto: |unexpected EOF|(?:wal|walpb|snap): |is out of range"  # The log and its snapshots.
+    "|invalid database|checksum error|file size too small|failed to get all reachable pages"  # bbolt.
+    "|failed to unmarshal|failed to recover (?:v3 backend )?from snapshot"
+    "|'put' with an unexpected smaller revision|range failed to find revision pair"
+)
+_STORAGE_FRAME = re.compile(r"go\.etcd\.io/(bbolt|etcd/\S*/(wal|mvcc))[./]")
+_ENVIRONMENT_FAILURE = re.compile(
+    "no space left|quota exceeded|file too large|read-only file system|permission denied|too many open files"
+    "|out of memory|cannot allocate|temporarily unavailable|already in use|already locked|tls: "
+)
+_DOWNGRADE = re.compile(r'invalid downgrade.*"(?:determined|target)-cluster-version":"([0-9.]+)"')
+
+
+class EtcdOutput:
+    def __init__(self) -> None:
+        self._fatal_line = ""
+        self._last_error_line = "it logged no error, and may have been killed"
+        self._goroutine_count = 0
+        self._has_crashed_in_storage = False
+
+    def add_line(self, line: str) -> None:
+        if '"level":"warn"' not in line:
+            self._last_error_line = line
+        if not self._fatal_line:
+            if _FATAL_LINE.search(line):
+                self._fatal_line = line.partition(',"stacktrace":')[0]
+        elif line.startswith("goroutine "):
+            self._goroutine_count += 1
+        elif self._goroutine_count == 1 and _STORAGE_FRAME.match(line):
+            # Database pages have no checksums, so a corrupt one causes a crash that etcd does not log.
+            self._has_crashed_in_storage = not self._fatal_line.startswith("{")
+
+    @property
+    def has_unusable_data(self) -> bool:
+        """Whether etcd exited because its data is corrupt or belongs to a removed member."""
+        if _ENVIRONMENT_FAILURE.search(self._fatal_line):
+            return False
+        return self._has_crashed_in_storage or _UNUSABLE_DATA.search(self._fatal_line) is not None
+
+    @property
+    def required_version(self) -> str | None:
+        """The cluster's version, if etcd exited because its own version does not match it."""
+        match = _DOWNGRADE.search(self._fatal_line)
+        return match[1] if match else None
+
+    def describe_exit(self) -> str:
+        return f"etcd exited: {(self._fatal_line or self._last_error_line)[:1000]}"

@@ -1,0 +1,65 @@
+"""Failures of etcd that are not corruption never discard a member's data."""
+
+import asyncio
+import pytest
+
+from mtfed.storage.etcd.maintenance import fetch_cluster_version
+from mtfed.storage.etcd.binary import read_version, require_etcd
+from tests.storage.corruption import get_database
+
+
+def install_failing_etcd(directory, monkeypatch, *, version, line=""):
+    path = directory / "etcd"
+    path.write_text(
+        f"#!/bin/sh\n[ \"$1\" = --version ] && exec echo 'etcd Version: {version}'\necho '{line}'\nexit 1\n"
+    )
+    path.chmod(0o755)
+    monkeypatch.setenv("MTFED_ETCD", str(path))
+
+
+async def test_data_of_a_newer_etcd_stops_the_replicas_and_names_both_versions(cluster, tmp_path, monkeypatch):
+    members = await cluster.list_members(cluster.replicas[0])
+    cluster.kill_all()
+    line = (
+        '{"level":"fatal","msg":"invalid downgrade; server version is lower than determined cluster version",'
+        '"current-server-version":"3.5.30","determined-cluster-version":"3.7"}'
+    )
+    with monkeypatch.context() as patch:
+        install_failing_etcd(tmp_path, patch, version="3.5.30", line=line)
+        for replica in cluster.replicas:
+            replica.start()
+    await cluster.wait_until(lambda: not all(replica.is_running for replica in cluster.replicas))
+    cluster.kill_all()
+    logs = "".join(replica.read_log() for replica in cluster.replicas)
+    assert "is etcd 3.5.30, but the cluster's data needs etcd 3.7" in logs
+    assert "coordinator recover" not in logs
+
+    await cluster.start()
+    await cluster.verify_writes()
+    assert await cluster.list_members(cluster.replicas[0]) == members
+
+
+async def test_an_incompatible_etcd_removes_no_voter(cluster, tmp_path, monkeypatch):
+    replica, survivor, _ = cluster.replicas
+    members = await cluster.list_members(survivor)
+    while await fetch_cluster_version(survivor.gateway) in ("not_decided", "3.0.0"):
+        await asyncio.sleep(0.1)
+    replica.wipe_disk()
+    install_failing_etcd(tmp_path, monkeypatch, version="3.99.0")
+    replica.start()
+    await cluster.wait_for_log(replica, "is etcd 3.99.0, but the cluster's data needs etcd 3.")
+    assert await cluster.list_members(survivor) == members
+
+
+@pytest.mark.parametrize("line", ['{"level":"fatal","msg":"a new failure"}', "panic: a new failure"])
+async def test_an_unknown_fatal_line_keeps_the_data(cluster, tmp_path, monkeypatch, line):
+    replica = cluster.replicas[0]
+    member_id = await replica.fetch_member_id()
+    version = ".".join(map(str, read_version(require_etcd())))
+    with monkeypatch.context() as patch:
+        install_failing_etcd(tmp_path, patch, version=version, line=line)
+        replica.start()
+    await cluster.wait_until(lambda: replica.read_log().count("the disk is ") >= 3)
+    assert "a new failure" in replica.read_log()
+    await cluster.start(replica)
+    assert await replica.fetch_member_id() == member_id
