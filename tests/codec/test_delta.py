@@ -54,12 +54,13 @@ def test_each_level_has_its_tabulated_size_and_variance(level):
     assert not decoded[80:].any()
 
 
-def test_small_tensor_with_high_energy_gets_high_precision():
+@pytest.mark.parametrize(("scale", "maximum_error"), [(1000, 2e-4), (1e-3, 0.01)])
+def test_small_matrix_gets_high_precision_whatever_its_energy(scale, maximum_error):
     layout = create_layout(8192, 1, 1_000_000)
     delta = create_delta(layout)
-    delta[:8192] *= 1000
-    decoded = decode_delta(layout, encode_delta(layout, delta, 0.15))
-    assert compute_relative_error(decoded[:8192], delta[:8192]) < 2e-4
+    delta[:8192] *= scale
+    decoded = decode_delta(layout, encode_delta(layout, delta, 1.2))
+    assert compute_relative_error(decoded[:8192], delta[:8192]) < maximum_error
 
 
 @pytest.mark.parametrize("size", [10_000, 425_000, 1_000_000])

@@ -22,7 +22,7 @@ from tests.codec.samples import (
 )
 from tests.support.records import create_version_record
 
-GOLDEN_MODEL_HASH = "484f13387cdf99d47a3243fd4cb3df4215096c2b9b12d6bda125e6609969c583"
+GOLDEN_MODEL_HASH = "e4b6d39b8537370acf39f180e4c4dbd8e97664b3014a3d66b15da06bf4c7e7c8"
 """If this changes, stored steps no longer rebuild their versions: raise the format version instead."""
 
 

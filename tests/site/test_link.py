@@ -82,7 +82,7 @@ def test_the_assigned_rate_is_kept_while_there_is_time(megabits):
     budget = create_budget(megabits)
     training_seconds = budget.get_training_seconds(510)
     assert training_seconds > 350
-    assert budget.choose_bits(510 - training_seconds) == pytest.approx(0.57)
+    assert budget.choose_bits(510 - training_seconds) == pytest.approx(0.57, abs=2e-4)
 
 
 def test_sites_spread_evenly_over_the_replicas_and_over_the_survivors():

@@ -2,6 +2,7 @@
 
 import math
 import struct
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -80,7 +81,9 @@ def encode_delta(
     row_masks = encode_row_masks(geometry, delta, maximum_size=budget // _ROW_MASK_DIVISOR)
     budget -= len(row_masks) - get_bitmap_size(len(geometry.matrices))
     is_nonzero = energies > 0
-    levels = allocate_levels(energies, budget - _DESCRIPTOR_SIZE * int(is_nonzero.sum()))
+    levels = allocate_levels(
+        _weigh_energies(geometry, energies), budget - _DESCRIPTOR_SIZE * int(is_nonzero.sum())
+    )
     site_seed = read_hash_stream(sign_seed + b"/site/" + site_id.encode(), 0, 8)
     site_signs, offsets = generate_site_signs(site_seed), _compute_code_offsets(levels)
     codes, scales = np.empty(offsets[-1], np.uint8), np.zeros(geometry.block_count, np.float32)
@@ -221,6 +224,17 @@ def _measure_energies(geometry: Geometry, delta: Vector, thread_count: int) -> N
         thread_count=thread_count,
     )
     return energies
+
+
+def _weigh_energies(geometry: Geometry, energies: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Weigh each block by its fraction of the delta's energy, and by its fraction of its tensor's energy.
+
+    The second term protects a tensor whose values are small only because of its parameterization.
+    """
+    block_counts = [matrix.block_count for matrix in geometry.matrices]
+    tensor_indexes = np.repeat(np.arange(len(block_counts)), block_counts)
+    totals = np.maximum(np.bincount(tensor_indexes, energies, minlength=1), sys.float_info.min)
+    return energies / math.fsum(totals) + energies / (totals.size * totals[tensor_indexes])
 
 
 def _compute_code_offsets(levels: Bytes) -> NDArray[np.int64]:

@@ -67,6 +67,7 @@ class Matrix:
 
     values: slice
     row_count: int
+    block_count: int
 
     def get_rows(self, vector: Vector) -> Vector:
         return vector[self.values].reshape(self.row_count, -1)
@@ -89,7 +90,8 @@ def get_geometry(layout: Layout) -> Geometry:
     block_count = 0
     for tensor, part in layout.iterate_slices():
         if tensor.is_quantized:
-            matrices.append(Matrix(part, tensor.shape[0] if len(tensor.shape) > 1 else 1))
+            row_count = tensor.shape[0] if len(tensor.shape) > 1 else 1
+            matrices.append(Matrix(part, row_count, -(-tensor.size // BLOCK_SIZE)))
             for start in range(part.start, part.stop, CHUNK_SIZE):
                 chunks.append(Chunk((slice(start, min(start + CHUNK_SIZE, part.stop)),), block_count))
                 block_count += chunks[-1].block_count

@@ -1,5 +1,6 @@
 """The estimate of a site's uplink, and the sizes, timeouts and rates that follow from it. Pure."""
 
+from mtfed.codec import get_maximum_delta_size, select_bits
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE
@@ -73,14 +74,13 @@ class UploadBudget:
         self._link = link
         self._maximum_bits = assignment.uplink_bits
         self.minimum_bits = min(assignment.minimum_uplink_bits, assignment.uplink_bits)
-        self._quantized_count = sum(tensor.size for tensor in layout.tensors if tensor.is_quantized)
-        head_values = layout.head_size * len(assignment.directive.loss_weights)
-        self._fixed_size = 4 * (layout.parameter_count - self._quantized_count + head_values)
+        self._layout = layout
+        self._heads_size = 4 * layout.head_size * len(assignment.directive.loss_weights)
         # Encoding on a slow core, and then ingest and one failover, as far as the round has time for them.
         self._margin_seconds = 5e-8 * layout.parameter_count + min(15.0, 0.1 * assignment.seconds_remaining)
 
     def get_upload_seconds(self, bits: float) -> float:
-        return self._link.get_transfer_seconds(self._fixed_size + self._quantized_count * bits / 8)
+        return self._link.get_transfer_seconds(self._heads_size + get_maximum_delta_size(self._layout, bits))
 
     def is_feasible(self, seconds_remaining: float) -> bool:
         """False if the measured link cannot deliver even the lowest rate in time."""
@@ -98,10 +98,10 @@ class UploadBudget:
 
     def choose_bits(self, seconds_remaining: float) -> float:
         """Return the highest permitted rate that arrives in time, or else the lowest."""
-        if self._link.kilobits_per_second is None:
+        seconds = (seconds_remaining - self._margin_seconds) / _SAFETY_FACTOR
+        if self._link.kilobits_per_second is None or self.get_upload_seconds(self._maximum_bits) <= seconds:
             return self._maximum_bits
-        size = self._link.bytes_per_second * (seconds_remaining - self._margin_seconds) / _SAFETY_FACTOR
-        bits = 8 * (size - self._fixed_size) / max(1, self._quantized_count)
+        bits = select_bits(self._layout, self._link.bytes_per_second * seconds - self._heads_size)
         return max(self.minimum_bits, min(self._maximum_bits, bits))
 
     def should_encode_again(self, unsent_size: int, seconds_remaining: float) -> bool:
