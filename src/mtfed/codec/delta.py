@@ -234,7 +234,8 @@ def _weigh_energies(geometry: Geometry, energies: NDArray[np.float64]) -> NDArra
     block_counts = [matrix.block_count for matrix in geometry.matrices]
     tensor_indexes = np.repeat(np.arange(len(block_counts)), block_counts)
     totals = np.maximum(np.bincount(tensor_indexes, energies, minlength=1), sys.float_info.min)
-    return energies / math.fsum(totals) + energies / (totals.size * totals[tensor_indexes])
+    weighted: NDArray[np.float64] = energies / (totals.size * totals[tensor_indexes])
+    return energies / math.fsum(totals) + weighted
 
 
 def _compute_code_offsets(levels: Bytes) -> NDArray[np.int64]:
