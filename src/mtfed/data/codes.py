@@ -68,4 +68,6 @@ class CodeMatcher:
         """Add the column `code_index`, which is null for a code outside the schema."""
         codes = events["code"].unique()
         indexes = pl.Series([self.find_index(code) for code in codes], dtype=pl.UInt16)
-        return events.join(pl.DataFrame({"code": codes, "code_index": indexes}), on="code", how="left")
+        return events.with_columns(
+            code_index=indexes.gather(events["code"].cast(pl.Enum(codes)).to_physical())
+        )

@@ -13,7 +13,7 @@ from mtfed.protocol.errors import DataError
 
 Rows = slice | NDArray[np.integer] | NDArray[np.bool_]
 
-RESIDENT_SIZE_LIMIT = 2**31
+RESIDENT_SIZE_LIMIT = 2**30
 """Mapped events of up to this many bytes stay resident. Releasing them costs page faults in every row."""
 _BLOCK_ROW_COUNT = 64
 BLOCK_SIZE = 2**26

@@ -17,8 +17,10 @@ from mtfed.protocol.definition import FeatureSpec
 DEFECT_FRACTION_LIMIT = 0.05
 """If fewer of a code's subjects have an event with an invalid time, those events are dropped."""
 SAMPLE_SUBJECT_COUNT = 500
-_MERGE_ROW_COUNT = 1_000_000
-_SERIES_KEY = ("code_index", "unit", "subject_id")
+_MERGE_ROW_COUNT = 300_000
+_SAMPLE_KEY = ("code_index", "unit")
+_SERIES_KEY = (*_SAMPLE_KEY, "subject_id")
+_SUBJECT_HASH = pl.col("subject_id").hash()
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -88,6 +90,9 @@ class EventProfiler:
         self._is_placeholder = self._select_placeholders().fill_null(False)
         self._subjects: list[pl.DataFrame] = []
         self._series: list[pl.DataFrame] = []
+        self._hash_limits = pl.DataFrame(
+            schema={"code_index": pl.UInt16, "unit": pl.String, "hash_limit": pl.UInt64}
+        )
         self._unmatched_event_counts: Counter[str] = Counter()
         self._unmatched_value_counts: Counter[str] = Counter()
         self._matched_value_count = 0
@@ -115,7 +120,8 @@ class EventProfiler:
             )
         )
         self._matched_value_count += matched["valid_value"].count()
-        self._series.append(_summarize_series(matched))
+        limited = matched.join(self._hash_limits, on=_SAMPLE_KEY, how="left", nulls_equal=True)
+        self._series.append(_summarize_series(limited.remove(pl.col("hash_limit") < _SUBJECT_HASH)))
         matched = matched.filter(is_placeholder=False)
         self._subjects += [_summarize_subjects(matched), unmatched.select(pl.col("subject_id").unique())]
         if sum(table.height for table in (*self._series[1:], *self._subjects[1:])) > _MERGE_ROW_COUNT:
@@ -150,8 +156,12 @@ class EventProfiler:
 
     def _merge_tables(self) -> None:
         """Merge the batches' statistics. The sample is the subjects with the lowest hashes."""
-        rank = pl.col("subject_id").hash().rank("ordinal").over("code_index", "unit")
-        self._series = [_merge_statistics(self._series, _SERIES_KEY).filter(rank <= SAMPLE_SUBJECT_COUNT)]
+        rank = _SUBJECT_HASH.rank("ordinal").over(_SAMPLE_KEY)
+        series = _merge_statistics(self._series, _SERIES_KEY).with_columns(rank=rank)
+        self._series = [series.filter(pl.col("rank") <= SAMPLE_SUBJECT_COUNT).drop("rank")]
+        self._hash_limits = series.filter(rank=SAMPLE_SUBJECT_COUNT).select(
+            *_SAMPLE_KEY, hash_limit=_SUBJECT_HASH
+        )
         self._subjects = [_merge_statistics(self._subjects, ["subject_id"])]
 
 

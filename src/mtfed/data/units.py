@@ -37,7 +37,7 @@ def is_other_scale(ratio: float, variation: float, subject_count: float) -> bool
     `variation` is the coefficient of variation. The mean of a skewed quantity, such as troponin, depends
     far more on the case mix.
     """
-    valid_ratio, refused_ratio = (1.4, 2.2) if variation < 1 else (4.0, 10.0)
+    valid_ratio, refused_ratio = (1.4, 2.2) if variation <= 1 else (4.0, 10.0)
     margin = _STANDARD_ERROR_LIMIT * variation / math.sqrt(subject_count)
     return ratio > refused_ratio and math.log(ratio / valid_ratio) > margin
 
@@ -61,9 +61,13 @@ def _is_rescaled(values: NDArray[np.float64], counts: NDArray[np.uint32], mean: 
         return False
     values = np.clip(values, 0, np.quantile(values, 0.99, method="higher"))
     means = float(values.mean()), float(np.average(values, weights=counts))
-    # Each ratio takes the estimate that is closer to the schema.
-    ratio = max(mean / max(means), min(*means, 1.4 * float(np.median(values))) / mean)
-    return is_other_scale(ratio, std / mean, len(values))
+    variation, median = std / mean, float(np.median(values))
+    # Each ratio takes the estimate that is closest to the schema. A skewed quantity's median is far below
+    # its mean in every case mix, so the limits for a larger scale need not widen with the skew.
+    if max(means) < mean:
+        return is_other_scale(mean / max(means), variation, len(values))
+    estimate = min(*means, median * (1.4 if variation <= 1 else 0.7))
+    return is_other_scale(estimate / mean, min(variation, 1), len(values))
 
 
 def _is_indicator(series: pl.DataFrame, mean: float) -> bool:
@@ -71,9 +75,11 @@ def _is_indicator(series: pl.DataFrame, mean: float) -> bool:
 
 
 def _is_categorical(series: pl.DataFrame, mean: float) -> bool:
-    """Detect small integers such as a ward's number, of which a hospital may use only one."""
+    """Detect integers such as a ward's number, of which a hospital may use only one."""
     extremes = _list_extremes(series)
-    return mean <= _CATEGORY_COUNT_LIMIT and ((extremes % 1 == 0) & (extremes <= _CATEGORY_COUNT_LIMIT)).all()
+    is_small = mean <= _CATEGORY_COUNT_LIMIT and (extremes <= _CATEGORY_COUNT_LIMIT).all()
+    has_majority = 2 * (extremes == extremes.mode()[0]).sum() > len(extremes)
+    return (is_small or has_majority) and (extremes % 1 == 0).all()
 
 
 def _list_extremes(series: pl.DataFrame) -> pl.Series:
