@@ -12,9 +12,11 @@ from benchmarks.quality.scoring import TaskResult, measure_outputs
 from mtfed.codec import Model
 from mtfed.data.cache import read_cache, write_cache
 from mtfed.data.dataset import Dataset, SiteDataset, compute_fingerprint, load_dataset
+from mtfed.data.features import FEATURE_FORMAT_VERSION
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
 from mtfed.model.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
+from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, read_toml
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.settings import Settings
@@ -72,7 +74,9 @@ def load_cohort(directory: Path, *, encoder: str | None = None, seed: int | None
     sites = load_sites(
         directory / SITES_DIRECTORY, definition, settings, cache_directory=cache_directory / SITES_DIRECTORY
     )
-    key = compute_fingerprint(directory / TEST_DIRECTORY)
+    fingerprint = compute_fingerprint(directory / TEST_DIRECTORY)
+    task_types = {name: task.type for name, task in settings.tasks.items()}
+    key = hash_bytes(encode([FEATURE_FORMAT_VERSION, fingerprint, definition.features, task_types]))
     test = read_cache(cache_directory / TEST_DIRECTORY, key)
     if test is None:
         dataset = load_dataset(directory / TEST_DIRECTORY, features=definition.features, tasks=settings.tasks)

@@ -56,6 +56,13 @@ def test_results_are_computed_from_the_labelled_rows():
     assert measure_outputs(outputs, {"mortality": np.zeros(4)}, TASKS) == {}
 
 
+def test_a_changed_schema_invalidates_the_cached_test_set(cohort_directory, tmp_path):
+    directory = shutil.copytree(cohort_directory, tmp_path / "cohort")
+    features = load_cohort(directory).definition.features
+    write_federation_files(directory, name="three-codes", seed=0, features=features[:3], tasks=TASKS)
+    assert load_cohort(directory).test.features.shape[1] == 3
+
+
 def test_pooling_counts_a_subject_once_per_site(cohort_directory):
     dataset = load_cohort(cohort_directory).test.select_rows(np.array([0, 0, 0, 1]))
     rows = pool_datasets([dataset, dataset], TASKS)
