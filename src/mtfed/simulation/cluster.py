@@ -69,6 +69,8 @@ class LocalCluster:
         """The finished rounds, starting with round 0, as first reported by any replica."""
         self.latest_version = 0
         self._options = options
+        self._hold_count = 0
+        self._hold_lock = asyncio.Lock()
         self._replica_launcher = Launcher(
             [REPLICA_MODULE, *options.replica_modules], log_path=directory / "replica-fork-server.log"
         )
@@ -88,11 +90,22 @@ class LocalCluster:
 
     async def add_sites(self, sites: Mapping[str, Path | SiteOptions]) -> None:
         """Enroll and start `sites`, given their data directories. No round opens until all of them run."""
-        await self.admin.pause()
-        self.create_sites(sites)
-        await self.enroll_sites(list(sites))
-        await self.start_sites(list(sites))
-        await self.admin.resume()
+        async with self.hold_rounds():
+            self.create_sites(sites)
+            await self.enroll_sites(list(sites))
+            await self.start_sites(list(sites))
+
+    @contextlib.asynccontextmanager
+    async def hold_rounds(self) -> AsyncIterator[None]:
+        """Let no round open until every such block has ended."""
+        async with self._hold_lock:
+            self._hold_count += 1
+            await self.admin.pause()
+        yield
+        async with self._hold_lock:
+            self._hold_count -= 1
+            if self._hold_count == 0:
+                await self.admin.resume()
 
     def create_sites(self, sites: Mapping[str, Path | SiteOptions]) -> None:
         """Add entries to `self.sites`, without enrolling or starting them."""

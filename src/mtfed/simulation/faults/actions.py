@@ -36,8 +36,24 @@ async def _pause_process(process: Replica | Site) -> None:
 
 
 async def kill_processes(injection: Injection) -> None:
-    async with _stop_processes(injection):
-        pass
+    if injection.fault.duration_rounds and not injection.replicas:
+        await _kill_sites_for_rounds(injection)
+    else:
+        async with _stop_processes(injection):
+            pass
+
+
+async def _kill_sites_for_rounds(injection: Injection) -> None:
+    """No round waits for a dead site, so the round after the fault is held until the sites run again."""
+    cluster = injection.cluster
+    await asyncio.gather(*(site.kill() for site in injection.sites))
+    await injection.run_for_duration(skipped_round_count=1)
+    while (await cluster.admin.get_status()).seconds_to_next_round == 0:
+        await asyncio.sleep(0.02)
+    async with cluster.hold_rounds():
+        last_round = (await cluster.admin.get_status()).last_round_number
+        await injection.wait_until(lambda: cluster.last_round >= last_round)
+        await cluster.start_sites([site.name for site in injection.sites])
 
 
 async def pause_processes(injection: Injection) -> None:

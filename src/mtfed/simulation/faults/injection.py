@@ -84,11 +84,11 @@ class Injection:
     def mark_ended(self) -> None:
         self.ended_at = self._record_change("ended")
 
-    async def run_for_duration(self) -> None:
+    async def run_for_duration(self, *, skipped_round_count: int = 0) -> None:
         """Record that the fault has taken effect, release the step, and wait until the fault is to end."""
         self.mark_started()
         self.release()
-        last_round = self.round_number - 1 + (self.fault.duration_rounds or -math.inf)
+        last_round = self.round_number - 1 + (self.fault.duration_rounds or -math.inf) - skipped_round_count
         deadline = time.monotonic() + self.fault.duration_seconds
         await self.wait_until(lambda: time.monotonic() >= deadline and self.cluster.last_round >= last_round)
 

@@ -1,0 +1,118 @@
+"""Upgrading a running federation from release 0.1.0, whose source comes from the repository's history."""
+
+import asyncio
+import contextlib
+import io
+import os
+import subprocess
+import sys
+import tarfile
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from mtfed.admin.audit import audit_federation
+from mtfed.admin.client import AdminClient
+from mtfed.coordinator.replica import run_replica
+from mtfed.protocol.base import format_json
+from mtfed.protocol.errors import RefusalReason
+from mtfed.simulation.ports import HOST, reserve_ports
+from mtfed.site.activity import read_activity
+from mtfed.site.loop import run_site
+from mtfed.site.state import SiteState
+from tests.admin.federation import write_federation
+from tests.formats.sample import run_in_background
+from tests.site.federation import get_site_status, wait_for_installation, wait_until, write_dataset
+
+RELEASED_COMMIT = "63de519"
+
+
+class ReleasedBuild:
+    def __init__(self, directory):
+        archive = subprocess.check_output(
+            ["git", "archive", RELEASED_COMMIT, "src"], cwd=Path(__file__).parents[2]
+        )
+        with tarfile.open(fileobj=io.BytesIO(archive)) as source:
+            source.extractall(directory / "released", filter="data")
+        environment = os.environ | {
+            "PYTHONPATH": str(directory / "released" / "src"),
+            "NO_PROXY": HOST,
+            "MTFED_ADMIN_DIRECTORY": "cluster/admin",
+        }
+        self._options = {"cwd": directory, "env": environment}
+
+    async def run_command(self, *arguments, exit_status=0):
+        command = [sys.executable, "-m", "mtfed", *arguments]
+        result = await asyncio.to_thread(subprocess.run, command, capture_output=True, **self._options)
+        output = " ".join((result.stdout + result.stderr).decode().split())
+        assert result.returncode == exit_status, output
+        return output
+
+    async def enroll_site(self, site_id, **options):
+        paths = ("--state-directory", site_id, "--data-directory", "data")
+        return await self.run_command("site", "enroll", f"{site_id}.invitation.json", *paths, **options)
+
+    @contextlib.contextmanager
+    def run_service(self, *arguments):
+        with subprocess.Popen([sys.executable, "-m", "mtfed", *arguments], **self._options) as process:
+            try:
+                yield
+            finally:
+                process.kill()
+
+
+@pytest.fixture
+def port():
+    with reserve_ports() as port:
+        yield port
+
+
+async def test_sites_of_the_released_build_are_told_to_upgrade_and_then_continue(tmp_path, port):
+    released = ReleasedBuild(tmp_path)
+    alpha, beta = SiteState(tmp_path / "alpha"), SiteState(tmp_path / "beta")
+    write_dataset(tmp_path / "data")
+    path = write_federation(tmp_path, encoder_quorum=1, pace="fixed", round_seconds=3600)
+    await released.run_command("init", path, "--output-directory", "cluster", "--replica", f"{HOST}:{port}")
+    with released.run_service("coordinator", "run", "cluster/replica-1"):
+        for site_id in ("alpha", "beta"):
+            await wait_until(lambda: list((tmp_path / "cluster").rglob("metadata.sqlite")))
+            await released.run_command("admin", "invite", site_id)
+            await released.enroll_site(site_id)
+        with released.run_service("site", "run", "--state-directory", "alpha"):
+            with released.run_service("site", "run", "--state-directory", "beta"):
+                await wait_until(lambda: list(beta.model_directory.glob("snapshot/*1-*")))
+            write_federation(tmp_path, encoder_quorum=2, pace="continuous", round_seconds=3600)
+            await released.run_command("admin", "apply", path)
+            await wait_until(lambda: read_activity(alpha).rounds[0].round_number == 2)
+        write_federation(tmp_path, encoder_quorum=1, pace="fixed", round_seconds=3600)
+        await released.run_command("admin", "apply", path)
+
+    # The coordinator is upgraded while round 2 is open, with the receipt of an old update.
+    async with (
+        run_in_background(run_replica(tmp_path / "cluster" / "replica-1")),
+        AdminClient(tmp_path / "cluster" / "admin", timeout_seconds=120) as admin,
+    ):
+
+        async def is_outdated():
+            return (await get_site_status(admin, "beta")).outcome == "outdated"
+
+        with released.run_service("site", "run", "--state-directory", "beta"):
+            await wait_until(is_outdated)
+            status = await admin.get_status()
+            assert (status.refusal_reason, status.last_round_number) == (RefusalReason.OUTDATED_PLAN, 3)
+            assert "beta" not in status.current_round.awaited_sites
+            output = await released.run_command("site", "status", "--state-directory", "beta")
+            assert "Problem: this site's mtfed is too old" in output
+            async with run_in_background(run_site(alpha.directory)):
+                await wait_for_installation(alpha, 2)
+
+        (tmp_path / "gamma.invitation.json").write_bytes(format_json(await admin.invite("gamma")))
+        assert "too old" in await released.enroll_site("gamma", exit_status=1)
+        assert (await get_site_status(admin, "gamma")).decline_reason == "outdated_release"
+
+        async with run_in_background(run_site(beta.directory)):
+            await admin.apply(replace(status.settings, pace="continuous", last_version=3))
+            await wait_for_installation(beta, 3)
+        assert [receipt.site_id for receipt in (await admin.get_manifest(3)).receipts] == ["beta"]
+        assert (await audit_federation(admin)).violations == ()
