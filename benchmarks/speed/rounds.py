@@ -5,6 +5,7 @@ python -m benchmarks.speed.rounds benchmarks/speed/workloads/sites_240.toml --ou
 
 import argparse
 import asyncio
+import math
 import time
 from pathlib import Path
 
@@ -27,6 +28,8 @@ from mtfed.simulation.load_generator.generator import generate_load
 from mtfed.simulation.load_generator.report import summarize_runs
 from mtfed.simulation.load_generator.workload import Workload
 
+SETTLING_SECONDS = 20.0
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -43,6 +46,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--pace", choices=["fixed", "continuous"], default="continuous")
     parser.add_argument("--encoder", default="40m")
     parser.add_argument("--kill-round", type=int, help="kill the leader once it has sealed this round")
+    parser.add_argument("--idle-seconds", type=float, help="measure an idle period before the last round")
+    parser.add_argument(
+        "--stolen-fraction", type=float, help="suspend the leader for this fraction of every 0.1 s"
+    )
     return parser.parse_args()
 
 
@@ -59,6 +66,35 @@ async def kill_leader(cluster: LocalCluster, round_number: int) -> float:
     return killed_at
 
 
+async def throttle_leader(cluster: LocalCluster, stolen_fraction: float) -> None:
+    await cluster.wait_until(cluster.get_leader_name, "a leader", timeout_seconds=math.inf)
+    leader = cluster.replicas[cluster.get_leader_name()]
+    try:
+        while True:
+            leader.pause()
+            await asyncio.sleep(0.1 * stolen_fraction)
+            leader.resume()
+            await asyncio.sleep(0.1 * (1 - stolen_fraction))
+    finally:
+        leader.resume()
+
+
+async def measure_idle_cpu(
+    cluster: LocalCluster, monitor: ResourceMonitor, *, last_round: int, seconds: float
+) -> list[float]:
+    """Return each replica's share of a core while the sites only poll, then let the last round open."""
+    await cluster.wait_for_version(last_round - 1, timeout_seconds=math.inf)
+    settings = msgspec.structs.replace((await cluster.admin.get_status()).settings, last_version=last_round)
+    await cluster.admin.apply(msgspec.structs.replace(settings, pace="fixed", round_seconds=1e6))
+    await asyncio.sleep(SETTLING_SECONDS)
+    cluster.follows_rounds, before = False, monitor.get_cpu_seconds()
+    print("idle", flush=True)
+    await asyncio.sleep(seconds)
+    cluster.follows_rounds, after = True, monitor.get_cpu_seconds()
+    await cluster.admin.apply(settings)
+    return [(after[name] - before[name]) / seconds for name in before]
+
+
 async def run_benchmark(arguments: argparse.Namespace) -> None:
     workload = read_toml(arguments.workload, Workload)
     workload = msgspec.structs.replace(workload, last_round=arguments.last_round or workload.last_round)
@@ -71,7 +107,7 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
         pace=arguments.pace,
         round_seconds=arguments.round_seconds,
         minimum_site_count=workload.site_count,
-        last_version=workload.last_round,
+        last_version=workload.last_round - bool(arguments.idle_seconds),
         codec=CodecSettings(uplink_bits=arguments.bits, downlink_bits=arguments.bits),
     ) as cluster:
         if arguments.replica_megabits:
@@ -85,6 +121,11 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
 
         tasks = [asyncio.create_task(monitor.run())]
         kill = arguments.kill_round and asyncio.create_task(kill_leader(cluster, arguments.kill_round))
+        if arguments.stolen_fraction:
+            tasks.append(asyncio.create_task(throttle_leader(cluster, arguments.stolen_fraction)))
+        idle = arguments.idle_seconds and asyncio.create_task(
+            measure_idle_cpu(cluster, monitor, last_round=workload.last_round, seconds=arguments.idle_seconds)
+        )
         run = await generate_load(
             workload,
             admin_directory=cluster.admin_directory,
@@ -98,6 +139,9 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
     if kill:
         commit_time = run.rounds[arguments.kill_round - 1].result.finished_at
         print(f"leader kill to commit: {commit_time - await kill:.2f} s")
+    if idle:
+        print("replica idle CPU:", *(f"{share:.1%}" for share in await idle))
+        cpu_samples.pop()
     if len(cpu_samples) > 1:
         site_round_count = workload.site_count * (len(cpu_samples) - 1)
         cpu_seconds = [

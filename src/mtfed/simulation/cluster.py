@@ -68,6 +68,8 @@ class LocalCluster:
         self.rounds: list[RoundResult] = []
         """The finished rounds, starting with round 0, as first reported by any replica."""
         self.latest_version = 0
+        self.follows_rounds = True
+        """False stops the requests that update `rounds`, so that idle replicas can be measured."""
         self._options = options
         self._hold_count = 0
         self._hold_lock = asyncio.Lock()
@@ -226,7 +228,8 @@ class LocalCluster:
 
     async def _follow_rounds(self, replica: Replica) -> None:
         while True:
-            await self._fetch_rounds(replica)
+            if self.follows_rounds:
+                await self._fetch_rounds(replica)
             await asyncio.sleep(_ROUND_POLL_INTERVAL_SECONDS * len(self.replicas))
 
     async def start_replicas(
