@@ -96,6 +96,7 @@ MISMATCHES = {
         "wrong_unit",
         "'PHOSPHATE'",
     ),
+    "skewed_lab": (replace_cells(CODE == "TROPONIN", VALUE, VALUE * 7), "wrong_unit", "'TROPONIN'"),
     "fahrenheit": (
         replace_cells(CODE == "TEMPERATURE", VALUE, VALUE * 1.8 + 32),
         "wrong_unit",
@@ -191,7 +192,8 @@ def test_single_result_without_a_valid_time_does_not_leak(tmp_path, time):
     [
         "local_code,unit,code,factor,offset\n肌酐,umol/L,CREATININE,0.01131222,\n肌酐,mg/dL,CREATININE,,\n"
         "TEMPERATURE,,TEMPERATURE,0.5555556,-17.77778\nhr,,,,\nHR,,HR,,\n",
-        "\ufeffCodes\r\nLocal Code;Code;Factor;Offset;Unit\r\n肌酐;creatinine;0,01131222;;µmol/l\r\n;;;;\r\n"
+        "\ufeffCodes\r\nLocal Code;Code;Factor;Offset;Unit;Remarks\r\n"
+        "肌酐;creatinine;0,01131222;;µmol/l\r\n;;;;\r\n"
         "肌酐;creatinine\r\nTemperature;TEMPERATURE;0,5555556;-17,77778\r\nhr\r\nHR;HR\r\n",
     ],
     ids=["plain", "spreadsheet"],

@@ -5,7 +5,7 @@ import pytest
 
 from mtfed.data.derivation import derive_features
 from mtfed.data.scaling import estimate_scaling
-from mtfed.data.schema import MAXIMUM_CODE_COUNT, read_features, write_features
+from mtfed.data.schema import MAXIMUM_CODE_COUNT, read_features, read_new_features, write_features
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 from tests.data.samples import NOW, write_meds
@@ -36,6 +36,7 @@ def test_saved_forms_give_the_same_features(tmp_path, text):
         (b"A,1,", "leave both empty"),
         (b"A,inf,1", "mean 'inf' is not a finite number"),
         (b"A\x1b[2J,1,1", "has a control character"),
+        (b"MEDS_BIRTH//YEAR,,", "with MEDS_BIRTH"),
         (b",1,1", "the code is empty"),
         (b'A,"1,250",1', "ambiguous"),
         ("血糖,1,1".encode("gb18030"), "save it as UTF-8"),
@@ -49,7 +50,7 @@ def test_saved_forms_give_the_same_features(tmp_path, text):
 def test_invalid_features_name_the_cause(tmp_path, content, message):
     (tmp_path / "features.csv").write_bytes(b"code,mean,std\n" + content)
     with pytest.raises(DataError, match=message):
-        read_features(tmp_path / "features.csv")
+        read_new_features(tmp_path / "features.csv")
 
 
 def test_written_codes_stay_text_and_read_back(tmp_path):

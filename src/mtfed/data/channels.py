@@ -63,6 +63,25 @@ class EventArrays(NamedTuple):
     is_birth: NDArray[np.bool_]
 
 
+def compile_channel_kernel() -> None:
+    """Compile `fill_channels`, so that the processes that are forked afterwards share its code."""
+    data_types = (
+        "i8",
+        "i8",
+        "i8",
+        "u2",
+        "i8",
+        "i8",
+        "f4",
+        "f8",
+        "f8",
+        "f8",
+        "?",
+    )  # The fields of `EventArrays`.
+    events = EventArrays(*(np.frombuffer(b"", data_type) for data_type in data_types))
+    fill_channels(events, np.empty(0, np.int64), np.empty(0, np.int64), np.empty((0, 0, 0), np.float32))
+
+
 @compile_kernel
 def _add_value(totals: _Totals, value: float) -> _Totals:
     if math.isnan(value):

@@ -1,18 +1,20 @@
 """Reading code_mapping.csv, which maps a hospital's local codes and units to the schema."""
 
+import difflib
 import functools
 import unicodedata
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from mtfed.data.csv_input.table import open_table
+from mtfed.data.csv_input.table import CsvTable, open_table
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.schema import NumberColumns, unescape_code
 from mtfed.protocol.errors import DataError
 
 _REQUIRED_COLUMNS = ("local_code", "code")
-_OPTIONAL_COLUMNS = ("unit", "factor", "offset", "verified", "comment")
+_OPTIONAL_COLUMNS = ("unit", "factor", "offset", "verified")
+_FACTOR_SYNONYMS = ("scale", "multiplier", "divisor", "conversion", "coefficient")
 _BOOLEANS = {"yes": True, "true": True, "1": True, "no": False, "false": False, "0": False, "": False}
 
 
@@ -79,9 +81,7 @@ def read_mapping(path: Path) -> CodeMapping:
     """Read a mapping file, or raise `DataError`."""
     with open_table(path, _REQUIRED_COLUMNS) as (table, _):
         indexes = {name: table.find_column(name) for name in (*_REQUIRED_COLUMNS, *_OPTIONAL_COLUMNS)}
-        for index, name in enumerate(table.header):
-            if name.strip() and index not in indexes.values():
-                raise DataError(f"{path} has the unknown column {name!r}; it may have {', '.join(indexes)}")
+        _check_other_columns(table, indexes)
         columns = [name for name, index in indexes.items() if index is not None]
         rows = {line: dict(zip(columns, cells, strict=True)) for line, cells in table.iterate_rows(columns)}
         numbers = NumberColumns(table)
@@ -107,3 +107,19 @@ def read_mapping(path: Path) -> CodeMapping:
         if spellings.setdefault(local_code, rule) != rule:
             raise DataError(f"{location}: an earlier line maps {local_code!r} in the same unit differently")
     return CodeMapping(rules)
+
+
+def _check_other_columns(table: CsvTable, indexes: Mapping[str, int | None]) -> None:
+    """Refuse a column that resembles an absent one, because ignoring it would skip a conversion."""
+    absent_names = [name for name, index in indexes.items() if index is None]
+    if "factor" in absent_names:
+        absent_names += _FACTOR_SYNONYMS
+    for index, cell in enumerate(table.header):
+        key = cell.strip().lower()
+        is_similar = any(name in key for name in absent_names) or difflib.get_close_matches(
+            key, absent_names, cutoff=0.75
+        )
+        if is_similar and index not in indexes.values():
+            raise DataError(
+                f"{table.path} has the unknown column {cell!r}; the columns are {', '.join(indexes)}"
+            )

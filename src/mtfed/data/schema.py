@@ -8,6 +8,7 @@ from pathlib import Path
 from mtfed.data.csv_input.conventions import ConventionResolver, Conventions, Readings
 from mtfed.data.csv_input.numbers import DECIMAL_MARKS, parse_number
 from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, open_table
+from mtfed.data.features import BIRTH_CODE
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 from mtfed.protocol.text import has_control_character
@@ -85,6 +86,17 @@ def read_features(path: Path) -> tuple[FeatureSpec, ...]:
             )
         features.append(FeatureSpec(code=code, mean=mean, std=std))
     return tuple(features)
+
+
+def read_new_features(path: Path) -> tuple[FeatureSpec, ...]:
+    """Read the features.csv of a new model, in which a birth code must give the age."""
+    features = read_features(path)
+    for spec in features:
+        if spec.code != BIRTH_CODE and spec.code.upper().startswith(BIRTH_CODE):
+            raise DataError(
+                f"{path}: replace {spec.code!r} with {BIRTH_CODE}, which matches it and gives the age"
+            )
+    return features
 
 
 def format_features(features: Sequence[FeatureSpec]) -> str:

@@ -6,7 +6,7 @@ import safetensors.torch
 import torch
 
 from mtfed.codec import Model, create_initial_model
-from mtfed.data.schema import read_features
+from mtfed.data.schema import read_new_features
 from mtfed.model.architectures import BUILTIN_DIMENSIONS
 from mtfed.model.encoder import Encoder
 from mtfed.model.encoder_checks import check_initial_encoder
@@ -27,7 +27,7 @@ def create_definition(
     configuration: FederationConfiguration, *, federation_id: str, public_key: bytes
 ) -> tuple[Definition, Model]:
     """Read the schema, build and validate the encoder, and return the definition with version 0."""
-    features = read_features(configuration.features)
+    features = read_new_features(configuration.features)
     name, weights_path = configuration.model.encoder, configuration.model.initial_weights
     encoder = Encoder(name, len(features), seed=configuration.seed)
     factory_constants = encoder.serialize_constants()

@@ -10,6 +10,7 @@ from pathlib import Path
 import torch
 
 from mtfed import codec
+from mtfed.data.channels import compile_channel_kernel
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import MtfedError, UnavailableError
 from mtfed.protocol.logs import configure_logging
@@ -29,6 +30,7 @@ def prepare_fork() -> None:
     importlib.import_module("mtfed.model.training")
     torch.set_num_threads(1)
     codec.compile_kernels()
+    compile_channel_kernel()
 
 
 def run_process(argument: bytes) -> None:

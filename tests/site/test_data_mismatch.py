@@ -1,0 +1,31 @@
+"""A site whose data does not fit the schema declines with a code, and joins once the data is corrected."""
+
+import polars as pl
+
+from mtfed.data.directory import MAPPING_FILE
+from mtfed.protocol.site_api import DeclineReason
+from tests.site.federation import CODES, get_site_status, wait_until, write_dataset
+
+
+async def test_the_administrator_sees_each_mismatch_and_a_mapping_ends_it(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll()
+    directory = site.read_configuration().data_directory
+
+    async def has_reason(reason):
+        return (await get_site_status(federation.admin, "alpha")).decline_reason == reason
+
+    write_dataset(directory, scale=1000)
+    federation.start_site(site)
+    await wait_until(lambda: has_reason(DeclineReason.WRONG_UNIT))
+    assert not federation.list_pieces()
+
+    (directory / MAPPING_FILE).parent.mkdir()
+    lines = ["local_code,code,factor", *(f"{code},{code},0.001" for code in CODES)]
+    (directory / MAPPING_FILE).write_text("\n".join(lines))
+    await federation.wait_for_version(1)
+    assert await federation.list_contributors(1) == ["alpha"]
+
+    shard_path = directory / "data/0.parquet"
+    pl.read_parquet(shard_path).filter(pl.col("subject_id") < 15).write_parquet(shard_path)
+    await wait_until(lambda: has_reason(DeclineReason.MISSING_EVENTS))
