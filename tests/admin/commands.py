@@ -7,6 +7,7 @@ import sys
 
 from mtfed.admin.client import AdminClient
 from mtfed.protocol.errors import UnavailableError
+from tests.coordinator.clusters import apply_settings
 from tests.support.commands import invoke_successfully
 
 TIMEOUT_SECONDS = 240
@@ -50,3 +51,13 @@ async def run_replicas(*directories):
             with contextlib.suppress(ProcessLookupError):
                 process.terminate()
         await asyncio.gather(*(process.wait() for process in processes))
+
+
+async def train_until(cluster, version):
+    await apply_settings(cluster, last_version=version)
+    return await wait_for_status(cluster.admin_directory, lambda status: status.latest.version == version)
+
+
+async def accept_epoch(cluster, epoch):
+    for site in cluster.sites.values():
+        await run_command("site", "accept-epoch", epoch, "--state-directory", site.state.directory)

@@ -1,6 +1,7 @@
 """The sites' data, and a backup of their training."""
 
 import asyncio
+import contextlib
 import shutil
 from dataclasses import dataclass
 from pathlib import Path
@@ -60,3 +61,17 @@ async def large_history_url():
     )
     async with TestServer(application) as server:
         yield str(server.make_url("/"))
+
+
+@pytest.fixture
+def start_training(tmp_path, sites_directory, monkeypatch):
+    @contextlib.asynccontextmanager
+    async def train_until_version_2(*, replica_count):
+        path = write_federation(tmp_path, last_version=2)
+        async with run_cluster(path, tmp_path / "run", replica_count=replica_count) as cluster:
+            monkeypatch.setenv("MTFED_ADMIN_DIRECTORY", str(cluster.admin_directory))
+            await cluster.add_sites(get_site_directories(sites_directory))
+            await cluster.wait_for_version(2)
+            yield cluster
+
+    return train_until_version_2

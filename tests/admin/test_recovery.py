@@ -1,52 +1,36 @@
 """Backup, restore, replacement, recovery and certificate rotation, on real replicas."""
 
 import asyncio
-import contextlib
 import shutil
 
 import pytest
 from cryptography import x509
+from msgspec.structs import replace
 
 from mtfed.admin.backup import open_backup
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.revocations import Revocation, reapply_revocations, record_revocation
 from mtfed.protocol.base import decode
-from mtfed.protocol.cluster import BlobKind, ReplicaPaths, Service
+from mtfed.protocol.cluster import BlobKind, ReplicaConfiguration, ReplicaPaths, Service
+from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError, VerificationError
-from mtfed.simulation.cluster import run_cluster
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.records import SITE_PREFIX, SiteRecord
 from mtfed.storage.seed import ROUNDS_PER_EPOCH
 from mtfed.storage.tls import create_client_context
-from tests.admin.commands import are_replicas_ready, read_json, run_command, run_replicas, wait_for_status
-from tests.admin.federation import BACKUP_VERSION, get_site_directories, write_federation
+from tests.admin.commands import (
+    accept_epoch,
+    are_replicas_ready,
+    read_json,
+    run_command,
+    run_replicas,
+    train_until,
+    wait_for_status,
+)
+from tests.admin.federation import BACKUP_VERSION
 from tests.coordinator.clusters import apply_settings
 from tests.support.commands import invoke_command
-
-
-@pytest.fixture
-def start_training(tmp_path, sites_directory, monkeypatch):
-    @contextlib.asynccontextmanager
-    async def train_until_version_2(*, replica_count):
-        path = write_federation(tmp_path, last_version=2)
-        async with run_cluster(path, tmp_path / "run", replica_count=replica_count) as cluster:
-            monkeypatch.setenv("MTFED_ADMIN_DIRECTORY", str(cluster.admin_directory))
-            await cluster.add_sites(get_site_directories(sites_directory))
-            await cluster.wait_for_version(2)
-            yield cluster
-
-    return train_until_version_2
-
-
-async def train_until(cluster, version):
-    await apply_settings(cluster, last_version=version)
-    return await wait_for_status(cluster.admin_directory, lambda status: status.latest.version == version)
-
-
-async def accept_epoch(cluster, epoch):
-    for site in cluster.sites.values():
-        await run_command("site", "accept-epoch", epoch, "--state-directory", site.state.directory)
 
 
 async def fetch_certificate(replica, service):
@@ -224,3 +208,44 @@ async def test_certificates_rotate_in_an_open_round_without_a_restart(start_trai
         assert len((await cluster.admin.get_manifest(3)).updates) == 3
         assert [replica.pid for replica in cluster.replicas.values()] == process_ids
         cluster.check_processes()
+
+
+async def test_a_restore_beside_the_running_cluster_has_no_side_effect(start_training, tmp_path):
+    def read_files(directory):
+        return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+    async with start_training(replica_count=3) as cluster:
+        await run_command("coordinator", "backup", "--output-directory", tmp_path / "backup")
+        files = read_files(cluster.admin_directory)
+        with reserve_ports() as port:
+            options = ("--output-directory", tmp_path / "drill", "--replica", f"{HOST}:{port}")
+            assert "as a drill" in await run_command("coordinator", "restore", tmp_path / "backup", *options)
+            async with run_replicas(tmp_path / "drill/replica-1"):
+                assert (await wait_for_status(tmp_path / "drill/admin", are_replicas_ready)).epoch == 2
+                await run_command("audit", "--admin-directory", tmp_path / "drill/admin")
+        assert read_files(cluster.admin_directory) == files
+
+        admin = AdminDirectory(cluster.admin_directory)
+        admin.write_configuration(replace(admin.read_configuration(), epoch=2))  # As after an unused restore.
+        await cluster.replicas["replica-1"].kill()
+        await wait_for_status(admin.root, lambda status: not are_replicas_ready(status))
+        await run_command("coordinator", "replace", "replica-1", "--output-directory", tmp_path / "new")
+        async with run_replicas(tmp_path / "new/replica-1"):
+            assert (await wait_for_status(admin.root, are_replicas_ready)).replicas[0].address.generation == 2
+
+
+async def test_a_copy_of_a_running_replica_exits_and_raises_an_alert(start_cluster, tmp_path):
+    cluster = await start_cluster(replica_count=3)
+    original = cluster.replicas["replica-2"]
+    await original.kill()
+    copy = ReplicaPaths(shutil.copytree(original.paths.root, tmp_path / "copy"))
+    with reserve_ports() as port:
+        configuration = replace(read_toml(copy.configuration, ReplicaConfiguration), listen_port=port)
+        copy.configuration.write_bytes(format_toml(configuration))
+        async with run_replicas(copy.root) as (process,):
+            await original.start()
+            assert await process.wait() == 1
+    await wait_for_status(
+        cluster.admin_directory,
+        lambda status: are_replicas_ready(status) and "was fenced" in "".join(status.replicas[1].alerts),
+    )

@@ -12,6 +12,7 @@ from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.errors import ConfigurationError, RequestError
 from mtfed.protocol.listings import MAXIMUM_TAG_COUNT, Tags
+from mtfed.protocol.trust import TrustChain
 from mtfed.simulation.cluster import run_cluster
 from mtfed.storage import records, seed
 from tests.admin.commands import read_json, run_command
@@ -77,7 +78,7 @@ async def test_invalid_tags_are_refused(tmp_path):
 def test_a_restore_keeps_exactly_the_tags_whose_version_survives(backup):
     tags = Tags(versions={"kept": BACKUP_VERSION, "lost": BACKUP_VERSION + 1})
     dump = MetadataDump(entries=open_backup(backup.directory).dump.entries | {records.TAGS_KEY: encode(tags)})
-    restored, _ = seed.create_restored_dump(dump, epoch=2)
+    restored, _ = seed.create_restored_dump(dump, epoch=2, trust_chain=TrustChain())
     assert restored.entries[records.TAGS_KEY] == encode(Tags(versions={"kept": BACKUP_VERSION}))
 
 

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 import mtfed
+from mtfed.admin import rotation
 from mtfed.admin.audit import audit_federation
 from mtfed.admin.backup import open_backup
 from mtfed.admin.client import AdminClient
@@ -86,6 +87,28 @@ async def test_a_backup_is_restored_with_the_later_revocation(sample, address):
         status = await admin.get_status()
     assert (status.epoch, status.latest.version) == (2, SAMPLE_VERSION)
     assert [site.site_id for site in status.sites if site.state == "revoked"] == ["revoked"]
+
+
+async def test_the_sites_follow_a_rotation_of_every_credential_while_they_were_offline(sample, address):
+    move_replica(sample, address)
+    sites = [SiteState(sample / site_id) for site_id in SITE_IDS]
+    for site in sites:
+        update_site_configuration(
+            site, network=NetworkSettings(proxy="", urls=(address.get_url(Service.API),))
+        )
+    async with run_in_background(run_replica(sample / "replica")):
+        for rotate_credential in 2 * (
+            rotation.rotate_authority,
+            rotation.rotate_signing_key,
+            rotation.rotate_token,
+        ):
+            await rotate_credential(sample / "admin")
+        async with AdminClient(sample / "admin") as admin:
+            await train_sites(sample, admin, SAMPLE_VERSION + 1)
+            assert (await audit_federation(admin)).violations == ()
+        for site in sites:
+            assert site.read_trust().record.generation == 6
+            assert len((await audit_site(site.directory)).included_versions) == SAMPLE_VERSION + 1
 
 
 async def test_a_replica_and_its_sites_continue_from_their_directories(sample, address):

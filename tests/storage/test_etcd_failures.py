@@ -1,11 +1,11 @@
 """Failures of etcd that are not corruption never discard a member's data."""
 
 import asyncio
+
 import pytest
 
-from mtfed.storage.etcd.maintenance import fetch_cluster_version
 from mtfed.storage.etcd.binary import read_version, require_etcd
-from tests.storage.corruption import get_database
+from mtfed.storage.etcd.maintenance import fetch_cluster_version
 
 
 def install_failing_etcd(directory, monkeypatch, *, version, line=""):
@@ -17,7 +17,9 @@ def install_failing_etcd(directory, monkeypatch, *, version, line=""):
     monkeypatch.setenv("MTFED_ETCD", str(path))
 
 
-async def test_data_of_a_newer_etcd_stops_the_replicas_and_names_both_versions(cluster, tmp_path, monkeypatch):
+async def test_data_of_a_newer_etcd_stops_the_replicas_and_names_both_versions(
+    cluster, tmp_path, monkeypatch
+):
     members = await cluster.list_members(cluster.replicas[0])
     cluster.kill_all()
     line = (

@@ -14,6 +14,7 @@ from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
+from mtfed.protocol.trust import TrustRecord
 from mtfed.protocol.validation import BestVersion, VersionValidation
 from mtfed.storage.rebuilding import Rebuilder
 from mtfed.storage.records import get_manifest_key
@@ -25,9 +26,16 @@ class Archive(abc.ABC):
     def __init__(self, definition_hash: Digest) -> None:
         self.definition_hash = definition_hash
         self._definition: Definition | None = None
+        self._trust: TrustRecord | None = None
+        self._trust_version = -1
+        """A version that existed before `_trust` was fetched, so no later rotation affects it."""
 
     @abc.abstractmethod
     async def get_latest(self) -> VersionRecord: ...
+
+    @abc.abstractmethod
+    async def fetch_trust(self) -> TrustRecord | None:
+        """Return the newest rotation of the credentials."""
 
     @abc.abstractmethod
     async def list_site_ids(self) -> list[str]:
@@ -77,6 +85,14 @@ class Archive(abc.ABC):
             self._definition = decode(await self.get_blob(key), Definition)
         return self._definition
 
+    async def verify_versions(self, records: Sequence[VersionRecord]) -> None:
+        """Verify the signatures of `records`, which are in ascending order."""
+        if records and records[-1].version > self._trust_version:
+            self._trust, self._trust_version = await self.fetch_trust(), records[-1].version
+        definition = await self.get_definition()
+        for record in records:
+            verify_version(definition, record, self._trust)
+
     async def get_version(self, version: int | None = None) -> VersionRecord:
         """Return the record of `version` (None: the latest), with its signature verified."""
         if version is None:
@@ -87,20 +103,18 @@ class Archive(abc.ABC):
                 latest = await self.get_latest()
                 raise ConfigurationError(f"there is no version {version}; the latest is {latest.version}")
             record = records[0]
-        verify_version(await self.get_definition(), record)
+        await self.verify_versions([record])
         return record
 
     async def get_versions(self, first_version: int, last_version: int) -> list[VersionRecord]:
         """Return the records from `first_version` to `last_version`, with their signatures verified."""
-        definition = await self.get_definition()
         records: list[VersionRecord] = []
         for page_start in range(first_version, last_version + 1, MAXIMUM_VERSION_COUNT):
             page_size = min(MAXIMUM_VERSION_COUNT, last_version + 1 - page_start)
             records += await self.list_versions(page_start, page_size)
         if [record.version for record in records] != list(range(first_version, last_version + 1)):
             raise VerificationError(f"versions {first_version} to {last_version} are not all recorded")
-        for record in records:
-            verify_version(definition, record)
+        await self.verify_versions(records)
         return records
 
     async def get_rounds(self, first_round: int = 0) -> list[RoundResult]:
@@ -138,9 +152,4 @@ class Archive(abc.ABC):
     ) -> codec.Model:
         """Rebuild `version` from the nearest snapshot below it, verifying the hash after every step."""
         version = (await self.get_version(version)).version
-        step_count = 0
-        async for rebuilt in (await self.create_rebuilder()).iterate_versions(version):
-            remaining_count = version - rebuilt.record.version
-            report_progress(f"Rebuilding version {version}", step_count, step_count + remaining_count)
-            step_count += 1
-        return rebuilt.model
+        return await (await self.create_rebuilder()).rebuild_model(version, report_progress)

@@ -16,7 +16,6 @@ from mtfed.protocol.errors import (
 )
 from mtfed.protocol.manifest import Refusal, RoundResult, VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
-from mtfed.protocol.signing import verify_version
 from mtfed.storage import records
 from mtfed.storage.rebuilding import RebuiltVersion
 
@@ -114,7 +113,7 @@ class _Audit:
                 refusal = decode(await self._archive.get_blob(records.get_refusal_key(result)), Refusal)
                 round_number, receipts = refusal.round_number, refusal.receipts
             else:
-                verify_version(definition, result.version)
+                await self._archive.verify_versions([result.version])
                 manifest = await self._archive.read_manifest(result.version)
                 parent = self._parents[result.round_number]
                 violations += invariants.check_manifest(

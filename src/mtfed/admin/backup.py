@@ -18,8 +18,9 @@ from mtfed.protocol.cluster import BlobKey, BlobKind, MetadataDump
 from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.errors import ConfigurationError, FormatError, VerificationError
 from mtfed.protocol.listings import SiteContribution, extract_contribution, extract_validation
-from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, RoundResult, VersionRecord
+from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL, RoundResult, VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.protocol.trust import TrustRecord
 from mtfed.protocol.validation import BestVersion, VersionValidation
 from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore, get_blob_path, list_blob_keys
@@ -55,8 +56,10 @@ class OfflineArchive(Archive):
         return self.versions[-1]
 
     async def list_site_ids(self) -> list[str]:
-        prefix = records.SITE_PREFIX
-        return [key.removeprefix(prefix) for key in self.dump.entries if key.startswith(prefix)]
+        return list(seed.get_sites(self.dump))
+
+    async def fetch_trust(self) -> TrustRecord | None:
+        return seed.get_trust_chain(self.dump).latest
 
     async def list_versions(self, first_version: int, version_count: int) -> Sequence[VersionRecord]:
         return self.versions[first_version : first_version + version_count]
@@ -84,7 +87,7 @@ class OfflineArchive(Archive):
         return seed.get_tags(self.dump).versions
 
     async def find_blob(self, key: BlobKey) -> bytes | None:
-        return await asyncio.to_thread(self._read_blob, key)
+        return await asyncio.to_thread(self.read_blob, key)
 
     async def list_damaged_blobs(self, verified_keys: Container[BlobKey]) -> list[BlobKey]:
         """A backup may lack a temporary blob, but one that it has must be intact."""
@@ -100,11 +103,11 @@ class OfflineArchive(Archive):
         for key in map(
             records.get_manifest_key, self.versions[first_version : first_version + version_count]
         ):
-            if (data := self._read_blob(key)) is None:
+            if (data := self.read_blob(key)) is None:
                 raise VerificationError(f"blob {key} is missing or corrupt")
             yield data
 
-    def _read_blob(self, key: BlobKey) -> bytes | None:
+    def read_blob(self, key: BlobKey) -> bytes | None:
         for directory in self.blob_directories:
             path = get_blob_path(directory, key)
             if path.exists() and hash_bytes(data := path.read_bytes()) == key.digest:
@@ -177,7 +180,7 @@ def _check_destination(directory: Path, dump: MetadataDump) -> None:
 async def list_temporary_blobs(
     archive: Archive, dump: MetadataDump, *, includes_audit_inputs: bool = False
 ) -> list[BlobKey]:
-    """Return the blobs that training resumes from: the optimizer state and the two newest snapshots.
+    """Return the optimizer state, the two newest snapshots and the checkpoints.
 
     `includes_audit_inputs` adds what is needed to recompute the latest version.
     """
@@ -192,7 +195,8 @@ async def list_temporary_blobs(
     keys += [
         records.get_snapshot_key(record) for record in versions[SNAPSHOT_INTERVAL::SNAPSHOT_INTERVAL][-2:]
     ]
-    return [key for key in keys if key is not None]
+    keys += map(records.get_snapshot_key, versions[CHECKPOINT_INTERVAL::CHECKPOINT_INTERVAL])
+    return [key for key in dict.fromkeys(keys) if key is not None]
 
 
 async def copy_blobs(

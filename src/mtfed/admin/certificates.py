@@ -1,6 +1,7 @@
 """The federation's certificate authority (CA), which issues the replicas' TLS certificates."""
 
 import ipaddress
+from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Self
@@ -12,6 +13,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.trust import SIGNATURE_ALGORITHM
 
 BACKDATE_DAYS = 90
 """A peer whose clock is up to this far behind accepts a new certificate."""
@@ -24,58 +26,99 @@ LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 class CertificateAuthority:
     certificate: x509.Certificate
     private_key: ec.EllipticCurvePrivateKey
+    link_certificates: tuple[x509.Certificate, ...] = ()
+    """Each rotated key, certified by its predecessor, newest first: for sites that pin a former CA."""
 
     @classmethod
     def create(cls, federation_id: str) -> Self:
         private_key = ec.generate_private_key(ec.SECP256R1())
         subject = _create_subject(f"mtfed CA {federation_id}")
-        builder = _create_builder(subject, private_key, validity_days=CA_VALIDITY_DAYS, is_authority=True)
-        return cls(builder.issuer_name(subject).sign(private_key, hashes.SHA256()), private_key)
+        return cls(_create_ca_builder(subject, private_key).sign(private_key, hashes.SHA256()), private_key)
+
+    def create_successor(self) -> Self:
+        """Create a CA with the same name: a self-issued link is exempt from the path length (RFC 5280)."""
+        private_key = ec.generate_private_key(ec.SECP256R1())
+        builder = _create_ca_builder(self.certificate.subject, private_key)
+        links = (self._sign_certificate(builder), *self.link_certificates)
+        return type(self)(builder.sign(private_key, hashes.SHA256()), private_key, links)
 
     @classmethod
     def parse(cls, pem: bytes) -> Self:
         """Parse the output of `serialize`."""
         try:
-            certificate = x509.load_pem_x509_certificate(pem)
+            certificate, *link_certificates = x509.load_pem_x509_certificates(pem)
             private_key = serialization.load_pem_private_key(pem, password=None)
         except (ValueError, TypeError) as error:
             raise ConfigurationError(f"the CA's certificate or private key is invalid: {error}") from error
         if not isinstance(private_key, ec.EllipticCurvePrivateKey):
             raise ConfigurationError("the CA's private key is not an elliptic-curve key")
-        return cls(certificate, private_key)
+        return cls(certificate, private_key, tuple(link_certificates))
 
     def serialize(self) -> bytes:
-        """Return the certificate followed by the private key, as PEM."""
-        return _serialize_pair(self.certificate, self.private_key)
+        """Return the certificate, the links and the private key, as PEM."""
+        return self._serialize_chain(self.certificate, self.private_key)
 
     def serialize_certificate(self) -> bytes:
         """Return the contents of ca.pem."""
         return self.certificate.public_bytes(serialization.Encoding.PEM)
 
+    def create_constrained_certificate(self, hosts: Iterable[str]) -> bytes:
+        """Return a certificate of this CA that vouches only for TLS servers on `hosts` and on loopback."""
+        names = [
+            x509.IPAddress(ipaddress.ip_network(name.value)) if isinstance(name, x509.IPAddress) else name
+            for name in _create_general_names(hosts)
+        ]
+        return (
+            _create_ca_builder(self.certificate.subject, self.private_key)
+            .add_extension(
+                x509.NameConstraints(permitted_subtrees=names, excluded_subtrees=None), critical=True
+            )
+            .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
+            .sign(self.private_key, hashes.SHA256())
+            .public_bytes(serialization.Encoding.PEM)
+        )
+
+    def sign_statement(self, statement: bytes) -> bytes:
+        return self.private_key.sign(statement, SIGNATURE_ALGORITHM)
+
     def issue_certificate(
         self, address: ReplicaAddress, *, validity_days: int = REPLICA_VALIDITY_DAYS
     ) -> bytes:
-        """Return the contents of replica.pem: a server and client certificate, then its new key."""
+        """Return the contents of replica.pem: a server and client certificate, the links and its new key."""
         private_key = ec.generate_private_key(ec.SECP256R1())
         subject = _create_subject(f"mtfed replica {address.name}")
-        names = [_create_general_name(host) for host in dict.fromkeys((address.host, *LOOPBACK_HOSTS))]
+        names = _create_general_names([address.host])
         usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
-        issuer_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.private_key.public_key())
-        certificate = (
+        certificate = self._sign_certificate(
             _create_builder(subject, private_key, validity_days=validity_days, is_authority=False)
             .issuer_name(self.certificate.subject)
-            .add_extension(issuer_identifier, critical=False)
             .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
-            .sign(self.private_key, hashes.SHA256())
         )
-        return _serialize_pair(certificate, private_key)
+        return self._serialize_chain(certificate, private_key)
+
+    def _sign_certificate(self, builder: x509.CertificateBuilder) -> x509.Certificate:
+        identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.private_key.public_key())
+        return builder.add_extension(identifier, critical=False).sign(self.private_key, hashes.SHA256())
+
+    def _serialize_chain(
+        self, certificate: x509.Certificate, private_key: ec.EllipticCurvePrivateKey
+    ) -> bytes:
+        encoding = serialization.Encoding.PEM
+        chain = b"".join(item.public_bytes(encoding) for item in (certificate, *self.link_certificates))
+        return chain + private_key.private_bytes(
+            encoding, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        )
 
 
 def _create_subject(common_name: str) -> x509.Name:
     # RFC 5280 limits a common name to 64 characters, and `cryptography` counts them in bytes.
     truncated_name = common_name.encode()[:64].decode(errors="ignore")
     return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, truncated_name)])
+
+
+def _create_general_names(hosts: Iterable[str]) -> list[x509.GeneralName]:
+    return [_create_general_name(host) for host in dict.fromkeys((*hosts, *LOOPBACK_HOSTS))]
 
 
 def _create_general_name(host: str) -> x509.GeneralName:
@@ -114,7 +157,8 @@ def _create_builder(
     )
 
 
-def _serialize_pair(certificate: x509.Certificate, private_key: ec.EllipticCurvePrivateKey) -> bytes:
-    return certificate.public_bytes(serialization.Encoding.PEM) + private_key.private_bytes(
-        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )
+def _create_ca_builder(
+    subject: x509.Name, private_key: ec.EllipticCurvePrivateKey
+) -> x509.CertificateBuilder:
+    builder = _create_builder(subject, private_key, validity_days=CA_VALIDITY_DAYS, is_authority=True)
+    return builder.issuer_name(subject)

@@ -4,21 +4,20 @@ async with AdminClient(Path("cluster/admin")) as client:
     invitation = await client.invite("st-mary")
 """
 
-import asyncio
 import secrets
 import ssl
-import time
 from collections.abc import Awaitable, Callable, Container, Sequence
 from pathlib import Path
 from typing import Self
 
 import aiohttp
 import msgspec
+import tenacity
 
 from mtfed.admin.archive import Archive
 from mtfed.admin.directory import AdminDirectory
-from mtfed.admin.revocations import Revocation, record_revocation
-from mtfed.protocol import admin_api, listings
+from mtfed.admin.revocations import IssuedInvitation, Revocation, record_invitation, record_revocation
+from mtfed.protocol import admin_api, listings, trust
 from mtfed.protocol.base import Name, T, hash_bytes
 from mtfed.protocol.client import call_endpoint, fetch_bytes
 from mtfed.protocol.cluster import BlobKey, MetadataDump, Service
@@ -37,6 +36,9 @@ _REQUEST_TIMEOUT_SECONDS = 10.0
 _TRANSFER_TIMEOUT_SECONDS = 60.0
 """A replica may have to fetch a blob from a peer before its response begins."""
 
+_RequestSender = Callable[[str, dict[str, str]], Awaitable[T]]
+"""It takes a replica's URL and the request headers."""
+
 
 class AdminClient(Archive):
     """Tries the replicas in turn for `timeout_seconds`, and each at least once.
@@ -53,7 +55,6 @@ class AdminClient(Archive):
         self._advertised_urls = tuple(address.get_url(Service.API) for address in self.configuration.replicas)
         self._urls = list(urls or self._advertised_urls)
         self._timeout_seconds = timeout_seconds
-        self._headers = {"Authorization": f"Bearer {self._directory.read_token()}"}
 
     async def __aenter__(self) -> Self:
         context = ssl.create_default_context(cafile=self._directory.ca_certificate)
@@ -64,15 +65,19 @@ class AdminClient(Archive):
         await self._session.close()
 
     async def get_status(self) -> admin_api.ClusterStatus:
-        return await self._call(admin_api.GET_STATUS, Empty())
+        return await self.call(admin_api.GET_STATUS, Empty())
 
     async def invite(self, site_id: str) -> Invitation:
         """Register a one-time token for `site_id`. Only the token's hash reaches the cluster."""
         token = secrets.token_bytes(32)
         request = admin_api.InviteRequest(
-            site_id=_validate_new_name("site ID", site_id), token_hash=hash_bytes(token)
+            site_id=validate_new_name("site ID", site_id), token_hash=hash_bytes(token)
         )
-        await self._call(admin_api.INVITE, request)
+        round_number = (await self.call(admin_api.INVITE, request)).last_round_number
+        record_invitation(
+            self._directory,
+            IssuedInvitation(site_id=site_id, round_number=round_number, token_hash=request.token_hash),
+        )
         return Invitation(
             federation_id=self.configuration.federation_id,
             definition_hash=self.definition_hash,
@@ -83,23 +88,38 @@ class AdminClient(Archive):
         )
 
     async def revoke(self, site_id: str) -> None:
-        await self._call(
-            admin_api.REVOKE, admin_api.RevokeRequest(site_id=_validate_name("site ID", site_id))
-        )
-        round_number = (await self.get_status()).last_round_number
+        request = admin_api.RevokeRequest(site_id=_validate_name("site ID", site_id))
+        round_number = (await self.call(admin_api.REVOKE, request)).last_round_number
         record_revocation(self._directory, Revocation(site_id=site_id, round_number=round_number))
 
     async def pause(self) -> None:
-        await self._call(admin_api.PAUSE, admin_api.PauseRequest(is_paused=True))
+        await self.call(admin_api.PAUSE, admin_api.PauseRequest(is_paused=True))
 
     async def resume(self) -> None:
-        await self._call(admin_api.PAUSE, admin_api.PauseRequest(is_paused=False))
+        await self.call(admin_api.PAUSE, admin_api.PauseRequest(is_paused=False))
 
     async def apply(self, settings: Settings) -> None:
-        await self._call(admin_api.APPLY, admin_api.ApplyRequest(settings=settings))
+        await self.call(admin_api.APPLY, admin_api.ApplyRequest(settings=settings))
 
     async def dump_metadata(self) -> MetadataDump:
-        return await self._call(admin_api.DUMP_METADATA, Empty(), timeout_seconds=_TRANSFER_TIMEOUT_SECONDS)
+        return await self.call(admin_api.DUMP_METADATA, Empty(), timeout_seconds=_TRANSFER_TIMEOUT_SECONDS)
+
+    async def is_cluster_ready(self) -> bool:
+        """Whether a replica, of any release, reaches a majority."""
+        try:
+            await self._run_with_failover(
+                lambda url, _: fetch_bytes(self._session, f"{url}/readyz", maximum_size=1024)
+            )
+        except UnavailableError:
+            return False
+        return True
+
+    async def fetch_trust(self) -> trust.TrustRecord | None:
+        return trust.follow_chain(
+            (await self.call(trust.GET_TRUST, Empty())).chain,
+            trusted=self._directory.read_trust_chain().latest,
+            ca_certificate=self._directory.ca_certificate.read_text(encoding="ascii"),
+        )
 
     async def get_latest(self) -> VersionRecord:
         return (await self.get_status()).latest
@@ -109,17 +129,17 @@ class AdminClient(Archive):
 
     async def list_versions(self, first_version: int, version_count: int) -> Sequence[VersionRecord]:
         request = VersionsRequest(first_version=first_version, version_count=version_count)
-        return (await self._call(admin_api.LIST_VERSIONS, request)).versions
+        return (await self.call(admin_api.LIST_VERSIONS, request)).versions
 
     async def list_rounds(
         self, first_round: int = 0, round_count: int = admin_api.MAXIMUM_ROUND_COUNT
     ) -> Sequence[RoundResult]:
         request = admin_api.RoundsRequest(first_round=first_round, round_count=round_count)
-        return (await self._call(admin_api.LIST_ROUNDS, request)).rounds
+        return (await self.call(admin_api.LIST_ROUNDS, request)).rounds
 
     async def list_validation(self, first_version: int, version_count: int) -> Sequence[VersionValidation]:
         request = VersionsRequest(first_version=first_version, version_count=version_count)
-        return (await self._call(listings.LIST_VALIDATION, request)).versions
+        return (await self.call(listings.LIST_VALIDATION, request)).versions
 
     async def list_contributions(
         self, site_id: str, first_version: int, version_count: int
@@ -127,36 +147,36 @@ class AdminClient(Archive):
         request = listings.ContributionsRequest(
             site_id=site_id, first_version=first_version, version_count=version_count
         )
-        return (await self._call(listings.LIST_CONTRIBUTIONS, request)).contributions
+        return (await self.call(listings.LIST_CONTRIBUTIONS, request)).contributions
 
     async def find_best_versions(self) -> dict[str, BestVersion]:
-        response = await self._call(
+        response = await self.call(
             listings.GET_BEST_VERSIONS, Empty(), timeout_seconds=_TRANSFER_TIMEOUT_SECONDS
         )
         return response.tasks
 
     async def get_tags(self) -> dict[str, int]:
-        return (await self._call(listings.GET_TAGS, Empty())).versions
+        return (await self.call(listings.GET_TAGS, Empty())).versions
 
     async def set_tag(self, tag: str, version: int, *, allows_move: bool = False) -> None:
         request = listings.TagRequest(
-            tag=_validate_new_name("tag", tag), version=version, allows_move=allows_move
+            tag=validate_new_name("tag", tag), version=version, allows_move=allows_move
         )
-        await self._call(listings.SET_TAG, request)
+        await self.call(listings.SET_TAG, request)
 
     async def delete_tag(self, tag: str) -> int:
         """Delete `tag`, and return the version that it named."""
         version = await self.get_tagged_version(tag)
-        await self._call(listings.SET_TAG, listings.TagRequest(tag=tag, version=None))
+        await self.call(listings.SET_TAG, listings.TagRequest(tag=tag, version=None))
         return version
 
     async def find_blob(self, key: BlobKey) -> bytes | None:
-        async def fetch_verified_blob(url: str) -> bytes:
+        async def fetch_verified_blob(url: str, headers: dict[str, str]) -> bytes:
             data = await fetch_bytes(
                 self._session,
                 url + admin_api.BLOB_PATH.format(key=key),
                 maximum_size=_MAXIMUM_RESPONSE_SIZE,
-                headers=self._headers,
+                headers=headers,
                 timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
             )
             if hash_bytes(data) != key.digest:
@@ -178,7 +198,7 @@ class AdminClient(Archive):
         is_retained = status.latest.epoch == status.epoch and await self.get_latest() == status.latest
         return missing_keys if is_retained else []
 
-    async def _call(
+    async def call(
         self,
         endpoint: Endpoint[RequestT, ResponseT],
         request: RequestT,
@@ -186,34 +206,50 @@ class AdminClient(Archive):
         timeout_seconds: float = _REQUEST_TIMEOUT_SECONDS,
     ) -> ResponseT:
         return await self._run_with_failover(
-            lambda url: call_endpoint(
+            lambda url, headers: call_endpoint(
                 self._session,
                 url,
                 endpoint,
                 request,
-                headers=self._headers,
+                headers=headers,
                 timeout_seconds=timeout_seconds,
                 maximum_size=_MAXIMUM_RESPONSE_SIZE,
             )
         )
 
-    async def _run_with_failover(self, send_request: Callable[[str], Awaitable[T]]) -> T:
-        deadline = time.monotonic() + self._timeout_seconds
-        while True:
-            failures = []
-            for url in tuple(self._urls):
-                try:
-                    return await send_request(url)
-                except UnavailableError as error:
-                    failures.append(f"\n  {error}")
-                    self._urls.remove(url)
-                    self._urls.append(url)
-            if time.monotonic() >= deadline:
-                raise UnavailableError("no replica is available:" + "".join(failures))
-            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+    async def _run_with_failover(self, send_request: _RequestSender[T]) -> T:
+        retrying = tenacity.AsyncRetrying(
+            retry=tenacity.retry_if_exception_type(UnavailableError),
+            wait=tenacity.wait_fixed(_RETRY_INTERVAL_SECONDS),
+            stop=tenacity.stop_after_delay(self._timeout_seconds),
+            reraise=True,
+        )
+        return await retrying(self._try_each_replica, send_request)
+
+    async def _try_each_replica(self, send_request: _RequestSender[T]) -> T:
+        failures = []
+        for url in tuple(self._urls):
+            try:
+                return await self._send_with_token(send_request, url)
+            except UnavailableError as error:
+                failures.append(f"\n  {error}")
+                self._urls.remove(url)
+                self._urls.append(url)
+        raise UnavailableError("no replica is available:" + "".join(failures))
+
+    async def _send_with_token(self, send_request: _RequestSender[T], url: str) -> T:
+        """Read the token for each request, so that a rotation does not interrupt a long command."""
+        token = self._directory.read_token()
+        try:
+            return await send_request(url, {"Authorization": f"Bearer {token}"})
+        except RequestError as error:
+            newest_token = self._directory.read_newest_token()
+            if error.code is not ErrorCode.UNAUTHORIZED or newest_token == token:
+                raise
+            return await send_request(url, {"Authorization": f"Bearer {newest_token}"})
 
 
-def _validate_new_name(kind: str, name: str) -> str:
+def validate_new_name(kind: str, name: str) -> str:
     """Also refuse the control characters that `Name` admits, and that stored names may therefore have."""
     if has_control_character(name):
         raise ConfigurationError(f"invalid {kind} {name!r}: it has a control character")

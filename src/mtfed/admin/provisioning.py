@@ -11,7 +11,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from mtfed.admin.addresses import select_listen_host, validate_addresses
 from mtfed.admin.certificates import REPLICA_VALIDITY_DAYS, CertificateAuthority
-from mtfed.admin.directory import ADMIN_DIRECTORY_NAME, AdminConfiguration, AdminDirectory
+from mtfed.admin.directory import (
+    ADMIN_DIRECTORY_NAME,
+    AdminConfiguration,
+    AdminDirectory,
+    create_token,
+    get_pending_path,
+)
 from mtfed.aggregation.aggregate import create_genesis_manifest
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import MetadataStoreKind, ReplicaAddress, ReplicaConfiguration, ReplicaPaths
@@ -57,8 +63,9 @@ def initialize_cluster(
         write_atomically(admin.ca_key, authority.serialize())
         write_atomically(admin.ca_certificate, authority.serialize_certificate(), mode=0o644)
         write_atomically(admin.signing_key, signing_key.private_bytes_raw())
-        write_atomically(admin.token, f"{secrets.token_urlsafe(32)}\n".encode())
+        write_atomically(admin.token, create_token())
         admin.write_configuration(configuration)
+        admin.write_dashboard_certificate()
         for address in addresses:
             paths = ReplicaPaths(staging_directory / address.name)
             write_replica_directory(paths, admin, configuration, address)
@@ -70,11 +77,12 @@ def initialize_cluster(
 
 
 def replace_replica(
-    admin_directory: Path, output_directory: Path, *, address: ReplicaAddress
+    admin_directory: Path, output_directory: Path, *, address: ReplicaAddress, epoch: int | None = None
 ) -> ReplicaAddress:
     """Write an empty directory for the next generation of the replica `address.name`.
 
     When it starts, it takes the old generation's membership and copies the data from its peers.
+    `epoch` is that of the running cluster. It defaults to the highest that was provisioned.
     """
     admin = AdminDirectory(admin_directory)
     with lock_directory(admin_directory):
@@ -88,7 +96,8 @@ def replace_replica(
         configuration = msgspec.structs.replace(configuration, replicas=addresses)
         with stage_directories(output_directory, [successor.name]) as staging_directory:
             paths = ReplicaPaths(staging_directory / successor.name)
-            write_replica_directory(paths, admin, configuration, successor)
+            running = msgspec.structs.replace(configuration, epoch=epoch or configuration.epoch)
+            write_replica_directory(paths, admin, running, successor)
             admin.write_configuration(configuration)
     return successor
 
@@ -129,7 +138,10 @@ def write_replica_directory(
     paths: ReplicaPaths, admin: AdminDirectory, configuration: AdminConfiguration, address: ReplicaAddress
 ) -> None:
     """Write the replica's configuration and credentials, and no data."""
-    authority = admin.read_authority()
+    authority, *pending = admin.list_authorities()
+    trust = admin.read_trust_chain().latest
+    if pending and trust and trust.ca_certificate.encode() == pending[0].serialize_certificate():
+        authority = pending[0]
     replica_configuration = ReplicaConfiguration(
         name=address.name,
         federation_id=configuration.federation_id,
@@ -140,9 +152,11 @@ def write_replica_directory(
         replicas=configuration.replicas,
     )
     write_atomically(paths.configuration, format_toml(replica_configuration))
-    write_atomically(paths.ca_certificate, authority.serialize_certificate(), mode=0o644)
+    write_atomically(paths.ca_certificate, admin.read_trusted_certificates(), mode=0o644)
     write_atomically(paths.certificate, authority.issue_certificate(address))
     write_atomically(paths.signing_key, admin.signing_key.read_bytes())
+    if (pending_key := get_pending_path(admin.signing_key)).exists():
+        write_atomically(paths.next_signing_key, pending_key.read_bytes())
 
 
 @contextmanager

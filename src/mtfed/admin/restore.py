@@ -1,5 +1,8 @@
 """Starting a new epoch from a backup, or from the disks that survive the loss of a majority."""
 
+import asyncio
+import os
+import shutil
 from collections.abc import AsyncIterator, Sequence
 from contextlib import ExitStack, asynccontextmanager
 from dataclasses import dataclass
@@ -7,12 +10,17 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from mtfed.admin.backup import OfflineArchive, copy_blobs, list_temporary_blobs, open_backup
-from mtfed.admin.directory import AdminConfiguration, AdminDirectory
+from mtfed.admin.backup import OfflineArchive, list_temporary_blobs, open_backup
+from mtfed.admin.directory import ADMIN_DIRECTORY_NAME, AdminConfiguration, AdminDirectory
 from mtfed.admin.provisioning import select_metadata_store, stage_directories, write_replica_directory
 from mtfed.admin.revocations import reapply_revocations
 from mtfed.protocol.base import encode
-from mtfed.protocol.cluster import MetadataDump, ReplicaAddress, ReplicaConfiguration, ReplicaPaths
+from mtfed.protocol.cluster import (
+    MetadataDump,
+    ReplicaAddress,
+    ReplicaConfiguration,
+    ReplicaPaths,
+)
 from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.errors import ConfigurationError, VerificationError
@@ -23,6 +31,8 @@ from mtfed.storage.blobs import BlobStore
 from mtfed.storage.dump import dump_stopped_member
 from mtfed.storage.etcd.disk import mark_for_bootstrap
 from mtfed.storage.files import lock_directory, write_atomically
+
+_COPY_BATCH_LENGTH = 256
 
 
 @dataclass(frozen=True)
@@ -40,12 +50,14 @@ async def restore_cluster(
     *,
     addresses: Sequence[ReplicaAddress] = (),
     minimum_epoch: int = 1,
+    is_drill: bool = False,
     report_progress: ProgressCallback = ignore_progress,
 ) -> AdminConfiguration:
     """Write the replica directories of a new epoch, and point admin.toml at them.
 
     `addresses` defaults to the current ones. The epoch is above every epoch in `archive` and in
-    admin.toml, which records it before any directory of that epoch exists.
+    admin.toml, which records it before any directory of that epoch exists. A drill leaves `admin_directory`
+    unchanged, and gets its own, without the private keys.
     """
     admin = AdminDirectory(admin_directory)
     admin.read_configuration()  # Fails before `lock_directory` would create a mistyped directory.
@@ -59,11 +71,19 @@ async def restore_cluster(
             metadata_store=select_metadata_store(addresses, None) if addresses else previous.metadata_store,
             replicas=tuple(addresses) or previous.replicas,
         )
+        trust_chain = admin.read_trust_chain()
+        if trust_chain.generation < seed.get_trust_chain(archive.dump).generation:
+            raise ConfigurationError(
+                f"{admin_directory} has credentials that were rotated before the data was saved; "
+                "use the administration directory that rotated them"
+            )
         await archive.get_versions(0, len(archive.versions) - 1)
         restored_dump, new_blobs = seed.create_restored_dump(
-            reapply_revocations(admin, archive.dump), epoch=configuration.epoch
+            reapply_revocations(admin, archive.dump), epoch=configuration.epoch, trust_chain=trust_chain
         )
         names = [address.name for address in configuration.replicas]
+        if is_drill:
+            names.append(ADMIN_DIRECTORY_NAME)
         with stage_directories(output_directory, names) as staging_directory:
             stores = []
             for address in configuration.replicas:
@@ -74,15 +94,36 @@ async def restore_cluster(
                 stores.append(BlobStore(paths.blob_directory))
                 for key, data in new_blobs.items():
                     stores[-1].put(key, data)
-            await copy_blobs(
-                archive,
-                stores,
-                required=seed.list_referenced_blobs(archive.dump),
-                optional=await list_temporary_blobs(archive, archive.dump),
-                report_progress=report_progress,
-            )
-            admin.write_configuration(configuration)
+            await _copy_history(archive, stores, report_progress)
+            if is_drill:
+                drill = AdminDirectory(staging_directory / ADMIN_DIRECTORY_NAME)
+                for path in (admin.ca_certificate, admin.token):
+                    shutil.copy(path, drill.root)
+                drill.write_configuration(configuration)
+            else:
+                admin.write_configuration(configuration)
     return configuration
+
+
+async def _copy_history(
+    archive: OfflineArchive, stores: Sequence[BlobStore], report_progress: ProgressCallback
+) -> None:
+    """Copy the blobs into the new, staged `stores`. One flush at the end replaces two for each file."""
+    required_keys = dict.fromkeys(seed.list_referenced_blobs(archive.dump))
+    keys = [*required_keys, *await list_temporary_blobs(archive, archive.dump)]
+
+    def copy_batch(start: int) -> None:
+        for key in keys[start : start + _COPY_BATCH_LENGTH]:
+            if (data := archive.read_blob(key)) is not None:
+                for store in stores:
+                    store.get_path(key).write_bytes(data)
+            elif key in required_keys:
+                raise VerificationError(f"blob {key} is missing or corrupt")
+
+    for start in range(0, len(keys), _COPY_BATCH_LENGTH):
+        report_progress("Copying blobs", start, len(keys))
+        await asyncio.to_thread(copy_batch, start)
+    await asyncio.to_thread(os.sync)
 
 
 @asynccontextmanager

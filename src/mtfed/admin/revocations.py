@@ -1,14 +1,19 @@
-"""The administration directory's own record of revocations, so that a restore does not undo one."""
+"""The administration directory's own record of revocations and invitations.
 
+Each may have invalidated a site's key, and a restore of an older backup must not undo that.
+"""
+
+from collections.abc import Iterator
+from pathlib import Path
 from typing import Literal
 
 from mtfed.admin.directory import AdminDirectory
-from mtfed.protocol.base import Count, Name, Struct, decode, encode, hash_bytes
+from mtfed.protocol.base import Count, Digest, Name, Struct, T, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.configuration import format_toml, read_toml
-from mtfed.storage.files import write_atomically
+from mtfed.storage.files import synchronize_path, write_atomically
 from mtfed.storage.records import SITE_PREFIX, SiteRecord
-from mtfed.storage.seed import get_round
+from mtfed.storage.seed import get_round, get_sites
 
 
 class Revocation(Struct, frozen=True, kw_only=True):
@@ -18,19 +23,64 @@ class Revocation(Struct, frozen=True, kw_only=True):
     """The cluster's last round just after the revocation. Round numbers also rise across epochs."""
 
 
+class IssuedInvitation(Struct, frozen=True, kw_only=True):
+    """A site's newest invitation. A later revocation deletes it."""
+
+    format_version: Literal[1] = 1
+    site_id: Name
+    round_number: Count
+    token_hash: Digest
+
+
+def record_invitation(admin: AdminDirectory, invitation: IssuedInvitation) -> None:
+    write_atomically(
+        _get_record_path(admin.invitation_directory, invitation.site_id), format_toml(invitation)
+    )
+
+
 def record_revocation(admin: AdminDirectory, revocation: Revocation) -> None:
-    # A case-insensitive file system would confuse two site IDs, but not their hashes.
-    file_name = f"{hash_bytes(revocation.site_id.encode())}.toml"
-    write_atomically(admin.revocation_directory / file_name, format_toml(revocation))
+    write_atomically(
+        _get_record_path(admin.revocation_directory, revocation.site_id), format_toml(revocation)
+    )
+    if (path := _get_record_path(admin.invitation_directory, revocation.site_id)).exists():
+        path.unlink()
+        synchronize_path(path.parent)
 
 
 def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDump:
-    """Return `dump` with every recorded revocation that may be newer than it."""
+    """Return `dump` without the keys that may have been revoked or replaced since it was taken.
+
+    A site that has enrolled since is left without a key, and registers it again with its enrollment proof.
+    """
     round_number = get_round(dump).round_number
-    entries = dict(dump.entries)
-    for path in admin.revocation_directory.glob("[!.]*.toml"):
-        revocation = read_toml(path, Revocation)
-        key = SITE_PREFIX + revocation.site_id
-        if revocation.round_number >= round_number and key in entries:
-            entries[key] = encode(decode(entries[key], SiteRecord).mark_revoked())
-    return MetadataDump(entries=entries)
+    dumped_sites = get_sites(dump)
+    sites = {
+        site_id: _apply_invitation(site, site.unused_token_hash) if site.unused_token_hash else site
+        for site_id, site in dumped_sites.items()
+    }
+    for revocation in _read_records(admin.revocation_directory, Revocation):
+        if revocation.round_number >= round_number and revocation.site_id in sites:
+            sites[revocation.site_id] = sites[revocation.site_id].mark_revoked()
+    for invitation in _read_records(admin.invitation_directory, IssuedInvitation):
+        if invitation.round_number >= round_number:
+            site = dumped_sites.get(invitation.site_id, SiteRecord())
+            sites[invitation.site_id] = _apply_invitation(site, invitation.token_hash)
+    entries = {SITE_PREFIX + site_id: encode(site) for site_id, site in sites.items()}
+    return MetadataDump(entries=dump.entries | entries)
+
+
+def _apply_invitation(site: SiteRecord, token_hash: Digest) -> SiteRecord:
+    if token_hash == site.used_token_hash and site.unused_token_hash is None:
+        return site
+    if token_hash in (site.used_token_hash, site.unused_token_hash):
+        return SiteRecord(label_counts=site.label_counts, unused_token_hash=site.unused_token_hash)
+    return SiteRecord(label_counts=site.label_counts, used_token_hash=token_hash)
+
+
+def _get_record_path(directory: Path, site_id: str) -> Path:
+    # A case-insensitive file system would confuse two site IDs, but not their hashes.
+    return directory / f"{hash_bytes(site_id.encode())}.toml"
+
+
+def _read_records(directory: Path, record_type: type[T]) -> Iterator[T]:
+    return (read_toml(path, record_type) for path in directory.glob("[!.]*.toml"))

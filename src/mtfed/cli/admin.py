@@ -9,8 +9,7 @@ import msgspec
 import typer
 
 from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, ReplicasOption, run_with_client
-from mtfed.cli.output import OutputDirectoryOption, print_line, print_table, print_warning
-from mtfed.protocol.base import format_json
+from mtfed.cli.output import OutputDirectoryOption, print_line, print_table, print_warning, show_progress
 from mtfed.protocol.cluster import ReplicaAddress, Service
 from mtfed.protocol.configuration import FederationConfiguration, read_toml
 from mtfed.protocol.errors import ConfigurationError
@@ -60,30 +59,56 @@ def print_start_commands(output_directory: Path, addresses: Sequence[ReplicaAddr
 
 
 @app.command("invite")
-def invite_site(
-    site_id: SiteArgument,
+def invite_sites(
+    site_ids: Annotated[
+        list[str] | None, typer.Argument(metavar="SITE...", help="The sites' IDs.", show_default=False)
+    ] = None,
+    sites_file: Annotated[Path | None, typer.Option(help="A text file with one site ID per line.")] = None,
+    output_directory: Annotated[
+        Path, typer.Option(help="Receives SITE.invitation.json for each site.")
+    ] = Path(),
     output_path: Annotated[
-        Path | None, typer.Option("--output", help="The file to write.", show_default="SITE.invitation.json")
+        Path | None, typer.Option("--output", help="The file to write, for a single site.")
     ] = None,
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
-    """Write a one-time invitation for a new site, or for one that needs a new key."""
-    from mtfed.protocol.site_api import Invitation
-    from mtfed.storage.files import write_atomically
+    """Write a one-time invitation for each new site, or for one that needs a new key."""
+    from mtfed.admin.invitations import assign_paths, read_site_ids, write_invitations
 
-    path = output_path or Path(f"{site_id}.invitation.json")
-    if path.exists():
-        try:
-            is_replaceable = msgspec.json.decode(path.read_bytes(), type=Invitation).site_id == site_id
-        except msgspec.DecodeError:
-            is_replaceable = False
-        if not is_replaceable:
-            raise ConfigurationError(f"{path} exists and is not an invitation for {site_id}; set --output")
-    invitation = run_with_client(admin_directory, lambda client: client.invite(site_id))
-    write_atomically(path, format_json(invitation))
-    print_line(f"Wrote {path}. It contains a secret, so send it to {site_id} over a confidential channel.")
+    paths = assign_paths(
+        [*(site_ids or ()), *(read_site_ids(sites_file) if sites_file else ())], output_directory
+    )
+    if not paths:
+        raise ConfigurationError("no site to invite; give SITE, or a --sites-file that lists some")
+    if output_path is not None:
+        if len(paths) > 1:
+            raise ConfigurationError(f"--output takes one site, not {len(paths)}; use --output-directory")
+        paths = dict.fromkeys(paths, output_directory / output_path)
+    with show_progress() as report_progress:
+        run_with_client(admin_directory, lambda client: write_invitations(client, paths, report_progress))
+    site_id, path = next(iter(paths.items()))
+    if len(paths) == 1:
+        print_line(
+            f"Wrote {path}. It contains a secret, so send it to {site_id} over a confidential channel."
+        )
+    else:
+        print_line(f"Wrote {len(paths)} invitations into {output_directory.absolute()}.")
+        print_line("Each contains a secret, so send it only to its site, over a confidential channel.")
     print_line("The site enrolls with:")
     print_line(f"  mtfed site enroll {shlex.quote(path.name)} --data-directory DIR --state-directory DIR")
+
+
+@app.command("dashboard")
+def prepare_dashboard_access(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+    """Show the dashboard's addresses, and write the certificate with which a browser trusts only them."""
+    from mtfed.admin.directory import AdminDirectory
+
+    admin = AdminDirectory(admin_directory)
+    admin.write_dashboard_certificate()
+    for address in admin.read_configuration().replicas:
+        print_line(f"{address.get_url(Service.API)}/dashboard/")
+    print_line(f"Import {admin.dashboard_certificate} into the browser as an authority.")
+    print_line(f"Sign in with the token in {admin.token}.")
 
 
 @app.command("revoke")

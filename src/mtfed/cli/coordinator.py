@@ -5,13 +5,14 @@ from typing import Annotated
 
 import typer
 
-from mtfed.cli import maintenance
+from mtfed.cli import maintenance, rotation
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.logs import configure_logging
 
 app = typer.Typer(help="Run and maintain the coordinator's replicas.", no_args_is_help=True)
 app.add_typer(maintenance.app)
+app.add_typer(rotation.app)
 
 
 @app.command("run")

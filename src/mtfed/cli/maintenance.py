@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shlex
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -11,6 +12,7 @@ from rich import filesize
 from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, ReplicasOption, run_with_client
 from mtfed.cli.admin import print_start_commands
 from mtfed.cli.output import JsonOption, OutputDirectoryOption, print_json, print_line, show_progress
+from mtfed.protocol.errors import UnavailableError
 
 if TYPE_CHECKING:
     from mtfed.admin.backup import OfflineArchive
@@ -59,6 +61,9 @@ def restore_backup(
     output_directory: OutputDirectoryOption,
     replica_texts: ReplicasOption = None,
     minimum_epoch: EpochOption = 1,
+    is_drill: Annotated[
+        bool, typer.Option("--drill", help="Only test the backup. It is implied while the cluster runs.")
+    ] = False,
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Write new replica directories from a backup, in a new epoch that each site must accept.
@@ -68,7 +73,11 @@ def restore_backup(
     from mtfed.admin.backup import open_backup
 
     archive = open_backup(backup_directory)
-    asyncio.run(_start_epoch(archive, admin_directory, output_directory, replica_texts, minimum_epoch))
+    asyncio.run(
+        _start_epoch(
+            archive, admin_directory, output_directory, replica_texts, minimum_epoch, is_drill=is_drill
+        )
+    )
 
 
 @app.command("recover")
@@ -131,10 +140,15 @@ async def _start_epoch(
     output_directory: Path,
     replica_texts: list[str] | None,
     minimum_epoch: int,
+    *,
+    is_drill: bool = False,
 ) -> None:
     from mtfed.admin.addresses import parse_addresses
+    from mtfed.admin.client import AdminClient
     from mtfed.admin.restore import restore_cluster
 
+    async with AdminClient(admin_directory, timeout_seconds=0) as client:
+        is_drill = is_drill or await client.is_cluster_ready()
     with show_progress() as report_progress:
         configuration = await restore_cluster(
             archive,
@@ -142,14 +156,24 @@ async def _start_epoch(
             output_directory,
             addresses=parse_addresses(replica_texts or []),
             minimum_epoch=minimum_epoch,
+            is_drill=is_drill,
             report_progress=report_progress,
         )
     version = archive.versions[-1].version
+    if is_drill:
+        print_line(f"Restored version {version} as a drill. {admin_directory} is unchanged.", style="bold")
+        print_line("For a real restore, stop every replica first, and omit --drill.\n")
+        print_start_commands(output_directory, configuration.replicas)
+        print_line(
+            f"\nCheck it with: mtfed audit --admin-directory {shlex.quote(str(output_directory / 'admin'))}"
+        )
+        print_line(f"Then delete {output_directory}, which has valid private keys.")
+        return
     print_line(f"Epoch {configuration.epoch} continues from version {version}.", style="bold")
     print_line("Stop every replica of the earlier epochs, and never start one again.\n")
     print_start_commands(output_directory, configuration.replicas)
-    print_line(f"\nRepeat each `admin invite` and `admin apply` that came after version {version}.")
-    print_line(f"The revocations that were made with {admin_directory} stay in force.")
+    print_line(f"\nRepeat each `admin apply`, and each unused invitation, that came after version {version}.")
+    print_line(f"The keys that were revoked or replaced with {admin_directory} stay invalid.")
     print_line(
         f"Each site's operator then runs: mtfed site accept-epoch {configuration.epoch} --state-directory DIR"
     )
@@ -172,10 +196,22 @@ def replace_lost_replica(
     address = AdminDirectory(admin_directory).read_configuration().get_replica(name)
     if address_text is not None:
         address = parse_address(address_text, name=name)
-    successor = replace_replica(admin_directory, output_directory, address=address)
+    epoch = asyncio.run(_find_running_epoch(admin_directory))
+    successor = replace_replica(admin_directory, output_directory, address=address, epoch=epoch)
     print_line(f"Wrote generation {successor.generation} of {name}.", style="bold")
     print_start_commands(output_directory, [successor])
     print_line("The other replicas and the sites learn of it by themselves. Watch `mtfed status`.")
+
+
+async def _find_running_epoch(admin_directory: Path) -> int | None:
+    """admin.toml has a higher epoch if the output of a restore was never started."""
+    from mtfed.admin.client import AdminClient
+
+    try:
+        async with AdminClient(admin_directory, timeout_seconds=0) as client:
+            return (await client.get_status()).epoch
+    except UnavailableError:
+        return None
 
 
 @app.command("rotate-certificates")

@@ -74,13 +74,13 @@ class AdminRoutes:
             ),
         ]
 
-    async def _invite(self, request: admin_api.InviteRequest) -> Empty:
+    async def _invite(self, request: admin_api.InviteRequest) -> admin_api.RegistryResponse:
         await registry.invite_site(self._view, request.site_id, request.token_hash)
-        return Empty()
+        return admin_api.RegistryResponse(last_round_number=self._view.round.round_number)
 
-    async def _revoke(self, request: admin_api.RevokeRequest) -> Empty:
+    async def _revoke(self, request: admin_api.RevokeRequest) -> admin_api.RegistryResponse:
         await registry.revoke_site(self._view, request.site_id)
-        return Empty()
+        return admin_api.RegistryResponse(last_round_number=self._view.round.round_number)
 
     async def _pause(self, request: admin_api.PauseRequest) -> Empty:
         await registry.set_paused(self._view, is_paused=request.is_paused)

@@ -10,6 +10,9 @@ class AlertKind(enum.StrEnum):
     AGGREGATE_MISMATCH = "aggregate_mismatch"
     LOST_BLOB = "lost_blob"
     CERTIFICATE = "certificate"
+    AUTHORITY = "authority"
+    DUPLICATE_REPLICA = "duplicate_replica"
+    METADATA_STORE = "metadata_store"
     DISK_SPACE = "disk_space"
 
 
@@ -34,3 +37,10 @@ class Alerts:
 
     def clear_alert(self, kind: AlertKind) -> None:
         self.messages.pop(kind, None)
+
+    def update_alert(self, kind: AlertKind, message: str | None) -> None:
+        """Set the alert, or clear it if `message` is None."""
+        if message is None:
+            self.clear_alert(kind)
+        else:
+            self.set_alert(kind, message)

@@ -24,9 +24,9 @@ def has_admin_token(request: web.Request, admin_token_hash: Digest) -> bool:
 
 
 def authorize_admin(node: Node, request: web.Request) -> None:
-    if not has_admin_token(request, node.configuration.admin_token_hash):
+    node.require_ready()  # Otherwise the replica may not know the current token.
+    if not has_admin_token(request, node.credentials.get_admin_token_hash()):
         raise RequestError(ErrorCode.UNAUTHORIZED, "the administration token is missing or wrong")
-    node.require_ready()
 
 
 def parse_caller(request: web.Request) -> Caller:

@@ -170,6 +170,8 @@ class RoundDriver:
         self, record: RoundRecord, conditions: dict[str, int], receipts: Sequence[Receipt]
     ) -> None:
         node = self._node
+        # A version that was signed before a rotation of the key must not commit after it.
+        conditions |= self._view.get_conditions(records.TRUST_KEY)
         sealed_at = self._view.round_changed_at
         result = RoundResult(
             round_number=record.round_number, plan_hash=record.plan_hash, update_count=len(receipts)
@@ -223,7 +225,7 @@ class RoundDriver:
             snapshot_size=measure_snapshot_size(aggregate.model),
             step_size=len(aggregate.step),
             federation_id=self._node.configuration.federation_id,
-            signing_key=self._node.signing_key,
+            signing_key=self._node.get_signing_key(),
         )
         return replace(result, version=version), {
             records.get_step_key(version): aggregate.step,

@@ -3,6 +3,7 @@
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
+from mtfed.coordinator.credentials import get_remaining_validity
 from mtfed.coordinator.node import Node
 
 
@@ -14,12 +15,14 @@ def create_health_routes(node: Node) -> list[web.RouteDef]:
         return web.Response(text="ready\n") if node.is_ready else web.Response(text="not ready\n", status=503)
 
     async def get_metrics(_: web.Request) -> web.Response:
+        credentials = node.credentials
         node.metrics.set_gauges(
             ready=node.is_ready,
             leader=node.is_ready and node.election.is_leader,
             alerts=len(node.alerts.messages) + len(node.alerts.task_messages),
             free_disk_bytes=node.free_disk_bytes,
-            certificate_days_remaining=node.certificate_days_remaining,
+            certificate_remaining_seconds=get_remaining_validity(credentials.certificate).total_seconds(),
+            authority_remaining_seconds=get_remaining_validity(credentials.ca_certificate).total_seconds(),
         )
         if node.is_member:
             record = node.view.round

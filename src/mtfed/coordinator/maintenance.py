@@ -4,27 +4,26 @@ import asyncio
 import contextlib
 import logging
 import ssl
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
-from cryptography import x509
+import tenacity
 
 from mtfed.codec.summation import BATCH_LENGTH
 from mtfed.coordinator import repair, retention
 from mtfed.coordinator.alerts import AlertKind
 from mtfed.coordinator.ingest import Ingest
 from mtfed.coordinator.node import Node
-from mtfed.protocol.errors import ConfigurationError, RoundRefusedError, UnavailableError
+from mtfed.protocol.errors import RoundRefusedError, StorageError, UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL
 from mtfed.protocol.rounds import Receipt
 from mtfed.storage import records
 from mtfed.storage.records import RoundRecord, RoundState
-from mtfed.storage.tls import load_certificates
+from mtfed.storage.supervisor import EtcdSupervisor
 
 SCRUB_SECONDS = 24 * 3600.0
 COMPACTION_SECONDS = 30.0
 HOST_CHECK_SECONDS = 2.0
-CERTIFICATE_WARNING_DAYS = 30
 LOW_DISK_BYTES = 1024**3
 _RETRY_SECONDS = 1.0
 
@@ -54,9 +53,9 @@ class Maintenance:
     async def _repeat_on_round_change(self, job: Callable[[], Awaitable[None]]) -> NoReturn:
         while True:
             record = self._view.round
-            if await _run_job(job):
-                while self._view.round is record:
-                    await self._view.round_changed.wait(SCRUB_SECONDS)
+            await _retry_job(job)
+            while self._view.round is record:
+                await self._view.round_changed.wait(SCRUB_SECONDS)
 
     async def _follow_model(self) -> None:
         record = self._view.round
@@ -93,7 +92,7 @@ class Maintenance:
         # Deleting comes first, because a full disk fails the repair.
         await retention.delete_expired_payloads(node)
         if self._thinned_index != record.latest.version // SNAPSHOT_INTERVAL:
-            await retention.thin_snapshots(node)
+            await retention.delete_expired_snapshots(node)
             self._thinned_index = record.latest.version // SNAPSHOT_INTERVAL
         async for page in node.history.iterate_result_pages(self._next_repaired_round):
             for result in page:
@@ -107,6 +106,7 @@ class Maintenance:
     async def _scrub_blobs(self) -> None:
         await retention.delete_unreferenced_blobs(self._node)
         await repair.repair_history(self._node, first_verified_round=0)
+        await retention.repair_checkpoints(self._node)
 
     async def _compact_metadata(self) -> None:
         # The history of one interval stays, so that a watch that lags a little need not reload.
@@ -118,51 +118,40 @@ class Maintenance:
         await self._node.peers.update_addresses(self._view.replicas.values())
 
 
-async def monitor_host(node: Node, contexts: Sequence[ssl.SSLContext]) -> NoReturn:
-    """Load a rotated certificate into `contexts`, and alert on its expiry and on low disk space."""
-
-    async def check_host() -> None:
-        _check_certificate(node, contexts)
-        if node.free_disk_bytes < LOW_DISK_BYTES:
-            node.alerts.set_alert(AlertKind.DISK_SPACE, f"{node.paths.data_directory} has under 1 GiB free")
-        else:
-            node.alerts.clear_alert(AlertKind.DISK_SPACE)
-
-    await _repeat_job(check_host, HOST_CHECK_SECONDS)
-
-
-def _check_certificate(node: Node, contexts: Sequence[ssl.SSLContext]) -> None:
-    try:
-        certificate = x509.load_pem_x509_certificate(node.paths.certificate.read_bytes())
-        if certificate != node.certificate:
-            # A failed load can leave a context without a key, so a scratch context goes first.
-            for context in (ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), *contexts):
-                load_certificates(context, node.paths)
-            node.certificate = certificate
-            _logger.info("loaded a new certificate", extra={"expires_at": certificate.not_valid_after_utc})
-    except (OSError, ValueError, ConfigurationError) as error:
-        node.alerts.set_alert(AlertKind.CERTIFICATE, f"cannot load {node.paths.certificate}: {error}")
-        return
-    if node.certificate_days_remaining < CERTIFICATE_WARNING_DAYS:
-        node.alerts.set_alert(
-            AlertKind.CERTIFICATE, f"the certificate expires on {certificate.not_valid_after_utc:%Y-%m-%d}"
+async def monitor_host(node: Node, client_context: ssl.SSLContext) -> None:
+    """Follow the certificate files and the free disk space. Return when the replica must restart."""
+    while not node.credentials.reload_certificate(client_context, node.alerts):
+        message = f"{node.paths.data_directory} has under 1 GiB free"
+        node.alerts.update_alert(
+            AlertKind.DISK_SPACE, message if node.free_disk_bytes < LOW_DISK_BYTES else None
         )
-    else:
-        node.alerts.clear_alert(AlertKind.CERTIFICATE)
+        with contextlib.suppress(StorageError):
+            node.credentials.save_trust_chain()
+        await asyncio.sleep(HOST_CHECK_SECONDS)
 
 
-async def _run_job(job: Callable[[], Awaitable[None]]) -> bool:
-    """Return whether `job` succeeded. After a transient failure, return only when a retry is due."""
-    try:
-        await job()
-    except UnavailableError as error:
-        _logger.warning("%s failed: %s", job.__name__.strip("_"), error)
-        await asyncio.sleep(_RETRY_SECONDS)
-        return False
-    return True
+async def monitor_supervisor(node: Node, supervisor: EtcdSupervisor) -> NoReturn:
+    while True:
+        node.alerts.update_alert(AlertKind.METADATA_STORE, supervisor.start_failure)
+        node.alerts.update_alert(AlertKind.DUPLICATE_REPLICA, supervisor.describe_duplicate())
+        await asyncio.sleep(HOST_CHECK_SECONDS)
+
+
+def _log_failure(state: tenacity.RetryCallState) -> None:
+    assert state.outcome is not None
+    _logger.warning("%s failed: %s", state.args[0].__name__.strip("_"), state.outcome.exception())
+
+
+@tenacity.retry(
+    retry=tenacity.retry_if_exception_type(UnavailableError),
+    wait=tenacity.wait_fixed(_RETRY_SECONDS),
+    before_sleep=_log_failure,
+)
+async def _retry_job(job: Callable[[], Awaitable[None]]) -> None:
+    await job()
 
 
 async def _repeat_job(job: Callable[[], Awaitable[None]], interval_seconds: float) -> NoReturn:
     while True:
-        if await _run_job(job):
-            await asyncio.sleep(interval_seconds)
+        await _retry_job(job)
+        await asyncio.sleep(interval_seconds)

@@ -1,14 +1,14 @@
 """The components of one replica, which its request handlers and background tasks share."""
 
 import shutil
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
 import aiohttp
-from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from mtfed.coordinator.aggregator import Aggregator
 from mtfed.coordinator.alerts import Alerts
+from mtfed.coordinator.credentials import Credentials, get_remaining_validity
 from mtfed.coordinator.election import Election
 from mtfed.coordinator.history import History
 from mtfed.coordinator.listings import Listings
@@ -20,15 +20,8 @@ from mtfed.coordinator.view import ClusterView
 from mtfed.protocol.admin_api import ReplicaStatus
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths
 from mtfed.protocol.concurrency import count_usable_cpus
-from mtfed.protocol.errors import ConfigurationError, UnavailableError
+from mtfed.protocol.errors import UnavailableError
 from mtfed.storage.blobs import BlobStore
-
-
-def _read_signing_key(paths: ReplicaPaths) -> Ed25519PrivateKey:
-    try:
-        return Ed25519PrivateKey.from_private_bytes(paths.signing_key.read_bytes())
-    except ValueError as error:
-        raise ConfigurationError(f"{paths.signing_key} is corrupt: {error}") from error
 
 
 class Node:
@@ -40,13 +33,12 @@ class Node:
         self.configuration = configuration
         self.thread_count = configuration.thread_count or count_usable_cpus()
         self.minimum_extension_seconds = 10 * timeout_seconds
-        self.signing_key = _read_signing_key(paths)
-        self.certificate = x509.load_pem_x509_certificate(paths.certificate.read_bytes())
         self.is_member = False
         """Whether the replica has caught up and `view` follows its local metadata store."""
         self.alerts = Alerts()
         self.metrics = Metrics()
         self.view = ClusterView(timeout_seconds=2 * timeout_seconds)
+        self.credentials = Credentials(paths, configuration, self.view)
         self.election = Election(self.view, name=configuration.name, timeout_seconds=timeout_seconds)
         self.peers = Peers(paths, configuration, session)
         self.site_monitor = SiteMonitor(self.view, self.peers, paths.data_directory)
@@ -63,12 +55,11 @@ class Node:
         return self.is_member and self.view.is_connected
 
     @property
-    def certificate_days_remaining(self) -> float:
-        return (self.certificate.not_valid_after_utc - datetime.now(UTC)) / timedelta(days=1)
-
-    @property
     def free_disk_bytes(self) -> int:
         return shutil.disk_usage(self.paths.data_directory).free
+
+    def get_signing_key(self) -> Ed25519PrivateKey:
+        return self.credentials.get_signing_key(self.history.definition)
 
     def require_ready(self) -> None:
         if not self.is_ready:
@@ -84,6 +75,7 @@ class Node:
             is_leader=self.is_ready and self.election.is_leader,
             version=self.view.round.latest.version if self.is_member else None,
             free_disk_bytes=self.free_disk_bytes,
-            certificate_days_remaining=self.certificate_days_remaining,
+            certificate_days_remaining=get_remaining_validity(self.credentials.certificate)
+            / timedelta(days=1),
             alerts=tuple(self.alerts.messages.values()),
         )

@@ -6,9 +6,11 @@ from msgspec.structs import replace
 
 from mtfed.coordinator.view import ClusterView
 from mtfed.protocol.base import Digest, Struct, encode, hash_bytes
+from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.settings import Settings
-from mtfed.protocol.site_api import EnrollRequest
+from mtfed.protocol.signing import create_enrollment_statement, verify_signature
+from mtfed.protocol.site_api import EnrollRequest, ReinstateRequest
 from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, SettingsRecord, SiteRecord
 
 MAXIMUM_SITE_COUNT = 4096
@@ -36,6 +38,35 @@ async def enroll_site(view: ClusterView, site_id: str, request: EnrollRequest) -
             return site
         raise RequestError(
             ErrorCode.UNAUTHORIZED, f"the invitation of site {site_id} was used, replaced or revoked"
+        )
+
+    await _update_site(view, site_id, register_key)
+
+
+async def reinstate_site(
+    view: ClusterView, definition: Definition, site_id: str, request: ReinstateRequest
+) -> None:
+    """Register the key that the site's newest invitation had registered before a restore."""
+
+    def register_key(site: SiteRecord) -> SiteRecord:
+        if site.is_revoked or site.public_key not in (None, request.public_key):
+            raise RequestError(ErrorCode.UNAUTHORIZED, f"the key of site {site_id} was replaced or revoked")
+        if site.public_key is not None:
+            return site
+        token_hash = site.unused_token_hash or site.used_token_hash
+        verify_signature(
+            (view.trust.latest or definition).public_key,
+            signature=request.enrollment_proof,
+            statement=create_enrollment_statement(
+                definition.federation_id,
+                site_id=site_id,
+                public_key=request.public_key,
+                token_hash=token_hash,
+            ),
+            subject=f"the enrollment of site {site_id}, which therefore needs a new invitation,",
+        )
+        return replace(
+            site, public_key=request.public_key, unused_token_hash=None, used_token_hash=token_hash
         )
 
     await _update_site(view, site_id, register_key)

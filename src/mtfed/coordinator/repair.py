@@ -52,12 +52,7 @@ async def catch_up(node: Node, store: MetadataStore) -> None:
         await node.replicator.repair([records.get_plan_key(record), *update_keys])
     await repair_history(node, first_verified_round=record.round_number - _VERIFIED_ROUND_COUNT)
     await node.history.load_definition()
-    # A committed version cannot be signed again, and every site would reject it.
-    if node.signing_key.public_key().public_bytes_raw() != node.history.definition.public_key:
-        raise ConfigurationError(
-            f"{node.paths.signing_key} is not this federation's signing key; "
-            "copy signing.key from the administration directory"
-        )
+    node.get_signing_key()  # A replica with the wrong key stops now, and not at its first commit.
     node.replicator.incarnation = incarnation
     _logger.info("caught up", extra={"incarnation": incarnation, "version": record.latest.version})
 

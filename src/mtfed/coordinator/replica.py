@@ -27,13 +27,15 @@ from mtfed.coordinator.dashboard.routes import create_dashboard_routes
 from mtfed.coordinator.driver import RoundDriver
 from mtfed.coordinator.health_routes import create_health_routes
 from mtfed.coordinator.ingest import Ingest
-from mtfed.coordinator.maintenance import Maintenance, monitor_host
+from mtfed.coordinator.maintenance import Maintenance, monitor_host, monitor_supervisor
 from mtfed.coordinator.node import Node
 from mtfed.coordinator.peer_routes import create_peer_routes
 from mtfed.coordinator.repair import catch_up
 from mtfed.coordinator.site_routes import SiteRoutes
+from mtfed.coordinator.trust_routes import create_trust_routes
 from mtfed.protocol.allocator import reuse_large_buffers
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths, Service
+from mtfed.protocol.concurrency import count_usable_cpus
 from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.storage import sqlite, tls
@@ -77,36 +79,45 @@ async def run_replica(directory: Path) -> None:
     """Run the replica in `directory` until it is cancelled."""
     paths = ReplicaPaths(directory.absolute())
     configuration = read_toml(paths.configuration, ReplicaConfiguration)
+    executor = ThreadPoolExecutor((configuration.thread_count or count_usable_cpus()) + _IO_THREAD_COUNT)
+    asyncio.get_running_loop().set_default_executor(executor)
+    with lock_directory(paths.root):
+        try:
+            while True:
+                await _run_until_authority_changes(paths, configuration)
+                _logger.info("restarting, because %s has changed", paths.ca_certificate)
+        except* (MtfedError, OSError) as errors:
+            error: BaseException = errors
+            while isinstance(error, BaseExceptionGroup):
+                error = error.exceptions[0]
+            raise error from None
+
+
+async def _run_until_authority_changes(paths: ReplicaPaths, configuration: ReplicaConfiguration) -> None:
     client_context = tls.create_client_context(paths)
     connector = aiohttp.TCPConnector(ssl=client_context, limit=0)
-    async with aiohttp.ClientSession(connector=connector) as session:
-        with lock_directory(paths.root):
-            node = Node(paths, configuration, session)
-            executor = ThreadPoolExecutor(node.thread_count + _IO_THREAD_COUNT)
-            asyncio.get_running_loop().set_default_executor(executor)
-            try:
-                await _run_node(node, session, client_context)
-            except* (MtfedError, OSError) as errors:
-                error: BaseException = errors
-                while isinstance(error, BaseExceptionGroup):
-                    error = error.exceptions[0]
-                raise error from None
+    async with aiohttp.ClientSession(connector=connector) as session, asyncio.TaskGroup() as tasks:
+        node = Node(paths, configuration, session)
+        node_task = tasks.create_task(_run_node(node, session))
+        await monitor_host(node, client_context)
+        node_task.cancel()
 
 
-async def _run_node(node: Node, session: aiohttp.ClientSession, client_context: ssl.SSLContext) -> None:
-    api_context = tls.create_server_context(node.paths, requires_client_certificate=False)
-    peer_context = tls.create_server_context(node.paths, requires_client_certificate=True)
+async def _run_node(node: Node, session: aiohttp.ClientSession) -> None:
     ingest = Ingest(node)
     api_routes = [
         *SiteRoutes(node, ingest).create_routes(),
         *AdminRoutes(node).create_routes(),
+        *create_trust_routes(node),
         *create_health_routes(node),
         *create_dashboard_routes(
-            AdminReads(node), get_admin_token_hash=lambda: node.configuration.admin_token_hash
+            AdminReads(node), get_admin_token_hash=node.credentials.get_admin_token_hash
         ),
     ]
-    async with _listen(node, Service.API, api_routes, api_context), asyncio.TaskGroup() as tasks:
-        tasks.create_task(monitor_host(node, [api_context, peer_context, client_context]))
+    async with (
+        _listen(node, Service.API, api_routes, node.credentials.api_context),
+        asyncio.TaskGroup() as tasks,
+    ):
         if node.configuration.metadata_store == "sqlite":
             async with sqlite.SqliteStore(node.paths.metadata_directory / sqlite.FILE_NAME) as sqlite_store:
                 await catch_up(node, sqlite_store)
@@ -118,7 +129,10 @@ async def _run_node(node: Node, session: aiohttp.ClientSession, client_context: 
             get_addresses=node.peers.get_addresses,
             session=session,
         )
-        async with _listen(node, Service.PEER, [*create_peer_routes(node), *supervisor.routes], peer_context):
+        tasks.create_task(monitor_supervisor(node, supervisor))
+        async with _listen(
+            node, Service.PEER, [*create_peer_routes(node), *supervisor.routes], node.credentials.peer_context
+        ):
             while True:
                 async with supervisor.run(functools.partial(catch_up, node)) as store:
                     await _serve_as_member(

@@ -1,22 +1,24 @@
-"""Which blobs a replica deletes. Only rounds that the view shows finished are touched."""
+"""Which blobs a replica keeps. Only rounds that the view shows finished are touched."""
 
 import asyncio
 from collections.abc import Callable, Iterable
 
+from mtfed.codec import iterate_snapshot_parts
 from mtfed.coordinator.node import Node
 from mtfed.protocol.cluster import BlobKey, BlobKind
-from mtfed.protocol.manifest import SNAPSHOT_INTERVAL
+from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL
 from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
 
 
 def list_retained_snapshots(latest_version: int) -> list[int]:
-    """Return the versions that keep their snapshot: the two newest, then one per doubling of the age.
+    """Return the versions that keep their snapshot.
 
+    They are the two newest, one per doubling of the age, and the checkpoints.
     A snapshot that is not retained at `latest_version` is not retained at any later one.
     """
     newest_index = latest_version // SNAPSHOT_INTERVAL
-    indexes = {0, newest_index}
+    indexes = {newest_index, *range(0, newest_index, CHECKPOINT_INTERVAL // SNAPSHOT_INTERVAL)}
     for exponent in range(newest_index.bit_length()):
         spacing = 1 << exponent
         indexes.add((newest_index - spacing) // spacing * spacing)
@@ -37,7 +39,7 @@ async def delete_expired_payloads(node: Node) -> None:
     )
 
 
-async def thin_snapshots(node: Node) -> None:
+async def delete_expired_snapshots(node: Node) -> None:
     latest = node.view.round.latest
     retained_rounds = {
         (await node.history.get_version(version)).round_number
@@ -54,6 +56,16 @@ async def thin_snapshots(node: Node) -> None:
         return key.round_number <= latest.round_number and key.round_number not in retained_rounds
 
     await asyncio.to_thread(_delete_blobs, node.blobs, (BlobKind.SNAPSHOT,), is_expired)
+
+
+async def repair_checkpoints(node: Node) -> None:
+    """Fetch each missing checkpoint, or rebuild it from the previous one if no replica has it."""
+    rebuilder = node.aggregator.create_rebuilder(thread_count=1)
+    for version in range(CHECKPOINT_INTERVAL, node.view.round.latest.version, CHECKPOINT_INTERVAL):
+        key = records.get_snapshot_key(await node.history.get_version(version))
+        if await node.replicator.repair([key]):
+            model = await rebuilder.rebuild_model(version)
+            await asyncio.to_thread(node.blobs.put, key, iterate_snapshot_parts(model))
 
 
 async def delete_unreferenced_blobs(node: Node) -> None:

@@ -22,6 +22,7 @@ from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.evolution import BASELINE_CAPABILITIES, list_missing_capabilities
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
 from mtfed.protocol.rounds import Assignment
+from mtfed.protocol.signing import create_enrollment_statement
 from mtfed.protocol.site_api import Caller, DeclineReason, Phase
 from mtfed.storage import records
 from mtfed.storage.records import RoundState
@@ -62,6 +63,7 @@ class SiteRoutes:
         )
         return [
             web.post(site_api.ENROLL.path, self._enroll),
+            web.post(site_api.REINSTATE.path, self._reinstate),
             web.get(download_path, self._download, allow_head=False),
             self._create_route(site_api.GET_FEDERATION, self._get_federation),
             self._create_route(site_api.REGISTER_TASKS, self._register_tasks),
@@ -152,6 +154,27 @@ class SiteRoutes:
         await registry.enroll_site(self._view, caller.site_id, enrollment)
         return serving.create_response(await self._get_federation(site, Empty()))
 
+    async def _reinstate(self, request: web.Request) -> web.Response:
+        caller, body = await self._read_request(request)
+        enrollment = decode(body, site_api.ReinstateRequest)
+        self._authenticator.verify_request(request, body, enrollment.public_key)
+        await registry.reinstate_site(self._view, self._node.history.definition, caller.site_id, enrollment)
+        site = _Site(caller, enrollment.public_key, request.protocol)
+        return serving.create_response(await self._get_federation(site, Empty()))
+
+    def _sign_enrollment(self, site: _Site) -> bytes:
+        record = self._view.sites[site.site_id]
+        if record.public_key != site.public_key:
+            raise RequestError(ErrorCode.UNAUTHORIZED, f"the key of site {site.site_id} has been replaced")
+        return self._node.get_signing_key().sign(
+            create_enrollment_statement(
+                self._node.configuration.federation_id,
+                site_id=site.site_id,
+                public_key=site.public_key,
+                token_hash=record.used_token_hash,
+            )
+        )
+
     async def _get_federation(self, site: _Site, _: Empty) -> site_api.FederationResponse:
         await self._synchronize(site)
         return site_api.FederationResponse(
@@ -161,6 +184,8 @@ class SiteRoutes:
             label_counts=self._view.sites[site.site_id].label_counts,
             urls=self._get_urls(),
             unix_time=time.time(),
+            trust_chain=self._view.trust,
+            enrollment_proof=self._sign_enrollment(site),
         )
 
     async def _register_tasks(self, site: _Site, request: site_api.RegisterTasksRequest) -> Empty:
@@ -209,6 +234,7 @@ class SiteRoutes:
                     label_counts=view.sites[site.site_id].label_counts,
                     urls=self._get_urls(),
                     tags=view.tags.versions,
+                    trust_generation=view.trust.generation,
                     expected_idle_seconds=self._get_expected_idle_seconds(),
                 )
             await view.round_changed.wait(min(remaining_seconds, _READINESS_CHECK_SECONDS))

@@ -14,6 +14,7 @@ from mtfed.protocol.concurrency import create_shared_task
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.listings import Tags
 from mtfed.protocol.rounds import Receipt
+from mtfed.protocol.trust import TrustChain
 from mtfed.storage import records
 from mtfed.storage.metadata import ABSENT, MetadataStore
 from mtfed.storage.records import (
@@ -66,6 +67,7 @@ class ClusterView:
         self.receipts: dict[str, Receipt] = {}
         self.replicas: dict[str, ReplicaAddress] = {}
         self.tags = Tags()
+        self.trust = TrustChain()
         self.round_changed = Signal()
         """Notified when the round, the settings or the tags change."""
         self.round_changed_at = 0.0
@@ -188,6 +190,8 @@ class ClusterView:
             case records.TAGS_KEY:
                 self.tags = decode(value, Tags)
                 self.round_changed.notify()
+            case records.TRUST_KEY:
+                self.trust = decode(value, TrustChain)
             case records.ROUND_KEY:
                 self.round = decode(value, RoundRecord)
                 self.round_changed_at = time.monotonic()

@@ -34,6 +34,11 @@ class RevokeRequest(Struct, frozen=True, kw_only=True):
     site_id: Name
 
 
+class RegistryResponse(Struct, frozen=True, kw_only=True):
+    last_round_number: Count
+    """Just after the change. A restore compares it with the backup's."""
+
+
 class PauseRequest(Struct, frozen=True, kw_only=True):
     """While paused, no round opens. An open round finishes."""
 
@@ -130,8 +135,8 @@ def format_names(names: Sequence[str], *, maximum_count: int = 8) -> str:
     return ", ".join(names[:maximum_count]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
 
 
-INVITE = Endpoint("/v1/admin/invite", InviteRequest, Empty)
-REVOKE = Endpoint("/v1/admin/revoke", RevokeRequest, Empty)
+INVITE = Endpoint("/v1/admin/invite", InviteRequest, RegistryResponse)
+REVOKE = Endpoint("/v1/admin/revoke", RevokeRequest, RegistryResponse)
 PAUSE = Endpoint("/v1/admin/pause", PauseRequest, Empty)
 APPLY = Endpoint("/v1/admin/apply", ApplyRequest, Empty)
 GET_STATUS = Endpoint("/v1/admin/status", Empty, ClusterStatus)

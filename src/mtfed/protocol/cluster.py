@@ -90,6 +90,15 @@ class ReplicaPaths:
         return self.root / "tls" / "signing.key"
 
     @property
+    def next_signing_key(self) -> Path:
+        """The key that replaces `signing_key` once its rotation is published."""
+        return self.root / "tls" / "signing.key.new"
+
+    @property
+    def trust_chain(self) -> Path:
+        return self.root / "tls" / "trust.msgpack"
+
+    @property
     def data_directory(self) -> Path:
         return self.root / "data"
 

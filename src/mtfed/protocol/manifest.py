@@ -11,6 +11,8 @@ from mtfed.protocol.validation import MetricSummary, ValidationSummary
 
 SNAPSHOT_INTERVAL = 16
 """Replicas write a snapshot of every version that is a multiple of this."""
+CHECKPOINT_INTERVAL = 256
+"""The snapshots of the multiples of this are never deleted, which bounds the steps of a rebuild."""
 
 
 class IncludedUpdate(Struct, frozen=True, kw_only=True):

@@ -8,6 +8,7 @@ from mtfed.protocol.base import Buffer, Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.manifest import VersionRecord
+from mtfed.protocol.trust import TrustRecord
 
 SIGNED_VERSION_FIELDS = (
     "epoch",
@@ -31,6 +32,12 @@ def create_update_statement(federation_id: str, *, site_id: str, round_number: i
     return encode(("mtfed update 1", federation_id, site_id, round_number, digest))
 
 
+def create_enrollment_statement(
+    federation_id: str, *, site_id: str, public_key: bytes, token_hash: Digest | None
+) -> bytes:
+    return encode(("mtfed enrollment 1", federation_id, site_id, public_key, token_hash))
+
+
 def _create_version_statement(federation_id: str, record: VersionRecord) -> bytes:
     values = {name: getattr(record, name) for name in SIGNED_VERSION_FIELDS}
     fields = {name: value for name, value in values.items() if value is not msgspec.UNSET}
@@ -50,9 +57,15 @@ def sign_version(federation_id: str, record: VersionRecord, private_key: Ed25519
     return msgspec.structs.replace(record, signature=signature)
 
 
-def verify_version(definition: Definition, record: VersionRecord) -> None:
+def verify_version(definition: Definition, record: VersionRecord, trust: TrustRecord | None) -> None:
+    """Verify `record` with the key of its time. `trust` is the newest known rotation, if there is one."""
+    retired_keys = (
+        key.public_key
+        for key in (trust.retired_keys if trust else ())
+        if record.epoch <= key.last_epoch and record.version <= key.last_version
+    )
     verify_signature(
-        definition.public_key,
+        next(retired_keys, (trust or definition).public_key),
         signature=record.signature,
         statement=_create_version_statement(definition.federation_id, record),
         subject=f"version {record.version}",

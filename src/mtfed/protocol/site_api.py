@@ -17,6 +17,7 @@ from mtfed.protocol.evolution import CapabilityBits
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.rounds import Assignment, Receipt
+from mtfed.protocol.trust import TrustChain
 
 CALLER_HEADER = "Mtfed-Caller"
 SIGNATURE_HEADER = "Mtfed-Signature"
@@ -89,6 +90,13 @@ class EnrollRequest(Struct, frozen=True, kw_only=True):
     public_key: PublicKey
 
 
+class ReinstateRequest(Struct, frozen=True, kw_only=True):
+    """Registers a key again that a restore has lost. It is signed with that key."""
+
+    public_key: PublicKey
+    enrollment_proof: Signature
+
+
 class FederationResponse(Struct, frozen=True, kw_only=True):
     epoch: PositiveCount
     definition: Definition
@@ -97,6 +105,9 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     """As registered for the caller."""
     urls: tuple[str, ...]
     unix_time: float
+    trust_chain: TrustChain
+    enrollment_proof: Signature
+    """The coordinator's signature of the caller's key and of the invitation that registered it."""
 
 
 class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
@@ -133,6 +144,7 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     """The time until the next round opens: 0 during a round, and None if no round is scheduled."""
     tags: dict[Name, Count] = {}
     """The version of each tag."""
+    trust_generation: Count = 0
 
 
 class VersionsRequest(Struct, frozen=True, kw_only=True):
@@ -232,6 +244,7 @@ class ProbeResponse(Struct, frozen=True, kw_only=True):
 
 
 ENROLL = Endpoint("/v1/site/enroll", EnrollRequest, FederationResponse)
+REINSTATE = Endpoint("/v1/site/reinstate", ReinstateRequest, FederationResponse)
 GET_FEDERATION = Endpoint("/v1/site/federation", Empty, FederationResponse)
 REGISTER_TASKS = Endpoint("/v1/site/tasks", RegisterTasksRequest, Empty)
 POLL = Endpoint("/v1/site/poll", PollRequest, PollResponse)

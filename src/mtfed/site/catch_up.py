@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Protocol
 
-from mtfed.codec import Model, apply_verified_step, create_initial_model, hash_model, parse_model
+from mtfed.codec import Model, parse_model
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError, VerificationError
 from mtfed.protocol.failpoints import Step, reach_step
@@ -17,6 +17,7 @@ from mtfed.site.compute import run_computation
 from mtfed.site.records import Source
 from mtfed.site.versions import DivergedHistoryError, HeldModel
 from mtfed.storage.files import translate_write_errors
+from mtfed.storage.rebuilding import derive_initial_model, derive_next_model
 
 _logger = logging.getLogger(__name__)
 
@@ -142,12 +143,7 @@ class CatchUp:
         return (listed or await self._client.list_versions(self._definition, version, 1))[0]
 
     async def _install_seed(self, record: VersionRecord) -> None:
-        model = await run_computation(
-            lambda: create_initial_model(self._definition.layout, self._definition.seed)
-        )
-        model_hash = await run_computation(lambda: hash_model(model))
-        if model_hash != record.model_hash:
-            raise VerificationError(f"version 0 has hash {model_hash} here, expected {record.model_hash}")
+        model = await run_computation(lambda: derive_initial_model(self._definition, record))
         await self._store.install(record, model, "seed")
 
     async def _install_snapshot(self, record: VersionRecord) -> None:
@@ -178,17 +174,12 @@ class CatchUp:
         )
         reach_step(Step.SITE_STEP_DOWNLOADED, record.round_number)
 
-        def apply_step() -> Model:
-            return apply_verified_step(
-                self._definition.layout,
-                held.model,
-                path.read_bytes(),
-                record,
-                thread_count=self._thread_count,
-            )
-
         try:
-            model = await run_computation(apply_step)
+            model = await run_computation(
+                lambda: derive_next_model(
+                    self._definition, held.model, record, path.read_bytes(), self._thread_count
+                )
+            )
         except VerificationError:
             await self._verify_lineage(record)
             _logger.warning("the local copy of version %d is corrupt and will be fetched again", held.version)

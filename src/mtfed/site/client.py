@@ -19,7 +19,7 @@ from typing import NoReturn
 from mtfed.protocol import site_api
 from mtfed.protocol.base import Digest, T, encode, hash_bytes
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.endpoint import Endpoint, RequestT, ResponseT
+from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import (
     ConfigurationError,
     ErrorCode,
@@ -31,10 +31,11 @@ from mtfed.protocol.errors import (
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import Artifact, PollRequest, PollResponse, ProbeRequest, VersionsRequest
+from mtfed.protocol.trust import follow_chain
 from mtfed.site.egress import Egress
 from mtfed.site.egress_log import EgressLog
 from mtfed.site.link import LinkEstimator
-from mtfed.site.state import AnnouncedUrls, Identity, SiteState, read_recomputable_file
+from mtfed.site.state import AnnouncedUrls, Identity, SiteState, SiteTrust, read_recomputable_file
 
 BASE_TIMEOUT_SECONDS = 4.0
 _MAXIMUM_TIMEOUT_SECONDS = 30.0
@@ -69,6 +70,7 @@ class SiteClient:
         self._segment_size = self.maximum_segment_size
         """Bounds each download request once a response was slow to begin: some proxies buffer it whole."""
         self.on_transfer_progress: Callable[[], None] = lambda: None
+        self.on_trust_verified: Callable[[SiteTrust], None] = lambda _: None
         self._read_identity = read_identity
         self._retries_forever = retries_forever
         self._expected_round_time = time.monotonic()
@@ -92,11 +94,24 @@ class SiteClient:
     async def call(
         self, endpoint: Endpoint[RequestT, ResponseT], request: RequestT, *, wait_seconds: float = 0.0
     ) -> ResponseT:
-        return await self.retry(
+        """Send `request`, and follow any rotation of the credentials that the response announces."""
+        response = await self.retry(
             lambda url: self.egress.call(
                 url, endpoint, request, timeout_seconds=self.timeout_seconds + wait_seconds
             )
         )
+        egress = self.egress
+        if isinstance(response, site_api.FederationResponse):
+            await egress.set_trust(
+                follow_chain(
+                    response.trust_chain, trusted=egress.trust, ca_certificate=egress.identity.ca_certificate
+                )
+            )
+            self.on_trust_verified(SiteTrust(record=egress.trust, enrollment_proof=response.enrollment_proof))
+        generation = egress.trust.generation if egress.trust else 0
+        if isinstance(response, PollResponse) and response.trust_generation > generation:
+            await self.call(site_api.GET_FEDERATION, Empty())
+        return response
 
     async def poll(self, *, handled_round: int) -> PollResponse:
         """Wait for a version or an assignment.
@@ -118,7 +133,7 @@ class SiteClient:
     async def get_latest(self, definition: Definition) -> VersionRecord:
         """Return the verified record of the latest version, without asking for an assignment."""
         latest = (await self.call(site_api.POLL, site_api.PASSIVE_POLL)).latest
-        verify_version(definition, latest)
+        verify_version(definition, latest, self.egress.trust)
         return latest
 
     async def list_versions(
@@ -130,7 +145,7 @@ class SiteClient:
         if [record.version for record in records] != list(range(first_version, first_version + count)):
             raise VerificationError(f"a replica did not list the {count} versions from {first_version}")
         for record in records:
-            verify_version(definition, record)
+            verify_version(definition, record, self.egress.trust)
         return records
 
     async def download(
@@ -265,6 +280,8 @@ async def connect_site(
     log_size = network.egress_log_megabytes * 1024**2
     log = EgressLog(state.directory, site_id=identity.site_id, maximum_size=log_size)
     async with Egress(identity, network, log=log) as egress:
+        if read_identity:
+            await egress.set_trust(state.read_trust().record)
         client = SiteClient(egress, read_identity=read_identity, retries_forever=retries_forever)
         if read_identity and (announced := read_recomputable_file(state.urls_path, AnnouncedUrls)):
             client.set_urls((*announced.urls, *identity.urls))

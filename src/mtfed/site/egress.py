@@ -26,6 +26,7 @@ from mtfed.protocol.evolution import SUPPORTED_CAPABILITIES
 from mtfed.protocol.proxy import Proxy, select_proxy
 from mtfed.protocol.signing import create_request_statement, create_update_statement
 from mtfed.protocol.site_api import Artifact, Caller, DeclineReason, KnownVersion
+from mtfed.protocol.trust import TrustRecord
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.egress_log import EgressLog, summarize_message
 from mtfed.site.records import RequestRecord, ResponseRecord
@@ -33,6 +34,7 @@ from mtfed.site.state import Identity
 
 SITE_ENDPOINTS: tuple[Endpoint[Any, Any], ...] = (
     site_api.ENROLL,
+    site_api.REINSTATE,
     site_api.GET_FEDERATION,
     site_api.REGISTER_TASKS,
     site_api.POLL,
@@ -60,14 +62,28 @@ class Egress:
         self.known_version: KnownVersion | None = None
         self.instance_id = 0
         self.failure_reason: DeclineReason | None = None
-        self._context = _create_tls_context(identity, network)
+        self._context = _create_tls_context(identity.ca_certificate, network)
+        self.trust: TrustRecord | None = None
         self._sessions: dict[str, aiohttp.ClientSession] = {}
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        for session in self._sessions.values():
+        await self._close_sessions()
+
+    async def set_trust(self, trust: TrustRecord | None) -> None:
+        """Adopt a verified rotation. A connection that a former authority vouched for is closed."""
+        ca_certificate = (trust or self.identity).ca_certificate
+        has_changed = ca_certificate != (self.trust or self.identity).ca_certificate
+        self.trust = trust
+        if has_changed:
+            self._context = _create_tls_context(ca_certificate, self.network)
+            await self._close_sessions()
+
+    async def _close_sessions(self) -> None:
+        sessions, self._sessions = self._sessions, {}
+        for session in sessions.values():
             await session.close()
 
     def sign_update(self, round_number: int, digest: Digest) -> bytes:
@@ -236,12 +252,12 @@ class Egress:
             self.log.append(ResponseRecord, request_id=request_id, **result)
 
 
-def _create_tls_context(identity: Identity, network: NetworkSettings) -> ssl.SSLContext:
+def _create_tls_context(ca_certificate: str, network: NetworkSettings) -> ssl.SSLContext:
     """Trust the federation's authority and the configured one, but not the system's."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # A proxy's authority is often an intermediate.
     try:
-        context.load_verify_locations(cadata=identity.ca_certificate)
+        context.load_verify_locations(cadata=ca_certificate)
     except (OSError, ValueError, TypeError) as error:
         raise ConfigurationError(
             f"the invitation's ca_certificate is not a PEM certificate: {error}"

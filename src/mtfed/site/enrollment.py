@@ -12,11 +12,25 @@ from mtfed.protocol import site_api
 from mtfed.protocol.base import Struct, encode, hash_bytes
 from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.endpoint import Empty
-from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.site_api import EnrollRequest, FederationResponse, Invitation, RegisterTasksRequest
+from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError
+from mtfed.protocol.site_api import (
+    EnrollRequest,
+    FederationResponse,
+    Invitation,
+    RegisterTasksRequest,
+    ReinstateRequest,
+)
 from mtfed.site.client import connect_site
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings, SiteConfiguration
-from mtfed.site.state import AcceptedEpoch, Credential, Identity, SiteState, read_file, verify_definition
+from mtfed.site.state import (
+    AcceptedEpoch,
+    Credential,
+    Identity,
+    SiteState,
+    SiteTrust,
+    read_file,
+    verify_definition,
+)
 from mtfed.site.training import PermittedData, load_permitted_data
 from mtfed.storage.files import create_directory, lock_directory, write_atomically
 
@@ -70,7 +84,15 @@ async def accept_epoch(state_directory: Path, epoch: int) -> None:
     """Allow the site to follow a coordinator that was restored from a backup, to an older version too."""
     state = SiteState(state_directory)
     async with connect_site(state) as client:
-        federation = await client.call(site_api.GET_FEDERATION, Empty())
+        try:
+            federation = await client.call(site_api.GET_FEDERATION, Empty())
+        except RequestError as error:
+            proof = state.read_trust().enrollment_proof
+            if error.code is not ErrorCode.UNAUTHORIZED or proof is None:
+                raise
+            # The backup is older than the site's key.
+            request = ReinstateRequest(public_key=client.egress.credential.public_key, enrollment_proof=proof)
+            federation = await client.call(site_api.REINSTATE, request)
     if epoch != federation.epoch or epoch < state.read_epoch():
         raise ConfigurationError(
             f"cannot accept epoch {epoch}: the coordinator is in epoch {federation.epoch}, "
@@ -140,6 +162,7 @@ async def _register_key(state: SiteState, invitation: Invitation, identity: Iden
             site_api.ENROLL, EnrollRequest(token=invitation.token, public_key=credential.public_key)
         )
     verify_definition(identity, federation.definition)
+    state.write_trust(SiteTrust(record=client.egress.trust, enrollment_proof=federation.enrollment_proof))
     write_atomically(state.identity_path, encode(identity))
     if not state.epoch_path.exists():
         write_atomically(state.epoch_path, encode(AcceptedEpoch(epoch=federation.epoch)))

@@ -57,6 +57,7 @@ class _SiteLoop:
         thread_count = state.read_configuration().resources.thread_count
         self._state = state
         self._client = client
+        client.on_trust_verified = state.write_trust
         self._progress = progress
         self._store = VersionStore(state, definition, client.egress)
         self._catch_up = CatchUp(client, self._store, state.download_directory, thread_count=thread_count)

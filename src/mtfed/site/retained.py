@@ -14,6 +14,7 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError, UnavailableError, VerificationError
 from mtfed.protocol.manifest import Manifest, VersionRecord
 from mtfed.protocol.signing import verify_version
+from mtfed.protocol.trust import TrustRecord
 from mtfed.site.state import SiteState, read_recomputable_file
 from mtfed.site.versions import read_installed_version
 
@@ -59,12 +60,12 @@ class RetainedVersion:
             return False
         return self.read_record() == record and hashes == (record.manifest_hash, record.model_hash)
 
-    def read_contents(self, definition: Definition) -> tuple[Manifest, Model]:
+    def read_contents(self, definition: Definition, trust: TrustRecord | None) -> tuple[Manifest, Model]:
         """Return the verified version. Raise `FileNotFoundError` if the directory is incomplete."""
         record = self.read_record()
         if record is None:
             raise FileNotFoundError(self.record_path)
-        verify_version(definition, record)
+        verify_version(definition, record, trust)
         manifest = decode(_read_verified_file(self.manifest_path, record.manifest_hash), Manifest)
         return manifest, parse_model(
             definition.layout, _read_verified_file(self.snapshot_path, record.model_hash)
@@ -107,7 +108,7 @@ def read_retained_version(state: SiteState, *, tag: str | None = None) -> tuple[
             candidates += [files.installed.get_version(epoch, record.version) for record in records]
         for candidate in candidates:
             try:
-                return candidate.read_contents(definition)
+                return candidate.read_contents(definition, state.read_trust().record)
             except FileNotFoundError:
                 continue  # The running site has not completed it, or has just replaced it.
         if has_timed_out:

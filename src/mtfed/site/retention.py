@@ -136,7 +136,9 @@ class VersionRetainer:
             retained = self._files.tagged.get_version(epoch, base.version)
             if base.version < record.version and retained.matches_record(base):
                 return HeldModel(
-                    base.version, base.model_hash, retained.read_contents(self._store.definition)[1]
+                    base.version,
+                    base.model_hash,
+                    retained.read_contents(self._store.definition, self._client.egress.trust)[1],
                 )
         return None
 

@@ -12,6 +12,7 @@ from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError, FormatError, VerificationError
 from mtfed.protocol.site_api import Invitation
+from mtfed.protocol.trust import TrustRecord
 from mtfed.site.configuration import SiteConfiguration
 from mtfed.storage.files import write_atomically
 
@@ -71,6 +72,15 @@ class SecretSeed(Struct, frozen=True, kw_only=True):
     seed: Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 
+class SiteTrust(Struct, frozen=True, kw_only=True):
+    """What the site has verified about the federation's credentials since its invitation."""
+
+    format_version: Literal[1] = 1
+    record: TrustRecord | None = None
+    """The newest rotation. Its authority replaces that of the identity."""
+    enrollment_proof: bytes | None = None
+
+
 class AnnouncedUrls(Struct, frozen=True, kw_only=True):
     """The replica URLs that the coordinator last announced."""
 
@@ -121,6 +131,10 @@ class SiteState:
         return self.directory / "identity" / "seed.msgpack"
 
     @property
+    def trust_path(self) -> Path:
+        return self.directory / "identity" / "trust.msgpack"
+
+    @property
     def urls_path(self) -> Path:
         return self.directory / "urls.msgpack"
 
@@ -157,6 +171,13 @@ class SiteState:
 
     def read_identity(self) -> Identity:
         return self._read_enrollment_file(self.identity_path, Identity)
+
+    def read_trust(self) -> SiteTrust:
+        return read_file(self.trust_path, SiteTrust) or SiteTrust()
+
+    def write_trust(self, trust: SiteTrust) -> None:
+        if trust != read_recomputable_file(self.trust_path, SiteTrust):
+            write_atomically(self.trust_path, encode(trust))
 
     def read_epoch(self) -> int:
         return self._read_enrollment_file(self.epoch_path, AcceptedEpoch).epoch

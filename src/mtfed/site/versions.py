@@ -107,7 +107,7 @@ class VersionStore:
         """Raise `VerificationError` if `record` is forged, or would roll back or fork this site's version."""
         own = self.installed.record if self.installed else None
         if record != own:
-            verify_version(self.definition, record)
+            verify_version(self.definition, record, self._egress.trust)
         if own is not None and record.version <= own.version and record.manifest_hash != own.manifest_hash:
             raise DivergedHistoryError(
                 f"a replica announces version {record.version} with manifest {record.manifest_hash}, "

@@ -1,8 +1,7 @@
 """Rebuilding a version from a snapshot or the seed and the steps after it, with every hash verified."""
 
 import asyncio
-import functools
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -13,6 +12,7 @@ from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
+from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.storage.records import get_snapshot_key, get_step_key
 
@@ -33,25 +33,14 @@ def derive_initial_model(definition: Definition, record: VersionRecord) -> Model
     return model
 
 
-async def replay_steps(
-    definition: Definition,
-    model: Model,
-    steps: AsyncIterable[tuple[VersionRecord, bytes]],
-    *,
-    thread_count: int = 1,
-    run_in_thread: Callable[[Callable[[], Model]], Awaitable[Model]] = asyncio.to_thread,
-) -> AsyncIterator[RebuiltVersion]:
-    """Apply consecutive `steps` to `model`, and yield each version once it matches its record.
+def derive_next_model(
+    definition: Definition, parent: Model, record: VersionRecord, step: bytes, thread_count: int
+) -> Model:
+    """Derive a version from its parent, or raise `VerificationError` if it does not match `record`.
 
-    Replicas, sites, exports and audits all derive a committed version from its parent here.
+    Replicas, sites, exports and audits all follow the history through this function.
     """
-    async for record, step in steps:
-        model = await run_in_thread(
-            functools.partial(
-                codec.apply_verified_step, definition.layout, model, step, record, thread_count=thread_count
-            )
-        )
-        yield RebuiltVersion(record, model)
+    return codec.apply_verified_step(definition.layout, parent, step, record, thread_count=thread_count)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -66,6 +55,14 @@ class Rebuilder:
     """It raises the caller's own error if the blob is missing."""
     thread_count: int = 1
 
+    async def rebuild_model(self, version: int, report_progress: ProgressCallback = ignore_progress) -> Model:
+        step_count = 0
+        async for rebuilt in self.iterate_versions(version):
+            remaining_count = version - rebuilt.record.version
+            report_progress(f"Rebuilding version {version}", step_count, step_count + remaining_count)
+            step_count += 1
+        return rebuilt.model
+
     async def iterate_versions(
         self, last_version: int, *, cached: RebuiltVersion | None = None
     ) -> AsyncIterator[RebuiltVersion]:
@@ -77,21 +74,22 @@ class Rebuilder:
         async for version in successors:
             yield version
 
-    def iterate_successors(self, base: RebuiltVersion, last_version: int) -> AsyncIterator[RebuiltVersion]:
-        """Yield each version after `base` up to `last_version`, without using a snapshot."""
-        steps = self._read_steps(base.record.version + 1, last_version)
-        return replay_steps(self.definition, base.model, steps, thread_count=self.thread_count)
+    async def iterate_successors(
+        self, version: RebuiltVersion, last_version: int
+    ) -> AsyncIterator[RebuiltVersion]:
+        """Yield each version after `version` up to `last_version`, without using a snapshot."""
 
-    async def _read_steps(
-        self, first_version: int, last_version: int
-    ) -> AsyncIterator[tuple[VersionRecord, bytes]]:
         async def read_step(record: VersionRecord) -> tuple[VersionRecord, bytes]:
             return record, await self.get_blob(get_step_key(record))
 
-        for start in range(first_version, last_version + 1, MAXIMUM_VERSION_COUNT):
+        for start in range(version.record.version + 1, last_version + 1, MAXIMUM_VERSION_COUNT):
             records = await self.list_versions(start, min(MAXIMUM_VERSION_COUNT, last_version + 1 - start))
-            async for step in map_concurrently(read_step, records):
-                yield step
+            async for record, step in map_concurrently(read_step, records):
+                model = await asyncio.to_thread(
+                    derive_next_model, self.definition, version.model, record, step, self.thread_count
+                )
+                version = RebuiltVersion(record, model)
+                yield version
 
     async def _load_base(self, last_version: int, cached: RebuiltVersion | None) -> RebuiltVersion:
         for version in range(last_version - last_version % SNAPSHOT_INTERVAL, -1, -SNAPSHOT_INTERVAL):

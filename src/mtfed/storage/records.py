@@ -25,6 +25,8 @@ ROUND_KEY = "live/round"
 LEADER_KEY = "live/leader"
 TAGS_KEY = "live/tags"
 """It holds `mtfed.protocol.listings.Tags`, and is absent until the first version is tagged."""
+TRUST_KEY = "live/trust"
+"""The `TrustChain`. It is absent until the first rotation."""
 SITE_PREFIX = "live/sites/"
 RECEIPT_PREFIX = "live/receipts/"
 """The receipts of the current round, by site. The transaction that finishes the round deletes them."""
@@ -96,7 +98,7 @@ class SiteRecord(Struct, frozen=True, kw_only=True):
     is_revoked: bool = False
     unused_token_hash: Digest | None = None
     used_token_hash: Digest | None = None
-    """The token that registered `public_key`, kept so that the enrollment can be retried."""
+    """The token that registered `public_key`, kept so that the enrollment can be retried or reinstated."""
 
     def mark_revoked(self) -> Self:
         """Return a copy that accepts neither the key nor an unused invitation."""

@@ -13,6 +13,7 @@ from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.listings import Tags
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult
 from mtfed.protocol.rounds import Receipt
+from mtfed.protocol.trust import TrustChain
 from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.files import write_atomically
@@ -79,6 +80,18 @@ def get_tags(dump: MetadataDump) -> Tags:
     )
 
 
+def get_trust_chain(dump: MetadataDump) -> TrustChain:
+    return decode(dump.entries.get(records.TRUST_KEY, encode(TrustChain())), TrustChain)
+
+
+def get_sites(dump: MetadataDump) -> dict[str, records.SiteRecord]:
+    return {
+        key.removeprefix(records.SITE_PREFIX): decode(value, records.SiteRecord)
+        for key, value in dump.entries.items()
+        if key.startswith(records.SITE_PREFIX)
+    }
+
+
 def list_results(dump: MetadataDump) -> list[RoundResult]:
     return [decode(value, RoundResult) for value in _select_values(dump, records.RESULT_PREFIX)]
 
@@ -89,7 +102,9 @@ def list_referenced_blobs(dump: MetadataDump) -> list[BlobKey]:
     return keys + [key for result in list_results(dump) for key in records.list_result_blobs(result)]
 
 
-def create_restored_dump(dump: MetadataDump, *, epoch: int) -> tuple[MetadataDump, dict[BlobKey, bytes]]:
+def create_restored_dump(
+    dump: MetadataDump, *, epoch: int, trust_chain: TrustChain
+) -> tuple[MetadataDump, dict[BlobKey, bytes]]:
     """Return the seed of `epoch`, and the new blobs that it refers to.
 
     A round that was unfinished in `dump` is refused, with the receipts that it had.
@@ -117,6 +132,7 @@ def create_restored_dump(dump: MetadataDump, *, epoch: int) -> tuple[MetadataDum
         blobs[records.get_refusal_key(result)] = refusal
         entries |= records.encode_result(result)
     entries[records.TAGS_KEY] = encode(get_tags(dump))
+    entries[records.TRUST_KEY] = encode(trust_chain)
     entries[records.FEDERATION_KEY] = encode(replace(federation, epoch=epoch))
     entries[records.ROUND_KEY] = encode(
         replace(

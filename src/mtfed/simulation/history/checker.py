@@ -58,7 +58,7 @@ def _check_chain(observation: Observation) -> Iterator[str]:
         if not version.model_hash == record.model_hash == manifest.model_hash:
             yield f"the steps up to version {record.version} do not rebuild its model hash"
         try:
-            verify_version(observation.definition, record)
+            verify_version(observation.definition, record, trust=None)
         except VerificationError as error:
             yield str(error)
         parent_hash = record.manifest_hash

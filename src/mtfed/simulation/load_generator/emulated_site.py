@@ -143,7 +143,7 @@ class _EmulatedSite:
             await asyncio.sleep(1.0)
 
     async def _download_steps(self, held: VersionRecord, latest: VersionRecord) -> VersionRecord:
-        verify_version(self._definition, latest)
+        verify_version(self._definition, latest, self._client.egress.trust)
         records = [latest]
         if (count := latest.version - held.version) > 1:
             count = min(count, site_api.MAXIMUM_VERSION_COUNT)

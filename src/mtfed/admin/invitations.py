@@ -1,0 +1,70 @@
+"""Writing the invitation files of one or many sites."""
+
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+import msgspec
+
+from mtfed.admin.client import AdminClient, validate_new_name
+from mtfed.protocol.base import format_json
+from mtfed.protocol.concurrency import map_concurrently
+from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.progress import ProgressCallback
+from mtfed.protocol.site_api import Invitation
+from mtfed.storage.files import create_directory, write_atomically
+
+_COLUMN_SEPARATORS = frozenset(',;\t"')
+_HEADERS = frozenset({"site", "sites", "siteid", "sitename", "id", "name", "hospital", "hospitals"})
+
+
+def read_site_ids(path: Path) -> list[str]:
+    """Read one site ID per line. Empty lines and lines that start with `#` are skipped."""
+    try:
+        lines = [line.strip() for line in path.read_text(encoding="utf-8-sig").splitlines()]
+    except UnicodeDecodeError as error:
+        raise ConfigurationError(f"{path} is not UTF-8 text; save it as UTF-8") from error
+    site_ids = [line for line in lines if line and not line.startswith("#")]
+    for site_id in site_ids:
+        if _COLUMN_SEPARATORS & set(site_id) or "".join(filter(str.isalnum, site_id.lower())) in _HEADERS:
+            raise ConfigurationError(
+                f"{path}, line {lines.index(site_id) + 1}: {site_id!r} looks like a header or a table row; "
+                "expected one site ID per line"
+            )
+    return site_ids
+
+
+def assign_paths(site_ids: Iterable[str], output_directory: Path) -> dict[str, Path]:
+    """Validate `site_ids`, and return the path of each one's invitation."""
+    spellings: dict[str, str] = {}
+    for site_id in site_ids:
+        other_id = spellings.setdefault(validate_new_name("site ID", site_id).casefold(), site_id)
+        if other_id != site_id:
+            raise ConfigurationError(f"the site IDs {other_id} and {site_id} differ only in letter case")
+    return {site_id: output_directory / f"{site_id}.invitation.json" for site_id in spellings.values()}
+
+
+async def write_invitations(
+    client: AdminClient, paths: Mapping[str, Path], report_progress: ProgressCallback
+) -> None:
+    """Invite each site in `paths`. No site is invited if one of the paths holds another file."""
+    for site_id, path in paths.items():
+        if path.exists() and _read_invited_site(path) != site_id:
+            raise ConfigurationError(
+                f"{path} exists and is not an invitation for {site_id}; set --output or --output-directory"
+            )
+        create_directory(path.parent)
+
+    async def write_invitation(site_id: str) -> None:
+        write_atomically(paths[site_id], format_json(await client.invite(site_id)))
+
+    written_count = 0
+    async for _ in map_concurrently(write_invitation, paths):
+        written_count += 1
+        report_progress("Inviting", written_count, len(paths))
+
+
+def _read_invited_site(path: Path) -> str | None:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Invitation).site_id
+    except msgspec.DecodeError:
+        return None

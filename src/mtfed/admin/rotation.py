@@ -1,0 +1,214 @@
+"""Replacing the certificate authority (CA), the signing key or the token of a running federation.
+
+Each rotation first stores its new secret beside the current one, and replaces the current one only after
+the cluster has published the change. A rotation that was interrupted is therefore finished by repeating it.
+"""
+
+import contextlib
+import secrets
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+
+import tenacity
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from mtfed.admin.certificates import CertificateAuthority
+from mtfed.admin.client import AdminClient
+from mtfed.admin.directory import AdminDirectory, create_token, get_pending_path
+from mtfed.protocol import trust
+from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.cluster import ReplicaAddress, Service
+from mtfed.protocol.endpoint import Empty
+from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, UnavailableError
+from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.protocol.trust import TrustChain, TrustRecord
+from mtfed.storage.files import lock_directory, replace_durably, write_atomically
+
+_RESTART_TIMEOUT_SECONDS = 600.0
+_POLL_SECONDS = 0.25
+
+
+async def rotate_token(admin_directory: Path) -> None:
+    """Replace the administration token. A majority of the replicas must be ready."""
+    async with _start_rotation(admin_directory) as rotation:
+        path = rotation.admin.token
+        token_hash = hash_bytes(_prepare_secret(path, create_token).strip())
+        if rotation.current.admin_token_hash != token_hash:
+            await rotation.publish_record(replace(rotation.current, admin_token_hash=token_hash))
+        await rotation.synchronize_replicas()
+        replace_durably(get_pending_path(path), path)
+
+
+async def rotate_signing_key(admin_directory: Path) -> int:
+    """Replace the key that signs versions, and return the last version that the former key can sign."""
+    async with _start_rotation(admin_directory) as rotation:
+        await rotation.require_all_replicas()
+        path = rotation.admin.signing_key
+        private_key = _prepare_secret(path, lambda: secrets.token_bytes(32))
+        public_key = Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
+        if rotation.current.public_key != public_key:
+            for address in rotation.addresses:
+                await rotation.install_file(address, "next_signing_key", private_key)
+            await _publish_signing_key(rotation, public_key)
+        await rotation.synchronize_replicas()
+        replace_durably(get_pending_path(path), path)
+        return rotation.current.retired_keys[-1].last_version
+
+
+async def rotate_authority(
+    admin_directory: Path, *, report_progress: ProgressCallback = ignore_progress
+) -> None:
+    """Replace the CA and every replica's certificate. Each replica restarts twice, one at a time."""
+    async with _start_rotation(admin_directory) as rotation:
+        await rotation.require_all_replicas()
+        admin = rotation.admin
+        pem = _prepare_secret(admin.ca_key, lambda: admin.read_authority().create_successor().serialize())
+        successor = CertificateAuthority.parse(pem)
+        certificate = successor.serialize_certificate()
+        if rotation.current.ca_certificate != certificate.decode():
+            await rotation.install_ca_file(
+                admin.read_trusted_certificates(), "Adding the new CA", report_progress
+            )
+            for address in rotation.addresses:
+                await rotation.install_file(address, "certificate", successor.issue_certificate(address))
+            await rotation.publish_record(replace(rotation.current, ca_certificate=certificate.decode()))
+        await rotation.synchronize_replicas()
+        await rotation.install_ca_file(certificate, "Removing the former CA", report_progress)
+        write_atomically(admin.ca_certificate, certificate, mode=0o644)
+        replace_durably(get_pending_path(admin.ca_key), admin.ca_key)
+        admin.write_dashboard_certificate()
+
+
+def _prepare_secret(path: Path, create_secret: Callable[[], bytes]) -> bytes:
+    """Return the pending successor of the secret in `path`, which an interrupted rotation may have left."""
+    pending_path = get_pending_path(path)
+    if not pending_path.exists():
+        write_atomically(pending_path, create_secret())
+    return pending_path.read_bytes()
+
+
+def _is_concurrent_commit(error: BaseException) -> bool:
+    return isinstance(error, RequestError) and error.code is ErrorCode.LATE
+
+
+@tenacity.retry(retry=tenacity.retry_if_exception(_is_concurrent_commit))
+async def _publish_signing_key(rotation: "_Rotation", public_key: bytes) -> None:
+    current, latest = rotation.current, await rotation.client.get_version()
+    retired_key = trust.RetiredKey(
+        public_key=current.public_key, last_epoch=latest.epoch, last_version=latest.version
+    )
+    await rotation.publish_record(
+        replace(current, public_key=public_key, retired_keys=(*current.retired_keys, retired_key))
+    )
+
+
+@contextlib.asynccontextmanager
+async def _start_rotation(admin_directory: Path) -> AsyncIterator["_Rotation"]:
+    async with AdminClient(admin_directory) as client:
+        with lock_directory(admin_directory):
+            admin = AdminDirectory(admin_directory)
+            chain = (await client.call(trust.GET_TRUST, Empty())).chain
+            if await client.fetch_trust() != chain.latest:
+                raise ConfigurationError(
+                    f"the cluster's rotations do not continue those in {admin.trust_chain}"
+                )
+            current = chain.latest or TrustRecord(
+                generation=0,
+                ca_certificate=admin.ca_certificate.read_text(encoding="ascii"),
+                public_key=(await client.get_definition()).public_key,
+            )
+            yield _Rotation(admin, client, chain, current)
+
+
+class _Rotation:
+    """The steps that the rotations share. `current` has the credentials that are in force."""
+
+    def __init__(
+        self, admin: AdminDirectory, client: AdminClient, chain: TrustChain, current: TrustRecord
+    ) -> None:
+        self.admin = admin
+        self.client = client
+        self.current = current
+        self.addresses = client.configuration.replicas
+        self._chain = chain
+        self._find_authority(current)
+
+    async def require_all_replicas(self) -> None:
+        for address in self.addresses:
+            try:
+                await self._fetch_status(address)
+            except UnavailableError as error:
+                raise UnavailableError(
+                    f"{address.name} must receive a new key; start or replace it, then try again: {error}"
+                ) from error
+
+    async def synchronize_replicas(self) -> None:
+        """Make each ready replica use the published record, and store the chain for a later restore."""
+        self.admin.write_trust_chain(self._chain)
+        for address in self.addresses:
+            with contextlib.suppress(UnavailableError):
+                await self._fetch_status(address, timeout_seconds=0)
+
+    async def publish_record(self, record: TrustRecord) -> None:
+        record = replace(record, generation=self._chain.generation + 1)
+        signers = [record] if record.ca_certificate == self.current.ca_certificate else [self.current, record]
+        signatures = tuple(
+            self._find_authority(item).sign_statement(record.create_statement()) for item in signers
+        )
+        record = replace(record, signatures=signatures)
+        await self.client.call(trust.PUBLISH_TRUST, record)
+        self.current, self._chain = record, TrustChain(records=(*self._chain.records, record))
+
+    async def install_file(
+        self,
+        address: ReplicaAddress,
+        file: trust.InstalledFile,
+        contents: bytes,
+    ) -> None:
+        request = trust.InstallRequest(
+            replica_name=address.name, generation=self._chain.generation, file=file, contents=contents
+        )
+        signature = self._find_authority(self.current).sign_statement(request.create_statement())
+        async with self._connect_replica(address) as client:
+            await client.call(trust.INSTALL_FILE, replace(request, signature=signature))
+
+    async def install_ca_file(
+        self, contents: bytes, description: str, report_progress: ProgressCallback
+    ) -> None:
+        """Replace each replica's ca.pem, and wait until it has restarted before going on to the next."""
+
+        @tenacity.retry(
+            retry=tenacity.retry_if_exception_type(UnavailableError),
+            wait=tenacity.wait_fixed(_POLL_SECONDS),
+            stop=tenacity.stop_after_delay(_RESTART_TIMEOUT_SECONDS),
+            reraise=True,
+        )
+        async def wait_for_restart(address: ReplicaAddress) -> None:
+            if (await self._fetch_status(address)).ca_file_hash != hash_bytes(contents):
+                raise UnavailableError(f"{address.name} has not loaded its new ca.pem; see its alerts")
+
+        for index, address in enumerate(self.addresses):
+            report_progress(description, index, len(self.addresses))
+            await self.require_all_replicas()  # Otherwise a restart could cost the quorum.
+            await self.install_file(address, "ca_certificate", contents)
+            await wait_for_restart(address)
+
+    def _find_authority(self, record: TrustRecord) -> CertificateAuthority:
+        for authority in self.admin.list_authorities():
+            if authority.serialize_certificate().decode() == record.ca_certificate:
+                return authority
+        raise ConfigurationError(
+            f"{self.admin.ca_key} has been rotated; use the administration directory that rotated it"
+        )
+
+    def _connect_replica(self, address: ReplicaAddress, *, timeout_seconds: float = 15.0) -> AdminClient:
+        return AdminClient(
+            self.admin.root, urls=[address.get_url(Service.API)], timeout_seconds=timeout_seconds
+        )
+
+    async def _fetch_status(
+        self, address: ReplicaAddress, *, timeout_seconds: float = 15.0
+    ) -> trust.TrustStatus:
+        async with self._connect_replica(address, timeout_seconds=timeout_seconds) as client:
+            return await client.call(trust.GET_TRUST, Empty())

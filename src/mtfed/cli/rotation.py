@@ -1,0 +1,47 @@
+"""`mtfed coordinator rotate-authority | rotate-signing-key | rotate-token`."""
+
+import asyncio
+
+import typer
+
+from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption
+from mtfed.cli.output import print_line, show_progress
+
+app = typer.Typer()
+
+_COPY_ADVICE = "Replace every other copy of {}, the offline one included."
+
+
+@app.command("rotate-authority")
+def rotate_authority(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+    """Replace the certificate authority and every replica's certificate. Sites follow by themselves."""
+    from mtfed.admin import rotation
+
+    with show_progress() as report_progress:
+        asyncio.run(rotation.rotate_authority(admin_directory, report_progress=report_progress))
+    print_line("Rotated the certificate authority.", style="bold")
+    print_line("The replicas refuse the former one, and each site does from its next contact on.")
+    print_line("Give Prometheus the new ca.pem, and browsers the new dashboard-ca.pem.")
+    print_line(_COPY_ADVICE.format(admin_directory))
+
+
+@app.command("rotate-signing-key")
+def rotate_signing_key(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+    """Replace the key that signs versions. Sites follow by themselves, and earlier versions stay valid."""
+    from mtfed.admin import rotation
+
+    last_version = asyncio.run(rotation.rotate_signing_key(admin_directory))
+    print_line(
+        f"Rotated the signing key. The former one is invalid after version {last_version}.", style="bold"
+    )
+    print_line(_COPY_ADVICE.format(admin_directory))
+
+
+@app.command("rotate-token")
+def rotate_token(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+    """Replace the administration token, which also ends every dashboard session."""
+    from mtfed.admin import rotation
+
+    asyncio.run(rotation.rotate_token(admin_directory))
+    print_line(f"Rotated the token. The new one is in {admin_directory / 'token'}.", style="bold")
+    print_line(_COPY_ADVICE.format(admin_directory))

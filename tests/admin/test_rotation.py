@@ -1,0 +1,235 @@
+"""Rotating the certificate authority, the signing key and the token of a running federation."""
+
+import asyncio
+import shutil
+import ssl
+
+import aiohttp
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from mtfed.admin import certificates, rotation
+from mtfed.admin.certificates import CertificateAuthority
+from mtfed.admin.client import AdminClient
+from mtfed.admin.directory import AdminDirectory
+from mtfed.protocol import trust
+from mtfed.protocol.cluster import ReplicaAddress, ReplicaPaths, Service
+from mtfed.protocol.errors import ConfigurationError, RequestError, UnavailableError, VerificationError
+from mtfed.protocol.signing import sign_version, verify_version
+from mtfed.simulation.ports import HOST
+from mtfed.site.client import connect_site
+from tests.admin.commands import (
+    accept_epoch,
+    are_replicas_ready,
+    read_json,
+    run_command,
+    run_replicas,
+    train_until,
+    wait_for_status,
+)
+from tests.coordinator.clusters import apply_settings
+
+COMMANDS = ("rotate-authority", "rotate-signing-key", "rotate-token")
+
+
+async def start_tls_server(directory, authority, host):
+    path = directory / "server.pem"
+    path.write_bytes(authority.issue_certificate(ReplicaAddress(name="server", host=host, port=1)))
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(path)
+    return await asyncio.start_server(lambda _, writer: writer.transport.abort(), HOST, 0, ssl=context)
+
+
+async def is_client_accepted(url, *, ca_certificate, certificate):
+    context = ssl.create_default_context(cafile=ca_certificate)
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    context.load_cert_chain(certificate)
+    try:
+        async with aiohttp.ClientSession() as session, session.get(f"{url}/version", ssl=context):
+            return True
+    except aiohttp.ClientError:
+        return False
+
+
+async def test_training_continues_and_the_former_credentials_stop_working(start_training, tmp_path):
+    async with start_training(replica_count=3) as cluster:
+        admin = AdminDirectory(cluster.admin_directory)
+        former = AdminDirectory(shutil.copytree(admin.root, tmp_path / "former"))
+        former_replica = ReplicaPaths(tmp_path / "former-replica")
+        shutil.copytree(cluster.replicas["replica-1"].paths.certificate.parent, former_replica.root / "tls")
+        await cluster.sites["beta"].kill()
+        await apply_settings(cluster, last_version=None)
+        for command in COMMANDS:
+            await run_command("coordinator", command)
+        await cluster.sites["beta"].start()
+        async with AdminClient(admin.root) as cluster.admin:
+            sites = cluster.sites.values()
+            await cluster.wait_until(lambda: cluster.sites["beta"].state.read_trust().record, "beta's return")
+            latest = (await train_until(cluster, (await cluster.admin.get_latest()).version + 6)).latest
+            assert latest.version in [
+                item["version"] for item in await read_json("versions", "--site", "beta")
+            ]
+        assert (await read_json("audit"))["rebuilt_version_count"] == latest.version + 1
+        cluster.check_processes()
+
+        former_key = Ed25519PrivateKey.from_private_bytes(former.signing_key.read_bytes())
+        async with await start_tls_server(tmp_path, former.read_authority(), HOST) as server:
+            url = f"https://{HOST}:{server.sockets[0].getsockname()[1]}"
+            for site in sites:
+                definition = site.state.read_definition()
+                async with connect_site(site.state) as client:
+                    with pytest.raises(VerificationError):
+                        record = sign_version(definition.federation_id, latest, former_key)
+                        verify_version(definition, record, client.egress.trust)
+                    _, failure = await asyncio.to_thread(client.egress.inspect_certificate, url)
+                    assert failure is not None
+        for replica in cluster.replicas.values():
+            for service in (Service.PEER, Service.ETCD_CLIENT, Service.ETCD_PEER):
+                assert [
+                    await is_client_accepted(
+                        replica.address.get_url(service),
+                        ca_certificate=admin.ca_certificate,
+                        certificate=paths.certificate,
+                    )
+                    for paths in (replica.paths, former_replica)
+                ] == [True, False]
+            shutil.copy(admin.ca_certificate, former.ca_certificate)
+            async with AdminClient(former.root, urls=[replica.url]) as client:
+                with pytest.raises(RequestError, match="token is missing or wrong"):
+                    await client.get_status()
+
+
+async def test_a_restore_keeps_the_later_rotations(start_training, tmp_path):
+    async with start_training(replica_count=1) as cluster:
+        former = shutil.copytree(cluster.admin_directory, tmp_path / "former")
+        await run_command("coordinator", "backup", "--output-directory", tmp_path / "older")
+        for command in COMMANDS:
+            await run_command("coordinator", command)
+        await train_until(cluster, 3)
+        await run_command("coordinator", "backup", "--output-directory", tmp_path / "newer")
+        assert (await read_json("audit", "--backup", tmp_path / "newer"))["rebuilt_version_count"] == 4
+        await cluster.replicas["replica-1"].kill()
+
+        restore = ("coordinator", "restore", "--output-directory", tmp_path / "new")
+        with pytest.raises(ConfigurationError, match="has credentials that were rotated"):
+            await run_command(*restore, tmp_path / "newer", "--admin-directory", former)
+        await run_command(*restore, tmp_path / "older")
+        async with run_replicas(tmp_path / "new/replica-1"):
+            await wait_for_status(cluster.admin_directory, are_replicas_ready)
+            await accept_epoch(cluster, 2)
+            await train_until(cluster, 4)
+            assert (await read_json("audit"))["rebuilt_version_count"] == 5
+
+
+async def test_a_rotation_that_is_interrupted_after_any_change_is_finished_by_repeating_it(
+    start_training, monkeypatch
+):
+    call_endpoint, completed_requests = AdminClient.call, set()
+
+    async def interrupt_after_new_change(self, endpoint, request, **options):
+        response = await call_endpoint(self, endpoint, request, **options)
+        if endpoint in (trust.INSTALL_FILE, trust.PUBLISH_TRUST):
+            change = (getattr(request, "file", None), request.generation)
+            if change not in completed_requests:
+                completed_requests.add(change)
+                raise InterruptedError
+        return response
+
+    async with start_training(replica_count=1) as cluster:
+        monkeypatch.setattr(AdminClient, "call", interrupt_after_new_change)
+        for command, change_count in zip(COMMANDS, (4, 2, 1), strict=True):
+            for _ in range(change_count):
+                with pytest.raises(InterruptedError):
+                    await run_command("coordinator", command)
+                await train_until(cluster, (await cluster.admin.get_version()).version + 1)
+            await run_command("coordinator", command)
+        assert (await cluster.admin.fetch_trust()).generation == 3
+        assert not list(cluster.admin_directory.glob("*.new"))
+        assert (await read_json("audit"))["rebuilt_version_count"] == 10
+
+
+async def test_only_the_token_rotates_while_a_replica_is_down(start_training):
+    async with start_training(replica_count=3) as cluster:
+        await cluster.replicas["replica-2"].kill()
+        with pytest.raises(UnavailableError, match="replica-2 must receive a new key"):
+            await rotation.rotate_signing_key(cluster.admin_directory)
+        await rotation.rotate_token(cluster.admin_directory)
+        await cluster.replicas["replica-2"].start()
+        await cluster.wait_until_ready()
+        assert (await cluster.replicas["replica-2"].admin.fetch_trust()).generation == 1
+
+
+async def test_the_token_alone_changes_no_credential(start_cluster):
+    cluster = await start_cluster()
+    authority = CertificateAuthority.create("other")
+    record = trust.TrustRecord(
+        generation=1, ca_certificate=authority.serialize_certificate().decode(), public_key=bytes(32)
+    )
+    request = trust.InstallRequest(replica_name="replica-1", generation=0, file="certificate", contents=b"")
+    for endpoint, message in (
+        (
+            trust.PUBLISH_TRUST,
+            replace(record, signatures=(authority.sign_statement(record.create_statement()),)),
+        ),
+        (
+            trust.INSTALL_FILE,
+            replace(request, signature=authority.sign_statement(request.create_statement())),
+        ),
+    ):
+        with pytest.raises(
+            RequestError, match="not signed by the federation's current certificate authority"
+        ):
+            await cluster.admin.call(endpoint, message)
+
+
+def test_a_former_authority_cannot_extend_the_chain():
+    def create_record(generation, authority, *signers):
+        record = trust.TrustRecord(
+            generation=generation,
+            ca_certificate=authority.serialize_certificate().decode(),
+            public_key=bytes(32),
+        )
+        return replace(
+            record, signatures=tuple(signer.sign_statement(record.create_statement()) for signer in signers)
+        )
+
+    former = CertificateAuthority.create("test")
+    current = former.create_successor()
+    rotated = create_record(1, current, former, current)
+    chain = trust.TrustChain(records=(rotated, create_record(2, former, former)))
+    for trusted, pinned in ((None, former), (None, current), (rotated, former)):
+        assert (
+            trust.follow_chain(chain, trusted=trusted, ca_certificate=pinned.serialize_certificate().decode())
+            == rotated
+        )
+
+
+async def test_the_dashboard_certificate_vouches_only_for_the_replicas(backup, tmp_path):
+    admin = AdminDirectory(backup.admin_directory)
+    address = ReplicaAddress(name="replica-1", host="a.example.org", port=8443)
+    admin.write_configuration(replace(admin.read_configuration(), replicas=(address,)))
+    await run_command("admin", "dashboard", "--admin-directory", admin.root)
+    context = ssl.create_default_context(cafile=admin.dashboard_certificate)
+
+    async def connect_to_server(host):
+        async with await start_tls_server(tmp_path, admin.read_authority(), host) as server:
+            _, writer = await asyncio.open_connection(
+                *server.sockets[0].getsockname(), ssl=context, server_hostname=host
+            )
+            writer.transport.abort()
+
+    await connect_to_server("a.example.org")
+    for host in ("mail.example.org", "192.0.2.1"):
+        with pytest.raises(ssl.SSLCertVerificationError, match="permitted subtree violation"):
+            await connect_to_server(host)
+
+
+async def test_an_expiring_authority_raises_an_alert_until_it_is_rotated(start_cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "CA_VALIDITY_DAYS", 100)
+        cluster = await start_cluster()
+    (alert,) = (await cluster.admin.get_status()).replicas[0].alerts
+    assert "the certificate authority expires on" in alert
+    await rotation.rotate_authority(cluster.admin_directory)
+    assert (await cluster.admin.get_status()).replicas[0].alerts == ()
