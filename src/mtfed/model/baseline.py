@@ -46,8 +46,8 @@ class _Hyperparameters:
 
 
 _CANDIDATES = (
-    _Hyperparameters(learning_rate=3e-3, weight_decay=0.1, dropout_rate=0.0),
-    _Hyperparameters(learning_rate=1e-3, weight_decay=1.0, dropout_rate=0.4),
+    _Hyperparameters(learning_rate=3e-3, weight_decay=3.0, dropout_rate=0.0),
+    _Hyperparameters(learning_rate=1e-2, weight_decay=1.0, dropout_rate=0.3),
 )
 
 
@@ -122,8 +122,9 @@ class LocalBaseline:
         values = torch.tensor(self._initial_model.encoder, device=encoder.device)
         values.grad = torch.zeros_like(values)
         heads = values.new_zeros(len(names), encoder.layout.head_size)
-        for head, (name, rows) in zip(heads, rows_by_task.items(), strict=True):
-            head[-1] = fit_offset(self._task_types[name], np.zeros(1), training.labels[name][rows])
+        offsets = torch.zeros_like(heads)  # Weight decay pulls each bias toward its prevalence, not toward 0.
+        for offset, (name, rows) in zip(offsets, rows_by_task.items(), strict=True):
+            offset[-1] = fit_offset(self._task_types[name], np.zeros(1), training.labels[name][rows])
         parameters = [values, heads.requires_grad_()]
         averages = [parameter.detach().clone() for parameter in parameters]
         rate_factor = min(1, math.sqrt(_REFERENCE_PARAMETER_COUNT / len(values)))
@@ -135,7 +136,7 @@ class LocalBaseline:
         )
         for step in range(1, max(_CHECKPOINT_STEPS) + 1):
             with encoder.bind(values, values.grad):
-                torch.autograd.backward(self._compute_batch_loss(rows_by_task, heads))
+                torch.autograd.backward(self._compute_batch_loss(rows_by_task, heads + offsets))
             torch.nn.utils.clip_grad_norm_(parameters, 1.0)
             optimizer.step()
             optimizer.zero_grad(set_to_none=False)
@@ -143,6 +144,7 @@ class LocalBaseline:
                 average.lerp_(parameter.detach(), 1 / max(1, _AVERAGING_FRACTION * step))
             if step in _CHECKPOINT_STEPS:
                 encoder_values, head_values = (average.cpu().numpy().copy() for average in averages)
+                head_values += offsets.cpu().numpy()
                 yield step, Model(encoder_values, dict(zip(names, head_values, strict=True)))
 
     def _compute_batch_loss(
