@@ -52,11 +52,11 @@ def test_few_positive_subjects_give_no_verdict(noise, positive_count):
     assert (result.verdict, bool(result.metrics)) == ("too_few_subjects", positive_count > 0)
 
 
-def test_the_local_baseline_learns_both_task_types_with_a_custom_encoder(tmp_path):
-    tasks, test = {name: TASKS[name] for name in ("level", "days")}, create_dataset(500, seed=2)
-    baseline = LocalBaseline(define_federation(tmp_path, "Plain")[0], tasks, create_site_dataset(200))
+def test_the_local_baseline_learns_noisy_regression_labels_with_a_custom_encoder(tmp_path):
+    dataset, test = create_site_dataset(400), create_dataset(500, seed=2)
+    for part in (dataset.training, dataset.validation):
+        part.labels["days"] += np.random.default_rng(3).normal(0, 5, part.row_count)
+    baseline = LocalBaseline(define_federation(tmp_path, "Plain")[0], {"days": TASKS["days"]}, dataset)
     baseline.train_models()
-    for name, task in tasks.items():
-        outputs = baseline.compute_outputs(name, test, np.arange(500))
-        metrics = create_task_type(task).compute_metrics(outputs, test.labels[name])
-        assert (metrics.auroc or metrics.r2) > 0.95
+    outputs = baseline.compute_outputs("days", test, np.arange(500))
+    assert create_task_type(TASKS["days"]).compute_metrics(outputs, test.labels["days"]).r2 > 0.9

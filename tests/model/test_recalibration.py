@@ -12,7 +12,7 @@ from msgspec.structs import replace
 import mtfed
 from mtfed.model.export import export_model, load_export
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
-from mtfed.protocol.errors import ConfigurationError, DataError, VerificationError
+from mtfed.protocol.errors import ConfigurationError, DataError, DataWarning, VerificationError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.simulation.in_process import InProcessFederation, define_federation, load_sites
 from tests.support.commands import invoke_successfully
@@ -23,8 +23,8 @@ TASKS = {
 }
 
 
-def write_hospital(directory, *, offset, subject_count=3000):
-    """Write a dataset whose logit and standardized label are shifted by `offset`. Subject 0 has no event."""
+def write_hospital(directory, *, offset, subject_count=3000, eventless_count=0):
+    """Write a dataset whose logit and standardized label are shifted by `offset`."""
     generator = np.random.default_rng(0)
     values = generator.normal(size=subject_count).astype(np.float32)
     subjects = pl.DataFrame({"subject_id": range(subject_count)})
@@ -32,7 +32,7 @@ def write_hospital(directory, *, offset, subject_count=3000):
     tables = {
         "data/0": subjects.with_columns(
             time=datetime(2024, 1, 1), code=pl.lit("lactate"), numeric_value=values
-        )[1:],
+        )[eventless_count:],
         "labels/sepsis/0": rows.with_columns(
             boolean_value=2 * values + offset > generator.logistic(size=subject_count)
         ),
@@ -138,14 +138,13 @@ def test_a_task_without_positives_is_left_as_it_is(model_directory, tmp_path):
         ("PermanentDropout", "is random"),
     ],
 )
-def test_an_export_with_an_invalid_encoder_scores_nothing(
-    model_directory, data_directory, tmp_path, encoder, message
-):
+def test_an_export_with_an_invalid_encoder_scores_nothing(model_directory, tmp_path, encoder, message):
+    data_directory = write_hospital(tmp_path / "data", offset=0, eventless_count=1)
     export = load_export(model_directory)
     definition = replace(export.definition, encoder=f"tests.model.encoders:{encoder}")
     export_model(tmp_path, definition=definition, manifest=export.manifest, model=export.model)
     for score_dataset in (mtfed.load_model(tmp_path).predict, mtfed.load_model(tmp_path).evaluate):
-        with pytest.raises(ConfigurationError, match=message):
+        with pytest.warns(DataWarning), pytest.raises(ConfigurationError, match=message):
             score_dataset(data_directory)
 
 
