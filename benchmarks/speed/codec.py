@@ -6,6 +6,7 @@ python -m benchmarks.speed.codec [--encoder small]
 import argparse
 import functools
 import statistics
+import time
 import timeit
 from collections.abc import Callable
 
@@ -21,7 +22,7 @@ SUMMED_COUNT = 64
 
 
 def measure_milliseconds(function: Callable[[], object]) -> float:
-    return 1000 * statistics.median(timeit.repeat(function, number=1, repeat=5))
+    return 1000 * statistics.median(timeit.repeat(function, number=1, repeat=5, timer=time.process_time))
 
 
 def measure_rate(layout: Layout, bits: float) -> list[str]:
@@ -57,6 +58,6 @@ if __name__ == "__main__":
     codec.compile_kernels()
     print_table(
         ["Bits", "MB", "Squared error", "Encode", "Apply and hash", "Validate", "Accumulate"],
-        [measure_rate(encoder_layout, bits) for bits in (0.02, 0.085, 0.3, 1, 2.01)],
-        title=f"{encoder_layout.parameter_count:,} parameters (milliseconds, median of 5)",
+        [measure_rate(encoder_layout, bits) for bits in (0.02, 0.08, 0.3, 1, 2.01)],
+        title=f"{encoder_layout.parameter_count:,} parameters (CPU milliseconds, median of 5)",
     )

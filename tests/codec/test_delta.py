@@ -33,7 +33,7 @@ def compute_relative_error(decoded, delta):
     return np.mean(np.square(decoded - delta)) / np.mean(np.square(delta))
 
 
-@pytest.mark.parametrize("level", range(ZERO_LEVEL))
+@pytest.mark.parametrize("level", range(1, ZERO_LEVEL))
 def test_each_level_has_its_tabulated_size_and_variance(level):
     layout = create_layout(100 * 4096)
     blocks = create_delta(layout).reshape(100, 4096)
@@ -42,16 +42,18 @@ def test_each_level_has_its_tabulated_size_and_variance(level):
     size = 80 * (LEVEL_SIZES[level] + 2)
     payload = encode_delta(layout, blocks.ravel(), 8 * (size + 0.5) / blocks.size)
     decoded = decode_delta(layout, payload).reshape(blocks.shape)
-    # The lowest rate is between levels 0 and 1, so it needs a delta without zero blocks to use level 0.
-    if level == 0:
-        delta = create_delta(layout)
-        error = compute_relative_error(decode_delta(layout, encode_delta(layout, delta, 0.001)), delta)
-        assert error == pytest.approx(0.62 * LEVEL_VARIANCES[0] + 0.38 * LEVEL_VARIANCES[1], rel=0.05)
-    else:
-        assert len(payload) == size + 41
-        expected = pytest.approx(LEVEL_VARIANCES[level], rel=0.03, abs=2e-5)
-        assert compute_relative_error(decoded, blocks) == expected
+    assert len(payload) == size + 41
+    assert compute_relative_error(decoded, blocks) == pytest.approx(
+        LEVEL_VARIANCES[level], rel=0.03, abs=2e-5
+    )
     assert not decoded[80:].any()
+
+
+def test_lowest_rate_mixes_the_first_two_levels():
+    layout = create_layout(100 * 4096)
+    delta = create_delta(layout)
+    error = compute_relative_error(decode_delta(layout, encode_delta(layout, delta, 0.001)), delta)
+    assert error == pytest.approx(0.62 * LEVEL_VARIANCES[0] + 0.38 * LEVEL_VARIANCES[1], rel=0.05)
 
 
 @pytest.mark.parametrize(("scale", "maximum_error"), [(1000, 2e-4), (1e-3, 0.01)])

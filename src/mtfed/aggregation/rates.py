@@ -16,7 +16,7 @@ NOMINAL_KILOBITS_PER_SECOND = 1000
 """The speed of a small site's link, and the assumed speed of a link that is not measured yet."""
 SLOW_KILOBITS_PER_SECOND = 800
 """A measurement of at least this counts as nominal, allowing for noise and TCP overhead."""
-CONTINUOUS_WIRE_SECONDS = 3.6
+CONTINUOUS_WIRE_SECONDS = 3.4
 """A nominal link's time in each direction at continuous pace, and its minimum at a fixed pace."""
 FIXED_WIRE_FRACTION = 1 / 15
 """A nominal link's time in each direction at a fixed pace, as a fraction of `round_seconds`."""
