@@ -1,10 +1,12 @@
 """A process of sites that use the site package's client and uploader, but hold no model.
 
-Each site encodes its own noise once per rate. The signs change every round, so the same bytes are a
+The sites share one encoded array of noise per rate. The signs change every round, so the same bytes are a
 new, valid delta each time. Steps are downloaded and checked against their signed hashes, not applied.
 """
 
 import asyncio
+import fcntl
+import math
 import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +17,7 @@ import uvloop
 
 from mtfed import codec
 from mtfed.aggregation.rates import select_nominal_bits
+from mtfed.codec.sizes import MINIMUM_BITS
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.concurrency import run_concurrently
@@ -25,6 +28,7 @@ from mtfed.protocol.learning import TaskReport
 from mtfed.protocol.logs import configure_logging
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.rounds import Assignment, HeadUpdate, Update
+from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import Phase
 from mtfed.simulation.load_generator.records import InvitedSite, ProcessArguments
@@ -39,6 +43,7 @@ from mtfed.site.state import Credential, Identity
 from mtfed.site.upload import upload_update
 
 _DELTA_SCALE = 1e-3
+_RATE_RATIO = 1.1
 
 
 def prepare_fork() -> None:
@@ -48,28 +53,38 @@ def prepare_fork() -> None:
 def run_process(argument: bytes) -> None:
     arguments = decode(argument, ProcessArguments)
     configure_logging()
-    source = _DeltaSource(arguments.workload.site_count)
+    source = _DeltaSource(Path(arguments.directory).parent, arguments.settings)
     uvloop.run(run_concurrently(_run_site(arguments, invited, source) for invited in arguments.sites))
 
 
 class _DeltaSource:
-    """Site i's delta is the window at offset i of one array of noise. One thread encodes all of them."""
+    """Encodes noise once per rate for all processes of a shard, which share the results as files."""
 
-    def __init__(self, site_count: int) -> None:
-        self._site_count = site_count
-        self._noise = np.empty(0, np.float32)
+    def __init__(self, directory: Path, settings: Settings) -> None:
+        self._directory = directory
+        self._settings = settings
         self._executor = ThreadPoolExecutor(1)
+        self._deltas: dict[float, asyncio.Future[bytes]] = {}
 
-    async def encode_delta(self, layout: Layout, site_index: int, bits: float) -> bytes:
-        def encode_window() -> bytes:
-            if not self._noise.size:
-                size = layout.parameter_count + self._site_count
-                self._noise = np.random.default_rng(0).standard_normal(size, dtype=np.float32)
-                self._noise *= _DELTA_SCALE
-            delta = self._noise[site_index : site_index + layout.parameter_count]
-            return codec.encode_delta(layout, delta, sign_seed=b"", bits=bits)
+    async def get_delta(self, layout: Layout, bits: float) -> bytes:
+        """Return a delta at the highest rate of a geometric series that does not exceed `bits`."""
+        nominal_bits = select_nominal_bits(layout, self._settings)
+        exponent = math.floor(math.log(bits / nominal_bits, _RATE_RATIO) + 0.1)
+        bits = max(MINIMUM_BITS, min(bits, round(nominal_bits * _RATE_RATIO**exponent, 4)))
+        if bits not in self._deltas:
+            loop = asyncio.get_running_loop()
+            self._deltas[bits] = loop.run_in_executor(self._executor, self._load_delta, layout, bits)
+        return await self._deltas[bits]
 
-        return await asyncio.get_running_loop().run_in_executor(self._executor, encode_window)
+    def _load_delta(self, layout: Layout, bits: float) -> bytes:
+        with (self._directory / f"delta-{bits}").open("a+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.seek(0)
+            if not (data := file.read()):
+                noise = np.random.default_rng(0).standard_normal(layout.parameter_count, dtype=np.float32)
+                data = codec.encode_delta(layout, _DELTA_SCALE * noise, sign_seed=b"", bits=bits)
+                file.write(data)
+            return data
 
 
 async def _run_site(arguments: ProcessArguments, invited: InvitedSite, source: _DeltaSource) -> None:
@@ -81,7 +96,8 @@ async def _run_site(arguments: ProcessArguments, invited: InvitedSite, source: _
         request = site_api.EnrollRequest(token=invitation.token, public_key=credential.public_key)
         federation = await client.call(site_api.ENROLL, request)
         site = _EmulatedSite(arguments, invited, client, federation.definition, source)
-        await site.prepare_delta(select_nominal_bits(federation.definition.layout, arguments.settings))
+        layout = federation.definition.layout
+        await source.get_delta(layout, select_nominal_bits(layout, arguments.settings))
         label_counts = invited.site.draw_label_counts(list(federation.tasks))
         async with site.progress.announce_site(client):
             registration = site_api.RegisterTasksRequest(label_counts=label_counts)
@@ -104,15 +120,6 @@ class _EmulatedSite:
         self._definition = definition
         self._source = source
         self.progress = Progress()
-        self._bits = 0.0
-        self._encoded_delta = b""
-
-    async def prepare_delta(self, bits: float) -> None:
-        if bits != self._bits:
-            self._encoded_delta = await self._source.encode_delta(
-                self._definition.layout, self._site.index, bits
-            )
-            self._bits = bits
 
     async def run(self, epoch: int) -> None:
         """Start as if holding the latest version, and return after the workload's last round."""
@@ -169,8 +176,10 @@ class _EmulatedSite:
         if self._client.link.kilobits_per_second is None:
             await self._client.measure_uplink()
         budget = UploadBudget(self._definition.layout, assignment, self._client.link)
-        await self.prepare_delta(budget.choose_bits(deadline - training_end))
-        payload = self._create_update(assignment)
+        delta = await self._source.get_delta(
+            self._definition.layout, budget.choose_bits(deadline - training_end)
+        )
+        payload = self._create_update(assignment, delta)
         await training
         self.progress.enter_phase(Phase.UPLOADING)
         self._arguments.record_event(self._site, Step.SITE_TRAINED, round_number)
@@ -191,7 +200,7 @@ class _EmulatedSite:
         else:
             self._arguments.record_event(self._site, Step.SITE_RECEIPT_RECEIVED, round_number)
 
-    def _create_update(self, assignment: Assignment) -> bytes:
+    def _create_update(self, assignment: Assignment, encoder_delta: bytes) -> bytes:
         generator = np.random.default_rng(assignment.directive.seed)
         head_size = self._definition.layout.head_size
         heads = {
@@ -207,6 +216,6 @@ class _EmulatedSite:
                 round_number=assignment.round_number,
                 base_model_hash=assignment.base_model_hash,
                 heads=heads,
-                encoder_delta=memoryview(self._encoded_delta),
+                encoder_delta=memoryview(encoder_delta),
             )
         )
