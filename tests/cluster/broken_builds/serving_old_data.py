@@ -13,7 +13,8 @@ def prepare_fork():
     @wrap(SiteRoutes, "_poll")
     async def poll(original, routes, site, request):
         response = await original(routes, site, request)
-        if site.known_version and site.known_version.version == 2 and "latest" in pending_errors:
+        known = site.caller.known_version
+        if known and known.version == 2 and "latest" in pending_errors:
             pending_errors.remove("latest")
             return replace(response, latest=await routes._node.history.get_version(1), assignment=None)
         return response
