@@ -135,6 +135,14 @@ def resume_rounds(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTOR
     print_line("Resumed.")
 
 
+@app.command("exclude-absent")
+def exclude_absent_sites(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+    """Recompute the quorums without the sites that cannot take part. Each rejoins when it returns."""
+    site_ids = run_with_client(admin_directory, lambda client: client.exclude_absent_sites())
+    print_line(f"Excluded until they return: {', '.join(site_ids) or 'no site'}.")
+    print_line("The default quorums now follow the other sites. Those set in federation.toml stay.")
+
+
 @app.command("apply")
 def apply_settings(
     federation_path: FederationArgument,

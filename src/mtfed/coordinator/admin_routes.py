@@ -64,6 +64,7 @@ class AdminRoutes:
             serving.create_route(admin_api.REVOKE, self._revoke, authorize=authorize),
             serving.create_route(admin_api.PAUSE, self._pause, authorize=authorize),
             serving.create_route(admin_api.APPLY, self._apply, authorize=authorize),
+            serving.create_route(admin_api.EXCLUDE, self._exclude_sites, authorize=authorize),
             serving.create_route(admin_api.GET_STATUS, self._get_status, authorize=authorize),
             serving.create_route(admin_api.LIST_ROUNDS, self._list_rounds, authorize=authorize),
             serving.create_route(admin_api.LIST_VERSIONS, self._list_versions, authorize=authorize),
@@ -88,6 +89,10 @@ class AdminRoutes:
 
     async def _apply(self, request: admin_api.ApplyRequest) -> Empty:
         await registry.apply_settings(self._view, request.settings)
+        return Empty()
+
+    async def _exclude_sites(self, request: admin_api.ExcludeRequest) -> Empty:
+        await registry.exclude_sites(self._view, request.site_ids)
         return Empty()
 
     async def _get_status(self, _: Empty) -> admin_api.ClusterStatus:

@@ -1,11 +1,12 @@
 """Changes to the site registry and the settings. Each is a retried compare-and-swap."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
 from mtfed.coordinator.view import ClusterView
 from mtfed.protocol.base import Digest, Struct, encode, hash_bytes
+from mtfed.protocol.concurrency import run_concurrently
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.settings import Settings
@@ -90,6 +91,15 @@ async def revoke_site(view: ClusterView, site_id: str) -> None:
         return site.mark_revoked()
 
     await _update_site(view, site_id, revoke_if_invited)
+
+
+async def exclude_sites(view: ClusterView, site_ids: Iterable[str]) -> None:
+    """Withdraw the sites' label counts, and have the next round compute its quorums anew."""
+    await view.synchronize()
+    await run_concurrently(register_tasks(view, site_id, {}) for site_id in view.sites.keys() & site_ids)
+    await _update_record(
+        view, SETTINGS_KEY, lambda: replace(view.settings, generation=view.settings.generation + 1)
+    )
 
 
 async def set_paused(view: ClusterView, *, is_paused: bool) -> None:

@@ -90,9 +90,7 @@ def describe_stall(
 ) -> str | None:
     """Return an alert if the round of `plan`, or another one with the same members, cannot be committed."""
     if plan is not None:
-        missing = [
-            site.site_id for site in sites if site.site_id in plan.members and not site.is_contributing
-        ]
+        missing = [site.site_id for site in sites if site.site_id in plan.members and not site.is_available]
         if (count := len(plan.members) - len(missing)) < plan.quorums.encoder:
             return (
                 f"training is stalled: {count} of {len(plan.members)} sites take part, but the encoder "

@@ -51,6 +51,12 @@ class ApplyRequest(Struct, frozen=True, kw_only=True):
     settings: Settings
 
 
+class ExcludeRequest(Struct, frozen=True, kw_only=True):
+    """Withdraws the sites' label counts until they register them again, and recomputes the quorums."""
+
+    site_ids: tuple[Name, ...]
+
+
 class RoundsRequest(Struct, frozen=True, kw_only=True):
     first_round: Count
     round_count: Annotated[int, Meta(ge=1, le=MAXIMUM_ROUND_COUNT)]
@@ -90,6 +96,11 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     """None if no replica has a record of the site running."""
     installed_version: Count | None = None
     last_update_round: Count | None = None
+
+    @property
+    def is_available(self) -> bool:
+        """Whether the site can deliver an update to a round that stays open for it."""
+        return self.is_contributing or (self.state == "enrolled" and self.outcome in ("behind", "late"))
 
     @property
     def is_contributing(self) -> bool:
@@ -139,6 +150,7 @@ INVITE = Endpoint("/v1/admin/invite", InviteRequest, RegistryResponse)
 REVOKE = Endpoint("/v1/admin/revoke", RevokeRequest, RegistryResponse)
 PAUSE = Endpoint("/v1/admin/pause", PauseRequest, Empty)
 APPLY = Endpoint("/v1/admin/apply", ApplyRequest, Empty)
+EXCLUDE = Endpoint("/v1/admin/exclude", ExcludeRequest, Empty)
 GET_STATUS = Endpoint("/v1/admin/status", Empty, ClusterStatus)
 LIST_ROUNDS = Endpoint("/v1/admin/rounds", RoundsRequest, RoundsResponse)
 LIST_VERSIONS = Endpoint(

@@ -1,0 +1,101 @@
+"""No round waits for a site that is gone. A round that waited for its deadline would time a test out."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from mtfed.protocol.failpoints import Step
+from mtfed.simulation.members import SiteOptions
+from mtfed.simulation.network.link import Link
+from mtfed.simulation.network.shaper import run_link_shaper
+from tests.coordinator.clusters import apply_settings, train_until
+from tests.site.federation import get_site_status, wait_until
+from tests.support.commands import invoke_successfully
+
+ROUND_SECONDS = 3600
+
+
+async def list_contributors(cluster, version):
+    return [receipt.site_id for receipt in (await cluster.admin.get_manifest(version)).receipts]
+
+
+async def run_admin_command(cluster, *arguments):
+    arguments = (*arguments, "--admin-directory", cluster.admin_directory)
+    return " ".join((await asyncio.to_thread(invoke_successfully, *arguments)).output.split())
+
+
+async def test_rounds_do_not_wait_for_crashed_stopped_or_silent_sites(start_cluster):
+    cluster = await start_cluster(replica_count=3, site_count=7, last_version=1, round_seconds=ROUND_SECONDS)
+    await cluster.wait_for_version(1)
+    crashed, stopped, silent, *others = cluster.sites.values()
+    settings = (await cluster.admin.get_status()).settings
+    task = next(iter((await get_site_status(cluster.admin, crashed.name)).label_counts))
+    site_count = len((await cluster.admin.get_manifest(1)).heads[task].site_weights) or 1
+    tasks = settings.tasks | {task: replace(settings.tasks[task], quorum=site_count)}
+    await stopped.stop()
+    silent.pause()
+    with cluster.breakpoints.arm(Step.SITE_TRAINED, lambda arrival: arrival.name == crashed.name) as hold:
+        await apply_settings(cluster, last_version=4, tasks=tasks)
+        await cluster.supervise(hold, "the end of the training")
+        await crashed.kill()
+    await cluster.wait_for_version(4)
+
+    for version in (2, 3, 4):
+        assert await list_contributors(cluster, version) == [site.name for site in others]
+    assert task in (await cluster.admin.get_latest()).stale_tasks
+    for replica in cluster.replicas.values():
+        for site in (crashed, stopped):
+            status = await get_site_status(replica.admin, site.name)
+            assert (status.outcome, status.phase, status.last_update_round) == ("absent", None, 1)
+            assert status.seconds_since_seen > 3
+
+
+async def test_a_slow_site_stays_in_a_round_whose_leader_dies(start_cluster, small_cohort):
+    cluster = await start_cluster(replica_count=3, last_version=1, round_seconds=ROUND_SECONDS)
+    paths = sorted((small_cohort / "sites").iterdir())
+    link = Link(uplink_kilobits_per_second=250, downlink_kilobits_per_second=250, round_trip_milliseconds=150)
+    async with run_link_shaper({"slow": link}) as shaper:
+        slow = SiteOptions(data_directory=paths[0], proxy_url=shaper.proxy_urls["slow"], training_seconds=25)
+        await cluster.add_sites({"first": paths[1], "second": paths[2], "slow": slow})
+
+        async def is_awaited_alone():
+            return "It waits for slow (training)." in await run_admin_command(cluster, "status")
+
+        await wait_until(is_awaited_alone)
+        await cluster.replicas[cluster.get_leader_name()].kill()
+        await cluster.wait_for_version(1)
+    assert await list_contributors(cluster, 1) == ["first", "second", "slow"]
+
+
+async def test_one_command_continues_after_most_sites_have_left(start_cluster):
+    cluster = await start_cluster(site_count=5, last_version=1, round_seconds=ROUND_SECONDS)
+    await cluster.wait_for_version(1)
+    *departed, _, _ = cluster.sites.values()
+    for site in departed:
+        await site.kill()
+    await apply_settings(cluster, last_version=2)
+
+    async def is_stalled():
+        return (await cluster.admin.get_status()).is_stalled
+
+    await wait_until(is_stalled)
+    output = await run_admin_command(cluster, "status")
+    assert "3 absent" in output and "Missing: site-000, site-001, site-002" in output
+    assert "site-000, site-001, site-002" in await run_admin_command(cluster, "admin", "exclude-absent")
+    await cluster.wait_for_version(2)
+    assert await list_contributors(cluster, 2) == ["site-003", "site-004"]
+    assert (await cluster.admin.get_status()).alerts == ()
+
+    async def has_registered_again():
+        status = await get_site_status(cluster.admin, "site-000")
+        return status.label_counts and status.installed_version == 2
+
+    await departed[0].start()
+    await wait_until(has_registered_again)
+    await train_until(cluster, 3)
+    assert await list_contributors(cluster, 3) == ["site-000", "site-003", "site-004"]
+
+    replica = cluster.replicas["replica-1"]
+    await replica.stop()
+    await replica.start()
+    assert (await get_site_status(cluster.admin, "site-001")).seconds_since_seen > 3
