@@ -41,5 +41,8 @@ when nearly every timestamp is distinct. An import runs once, so there is no vec
 | Rows inside two stray quotes | Valid CSV | Refused if a line of the cell has the shape of the row. Refusing every multi-line cell would refuse clinical notes |
 | `1,250` before an empty last column | Surplus empty cells were ignored | Only if every row has as many, and the value is not followed by digits |
 
+On 3 million PhysioNet 2019 events the checks cost 23.6 to 24.5 CPU-seconds against 20.9 to 22.5 at 63de519 (three
+alternating runs), with 0.69 to 0.73 GB against 0.83 to 0.87. The events are identical, also for the MIMIC-IV demo.
+
 `dateutil.parser` was tried in place of the splitting. Of 8 spellings it refused 4, among them `2024年3月4日` and SAS's
 `04MAR2024:15:06:00`, and misread 3: it completes `2024-02` and `08:30` from today's date, and reads `GMT+8` as -08:00.

@@ -58,6 +58,7 @@ def get_remark_counts(summary):
         EVENTS.replace("\n", "\r\n"),
         EVENTS.replace("\n", "\r"),
         EVENTS.replace(",", "\t"),
+        EVENTS.replace(",time,", ",date,time,").replace(",,", ",,,").replace(" ", ","),
         EVENTS.replace(",", " | "),
         EVENTS.replace("\n", ",\n\n,,,\n"),
         EVENTS.replace(",,", ",NULL,") + HEADER + "Total,,,1323.125\n",

@@ -101,9 +101,13 @@ def import_data(
     if as_json:
         print_json(summary)
     else:
-        _print_import_summary(summary, output_directory)
+        _print_import_summary(summary)
+        contents = f"{summary.subject_count:,} subjects with {summary.code_count:,} codes"
         if append:
             _print_changes(summary)
+        print_line(
+            f"{output_directory} has {contents}." if append else f"Wrote {contents} to {output_directory}."
+        )
 
 
 def _parse_label_source(entry: str) -> LabelSource:
@@ -113,7 +117,7 @@ def _parse_label_source(entry: str) -> LabelSource:
     return LabelSource(Path(path).expanduser(), task)
 
 
-def _print_import_summary(summary: ImportSummary, output_directory: Path) -> None:
+def _print_import_summary(summary: ImportSummary) -> None:
     for file in summary.files:
         print_line(f"{file.path}: {file.imported_row_count:,} rows imported, {file.empty_row_count:,} empty")
         for description, remark in file.remarks.items():
@@ -131,9 +135,6 @@ def _print_import_summary(summary: ImportSummary, output_directory: Path) -> Non
         )
     if summary.is_converted_to_utc:
         print_line("Converted all times to UTC.")
-    print_line(
-        f"Wrote {summary.subject_count:,} subjects with {summary.code_count:,} codes to {output_directory}."
-    )
 
 
 def _print_changes(summary: ImportSummary) -> None:

@@ -1,6 +1,7 @@
 """Writing generated datasets and the configuration files that run them."""
 
 import contextlib
+import os
 import shutil
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
@@ -80,8 +81,10 @@ def _apply_committed_update(directory: Path) -> None:
     for parent in parents:
         create_directory(parent)
     for path in sorted(paths, key=lambda path: (ranks.get(path.parts[0], 0), path)):
-        with contextlib.suppress(FileNotFoundError):
-            shutil.copymode(directory / path, source_directory / path)
+        with contextlib.suppress(FileNotFoundError, PermissionError):  # The site's user must keep its access.
+            status = (directory / path).stat()
+            (source_directory / path).chmod(status.st_mode)
+            os.chown(source_directory / path, status.st_uid if os.geteuid() == 0 else -1, status.st_gid)
         (source_directory / path).replace(directory / path)
     for parent in parents:
         synchronize_path(parent)

@@ -19,7 +19,7 @@ _Row = tuple[int, list[str]]
 @dataclass(frozen=True)
 class RowSource:
     fields: list[str]
-    """`identifier`, `time`, `name` (a code or a task), and some of `value`, `unit` and `value_column`."""
+    """`identifier`, `time`, `name` (a code or task), and some of `date`, `value`, `unit`, `value_column`."""
     rows: Iterator[_Row]
     """Each row's line number, and its cells in the order of `fields`."""
 
@@ -52,9 +52,10 @@ def read_event_rows(table: CsvTable) -> RowSource:
     columns = _find_columns(
         table, identifier="subject_id", time="time", name="code", value="numeric_value", unit="unit"
     )
+    columns |= _find_columns(table, date="date")
     if "name" not in columns:
-        key_indexes = [columns["identifier"], columns["time"]]
-        return RowSource(["identifier", "time", "name", "value"], _iterate_wide_rows(table, key_indexes))
+        keys = {field: columns[field] for field in ("identifier", "time", "date") if field in columns}
+        return RowSource([*keys, "name", "value"], _iterate_wide_rows(table, list(keys.values())))
     for spelling in ("units", "uom", "valueuom", "value_unit", "result_unit", "unit_of_measure", "单位"):
         columns = _find_columns(table, unit=spelling) | columns
     indexes = list(columns.values())
@@ -100,10 +101,10 @@ def _list_other_columns(table: CsvTable, indexes: Sequence[int]) -> dict[int, st
 
 def _iterate_wide_rows(table: CsvTable, key_indexes: Sequence[int]) -> Iterator[_Row]:
     codes = _list_other_columns(table, key_indexes)
-    for line_number, (identifier, time, *values) in table.iterate_cells([*key_indexes, *codes]):
-        for code, value in zip(codes.values(), values, strict=True):
+    for line_number, cells in table.iterate_cells([*key_indexes, *codes]):
+        for code, value in zip(codes.values(), cells[len(key_indexes) :], strict=True):
             if value.lower() not in MISSING_MARKERS:
-                yield line_number, [identifier, time, code, value]
+                yield line_number, [*cells[: len(key_indexes)], code, value]
 
 
 def _iterate_valueless_rows(table: CsvTable, indexes: Sequence[int]) -> Iterator[_Row]:

@@ -109,6 +109,11 @@ class FileParser:
     def _parse_batch(self, batch: pl.DataFrame) -> pl.DataFrame:
         # Fixed-width exports pad with NUL, and concatenated files have a byte-order mark inside.
         batch = batch.with_columns(pl.col(pl.String).str.strip_chars("\0 \ufeff\u200b"))
+        if "date" in batch:  # Where `time` has no date of its own, the column `date` completes it.
+            has_date = pl.col("time").str.contains(r"\d{4}[-/.年]|[-/.\s[:alpha:]]\d{4}\b|^\d{8}|[-/]\w+[-/]")
+            clock = pl.when(~is_missing("time")).then("time")
+            joined = pl.concat_str("date", clock, separator=" ", ignore_nulls=True)
+            batch = batch.with_columns(pl.when(has_date | is_missing("date")).then("time").otherwise(joined))
         conditions = {
             "identifier": pl.col("identifier").str.to_lowercase().is_in(_MISSING_IDENTIFIERS),
             "name": pl.col("name").is_in(["", "NULL", "\\N"]),
