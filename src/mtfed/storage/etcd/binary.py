@@ -12,7 +12,7 @@ from mtfed.protocol.errors import ConfigurationError
 
 MINIMUM_VERSION = (3, 5, 30)
 _ADVICE = (
-    "Replication needs etcd 3.5.30 or newer. Run `make setup` in the mtfed checkout (Debian),"
+    "Replication needs etcd 3.5.30 or newer. Run `make setup` in the mtfed checkout,"
     " `brew install etcd` (macOS), or unpack a release of the etcd project. Then put etcd on PATH,"
     " or set MTFED_ETCD to its path."
 )
