@@ -1,13 +1,15 @@
-"""`mtfed versions` and tags, as an administrator uses them."""
+"""`mtfed versions`, tags and task alerts, as an administrator uses them."""
 
 import asyncio
 import json
 import math
 
+import polars as pl
 import pytest
 
 import mtfed
 from mtfed.admin.backup import open_backup
+from mtfed.aggregation.ranking import WARMUP_VERSION_COUNT
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.errors import ConfigurationError, RequestError
@@ -15,8 +17,9 @@ from mtfed.protocol.listings import MAXIMUM_TAG_COUNT, Tags
 from mtfed.protocol.trust import TrustChain
 from mtfed.simulation.cluster import run_cluster
 from mtfed.storage import records, seed
-from tests.admin.commands import read_json, run_command
-from tests.admin.federation import BACKUP_VERSION, get_site_directories, write_federation
+from tests.admin.commands import read_json, run_command, wait_for_status
+from tests.admin.federation import BACKUP_VERSION, TASKS, get_site_directories, write_federation
+from tests.site.federation import write_dataset
 
 TAG = "[bold]临床 use"
 
@@ -105,3 +108,24 @@ async def test_metrics_are_listed_and_exported_under_the_version_that_they_measu
     assert json.loads(path.read_bytes()) == {"version": 5, "tasks": scored[5]["validation"]}
     await run_command("export", "--output-directory", path.parent, *source)
     assert not path.exists()
+
+
+async def test_only_the_miscalibrated_task_raises_an_alert_and_a_restart_keeps_it(tmp_path):
+    """Half of the training subjects have sepsis, and none of the validation subjects."""
+    data_directory, is_validation = tmp_path / "data", pl.col("subject_id") >= 400
+    write_dataset(data_directory, subject_count=800)
+    labels_path = data_directory / "labels" / "sepsis" / "0.parquet"
+    labels = pl.read_parquet(labels_path)
+    labels.with_columns(pl.col("boolean_value") & ~is_validation).write_parquet(labels_path)
+    splits = labels.select("subject_id", split=is_validation.replace_strict({True: "tuning", False: "train"}))
+    splits.write_parquet(data_directory / "metadata" / "subject_splits.parquet", mkdir=True)
+    tasks = {task: settings | {"quorum": 1} for task, settings in TASKS.items()}
+    path = write_federation(tmp_path, last_version=WARMUP_VERSION_COUNT, minimum_site_count=1, tasks=tasks)
+    async with run_cluster(path, tmp_path / "run", replica_count=1) as cluster:
+        await cluster.add_sites({"alpha": data_directory})
+        (alert,) = (await wait_for_status(cluster.admin_directory, lambda status: status.alerts)).alerts
+        assert alert.startswith("task sepsis is miscalibrated")
+        await cluster.replicas["replica-1"].kill()
+        await cluster.replicas["replica-1"].start()
+        await wait_for_status(cluster.admin_directory, lambda status: alert in status.alerts)
+        assert alert in await run_command("status", "--admin-directory", cluster.admin_directory)

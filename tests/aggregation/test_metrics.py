@@ -97,3 +97,9 @@ def test_a_site_that_is_no_longer_a_member_is_not_imputed():
     state = {"common": {"revoked": report, SITE_IDS[0]: report}, "removed task": {SITE_IDS[0]: report}}
     summaries, next_state = summarize_validation(Federation().plan_round(), {}, state)
     assert (summaries, next_state) == ({}, {"common": {SITE_IDS[0]: report}, "rare": {}})
+
+
+def test_noise_never_makes_a_scarce_task_look_perfect_or_removes_its_score():
+    sites = draw_sites(BINARY, 3, 15)
+    summaries = [summarize_reports(BINARY, create_reports(BINARY, sites, seed=seed)) for seed in range(100)]
+    assert all(summary.auroc < 0.98 and summary.score_standard_error > 0.1 for summary in summaries)

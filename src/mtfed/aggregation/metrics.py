@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Collection, Mapping
+from statistics import NormalDist
 
 import numpy as np
 from msgspec.structs import replace
@@ -143,26 +144,43 @@ def _add_binary_metrics(
 ) -> ValidationSummary:
     observed, predicted, count = means["label_sum"], means["prediction_sum"], summary.subject_count
 
-    def estimate_label_error(prevalence: float) -> float:
-        """Return the standard error of `observed`. Noise adds to the variance per subject and per site."""
+    def estimate_label_errors(prevalence: float) -> tuple[float, float]:
+        """Return the standard errors of `observed` from sampling and from privacy noise."""
         variance = max(prevalence * (1 - prevalence), 1 / count)
-        return math.sqrt(variance * (count + perturbed_counts.sum()) + 2 * len(perturbed_counts)) / count
+        noise_variance = variance * perturbed_counts.sum() + 2 * len(perturbed_counts)
+        return math.sqrt(variance / count), math.sqrt(noise_variance) / count
 
     summary = replace(
         summary,
         log_loss=max(means["loss_sum"], 0.0),
         predicted_over_observed=_compute_ratio(predicted, observed),
         mean_error=predicted - observed,
-        calibration_z_score=(predicted - observed) / estimate_label_error((predicted + observed) / 2),
+        calibration_z_score=(predicted - observed)
+        / math.hypot(*estimate_label_errors((predicted + observed) / 2)),
     )
-    if means["pair_sum"] < _MINIMUM_DENOMINATOR:
+    sampling_error, noise_error = estimate_label_errors(observed)
+    pair_mean = max(means["pair_sum"], noise_error)  # A smaller denominator would only amplify the noise.
+    if pair_mean < _MINIMUM_DENOMINATOR:
         return summary
+    # A positive's rank is about uniform, and a uniform variable has variance 1/12.
+    error_factor = 1 / math.sqrt(12) / pair_mean
     return replace(
         summary,
-        auroc=min(max(0.5 + means["concordance_sum"] / means["pair_sum"] / 2, 0.0), 1.0),
-        # A positive's rank is about uniform, and a uniform variable has variance 1/12.
-        score_standard_error=estimate_label_error(observed) / math.sqrt(12) / means["pair_sum"],
+        auroc=_estimate_fraction(0.5 + means["concordance_sum"] / pair_mean / 2, noise_error * error_factor),
+        score_standard_error=math.hypot(sampling_error, noise_error) * error_factor,
     )
+
+
+def _estimate_fraction(measurement: float, noise_scale: float) -> float:
+    """Return the posterior mean of a value from 0 to 1, given a `measurement` with normal noise.
+
+    Clipping would instead show a noisy task as perfect in every version.
+    """
+    if noise_scale > 0:
+        normal = NormalDist(min(max(measurement, -5 * noise_scale), 1 + 5 * noise_scale), noise_scale)
+        mass = normal.cdf(1) - normal.cdf(0)
+        measurement = normal.mean + normal.variance * (normal.pdf(0) - normal.pdf(1)) / mass
+    return min(max(measurement, 0.0), 1.0)
 
 
 def _add_regression_metrics(

@@ -71,7 +71,7 @@ def show_versions(
 async def _print_listing(archive: "Archive", *, task: str | None, limit: int | None, as_json: bool) -> None:
     from mtfed.admin import listings
 
-    latest = await archive.get_manifest()
+    latest = await archive.get_latest()
     version_count = limit or (latest.version + 1 if as_json else _DEFAULT_ROW_COUNT)
     best_versions = await archive.find_best_versions()
     with show_progress() as report_progress:
@@ -82,7 +82,7 @@ async def _print_listing(archive: "Archive", *, task: str | None, limit: int | N
             report_progress=report_progress,
         )
     if task is not None:
-        known_tasks = sorted({*latest.settings.tasks, *best_versions})
+        known_tasks = sorted({*(await archive.read_manifest(latest)).settings.tasks, *best_versions})
         if task not in known_tasks:
             raise ConfigurationError(f"there is no task {task}; the tasks are {', '.join(known_tasks)}")
         best_versions = _select_task(best_versions, task)

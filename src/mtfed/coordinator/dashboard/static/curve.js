@@ -17,7 +17,7 @@ function selectValueRange(points, reference) {
   const firstIndex = points[0].version === 0 ? Math.min(3, Math.floor(points.length / 4)) : 0;
   const values = points.slice(firstIndex).map((point) => point.value);
   const { value, standardError } = points.at(-1);
-  values.push(reference ?? value, value - standardError, value + standardError);
+  values.push(reference ?? value, value - standardError, standardError ? Math.min(1, value + standardError) : value);
   const [minimum, maximum] = [Math.min(...values), Math.max(...values)];
   const tick = 10 ** Math.floor(Math.log10(Math.max(maximum - minimum, Math.abs(maximum) / 40, 1e-6) / 2));
   const low = Math.floor(minimum / tick) * tick;
