@@ -58,6 +58,9 @@ class Peers:
         """Return the address of every replica, including this one."""
         return list(self._addresses.values())
 
+    def list_api_urls(self) -> tuple[str, ...]:
+        return tuple(address.get_url(Service.API) for address in self._addresses.values())
+
     def get_names(self) -> list[str]:
         """Return the other replicas, with the one that failed most recently last."""
         names = (name for name in self._addresses if name != self.name)

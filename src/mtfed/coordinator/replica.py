@@ -151,6 +151,7 @@ async def _serve_as_member(
         async with asyncio.TaskGroup() as group:
             tasks = [
                 group.create_task(node.view.follow_changes()),
+                group.create_task(node.view.notify_disconnections()),
                 group.create_task(node.election.run()),
                 group.create_task(node.site_monitor.run()),
                 group.create_task(RoundDriver(node).run()),
@@ -158,6 +159,7 @@ async def _serve_as_member(
             ]
             await wait_until_failed()
             _logger.error("the local etcd member failed; rejoining")
+            node.is_member = False
             for task in tasks:
                 task.cancel()
     finally:

@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import importlib.metadata
 import logging
 import secrets
 import time
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, NoReturn
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from mtfed.coordinator import peer_api
 from mtfed.coordinator.liveness import LivenessTable, Moment
@@ -16,17 +19,33 @@ from mtfed.coordinator.peer_api import LivenessReport, LivenessResponse
 from mtfed.coordinator.peers import Peers
 from mtfed.coordinator.view import ClusterView, Signal
 from mtfed.protocol.base import Struct, decode, encode
-from mtfed.protocol.errors import FormatError, StorageError, UnavailableError
+from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, StorageError, UnavailableError
+from mtfed.protocol.evolution import list_missing_capabilities
 from mtfed.protocol.rounds import RoundPlan
-from mtfed.protocol.site_api import Caller
+from mtfed.protocol.site_api import Caller, DeclineReason, Phase, PollRequest
 from mtfed.storage.files import write_atomically
 from mtfed.storage.records import RoundState
 
 _OPEN_ROUND_INTERVAL_SECONDS = 0.25
 _IDLE_INTERVAL_SECONDS = 3.0
 _SAVE_INTERVAL_SECONDS = 30.0
+_RELEASE = importlib.metadata.version("mtfed")
 
 _logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class AuthenticatedSite:
+    caller: Caller
+    public_key: bytes
+    connection: web.RequestHandler
+
+    @property
+    def site_id(self) -> str:
+        return self.caller.site_id
+
+    def lacks_version(self, version: int) -> bool:
+        return self.caller.known_version is None or self.caller.known_version.version < version
 
 
 class _LivenessFile(Struct, frozen=True, kw_only=True):
@@ -65,9 +84,44 @@ class SiteMonitor:
             if self.table.is_awaited(site_id, moment) and not self._view.sites[site_id].is_revoked
         ]
 
-    def watch_connection(self, caller: Caller, connection: web.RequestHandler) -> None:
-        """The kernel closes the connections of a process that exits, which is noticed before any timeout."""
-        self._connections[caller.site_id, caller.instance_id] = connection
+    def record_request(
+        self,
+        site: AuthenticatedSite,
+        phase: Phase,
+        *,
+        poll: PollRequest | None = None,
+        transfer_size: int = 0,
+        uplink_kilobits_per_second: int | None = None,
+    ) -> None:
+        """Only `mtfed site run` has an instance ID, so no other command makes a round wait."""
+        if site.caller.instance_id:
+            self._connections[site.site_id, site.caller.instance_id] = site.connection
+            self.table.record_request(
+                site.caller,
+                phase,
+                self.get_moment(),
+                poll=poll,
+                transfer_size=transfer_size,
+                uplink_kilobits_per_second=uplink_kilobits_per_second,
+            )
+
+    def record_poll_end(self, site: AuthenticatedSite) -> None:
+        """The site may have abandoned this poll for another request, whose timeout then stands."""
+        key = (site.site_id, site.caller.instance_id)
+        if self._connections.get(key) is site.connection:
+            self.table.start_timeout(*key, time.monotonic(), is_disconnected=False)
+
+    def check_capabilities(self, site: AuthenticatedSite, required: int) -> None:
+        """Refuse a site that is too old, with a code that every release knows and shows to its operator."""
+        if required & ~site.caller.capabilities:
+            caller = replace(site.caller, failure_reason=DeclineReason.OUTDATED_RELEASE)
+            self.table.record_request(caller, Phase.CONNECTING, self.get_moment())
+            missing = list_missing_capabilities(required=required, announced=caller.capabilities)
+            raise RequestError(
+                ErrorCode.PROTOCOL_MISMATCH,
+                f"this site's mtfed is too old for the federation (it lacks {', '.join(missing)}). Upgrade "
+                f"it to mtfed {_RELEASE} or later and restart it; it keeps its identity and state",
+            )
 
     async def merge_report(self, report: LivenessReport) -> LivenessResponse:
         self._merge_observations(report, created_at=time.monotonic())
@@ -81,6 +135,7 @@ class SiteMonitor:
                 tasks.create_task(self._report_to_peer(name))
 
     async def _check_connections(self) -> NoReturn:
+        """The kernel closes the connections of a process that exits, which is noticed before any timeout."""
         while True:
             for key in [key for key, connection in self._connections.items() if not connection.connected]:
                 del self._connections[key]

@@ -40,11 +40,12 @@ class Signal:
         self._event.set()
         self._event = asyncio.Event()
 
-    async def wait(self, timeout_seconds: float) -> None:
-        """Return at the next `notify`, or after `timeout_seconds`."""
+    async def wait(self, timeout_seconds: float) -> bool:
+        """Return True at the next `notify`, or False after `timeout_seconds`."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
-                await self._event.wait()
+                return await self._event.wait()
+        return False
 
 
 class ClusterView:
@@ -79,7 +80,8 @@ class ClusterView:
         self._key_revisions: dict[str, int] = {}
         self._changed_at = -math.inf
         self._round_start = (-1, 0.0)
-        self._next_read: asyncio.Task[int] | None = None
+        self._next_read: asyncio.Task[None] | None = None
+        self._synchronized_at = -math.inf
         self._read_lock = asyncio.Lock()
 
     @property
@@ -130,11 +132,27 @@ class ClusterView:
         if self.revision <= after_revision:
             await self._changed.wait(timeout_seconds)
 
-    async def synchronize(self) -> None:
-        """Wait until the view has every write that finished before this call: a linearizable read."""
+    async def synchronize(self, *, since: float = math.inf) -> None:
+        """Wait until the view has every write that finished before this call: a linearizable read.
+
+        With `since`, a monotonic time, only the writes that finished before then are required.
+        """
+        if self._synchronized_at > since:
+            return
         if self._next_read is None:
-            self._next_read = create_shared_task(self._read_revision())
-        await self._wait_for_revision(await asyncio.shield(self._next_read))
+            self._next_read = create_shared_task(self._read_latest_revision())
+        await asyncio.shield(self._next_read)
+
+    async def notify_disconnections(self) -> NoReturn:
+        """Wake the waiters of `round_changed` when changes stop arriving, and when this task is cancelled."""
+        try:
+            while True:
+                await asyncio.sleep(self._changed_at + self._timeout_seconds - time.monotonic())
+                if not self.is_connected:
+                    self.round_changed.notify()
+                    await self._changed.wait(self._timeout_seconds)
+        finally:
+            self.round_changed.notify()
 
     async def transact(
         self,
@@ -150,11 +168,13 @@ class ClusterView:
         await (self.synchronize() if revision is None else self._wait_for_revision(revision))
         return revision is not None
 
-    async def _read_revision(self) -> int:
+    async def _read_latest_revision(self) -> None:
         # One read is in flight at a time. All callers that arrive meanwhile share the next one.
         async with self._read_lock:
-            self._next_read = None
-            return (await self.store.get_range(records.FEDERATION_KEY)).revision
+            self._next_read, start_time = None, time.monotonic()
+            revision = (await self.store.get_range(records.FEDERATION_KEY)).revision
+        await self._wait_for_revision(revision)
+        self._synchronized_at = max(self._synchronized_at, start_time)
 
     async def _wait_for_revision(self, revision: int) -> None:
         deadline = time.monotonic() + self._timeout_seconds

@@ -3,20 +3,20 @@
 from msgspec.structs import replace
 
 from mtfed.coordinator import serving
-from mtfed.coordinator.site_routes import SiteRoutes
+from mtfed.coordinator.polling import Polling
 from tests.cluster.broken_builds.patching import wrap
 
 
 def prepare_fork():
     pending_errors = {"latest", "step"}
 
-    @wrap(SiteRoutes, "_poll")
-    async def poll(original, routes, site, request):
-        response = await original(routes, site, request)
+    @wrap(Polling, "answer_poll")
+    async def poll(original, polling, site, request):
+        response = await original(polling, site, request)
         known = site.caller.known_version
         if known and known.version == 2 and "latest" in pending_errors:
             pending_errors.remove("latest")
-            return replace(response, latest=await routes._node.history.get_version(1), assignment=None)
+            return replace(response, latest=await polling._history.get_version(1), assignment=None)
         return response
 
     @wrap(serving, "send_file")
