@@ -71,10 +71,10 @@ def write_history(paths: ReplicaPaths, site_count: int, version_count: int) -> N
     for version in range(1, version_count + 1):
         numbers = {"version": version, "round_number": version}
         data = encode(replace(manifest, **numbers))
-        record = replace(current.latest, manifest_hash=hash_bytes(data), **numbers)
-        path = blobs.get_path(records.get_manifest_key(record))
-        path.parent.mkdir(exist_ok=True)
-        path.write_bytes(data)
+        record = replace(current.latest, manifest_hash=hash_bytes(data), step_hash=hash_bytes(b""), **numbers)
+        for key, content in ((records.get_manifest_key(record), data), (records.get_step_key(record), b"")):
+            blobs.get_path(key).parent.mkdir(exist_ok=True)
+            blobs.get_path(key).write_bytes(content)
         dump.entries.update(
             records.encode_result(
                 RoundResult(round_number=version, version=record, plan_hash=EXPIRED_PLAN_HASH)

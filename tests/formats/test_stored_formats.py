@@ -23,12 +23,14 @@ from mtfed.model.evaluation import compute_outputs
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
+from mtfed.protocol.listings import extract_validation
 from mtfed.protocol.rounds import PLAN_VERSION, RoundPlan
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.audit import audit_site
 from mtfed.site.configuration import BUILTIN_ENCODERS, NetworkSettings, Policy
 from mtfed.site.enrollment import enroll_site, read_invitation
 from mtfed.site.state import SiteState
+from tests.admin.commands import read_json
 from tests.formats.sample import (
     ENCODER,
     SAMPLE_DIRECTORY,
@@ -135,6 +137,22 @@ async def test_a_replica_and_its_sites_continue_from_their_directories(sample, a
             policy=Policy(permitted_encoder=ENCODER),
             network=network,
         )
+
+
+async def test_a_backup_is_listed(sample):
+    source = ("--backup", sample / "backup")
+    assert len(await read_json("versions", *source)) == SAMPLE_VERSION + 1
+    assert len(await read_json("versions", "--site", SITE_IDS[0], *source)) == SAMPLE_VERSION
+
+
+def test_the_site_means_of_release_0_1_0_are_listed_under_the_parent_version():
+    metric = {"site_count": 3, "mean": 0.8, "percentile_10": 0.7, "percentile_90": 0.9}
+    heads = {"death": {"auprc": metric, "auroc": metric}, "stay": {"r2": metric}, "rare": {}}
+    validation = extract_validation(
+        encode({"version": 7, "heads": {task: {"metrics": metrics} for task, metrics in heads.items()}})
+    )
+    scores = {task: (summary.auroc, summary.r2) for task, summary in validation.tasks.items()}
+    assert (validation.version, scores) == (6, {"death": (0.8, None), "stay": (None, 0.8)})
 
 
 def test_an_export_gives_the_same_predictions(sample):
