@@ -24,7 +24,7 @@ def create_link(megabits):
     return link
 
 
-def create_budget(megabits):
+def create_budget(megabits, *, layout=LAYOUT, bits=0.57):
     directive = TrainingDirective(
         seed=0,
         training=TrainingSettings(),
@@ -40,11 +40,11 @@ def create_budget(megabits):
         base_version=0,
         base_model_hash="",
         seconds_remaining=510,
-        uplink_bits=0.57,
+        uplink_bits=bits,
         minimum_uplink_bits=0.24,
         directive=directive,
     )
-    return UploadBudget(LAYOUT, assignment, create_link(megabits))
+    return UploadBudget(layout, assignment, create_link(megabits))
 
 
 def test_a_small_transfer_leaves_the_link_unknown():
@@ -83,6 +83,17 @@ def test_the_assigned_rate_is_kept_while_there_is_time(megabits):
     training_seconds = budget.get_training_seconds(510)
     assert training_seconds > 350
     assert budget.choose_bits(510 - training_seconds) == pytest.approx(0.57, abs=2e-4)
+
+
+@pytest.mark.parametrize(
+    ("parameter_count", "bits", "expected"),
+    [(40_000_000, 0.08, True), (40_000_000, 1, False), (9000, 8, False)],
+)
+def test_the_probe_is_skipped_if_the_upload_can_safely_measure_the_link(parameter_count, bits, expected):
+    layout = Layout(
+        tensors=(TensorSpec(name="a", shape=(parameter_count,), is_quantized=True),), head_size=65
+    )
+    assert create_budget(None, layout=layout, bits=bits).can_skip_probe(510) == expected
 
 
 def test_sites_spread_evenly_over_the_replicas_and_over_the_survivors():

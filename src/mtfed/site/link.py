@@ -7,12 +7,15 @@ from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE
 
 MINIMUM_SAMPLE_SIZE = 32 * 1024
 """A smaller transfer measures latency and a shaper's burst allowance instead of bandwidth."""
+RELIABLE_SAMPLE_SIZE = 4 * MINIMUM_SAMPLE_SIZE
+"""An upload of this size makes a probe unnecessary."""
 _SHORT_PIECE_SECONDS = 1.5
 _LONG_PIECE_SECONDS = 5.0
 """The most that a broken connection loses. The link is idle for a round trip after each piece."""
 _SAMPLE_DECAY = 0.6
 _ASSUMED_BYTES_PER_SECOND = 125_000.0
 _SAFETY_FACTOR = 1.25
+_UNMEASURED_SAFETY_FACTOR = 20
 _LATENESS_TOLERANCE_SECONDS = 5.0
 """A round that lacks its quorum stays open past the deadline, so a marginal upload is still attempted."""
 
@@ -81,6 +84,12 @@ class UploadBudget:
 
     def get_upload_seconds(self, bits: float) -> float:
         return self._link.get_transfer_seconds(self._heads_size + get_maximum_delta_size(self._layout, bits))
+
+    def can_skip_probe(self, seconds_remaining: float) -> bool:
+        """Whether the upload itself measures the link, and is in time even if the link is far slower."""
+        is_sample = get_maximum_delta_size(self._layout, self._maximum_bits) >= RELIABLE_SAMPLE_SIZE
+        seconds = _UNMEASURED_SAFETY_FACTOR * self.get_upload_seconds(self._maximum_bits)
+        return is_sample and seconds < seconds_remaining
 
     def is_feasible(self, seconds_remaining: float) -> bool:
         """False if the measured link cannot deliver even the lowest rate in time."""

@@ -17,7 +17,7 @@ from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
 from mtfed.site.configuration import Policy
-from mtfed.site.link import MINIMUM_SAMPLE_SIZE, UploadBudget
+from mtfed.site.link import RELIABLE_SAMPLE_SIZE, UploadBudget
 from mtfed.site.progress import Progress
 from mtfed.site.records import UpdateRecord
 from mtfed.site.state import SiteState, read_recomputable_file
@@ -121,7 +121,7 @@ class Participation:
             return result
 
         self._progress.enter_phase(Phase.TRAINING, f"a training batch of round {assignment.round_number}")
-        probe = asyncio.create_task(self._probe_when_due())
+        probe = asyncio.create_task(self._probe_when_due(budget, get_seconds_remaining()))
         try:
             result = await run_computation(train_model)
             self._enter_upload_phase(assignment.round_number)
@@ -164,8 +164,10 @@ class Participation:
         if self._progress.closed_round >= round_number:
             raise DeclineError(DeclineReason.OUT_OF_TIME, f"round {round_number} closed during the training")
 
-    async def _probe_when_due(self) -> None:
+    async def _probe_when_due(self, budget: UploadBudget, seconds_remaining: float) -> None:
         """Measure the link while it is idle: at first often, and then rarely."""
+        if budget.can_skip_probe(seconds_remaining):
+            return
         self._rounds_until_probe -= 1
         if self._rounds_until_probe <= 0 or self._client.link.kilobits_per_second is None:
             self._rounds_until_probe = self._probe_interval
@@ -219,7 +221,7 @@ class Participation:
                 return False
             reach_step(Step.SITE_RECEIPT_RECEIVED, round_number)
             self._recorder.record_round(epoch, round_number, "acknowledged", f"{receipt.size} bytes")
-        if len(pending.payload) >= 4 * MINIMUM_SAMPLE_SIZE:
+        if len(pending.payload) >= RELIABLE_SAMPLE_SIZE:
             self._rounds_until_probe = _MAXIMUM_PROBE_INTERVAL  # The upload measured the link.
         self._state.pending_update_path.unlink(missing_ok=True)
         return True
