@@ -26,8 +26,7 @@ when nearly every timestamp is distinct. An import runs once, so there is no vec
 - Sample files were rewritten in 256 ways in which people and spreadsheets save them. That led to a specific
   message for serial dates, to stripping NUL padding, to skipping a label file's total row, and to a fix for a
   crash when the summary printed Chinese text under an ASCII locale.
-- Left as it is: a total row in features.csv becomes a code, which `site check` reports as missing. `Total` can
-  be a real code.
+- A total row in features.csv is skipped only if its std is the sum of the others, because `Total` can be a code.
 - PhysioNet's set C, written with semicolons, decimal commas and `01.01.2000 00:07`, imports to bit-identical
   features.
 

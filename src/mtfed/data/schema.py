@@ -2,6 +2,7 @@
 
 import csv
 import io
+import math
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -85,7 +86,14 @@ def read_features(path: Path) -> tuple[FeatureSpec, ...]:
                 "give a mean and a positive std, or leave both empty for a code without a value"
             )
         features.append(FeatureSpec(code=code, mean=mean, std=std))
-    return tuple(features)
+    return tuple(features[:-1] if _has_total_row(features) else features)
+
+
+def _has_total_row(features: Sequence[FeatureSpec]) -> bool:
+    """Recognize a spreadsheet's total row by its sum, because `Total` can also be a code."""
+    *others, last = features
+    total = sum(spec.std or 0 for spec in others)
+    return last.code.casefold() == "total" and math.isclose(last.std or math.nan, total, rel_tol=1e-4)
 
 
 def read_new_features(path: Path) -> tuple[FeatureSpec, ...]:
