@@ -1,8 +1,9 @@
 """Reads of immutable records: the definition, plans, round results, manifests and refusals."""
 
-import asyncio
-from collections.abc import AsyncIterator
-from typing import Any
+from collections.abc import AsyncIterator, Awaitable, Callable
+from typing import cast
+
+from async_lru import alru_cache
 
 from mtfed.coordinator.replication import Replicator
 from mtfed.coordinator.view import ClusterView
@@ -35,7 +36,9 @@ class History:
     def __init__(self, view: ClusterView, replicator: Replicator) -> None:
         self._view = view
         self._replicator = replicator
-        self._cache: dict[BlobKey, asyncio.Task[Any]] = {}
+        self._decode_cached: Callable[[BlobKey, type], Awaitable[object]] = alru_cache(_CACHE_SIZE)(
+            self._decode_blob
+        )
 
     async def load_definition(self) -> None:
         self.definition = await self._read_blob(records.get_definition_key(self._view.federation), Definition)
@@ -86,26 +89,13 @@ class History:
         return [decode(entry.value, value_type) for entry in listing.entries]
 
     async def _read_blob(self, key: BlobKey, value_type: type[T]) -> T:
-        """Read through a least-recently-used cache, in which concurrent readers share one read."""
+        return cast(T, await self._decode_cached(key, value_type))
 
-        async def read_and_decode() -> T:
-            data = await self._replicator.read_required(key)
-            if value_type is RoundPlan:
-                _check_plan_version(key, data)
-            return decode(data, value_type)
-
-        def evict_if_failed(task: asyncio.Task[T]) -> None:
-            if task.cancelled() or task.exception():
-                self._cache.pop(key, None)
-
-        task: asyncio.Task[T] | None = self._cache.pop(key, None)
-        if task is None:
-            task = asyncio.create_task(read_and_decode())
-            task.add_done_callback(evict_if_failed)
-        self._cache[key] = task
-        if len(self._cache) > _CACHE_SIZE:
-            del self._cache[next(iter(self._cache))]
-        return await asyncio.shield(task)
+    async def _decode_blob(self, key: BlobKey, value_type: type[T]) -> T:
+        data = await self._replicator.read_required(key)
+        if value_type is RoundPlan:
+            _check_plan_version(key, data)
+        return decode(data, value_type)
 
 
 def _check_plan_version(key: BlobKey, data: bytes) -> None:

@@ -131,22 +131,44 @@ async def send_file(
         file = path.open("rb", buffering=0)
     except FileNotFoundError:
         raise RequestError(ErrorCode.NOT_FOUND, f"this replica has no blob {path.name}") from None
+
+    async def read_chunk(size: int, offset: int) -> bytes:
+        return await asyncio.to_thread(os.pread, file.fileno(), size, offset)
+
     with file:
-        size = os.fstat(file.fileno()).st_size
-        response, byte_range = _create_range_response(request, size)
-        try:
-            await response.prepare(request)
-            for offset in byte_range[::_CHUNK_SIZE]:
-                chunk_size = min(_CHUNK_SIZE, byte_range.stop - offset)
-                chunk = await asyncio.to_thread(os.pread, file.fileno(), chunk_size, offset)
-                async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
-                    await response.write(chunk)
-                if on_chunk is not None:
-                    on_chunk(len(chunk))
-        except OSError:  # Includes the timeout. The client resumes.
-            if request.transport is not None:
-                request.transport.abort()
-        return response
+        return await _send_chunks(request, os.fstat(file.fileno()).st_size, read_chunk, on_chunk)
+
+
+async def send_bytes(
+    request: web.Request, data: bytes, *, on_chunk: Callable[[int], None]
+) -> web.StreamResponse:
+    """Like `send_file`, from memory."""
+
+    async def read_chunk(size: int, offset: int) -> bytes:
+        return data[offset : offset + size]
+
+    return await _send_chunks(request, len(data), read_chunk, on_chunk)
+
+
+async def _send_chunks(
+    request: web.Request,
+    size: int,
+    read_chunk: Callable[[int, int], Awaitable[bytes]],
+    on_chunk: Callable[[int], None] | None,
+) -> web.StreamResponse:
+    response, byte_range = _create_range_response(request, size)
+    try:
+        await response.prepare(request)
+        for offset in byte_range[::_CHUNK_SIZE]:
+            chunk = await read_chunk(min(_CHUNK_SIZE, byte_range.stop - offset), offset)
+            async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
+                await response.write(chunk)
+            if on_chunk is not None:
+                on_chunk(len(chunk))
+    except OSError:  # Includes the timeout. The client resumes.
+        if request.transport is not None:
+            request.transport.abort()
+    return response
 
 
 def is_resumed_download(request: web.Request) -> bool:

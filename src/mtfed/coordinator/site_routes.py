@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import get_args
 
 from aiohttp import web
+from async_lru import alru_cache
 
 from mtfed.coordinator import registry, serving
 from mtfed.coordinator.authentication import SiteAuthenticator, parse_caller
@@ -34,6 +35,8 @@ class SiteRoutes:
         self._monitor = node.site_monitor
         self._ingest = ingest
         self._authenticator = SiteAuthenticator(node)
+        self._read_latest_blob = alru_cache(maxsize=2)(node.replicator.read_required)
+        """Every site asks for the latest step and manifest at once, while the disk is busiest."""
         self._polling = Polling(
             node.view,
             node.history,
@@ -217,14 +220,16 @@ class SiteRoutes:
         if version > self._view.round.latest.version:  # A view that lacks it may lack a revocation too.
             await self._synchronize(site)
         key = _get_artifact_key(await node.history.get_version(version), artifact)
+        if artifact != "snapshot" and version == self._view.round.latest.version:
+            data = await self._read_latest_blob(key)
+            if artifact == "step" and site.lacks_version(version):
+                self._monitor.record_request(site, Phase.DOWNLOADING, transfer_size=len(data))
+            return await serving.send_bytes(request, data, on_chunk=node.metrics.downloaded_bytes.inc)
         # Hashing a snapshot for each segment is quadratic. A site that gets a corrupt copy restarts at 0.
         if await node.replicator.repair([key], verifies=not serving.is_resumed_download(request)):
             if artifact == "snapshot":
                 raise RequestError(ErrorCode.NOT_FOUND, f"snapshot {key} is not retained")
             raise UnavailableError(f"no reachable replica has blob {key}")
-        latest = self._view.round.latest
-        if artifact == "step" and version == latest.version and site.lacks_version(version):
-            self._monitor.record_request(site, Phase.DOWNLOADING, transfer_size=latest.step_size)
         return await serving.send_file(
             request, node.blobs.get_path(key), on_chunk=node.metrics.downloaded_bytes.inc
         )

@@ -41,7 +41,6 @@ BASE_TIMEOUT_SECONDS = 4.0
 _MAXIMUM_TIMEOUT_SECONDS = 30.0
 _MAXIMUM_BACKOFF_SECONDS = 5.0
 _FAILBACK_SECONDS = 15.0
-_MINIMUM_WAIT_SECONDS = 2.0
 _MINIMUM_SEGMENT_SIZE = 64 * 1024
 _MAXIMUM_MANIFEST_SIZE = 64 * 1024**2
 _PROBE_SIZE = 64 * 1024
@@ -121,7 +120,7 @@ class SiteClient:
         """
         seconds_to_round = self._expected_round_time - time.monotonic()
         wait_seconds = min(
-            _MINIMUM_WAIT_SECONDS + max(seconds_to_round, -seconds_to_round / 4),
+            self.timeout_seconds / 2 + max(seconds_to_round, -seconds_to_round / 4),
             site_api.MAXIMUM_WAIT_SECONDS,
         )
         request = PollRequest(handled_round=handled_round, wait_seconds=wait_seconds)
@@ -246,7 +245,7 @@ class SiteClient:
         if self._retries_forever and failure_count.bit_count() == 1:
             _logger.warning("request failed (attempt %d): %s", failure_count, error)
         if is_timeout(error):
-            self.timeout_seconds = min(_MAXIMUM_TIMEOUT_SECONDS, 1.25 * self.timeout_seconds)
+            self.timeout_seconds = min(_MAXIMUM_TIMEOUT_SECONDS, 2 * self.timeout_seconds)
         if code == ErrorCode.UNAUTHORIZED:
             self._select_next_credential()
         self.select_replica_after(url)

@@ -72,7 +72,7 @@ class Participation:
             self._state.pending_update_path.unlink()
             return 0
         self._enter_upload_phase(pending.round_number)
-        await self._upload(pending, lambda _: False)
+        await self._upload(pending, lambda _: False, is_resumed=True)
         return pending.round_number
 
     async def answer_assignment(
@@ -151,7 +151,7 @@ class Participation:
         while True:
             pending = await run_computation(functools.partial(store_update, bits))
             reach_step(Step.SITE_UPDATE_STORED, assignment.round_number)
-            if await self._upload(pending, should_abandon):
+            if await self._upload(pending, should_abandon, is_resumed=False):
                 return
             bits = max(budget.minimum_bits, min(0.75 * bits, budget.choose_bits(get_seconds_remaining())))
 
@@ -197,7 +197,9 @@ class Participation:
         self._state.write_file(self._state.pending_update_path, pending)
         return pending
 
-    async def _upload(self, pending: PendingUpdate, should_abandon: Callable[[int], bool]) -> bool:
+    async def _upload(
+        self, pending: PendingUpdate, should_abandon: Callable[[int], bool], *, is_resumed: bool
+    ) -> bool:
         """Return False if the upload was abandoned, and True once the round is settled for this site."""
         epoch, round_number = pending.epoch, pending.round_number
         try:
@@ -205,6 +207,7 @@ class Participation:
                 self._client,
                 round_number=round_number,
                 payload=pending.payload,
+                is_resumed=is_resumed,
                 should_abandon=should_abandon,
             )
         except RequestError as error:

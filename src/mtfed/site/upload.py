@@ -27,14 +27,16 @@ async def upload_update(
     *,
     round_number: int,
     payload: bytes,
+    is_resumed: bool = True,
     should_abandon: Callable[[int], bool] = lambda _: False,
 ) -> Receipt | None:
     """Send `payload` until it has a receipt, or raise the replica's `RequestError`, such as `LATE`.
 
     Returns None once `should_abandon(unsent_size)` is true. That is never asked after the last piece
-    has left, so an abandoned update cannot have been accepted.
+    has left, so an abandoned update cannot have been accepted. Without `is_resumed`, no replica has a part
+    of the update yet.
     """
-    return await _Upload(client, round_number, payload).run(should_abandon)
+    return await _Upload(client, round_number, payload).run(should_abandon, is_resumed=is_resumed)
 
 
 class _Upload:
@@ -51,14 +53,15 @@ class _Upload:
         self._has_sent_last_piece = False
         self._failure_count = 0
 
-    async def run(self, should_abandon: Callable[[int], bool]) -> Receipt | None:
+    async def run(self, should_abandon: Callable[[int], bool], *, is_resumed: bool) -> Receipt | None:
         mismatch_count = 0
         should_return_to_holder = False
         while True:
             url = self._client.url
             try:
-                # Each attempt first asks for the status, so nothing that arrived is sent again.
-                response = await self._send_piece(url, 0, b"")
+                # Each further attempt first asks for the status, so nothing that arrived is sent again.
+                response = await self._send_piece(url, 0, b"") if is_resumed else UploadResponse(offset=0)
+                is_resumed = True
                 if (
                     response.receipt is None
                     and should_return_to_holder

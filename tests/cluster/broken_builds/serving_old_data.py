@@ -19,12 +19,13 @@ def prepare_fork():
             return replace(response, latest=await polling._history.get_version(1), assignment=None)
         return response
 
-    @wrap(serving, "send_file")
-    async def send_file(original, request, path, **options):
-        if request.path.endswith("/2/step") and "step" in pending_errors:
+    older_steps = []
+
+    @wrap(serving, "send_bytes")
+    async def send_bytes(original, request, data, **options):
+        if request.path.endswith("/1/step"):
+            older_steps.append(data)
+        elif request.path.endswith("/2/step") and "step" in pending_errors:
             pending_errors.remove("step")
-            (older_path,) = path.parent.glob("1-*")
-            mixed_path = path.parent.parent / "mixed"
-            mixed_path.write_bytes(path.read_bytes()[:-1000] + older_path.read_bytes()[-1000:])
-            path = mixed_path
-        return await original(request, path, **options)
+            data = data[:-1000] + older_steps[0][-1000:]
+        return await original(request, data, **options)

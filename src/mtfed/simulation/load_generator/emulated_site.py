@@ -193,7 +193,7 @@ class _EmulatedSite:
 
     async def _upload(self, round_number: int, payload: bytes) -> None:
         try:
-            await upload_update(self._client, round_number=round_number, payload=payload)
+            await upload_update(self._client, round_number=round_number, payload=payload, is_resumed=False)
         except RequestError as error:
             if error.code is not ErrorCode.LATE:
                 raise
