@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import stat
 
 import pytest
@@ -93,9 +94,10 @@ async def test_invitation_is_private_and_needs_the_token(cluster, tmp_path):
     assert stat.S_IMODE(path.stat().st_mode) == 0o600
     assert json.loads(path.read_bytes())["site_id"] == UNUSUAL_SITE
     assert "No version contains" in await run_command("versions", "--site", UNUSUAL_SITE)
-    (cluster.admin_directory / "token").write_text("incorrect")
+    other_directory = shutil.copytree(cluster.admin_directory, tmp_path / "other")
+    (other_directory / "token").write_text("incorrect")
     with pytest.raises(RequestError) as error:
-        await run_command("admin", "invite", "beta")
+        await run_command("admin", "invite", "beta", "--admin-directory", other_directory)
     assert error.value.code is ErrorCode.UNAUTHORIZED
     assert [site.site_id for site in (await cluster.admin.get_status()).sites] == [UNUSUAL_SITE]
 

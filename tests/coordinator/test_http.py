@@ -6,6 +6,7 @@ import ssl
 
 import aiohttp
 import pytest
+from prometheus_client.parser import text_string_to_metric_families
 
 from mtfed.admin.directory import AdminDirectory
 from mtfed.coordinator.authentication import RateLimiter
@@ -112,3 +113,14 @@ def test_the_rate_limit_allows_a_burst_and_applies_per_site(monkeypatch):
     monkeypatch.setattr("time.monotonic", lambda: 1.0)
     for _ in range(199):
         limiter.admit_request("busy")
+
+
+async def test_the_metric_names_follow_the_prometheus_conventions(connection):
+    _, session = connection
+    families = list(text_string_to_metric_families(await (await session.get("/metrics")).text()))
+    for family in families:
+        words = family.name.split("_")
+        assert not {"days", "hours", "minutes", "milliseconds", "bits", "kilobits", "megabytes"} & set(words)
+        assert family.documentation and words[-1] not in ("count", "sum", "bucket", "total")
+    values = {sample.name: sample.value for family in families for sample in family.samples}
+    assert values["mtfed_certificate_remaining_seconds"] == pytest.approx(730 * 86400, abs=3600)

@@ -6,6 +6,7 @@ from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.failpoints import Step
 from mtfed.simulation.cluster import ClusterOptions
 from mtfed.storage import records
+from tests.admin.commands import wait_for_status
 from tests.coordinator.clusters import (
     apply_settings,
     get_replica_blob_path,
@@ -117,6 +118,12 @@ async def test_a_follower_that_computes_another_model_alerts_and_adopts_the_comm
         False,
         True,
     ]
+
+    await apply_settings(cluster, last_version=18)
+    await wait_for_status(
+        cluster.admin_directory,
+        lambda status: status.replicas[2].version == 18 and not status.replicas[2].alerts,
+    )
 
 
 async def test_revoking_sites_never_lowers_a_quorum_but_apply_does(start_cluster):
