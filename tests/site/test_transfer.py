@@ -251,18 +251,23 @@ async def test_a_download_passes_a_proxy_that_buffers_whole_responses_from_a_slo
     assert list_installations(site)[-1].model_hash == (await federation.admin.get_latest()).model_hash
 
 
-async def test_a_site_lowers_its_rate_when_the_link_degrades_during_the_upload(start_federation):
+async def test_a_site_lowers_its_rate_when_the_link_degrades_during_the_upload(
+    start_federation, install_hook
+):
     federation = await start_federation(encoder=MEDIUM_ENCODER, codec={"uplink_bits": 32}, round_seconds=40)
     site = await federation.enroll()
 
-    async def degrade_link(exchange, forward):
-        if exchange.path == site_api.UPLOAD.path and not federation.list_pieces():
+    def degrade_link(step, _):
+        if step == Step.SITE_UPDATE_STORED and not federation.list_pieces():
             federation.proxy.uplink_bytes_per_second = 60_000
-        elif len({piece.digest for piece in federation.list_pieces()}) > 1:
+
+    async def restore_link(exchange, forward):
+        if len({piece.digest for piece in federation.list_pieces()}) > 1:
             federation.proxy.uplink_bytes_per_second = None
         return await forward()
 
-    federation.proxy.intercept = degrade_link
+    install_hook(degrade_link)
+    federation.proxy.intercept = restore_link
     federation.start_site(site)
     await federation.wait_for_version(1)
 

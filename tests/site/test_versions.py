@@ -28,7 +28,7 @@ from mtfed.site.versions import VersionStore, read_installed_version
 from mtfed.storage.blobs import get_blob_path
 from mtfed.storage.records import get_snapshot_key
 from tests.site.encoders import MEDIUM_ENCODER
-from tests.site.federation import list_installations, wait_for_installation, wait_until
+from tests.site.federation import get_site_status, list_installations, wait_for_installation, wait_until
 from tests.site.inspecting_proxy import TruncatedResponse
 from tests.support.records import create_version_record
 
@@ -257,8 +257,8 @@ async def test_a_round_does_not_wait_for_a_site_that_cannot_store_a_download(sta
     federation.start_site(await federation.enroll("beta", network=DIRECT))
     await federation.wait_for_version(1)
 
-    decline = federation.proxy.select_exchanges(site_api.DECLINE.path)[0]
-    assert decode(decline.body, site_api.DeclineRequest).reason == site_api.DeclineReason.DISK_FULL
+    status = await get_site_status(federation.admin, "alpha")
+    assert (status.outcome, status.decline_reason) == ("declined", site_api.DeclineReason.DISK_FULL)
     assert await federation.list_contributors(1) == ["beta"]
 
 
