@@ -22,7 +22,7 @@ from mtfed.aggregation.metrics import summarize_reports
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataDump, ReplicaAddress, ReplicaPaths
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.manifest import IncludedUpdate, Manifest, RoundResult
+from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, IncludedUpdate, Manifest, RoundResult
 from mtfed.protocol.rounds import Receipt, UpdateSummary
 from mtfed.protocol.validation import SUM_NAMES, ValidationReport
 from mtfed.simulation.ports import HOST, reserve_ports
@@ -86,6 +86,11 @@ def write_history(paths: ReplicaPaths, site_count: int, version_count: int) -> N
     )
     model = codec.create_initial_model(definition.layout, definition.seed)
     blobs.put(records.get_snapshot_key(record), codec.iterate_snapshot_parts(model))
+    snapshot_path = blobs.get_path(records.get_snapshot_key(record))
+    for version in range(SNAPSHOT_INTERVAL, version_count, SNAPSHOT_INTERVAL):
+        blobs.get_path(records.get_snapshot_key(replace(record, round_number=version))).hardlink_to(
+            snapshot_path
+        )
     paths.seed.write_bytes(encode(dump))
 
 

@@ -18,6 +18,8 @@ from mtfed.storage.seed import apply_seed
 _VERIFIED_ROUND_COUNT = 64
 """A rejoin hashes the blobs of this many recent rounds. The scrub that follows it hashes all."""
 
+_CHECK_BATCH_SIZE = 128
+
 _logger = logging.getLogger(__name__)
 
 
@@ -59,12 +61,24 @@ async def catch_up(node: Node, store: MetadataStore) -> None:
 
 async def repair_history(node: Node, *, first_verified_round: int) -> None:
     """Fetch the permanent blobs that are missing, or corrupt from `first_verified_round` on."""
+
+    def select_damaged_blobs(keys: list[BlobKey]) -> list[BlobKey]:
+        """Check a batch in one call, because a task per blob would occupy the event loop for minutes."""
+        blobs = node.blobs
+        return [
+            key
+            for key in keys
+            if not (blobs.contains(key) if key.round_number < first_verified_round else blobs.verify(key))
+        ]
+
     lost_keys = await node.replicator.repair(records.list_federation_blobs(node.view.federation))
     async for page in node.history.iterate_result_pages(0):
         keys = [key for result in page for key in records.list_result_blobs(result)]
-        older_keys = [key for key in keys if key.round_number < first_verified_round]
-        lost_keys += await node.replicator.repair(older_keys, verifies=False)
-        lost_keys += await node.replicator.repair(keys[len(older_keys) :])
+        for start in range(0, len(keys), _CHECK_BATCH_SIZE):
+            damaged_keys = await asyncio.to_thread(
+                select_damaged_blobs, keys[start : start + _CHECK_BATCH_SIZE]
+            )
+            lost_keys += await node.replicator.repair(damaged_keys)
     if lost_keys:
         _report_lost_blobs(node, lost_keys)
     elif first_verified_round <= 0:

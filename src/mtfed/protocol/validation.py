@@ -38,7 +38,7 @@ class ValidationReport(Struct, frozen=True, kw_only=True):
 SUM_NAMES = tuple(name for name in ValidationReport.__struct_fields__ if name.endswith("_sum"))
 
 
-class ValidationSummary(Struct, frozen=True, kw_only=True):
+class ValidationSummary(Struct, frozen=True, kw_only=True, gc=False):
     """One task's metrics over the validation subjects of all sites. An undefined metric is None."""
 
     site_count: PositiveCount
