@@ -1,0 +1,68 @@
+# Validation metrics from sites that have one positive, or none
+
+## Problem
+
+Release 0.1.0 had each site compute its own AUROC, and suppress it under 11 positives. PhysioNet 2019 in 120 sites has
+about 13 validation stays per site and task, so no binary task had any metric while the model predicted a fifth of the
+true risk. Where sites were large enough, the curve was a mean over whichever sites had reported, so an absent site made
+a peak.
+
+## What a site sends
+
+| Option | Verdict |
+|---|---|
+| Its own metrics, with a lower threshold | Not built. With one positive, AUROC is that subject's rank. |
+| A score histogram per class, with noise that is fixed across rounds | Not built. Fixed noise cancels in the difference of two rounds, which then shows each subject that changes bin, and in which class. Noise in 30 cells also swamps 12 positives. |
+| Fresh noise in every round | Not built. 1,000 rounds average it to a thirtieth. |
+| The mean and variance of the logits per class, and a binormal AUROC | Not built. It would stay approximate even at large sites. |
+| **Five sums, with the Mann-Whitney statistic as one of them** | Chosen |
+
+The within-site pairs of positives and negatives are additive, and a rank says less about a subject than a score. Without
+noise, the pooled sums are within .019 of the pooled rows' AUROC at 120 sites, and within .007 at 6 (docs/validation.md
+has the table). R² of `peak_creatinine` is .891 against .876, because clipping at 5 standard deviations drops the largest
+errors. AUPRC and the binned calibration error are not additive, and are gone from the curves; `mtfed evaluate` has them.
+
+## Noise
+
+Only noise on the input survives both averaging and differencing, so each subject's label is randomized once, from a key
+of the site and the subject. Every sum is linear in one subject's labels, so the bias can be removed exactly. Pairs within
+one subject would break that, and are left out.
+
+A constant flip probability does not work (calculated): 5% multiplies the variance of a 1% outcome by 6.5, and still
+leaves 83% of the apparent positives of a 20% outcome true. The probability therefore follows the minority class. A
+constant and a varying offset on each sum hide the flip probability and single scores.
+
+Measured on `aki_after_24h` at 40 of the 120 sites (357 subjects, 50 positives). The observer knows the validation
+subjects and each one's score in every round, and solves `loss_sum` for the labels by least squares. The rounds are 25
+real versions, then the last one with independent normal noise of 0.1 on each logit, which favors the observer.
+
+| Reports | AUROC of the recovered labels | True among the apparent positives |
+|---|---|---|
+| Exact, 80 rounds | 1.00 | 100% |
+| With noise, 1,000 rounds | .74 | 41% |
+
+The model's own scores reach .80 on that task. The observer did not use the other four sums or a prior, so this is a
+lower bound on exposure. At large sites the offsets matter less, and only the flips remain: a test recovers the
+randomized labels of 200 subjects. Membership inference from the reports, and the onset time within an hourly subject,
+were not measured.
+
+The cost is about one subject's worth of noise per site. Between versions, the noisy score moves against the exact one
+with a standard deviation of .004 to .015, and .049 for the task with 12 positives. On versions 16 to 25 of the 0.1.0
+algorithm at 120 sites, exact reports raise the calibration alert for `sepsis_hourly` (0.18 times the observed risk), and
+noisy reports do not. Without secure aggregation, that is the price of protecting a site's only positive.
+`minimum_subject_count = 0` already gives up that protection in the deltas, so it also turns the noise off.
+
+## What failed
+
+- Clipping AUROC to 1. On a running cluster with 24 sites, two scarce tasks showed 1.000 in almost every version. The
+  estimate is now the mean of the noise's normal distribution truncated to the valid range, and its denominator has the
+  noise's standard error as a floor. Before the floor, the rarest task had no AUROC for 13 of 50 seeds.
+- Treating a site as an outlier whenever it deviated twice as much as any other. At 6 sites this took the weight of a
+  correct site, and moved predicted over observed from .82 to .75. An outlier must now also exceed half of the median
+  plus four standard errors. A faulty site that stays inside those limits keeps its capped weight.
+
+## Absent sites
+
+Marking versions by coverage leaves the peak in the curve, and on most days some site is absent. Repeating a site's last
+report lags while the model improves. The last report is therefore moved by the mean change of the sites that are present.
+The reports are kept in the server's state and not in the manifest, which every site can read.
