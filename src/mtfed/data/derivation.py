@@ -30,9 +30,8 @@ def derive_features(
     `excluded_subjects` has a `subject_id` column and defaults to the held-out split.
     """
     statistics = CodeStatistics(directory, excluded_subjects)
-    codes = select_codes(
-        statistics.subject_counts, statistics.value_counts, statistics.subject_count, code_count
-    )
+    minimum_count = max(2, _MINIMUM_PREVALENCE * statistics.subject_count)
+    codes = select_codes(statistics.subject_counts, statistics.value_counts, minimum_count, code_count)
     scalings = {
         code: estimate_scaling(table["numeric_value"].to_numpy())
         for code, table in statistics.iterate_values(codes)
@@ -56,8 +55,8 @@ def combine_summaries(
             if entry.values:
                 values[code][name] = entry.values
                 value_counts[code] += entry.values.subject_count
-    subject_count = sum(summary.subject_count for summary in summaries.values())
-    codes = select_codes(subject_counts, value_counts, subject_count, code_count)
+    # The sums leave out the sites with few such subjects, so no minimum prevalence applies to them.
+    codes = select_codes(subject_counts, value_counts, 0, code_count)
     return _create_features(
         codes, {code: _pool_values(code, values[code], report_warning) for code in codes if code in values}
     )
@@ -66,13 +65,14 @@ def combine_summaries(
 def select_codes(
     subject_counts: Mapping[str, int],
     value_counts: Mapping[str, int],
-    subject_count: int,
+    minimum_count: float,
     code_count: int | None,
 ) -> list[str]:
     """Select `MEDS_BIRTH` and the `code_count` codes that the most subjects have.
 
     Routine measurements fill that list. Without `code_count`, each family of codes, such as `DIAGNOSIS//`
-    or the codes without a value, therefore adds its next most common code in turn.
+    or the codes without a value, therefore adds its next most common code in turn, if
+    `minimum_count` subjects have it.
     """
     if code_count is not None and not 1 <= code_count <= MAXIMUM_CODE_COUNT:
         raise ConfigurationError(f"code_count is {code_count}; it must be from 1 to {MAXIMUM_CODE_COUNT}")
@@ -89,7 +89,6 @@ def select_codes(
         family = prefix[0] if prefix else "", value_counts[code] > 0
         family_ranks[code] = family_sizes[family]
         family_sizes[family] += 1
-    minimum_count = max(2, _MINIMUM_PREVALENCE * subject_count)
     candidates = [code for code in ranking[DEFAULT_CODE_COUNT:] if subject_counts[code] >= minimum_count]
     return (
         ranking[:DEFAULT_CODE_COUNT]

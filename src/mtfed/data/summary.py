@@ -16,7 +16,7 @@ from mtfed.data.scaling import clip_outliers, mark_sentinels
 from mtfed.protocol.base import Count, Finite, NonNegative, PositiveCount, Struct
 from mtfed.protocol.errors import DataError
 
-MINIMUM_SUBJECT_COUNT = 20
+_MINIMUM_VALUE_SUBJECT_COUNT = 20
 _COUNT_STEP = 10
 _SMALL_CELL_LIMIT = 10
 _CLIPPED_SUBJECT_COUNT = 3
@@ -32,7 +32,7 @@ class ValueSummary(Struct, frozen=True, kw_only=True):
 class CodeSummary(Struct, frozen=True, kw_only=True):
     subject_count: PositiveCount
     values: ValueSummary | None
-    """None if fewer than `MINIMUM_SUBJECT_COUNT` subjects have a value."""
+    """None if fewer than `_MINIMUM_VALUE_SUBJECT_COUNT` subjects have a value."""
 
 
 class SiteSummary(Struct, frozen=True, kw_only=True):
@@ -41,7 +41,7 @@ class SiteSummary(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     subject_count: Count
     codes: dict[str, CodeSummary]
-    """The codes that at least `MINIMUM_SUBJECT_COUNT` subjects have."""
+    """The codes that more than 10 subjects have."""
 
 
 class CodeStatistics:
@@ -86,12 +86,10 @@ class CodeStatistics:
 
 def summarize_site(directory: Path) -> SiteSummary:
     statistics = CodeStatistics(directory)
-    codes = sorted(
-        code for code, count in statistics.subject_counts.items() if count >= MINIMUM_SUBJECT_COUNT
-    )
+    codes = sorted(code for code, count in statistics.subject_counts.items() if count > _SMALL_CELL_LIMIT)
     if not codes:
         raise DataError(
-            f"no code of {directory} has the {MINIMUM_SUBJECT_COUNT} subjects that a summary needs"
+            f"no code of {directory} has the {_SMALL_CELL_LIMIT + 1} subjects that a summary needs"
         )
     values = {code: _summarize_values(table) for code, table in statistics.iterate_values(codes)}
     return SiteSummary(
@@ -120,7 +118,7 @@ def _summarize_values(table: pl.DataFrame) -> ValueSummary | None:
     """Compute moments in which each subject has the same weight, and that no subject's extreme affects."""
     value = pl.col("numeric_value")
     table = table.filter(~mark_sentinels(table["numeric_value"].to_numpy()))
-    if (subject_count := table["subject_id"].n_unique()) < MINIMUM_SUBJECT_COUNT:
+    if (subject_count := table["subject_id"].n_unique()) < _MINIMUM_VALUE_SUBJECT_COUNT:
         return None
     extremes = table.group_by("subject_id").agg(minimum=value.min(), maximum=value.max())
     lowest = extremes["minimum"].sort()[_CLIPPED_SUBJECT_COUNT]
