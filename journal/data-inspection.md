@@ -1,0 +1,55 @@
+# Refusing data that does not fit the schema
+
+## Problem
+
+A half-copied dataset or a wrong unit trained at full weight, while `site check` warned at 224 of 240 healthy sites. It
+warned of every absent code and every value beyond 20 std. Small sites lack rare labs, and skewed labs have such values.
+
+## Design
+
+The check is in the loaders, in the pass that extracts the events, so no command can skip it. It covers the whole
+directory, so that scoring a selection of very ill subjects is not mistaken for a unit. It counts subjects, up to 500 per
+code and unit, because one subject's results are correlated.
+
+| Option | Verdict |
+|---|---|
+| Quantiles and prevalences in the schema | Not built. More power, but existing and hand-written schemas have only a mean and a std |
+| A table of known unit factors | Not built. It needs the meaning of each code |
+| Distance in std alone | Misses urea nitrogen in mmol/L (0.8 std) and phosphate (1.8 std) |
+| **Binomial tests of three tails, and the ratio of the means** | Below |
+
+A refusal can be wrong, as for the age at a children's hospital. The mapping's `verified` column exempts one code. An
+ordinary mapping line does not, so an inverted factor is still refused. The mapping is in the MEDS directory, not in
+site.toml, because `predict` has no site.
+
+## Valid data
+
+No warning or refusal at 2,046 sites: PhysioNet 2012 (240), PhysioNet 2019 (240 and 120), six synthetic cohorts (240 each)
+and the MIMIC-IV demo (3, with 64 and with 2,000 codes). None either for each ICU type of both PhysioNet sets. The same data
+guided the last changes, so this is no independent test. One of 15 MIMIC subjects scored alone with 2,000 codes warned.
+
+The first hour of each PhysioNet 2019 stay was refused at first: `ICULOS` counts hours, so its mean follows the
+observation window. Values that grow at one rate in all subjects, indicators and integer categories are now exempt.
+
+## Wrong units
+
+One code of PhysioNet 2019 was rescaled at a time. The table counts the refusals.
+
+| Code and factor | 120 sites, median 59 subjects | 6 sites, 2,700 subjects |
+|---|---|---|
+| Creatinine 88.4, phosphate 0.323, glucose 1/18, calcium 0.25, magnesium 0.411, haemoglobin 10, haematocrit 0.01, lactate 9, PaCO2 0.133, FiO2 100 | 120 | 6 |
+| Urea nitrogen 0.357 | 114 | 6 |
+| Fibrinogen 0.01 | 105 | 6 |
+| Bilirubin 17.1 | 66 | 6 |
+| Troponin 1,000, which few subjects have | 26 | 6 |
+| Haemoglobin 0.62 | 0 | 0 |
+
+Symmetric limits for skewed codes found bilirubin at 1 and 4 sites. A skewed lab's median is far below its mean, so the
+upward test now uses the median with the narrow limits. A factor of 0.62 is within the margin left for case mix.
+
+## Summaries
+
+A summary that named only codes with 20 subjects gave 34 of the 200 diagnoses of a 240-site synthetic cohort. With 11, the
+usual small-cell limit, it gave all 200. Scalings still need 20 subjects. Equal weights per subject and clipping make a
+skewed lab's std up to 4 times smaller than the pooled events' (AST). With the schemas from their summaries, both PhysioNet
+sets passed whole and at all 240 sites.
