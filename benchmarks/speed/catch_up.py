@@ -28,7 +28,7 @@ LATE_SITES = ("offline", "empty")
 
 async def run_until_version(cluster: LocalCluster, version: int, **changes: object) -> None:
     settings = (await cluster.admin.get_status()).settings
-    await cluster.admin.apply(replace(settings, last_version=version, **changes))
+    await cluster.admin.apply_settings(replace(settings, last_version=version, **changes))
     await cluster.wait_for_version(version, timeout_seconds=3600)
 
 

@@ -85,13 +85,13 @@ async def measure_idle_cpu(
     """Return each replica's share of a core while the sites only poll, then let the last round open."""
     await cluster.wait_for_version(last_round - 1, timeout_seconds=math.inf)
     settings = msgspec.structs.replace((await cluster.admin.get_status()).settings, last_version=last_round)
-    await cluster.admin.apply(msgspec.structs.replace(settings, pace="fixed", round_seconds=1e6))
+    await cluster.admin.apply_settings(msgspec.structs.replace(settings, pace="fixed", round_seconds=1e6))
     await asyncio.sleep(SETTLING_SECONDS)
     cluster.follows_rounds, before = False, monitor.get_cpu_seconds()
     print("idle", flush=True)
     await asyncio.sleep(seconds)
     cluster.follows_rounds, after = True, monitor.get_cpu_seconds()
-    await cluster.admin.apply(settings)
+    await cluster.admin.apply_settings(settings)
     return [(after[name] - before[name]) / seconds for name in before]
 
 

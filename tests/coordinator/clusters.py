@@ -6,7 +6,7 @@ from mtfed.storage.blobs import get_blob_path
 
 
 async def apply_settings(cluster, **changes):
-    await cluster.admin.apply(replace((await cluster.admin.get_status()).settings, **changes))
+    await cluster.admin.apply_settings(replace((await cluster.admin.get_status()).settings, **changes))
 
 
 async def train_until(cluster, version):

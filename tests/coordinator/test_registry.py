@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 
 from mtfed.protocol import site_api
@@ -5,18 +6,30 @@ from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import RequestError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.site.client import connect_site
-from tests.coordinator.clusters import apply_settings
+from tests.coordinator.clusters import apply_settings, train_until
 
 
-async def test_a_removed_task_returns_only_with_its_type_and_scaling(start_cluster):
-    cluster = await start_cluster()
+async def test_a_removed_task_returns_with_its_head_and_only_with_its_type(start_cluster):
+    async def fetch_head(version):
+        return (await cluster.admin.fetch_model(version)).heads["mortality"]
+
+    cluster = await start_cluster(site_count=6, last_version=2)
+    await cluster.wait_for_version(2)
+    head = await fetch_head(2)
+    assert head.any()
     tasks = (await cluster.admin.get_status()).settings.tasks
     await apply_settings(cluster, tasks={name: task for name, task in tasks.items() if name != "mortality"})
+    await train_until(cluster, 3)
 
     with pytest.raises(RequestError, match="task mortality cannot change"):
         await apply_settings(cluster, tasks=tasks | {"mortality": TaskSettings(type="regression")})
+    await apply_settings(cluster, tasks=tasks | {"mortality": TaskSettings(type="binary", quorum=100)})
+    await train_until(cluster, 4)
+    assert "mortality" in (await cluster.admin.get_version(4)).stale_tasks
+    np.testing.assert_array_equal(await fetch_head(4), head)
     await apply_settings(cluster, tasks=tasks)
-    assert (await cluster.admin.get_status()).settings.tasks == tasks
+    await train_until(cluster, 5)
+    assert not np.array_equal(await fetch_head(5), head)
 
 
 async def test_label_counts_of_unknown_tasks_are_not_stored(start_cluster):

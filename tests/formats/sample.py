@@ -57,7 +57,7 @@ async def run_in_background(*coroutines):
 
 async def train_sites(directory, admin, version, **changes):
     """Apply `changes` to the settings, and run the sites until they have installed `version`."""
-    await admin.apply(replace((await admin.get_status()).settings, last_version=version, **changes))
+    await admin.apply_settings(replace((await admin.get_status()).settings, last_version=version, **changes))
     async with run_in_background(*(run_site(directory / site_id) for site_id in SITE_IDS)):
         for site_id in SITE_IDS:
             await wait_for_installation(SiteState(directory / site_id), version)

@@ -112,7 +112,7 @@ async def test_sites_of_the_released_build_are_told_to_upgrade_and_then_continue
         assert (await get_site_status(admin, "gamma")).decline_reason == "outdated_release"
 
         async with run_in_background(run_site(beta.directory)):
-            await admin.apply(replace(status.settings, pace="continuous", last_version=3))
+            await admin.apply_settings(replace(status.settings, pace="continuous", last_version=3))
             await wait_for_installation(beta, 3)
         assert [receipt.site_id for receipt in (await admin.get_manifest(3)).receipts] == ["beta"]
         assert (await audit_federation(admin)).violations == ()

@@ -123,7 +123,9 @@ class Federation:
         await cancel_task(self.site_tasks.pop(state))
 
     async def apply(self, **changes):
-        await self.admin.apply(msgspec.structs.replace((await self.admin.get_status()).settings, **changes))
+        await self.admin.apply_settings(
+            msgspec.structs.replace((await self.admin.get_status()).settings, **changes)
+        )
 
     async def wait_for_version(self, version):
         async def is_committed():

@@ -98,7 +98,7 @@ class AdminClient(Archive):
     async def resume(self) -> None:
         await self.call(admin_api.PAUSE, admin_api.PauseRequest(is_paused=False))
 
-    async def apply(self, settings: Settings) -> None:
+    async def apply_settings(self, settings: Settings) -> None:
         await self.call(admin_api.APPLY, admin_api.ApplyRequest(settings=settings))
 
     async def exclude_absent_sites(self) -> tuple[str, ...]:

@@ -16,6 +16,7 @@ from mtfed.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from mtfed.admin.client import AdminClient
+    from mtfed.admin.directory import AdminDirectory
 
 app = typer.Typer(help="Manage the sites and the settings of a running federation.", no_args_is_help=True)
 
@@ -47,7 +48,14 @@ def initialize_federation(
     print_line("\nThen invite each site, and watch the rounds:")
     print_line(f"  export MTFED_ADMIN_DIRECTORY={shlex.quote(str(admin.root))}")
     print_line("  mtfed admin invite SITE\n  mtfed status")
-    print_line(f"\nThe dashboard is at {addresses[0].get_url(Service.API)}/dashboard/.")
+    print_line()
+    _print_dashboard_access(admin)
+
+
+def _print_dashboard_access(admin: "AdminDirectory") -> None:
+    urls = [f"{address.get_url(Service.API)}/dashboard/" for address in admin.read_configuration().replicas]
+    print_line(f"The dashboard is at {', '.join(urls)}.")
+    print_line(f"Import {admin.dashboard_certificate} into the browser as an authority.")
     print_line(f"Sign in with the token in {admin.token}.")
 
 
@@ -105,10 +113,7 @@ def prepare_dashboard_access(admin_directory: AdminDirectoryOption = DEFAULT_ADM
 
     admin = AdminDirectory(admin_directory)
     admin.write_dashboard_certificate()
-    for address in admin.read_configuration().replicas:
-        print_line(f"{address.get_url(Service.API)}/dashboard/")
-    print_line(f"Import {admin.dashboard_certificate} into the browser as an authority.")
-    print_line(f"Sign in with the token in {admin.token}.")
+    _print_dashboard_access(admin)
 
 
 @app.command("revoke")
@@ -173,7 +178,7 @@ def apply_settings(
         if is_dry_run:
             print_line("Nothing was applied, because of --dry-run.")
         else:
-            await client.apply(settings)
+            await client.apply_settings(settings)
             print_line("Applied. The next round uses these settings, and its quorums are computed anew.")
 
     run_with_client(admin_directory, compare_and_apply)

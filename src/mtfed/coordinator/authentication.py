@@ -109,6 +109,9 @@ class SiteAuthenticator:
     def _verify_site(self, request: web.Request, caller: Caller, body: bytes) -> bytes:
         public_key = self.get_site(caller.site_id).public_key
         if public_key is None:
-            raise RequestError(ErrorCode.UNAUTHORIZED, f"site {caller.site_id} is not enrolled")
+            message = f"site {caller.site_id} is not enrolled"
+            if (epoch := self._node.view.federation.epoch) > 1:
+                message += f"; if it enrolled before the restore, run `mtfed site accept-epoch {epoch}`"
+            raise RequestError(ErrorCode.UNAUTHORIZED, message)
         self.verify_request(request, body, public_key)
         return public_key

@@ -17,6 +17,7 @@ from mtfed.protocol.cluster import (
     ReplicaPaths,
     Service,
     get_majority,
+    select_newer_addresses,
 )
 from mtfed.protocol.endpoint import Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, FormatError, RequestError, UnavailableError
@@ -43,7 +44,7 @@ class Peers:
         if self._address_path.exists():
             try:
                 self._merge_addresses(decode(self._address_path.read_bytes(), tuple[ReplicaAddress, ...]))
-            except (FormatError, KeyError) as error:  # The peers and the metadata have the addresses too.
+            except FormatError as error:  # The peers and the metadata have the addresses too.
                 _logger.warning("ignoring the corrupt file %s: %s", self._address_path, error)
 
     @property
@@ -102,11 +103,7 @@ class Peers:
         return UnavailableError(f"replica {name}: {error}")
 
     def _merge_addresses(self, addresses: Iterable[ReplicaAddress]) -> bool:
-        newer = {
-            address.name: address
-            for address in addresses
-            if address.generation > self._addresses[address.name].generation
-        }
+        newer = select_newer_addresses(self._addresses, addresses)
         if self.name in newer:
             raise ConfigurationError(
                 f"replica {self.name} of generation {self.address.generation} was replaced by generation "

@@ -1,6 +1,7 @@
 """The addresses, configuration and blob names of the coordinator replicas."""
 
 import enum
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
@@ -38,6 +39,17 @@ class ReplicaAddress(Struct, frozen=True, kw_only=True):
     def get_url(self, service: Service) -> str:
         host = f"[{self.host}]" if ":" in self.host else self.host
         return f"https://{host}:{self.port + service}"
+
+
+def select_newer_addresses(
+    known: Mapping[str, ReplicaAddress], addresses: Iterable[ReplicaAddress]
+) -> dict[str, ReplicaAddress]:
+    """Return, by name, those of `addresses` that are a later generation of a `known` replica."""
+    return {
+        address.name: address
+        for address in addresses
+        if address.generation > known.get(address.name, address).generation
+    }
 
 
 class ReplicaConfiguration(Struct, frozen=True, kw_only=True):

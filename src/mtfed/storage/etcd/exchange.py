@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from mtfed.protocol.base import Name, PositiveCount, Struct, decode, encode
 from mtfed.protocol.client import call_endpoint
-from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, Service
+from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, Service, select_newer_addresses
 from mtfed.protocol.concurrency import create_shared_task
 from mtfed.protocol.endpoint import CONTENT_TYPE, Endpoint
 from mtfed.protocol.errors import FormatError, RequestError, UnavailableError
@@ -84,7 +84,7 @@ class ReportExchange:
 
     def get_addresses(self) -> dict[str, ReplicaAddress]:
         """Return the newest known address of each replica, by name."""
-        self._merge_addresses(self._get_addresses())
+        self._addresses |= select_newer_addresses(self._addresses, self._get_addresses())
         return dict(self._addresses)
 
     def is_replaced(self) -> bool:
@@ -196,11 +196,5 @@ class ReportExchange:
         configuration = self._configuration
         if (peer_state.federation_id, peer_state.epoch) != (configuration.federation_id, configuration.epoch):
             return False
-        self._merge_addresses(peer_state.addresses)
+        self._addresses |= select_newer_addresses(self._addresses, peer_state.addresses)
         return True
-
-    def _merge_addresses(self, addresses: Sequence[ReplicaAddress]) -> None:
-        for address in addresses:
-            known_address = self._addresses.get(address.name)
-            if known_address is not None and address.generation > known_address.generation:
-                self._addresses[address.name] = address
