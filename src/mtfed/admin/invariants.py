@@ -95,5 +95,8 @@ def check_stale_heads(
     layout: Layout, record: VersionRecord, parent: codec.Model, model: codec.Model
 ) -> Iterator[str]:
     for task in record.stale_tasks:
-        if codec.get_head(layout, model, task).tobytes() != codec.get_head(layout, parent, task).tobytes():
+        if any(
+            get_vector(layout, model, task).tobytes() != get_vector(layout, parent, task).tobytes()
+            for get_vector in (codec.get_head, codec.get_training_head)
+        ):
             yield f"stale head {task} differs from its parent"

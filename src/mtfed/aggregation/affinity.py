@@ -1,39 +1,69 @@
 """The task-affinity matrix, and the tasks that it selects for lending. See journal/affinity.md."""
 
-from collections.abc import Iterable, Mapping
-from statistics import median
+import itertools
+from collections.abc import Mapping
+from statistics import fmean, median
 
-from mtfed.protocol.learning import TaskReport
+from mtfed.protocol.learning import TaskReport, TaskSettings
+from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.rounds import RoundPlan
 
-AFFINITY_RATE = 0.1
+AFFINITY_RATE = 0.2
 MINIMUM_LENDING_AFFINITY = 0.3
 MINIMUM_LENDER_COUNT_RATIO = 2
+DECLARATION_LABEL_COUNT = 1000
+"""A declared relation has the weight of a measurement on tasks with this many labels."""
 
 Affinity = Mapping[str, Mapping[str, float]]
 
 
-def update_affinity(
-    previous: Affinity, tasks: Iterable[str], reports: Mapping[str, Mapping[str, TaskReport]]
-) -> dict[str, dict[str, float]]:
-    """Move each pair of `tasks` toward the median of its output correlations in `reports`, by task and site.
-
-    A pair starts at 0, and keeps its value in a round without a report. The matrix is symmetric.
-    """
-    names = sorted(tasks)
-    affinity = {task: dict.fromkeys(names, 1.0) for task in names}
-    for index, first in enumerate(names):
-        for second in names[:index]:
-            correlations = [
-                report.correlations[other]
-                for task, other in ((first, second), (second, first))
-                for report in reports.get(task, {}).values()
-                if other in report.correlations
-            ]
-            value = previous.get(first, {}).get(second, 0.0)
-            if correlations:
-                value += AFFINITY_RATE * (median(correlations) - value)
-            affinity[first][second] = affinity[second][first] = value
+def plan_affinity(base: Manifest, tasks: Mapping[str, TaskSettings]) -> dict[str, dict[str, float]]:
+    """Return the symmetric matrix of `base` for `tasks`. A new or newly declared pair takes its prior."""
+    affinity = {task: {task: 1.0} for task in tasks}
+    for first, second in itertools.combinations(tasks, 2):
+        value = base.learning_state.affinity.get(first, {}).get(second)
+        declared = get_declared_affinity(tasks, first, second)
+        if value is None or declared != get_declared_affinity(base.settings.tasks, first, second):
+            value = declared or 0.0
+        affinity[first][second] = affinity[second][first] = value
     return affinity
+
+
+def update_affinity(
+    plan: RoundPlan, reports: Mapping[str, Mapping[str, TaskReport]]
+) -> dict[str, dict[str, float]]:
+    """Move each pair toward the median of its output correlations in `reports`, by task and site.
+
+    A pair keeps its value in a round without a report. A declared pair stays near its declared value while
+    one of its tasks has few labels.
+    """
+    affinity = {task: dict(row) for task, row in plan.learning_state.affinity.items()}
+    for first, second in itertools.combinations(affinity, 2):
+        correlations = [
+            report.correlations[other]
+            for task, other in ((first, second), (second, first))
+            for report in reports.get(task, {}).values()
+            if other in report.correlations
+        ]
+        if not correlations:
+            continue
+        target = median(correlations)
+        if (declared := get_declared_affinity(plan.settings.tasks, first, second)) is not None:
+            label_count = min(plan.total_label_counts[first], plan.total_label_counts[second])
+            target = fmean([target, declared], weights=[label_count, DECLARATION_LABEL_COUNT])
+        value = affinity[first][second]
+        affinity[first][second] = affinity[second][first] = value + AFFINITY_RATE * (target - value)
+    return affinity
+
+
+def get_declared_affinity(tasks: Mapping[str, TaskSettings], first: str, second: str) -> float | None:
+    """Return the mean of what the two tasks declare about each other, or None if neither does."""
+    values = [
+        tasks[task].related[other]
+        for task, other in ((first, second), (second, first))
+        if task in tasks and other in tasks[task].related
+    ]
+    return fmean(values) if values else None
 
 
 def select_lending_tasks(

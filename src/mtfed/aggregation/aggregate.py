@@ -4,35 +4,32 @@ The step, the model and the optimizer state use only `+ - * / sqrt`, exactly or 
 are bit-exact on any CPU. `exp`, `log` and vectorized sums affect only the learning state and the metrics.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import update_affinity
-from mtfed.aggregation.heads import add_head_decay, aggregate_head
+from mtfed.aggregation.heads import FreshHead, aggregate_head
 from mtfed.aggregation.metrics import summarize_validation
-from mtfed.aggregation.normalization import compute_loss_scales
-from mtfed.aggregation.optimizer import apply_momentum, decay_unquantized_matrices
+from mtfed.aggregation.optimizer import EncoderStep, Transform, create_optimizer
 from mtfed.aggregation.planning import compute_quorums
-from mtfed.aggregation.schedule import compute_round_schedule
+from mtfed.aggregation.state import copy_state, parse_state
 from mtfed.aggregation.update_sum import HeadUpdates, ReadPayload, UpdateSum
 from mtfed.aggregation.weights import compute_clipped_weights, compute_site_weight
-from mtfed.aggregation.whitening import whiten_step
 from mtfed.codec import (
     Model,
     apply_step,
     derive_sign_seed,
     encode_step,
-    get_head,
     hash_model,
 )
 from mtfed.protocol.base import Buffer, Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.errors import FormatError, RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import HeadRecord, IncludedUpdate, Manifest
-from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.rounds import PLAN_VERSION, Receipt, RoundPlan
 from mtfed.protocol.settings import Settings
 
 
@@ -78,6 +75,7 @@ def aggregate_round(
     receipts: Sequence[Receipt],
     read_payload: ReadPayload,
     early_sum: UpdateSum | None = None,
+    optimizer_factory: Callable[[RoundPlan], Sequence[Transform]] = create_optimizer,
     thread_count: int = 1,
 ) -> Aggregate:
     """Aggregate the validated updates of `receipts`, or raise `RoundRefusedError`.
@@ -86,49 +84,58 @@ def aggregate_round(
     """
     if (plan.base_version, plan.base_model_hash) != (parent_manifest.version, parent_manifest.model_hash):
         raise ValueError(f"version {parent_manifest.version} is not the base of round {plan.round_number}")
-    layout, settings = definition.layout, plan.settings.aggregation
-    schedule = compute_round_schedule(definition, plan)
+    if plan.format_version != PLAN_VERSION:
+        raise FormatError(f"the plan has format version {plan.format_version}, expected {PLAN_VERSION}")
+    layout = definition.layout
     updates = _weigh_updates(plan, receipts)
     update_sum = early_sum or UpdateSum(definition, plan)
-    encoder_delta, head_updates = update_sum.finish(receipts, read_payload, thread_count=thread_count)
-    next_optimizer_state = apply_momentum(
-        encoder_delta,
-        optimizer_state,
-        momentum=settings.momentum,
-        learning_rate=schedule.learning_rate,
+    mean_delta, head_updates = update_sum.finish(receipts, read_payload, thread_count=thread_count)
+    fresh_heads = {
+        task: aggregate_head(layout, plan, task, site_updates, parent)
+        for task, site_updates in head_updates.items()
+        if len(site_updates) >= plan.quorums.heads[task]
+    }
+
+    transforms, state = optimizer_factory(plan), parse_state(optimizer_state)
+    validation, validation_state = summarize_validation(plan, head_updates, state.validation)
+    state = copy_state(
+        state,
+        tensor_names=[name for transform in transforms for name in transform.state_names],
+        parameter_count=layout.parameter_count,
+        validation=validation_state,
+    )
+    encoder_step = EncoderStep(
+        layout=layout,
+        parent=parent.encoder,
+        delta=mean_delta,
+        parent_factors=[1.0] * len(layout.tensors),
         thread_count=thread_count,
     )
-    if schedule.whitening_fraction:
-        whiten_step(
-            layout,
-            encoder_delta,
-            gain=settings.whitening_gain,
-            fraction=schedule.whitening_fraction,
-            thread_count=thread_count,
-        )
-    heads = {
-        task: aggregate_head(layout, plan, task, head_updates.get(task, {}), parent_manifest.heads.get(task))
-        for task in sorted(plan.settings.tasks)
-    }
-    unquantized_decay = settings.unquantized_decay_ratio * schedule.weight_decay
-    decay_unquantized_matrices(layout, encoder_delta, parent.encoder, unquantized_decay)
+    for transform in transforms:
+        transform.transform_step(encoder_step, state.tensors)
     step = encode_step(
         layout,
-        encoder_delta=encoder_delta,
-        encoder_decay=1 - schedule.weight_decay,
-        head_deltas={
-            task: add_head_decay(delta, get_head(layout, parent, task), unquantized_decay)
-            for task, (_, delta) in heads.items()
-            if delta is not None
-        },
-        head_decay=1.0,
+        encoder_delta=encoder_step.delta,
+        parent_factors=encoder_step.parent_factors,
+        heads={task: head.head for task, head in fresh_heads.items()},
+        training_heads={task: head.training_head for task, head in fresh_heads.items()},
         sign_seed=derive_sign_seed(definition.seed, plan.round_number, "downlink"),
         bits=plan.downlink_bits,
         thread_count=thread_count,
     )
-    del encoder_delta  # Frees one model-sized array before `apply_step` allocates the next.
+    del mean_delta, encoder_step  # Frees one model-sized array before `apply_step` allocates the next.
     model = apply_step(layout, parent, step, thread_count=thread_count)
-    validation, _ = summarize_validation(plan, head_updates, {})
+
+    changed_versions = _list_changed_versions(parent_manifest, parent)
+    head_records = {
+        task: HeadRecord(
+            quorum=quorum,
+            is_stale=True,
+            changed_version=changed_versions.get(task, 0),
+            withheld_sites=tuple(sorted(head_updates.get(task, ()))),
+        )
+        for task, quorum in sorted(plan.quorums.heads.items())
+    } | {task: head.record for task, head in fresh_heads.items()}
     manifest = Manifest(
         epoch=plan.epoch,
         version=plan.base_version + 1,
@@ -137,18 +144,18 @@ def aggregate_round(
         definition_hash=parent_manifest.definition_hash,
         model_hash=hash_model(model),
         step_hash=hash_bytes(step),
-        optimizer_state_hash=hash_bytes(next_optimizer_state),
+        optimizer_state_hash=hash_bytes(state.data),
         is_optimizer_reset=optimizer_state is None and parent_manifest.optimizer_state_hash is not None,
         settings=plan.settings,
         encoder_quorum=plan.quorums.encoder,
         updates=updates,
         heads={
             task: replace(record, parent_validation=validation.get(task))
-            for task, (record, _) in heads.items()
+            for task, record in head_records.items()
         },
-        learning_state=_advance_learning_state(plan, head_updates),
+        learning_state=_advance_learning_state(plan, head_updates, fresh_heads, changed_versions),
     )
-    return Aggregate(manifest=manifest, step=step, model=model, optimizer_state=next_optimizer_state)
+    return Aggregate(manifest=manifest, step=step, model=model, optimizer_state=state.data)
 
 
 def _weigh_updates(plan: RoundPlan, receipts: Sequence[Receipt]) -> tuple[IncludedUpdate, ...]:
@@ -170,12 +177,33 @@ def _weigh_updates(plan: RoundPlan, receipts: Sequence[Receipt]) -> tuple[Includ
     )
 
 
-def _advance_learning_state(plan: RoundPlan, head_updates: HeadUpdates) -> LearningState:
+def _list_changed_versions(manifest: Manifest, model: Model) -> dict[str, int]:
+    """Return the version at which each head of `model` last changed, also if its task is removed.
+
+    Release 0.1.0 did not record that for a removed task. Such a head gets version 1, a lower bound.
+    """
+    recorded = manifest.learning_state.removed_heads | {
+        task: head.changed_version for task, head in manifest.heads.items()
+    }
+    return {task: recorded.get(task) or 1 for task in model.heads}
+
+
+def _advance_learning_state(
+    plan: RoundPlan,
+    head_updates: HeadUpdates,
+    fresh_heads: Mapping[str, FreshHead],
+    changed_versions: Mapping[str, int],
+) -> LearningState:
     reports = {
-        task: {site_id: head.report for site_id, head in heads.items()}
-        for task, heads in head_updates.items()
+        task: {site_id: update.report for site_id, update in head_updates[task].items()}
+        for task in fresh_heads
     }
     return LearningState(
-        loss_scales=compute_loss_scales(plan, reports),
-        affinity=update_affinity(plan.learning_state.affinity, plan.settings.tasks, reports),
+        cycle=plan.learning_state.cycle,
+        squared_errors=plan.learning_state.squared_errors
+        | {task: head.squared_error for task, head in fresh_heads.items() if head.squared_error},
+        affinity=update_affinity(plan, reports),
+        removed_heads={
+            task: version for task, version in changed_versions.items() if task not in plan.settings.tasks
+        },
     )

@@ -1,57 +1,98 @@
 """Masked aggregation: a head learns only from the sites that label its task, and only at quorum."""
 
+import math
 from collections.abc import Mapping
+from dataclasses import dataclass
 
 import numpy as np
 
 from mtfed.aggregation.affinity import select_lending_tasks
+from mtfed.aggregation.optimizer import compute_weight_decay
+from mtfed.aggregation.schedule import compute_head_rate
 from mtfed.aggregation.updates import measure_head_norm, parse_head_delta
-from mtfed.aggregation.weights import compute_clipped_weights
-from mtfed.codec import Vector
+from mtfed.aggregation.weights import compute_clip_factors, normalize_weights
+from mtfed.codec import Model, Vector, get_head, get_training_head
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.manifest import HeadRecord
 from mtfed.protocol.rounds import HeadUpdate, RoundPlan
 
+_MINIMUM_SQUARED_ERROR = 1e-4
+
+
+@dataclass(frozen=True, kw_only=True)
+class FreshHead:
+    record: HeadRecord
+    head: Vector
+    training_head: Vector
+    squared_error: float | None
+
 
 def aggregate_head(
-    layout: Layout, plan: RoundPlan, task: str, updates: Mapping[str, HeadUpdate], parent: HeadRecord | None
-) -> tuple[HeadRecord, Vector | None]:
-    """Return the record and the delta of one head, from `updates` by site. A stale head has no delta."""
-    settings = plan.settings.aggregation
-    quorum = plan.quorums.heads[task]
-    site_ids = sorted(updates)
-    if len(updates) < quorum:
-        stale_record = HeadRecord(
-            quorum=quorum,
-            is_stale=True,
-            changed_version=parent.changed_version if parent else 0,
-            withheld_sites=tuple(site_ids),
-        )
-        return stale_record, None
-
-    deltas = {site_id: parse_head_delta(layout, updates[site_id]) for site_id in site_ids}
-    weights = compute_clipped_weights(
-        {site_id: plan.members[site_id].label_counts[task] for site_id in site_ids},
-        {site_id: measure_head_norm(delta) for site_id, delta in deltas.items()},
-        settings.clip_factor,
+    layout: Layout, plan: RoundPlan, task: str, updates: Mapping[str, HeadUpdate], parent: Model
+) -> FreshHead:
+    """Return the next state of a head that has its quorum, from `updates` by site."""
+    site_weights, newton_step = _average_deltas(
+        layout, plan, task, {site_id: update.delta for site_id, update in updates.items()}
     )
-    mean_delta = np.zeros(layout.head_size)
-    for site_id in site_ids:
-        mean_delta += weights[site_id] * deltas[site_id].astype(np.float64)
+    _, training_delta = _average_deltas(
+        layout, plan, task, {site_id: update.training_delta for site_id, update in updates.items()}
+    )
+    training_head = get_training_head(layout, parent, task) + training_delta
+    # Without a decay the training head grows as the encoder shrinks, which cancels the regularization.
+    decay = plan.settings.aggregation.unquantized_decay_ratio * compute_weight_decay(plan)
+    training_head[:-1] *= np.float32(1 - decay)
     lending_tasks = select_lending_tasks(task, plan.learning_state.affinity, plan.total_label_counts)
-    record = HeadRecord(
-        quorum=quorum,
-        is_stale=False,
-        changed_version=plan.base_version + 1,
-        site_weights=weights,
-        lending_tasks=lending_tasks if plan.settings.training.lending_strength else (),
+    return FreshHead(
+        record=HeadRecord(
+            quorum=plan.quorums.heads[task],
+            is_stale=False,
+            changed_version=plan.base_version + 1,
+            site_weights=site_weights,
+            lending_tasks=lending_tasks if plan.settings.training.lending_strength else (),
+        ),
+        head=get_head(layout, parent, task)
+        + np.float32(compute_head_rate(plan.rate) if task in parent.heads else 1) * newton_step,
+        training_head=training_head,
+        squared_error=_average_squared_errors(plan, updates, site_weights),
     )
-    return record, mean_delta.astype(np.float32)
 
 
-def add_head_decay(delta: Vector, parent: Vector, decay: float) -> Vector:
-    """Return `delta` minus `decay` times the parent's weights. The bias, which is last, does not decay.
+def _average_deltas(
+    layout: Layout, plan: RoundPlan, task: str, encoded_deltas: Mapping[str, bytes]
+) -> tuple[dict[str, float], Vector]:
+    """Return the weight of each site, and the weighted mean of the deltas.
 
-    Without this, heads grow as the encoder decays, and its decay stops regularizing.
+    A delta is mostly sampling noise, so its norm times the root of the site's count is similar at all sites.
+    An outlier has scaled its delta or overstated its count. Its weight is the count that its norm implies.
     """
-    return np.append(delta[:-1] - np.float32(decay) * parent[:-1], delta[-1:])
+    deltas = {
+        site_id: parse_head_delta(layout, encoded_deltas[site_id]) for site_id in sorted(encoded_deltas)
+    }
+    counts = {site_id: plan.members[site_id].label_counts[task] for site_id in deltas}
+    factors = compute_clip_factors(
+        {site_id: measure_head_norm(delta) * math.sqrt(counts[site_id]) for site_id, delta in deltas.items()},
+        plan.settings.aggregation.clip_factor,
+    )
+    weights = normalize_weights(
+        {site_id: counts[site_id] * factor * factor for site_id, factor in factors.items()}
+    )
+    mean = np.zeros(layout.head_size)
+    for site_id, delta in deltas.items():
+        mean += weights[site_id] * delta.astype(np.float64)
+    return weights, mean.astype(np.float32)
+
+
+def _average_squared_errors(
+    plan: RoundPlan, updates: Mapping[str, HeadUpdate], site_weights: Mapping[str, float]
+) -> float | None:
+    errors = {
+        site_id: error
+        for site_id, update in updates.items()
+        if (error := update.report.squared_error) is not None and site_weights[site_id]
+    }
+    if not errors:
+        return None
+    factors = compute_clip_factors(errors, plan.settings.aggregation.clip_factor, median_factor=1e4)
+    weights = normalize_weights({site_id: site_weights[site_id] for site_id in errors})
+    mean = math.fsum(weights[site_id] * factors[site_id] * error for site_id, error in errors.items())
+    return max(min(mean, max(errors.values())), _MINIMUM_SQUARED_ERROR)

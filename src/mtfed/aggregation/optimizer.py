@@ -1,62 +1,120 @@
-"""The coordinator's optimizer for the encoder: Nesterov momentum and weight decay.
+"""The coordinator's optimizer: a chain of transforms that turns the mean encoder delta into a step.
 
-The optimizer state is `STATE_HEADER`, then the momentum as little-endian float32 values.
+A transform changes the step in place, and may keep named, model-sized state tensors. Its arithmetic must be
+bit-exact on any CPU.
 """
 
+import math
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import ClassVar, Protocol
 
 import numpy as np
 
+from mtfed.aggregation.whitening import whiten_step
 from mtfed.codec import Vector
-from mtfed.protocol.base import Buffer
+from mtfed.codec.kernels import sum_squares
 from mtfed.protocol.definition import Layout
-from mtfed.protocol.errors import FormatError, RefusalReason, RoundRefusedError
+from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.rounds import RoundPlan
 
-STATE_HEADER = b"mtfed-optimizer\x01"
-"""The last byte is the format version."""
-
+_DECAY_GAIN = 10
+_MAXIMUM_DECAY = 0.5
+_MINIMUM_WHITENED_FRACTION = 0.01
+_DECAY_TO_STEP_RATIO = 1.5
 _CHUNK_SIZE = 1 << 17
-"""Keeps the operands of one chunk in the cache, so that memory is traversed once."""
+"""It keeps the operands of one chunk in the cache, so that memory is traversed once."""
 
 
-def parse_momentum(state: Buffer, parameter_count: int) -> Vector:
-    """Return a view of the momentum in `state`."""
-    expected_size = len(STATE_HEADER) + 4 * parameter_count
-    if state[: len(STATE_HEADER)] != STATE_HEADER or len(state) != expected_size:
-        raise FormatError(f"the optimizer state is not {expected_size} bytes of format version 1")
-    return np.frombuffer(state, "<f4", offset=len(STATE_HEADER))
+@dataclass(kw_only=True)
+class EncoderStep:
+    """Each tensor of the training encoder is scaled by its `parent_factors` entry, and gains `delta`."""
+
+    layout: Layout
+    parent: Vector
+    """The base version's encoder, which has about the norms of its training encoder."""
+    delta: Vector
+    parent_factors: list[float]
+    thread_count: int
 
 
-def apply_momentum(
-    delta: Vector, state: Buffer | None, *, momentum: float, learning_rate: float, thread_count: int = 1
-) -> Buffer:
-    """Turn the mean `delta` into the encoder's step, in place, and return the next optimizer state.
+class Transform(Protocol):
+    state_names: ClassVar[tuple[str, ...]] = ()
 
-    `m = momentum * m + delta`, then `step = learning_rate * (delta + momentum * m)`, with every
-    operation rounded to float32. A `state` of None is `m = 0`.
+    def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
+        """Change `step` and the tensors `state_names` of `state` in place. They start as zeros."""
+
+
+def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
+    settings = plan.settings.aggregation
+    return [
+        NesterovMomentum(settings.momentum, learning_rate=settings.learning_rate * plan.rate),
+        Whitening(settings.whitening_gain, fraction=plan.rate * plan.rate),
+        WeightDecay(compute_weight_decay(plan)),
+    ]
+
+
+def compute_weight_decay(plan: RoundPlan) -> float:
+    return min(_DECAY_GAIN * plan.settings.aggregation.weight_decay, _MAXIMUM_DECAY) * plan.rate
+
+
+@dataclass(frozen=True)
+class NesterovMomentum(Transform):
+    """`m = momentum * m + delta`, then `delta = learning_rate * (delta + momentum * m)`, in float32."""
+
+    momentum: float
+    learning_rate: float
+    state_names: ClassVar[tuple[str, ...]] = ("momentum",)
+
+    def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
+        def update_chunk(start: int) -> bool:
+            delta, velocity = (
+                vector[start : start + _CHUNK_SIZE] for vector in (step.delta, state["momentum"])
+            )
+            with np.errstate(over="ignore", invalid="ignore"):
+                velocity *= np.float32(self.momentum)
+                velocity += delta
+                delta += np.float32(self.momentum) * velocity
+                delta *= np.float32(self.learning_rate)
+            return bool(np.isfinite(delta).all())
+
+        with ThreadPoolExecutor(step.thread_count) as executor:
+            if not all(executor.map(update_chunk, range(0, step.delta.size, _CHUNK_SIZE))):
+                raise RoundRefusedError(
+                    RefusalReason.NON_FINITE_AGGREGATE, "the encoder's step is not finite"
+                )
+
+
+@dataclass(frozen=True)
+class Whitening(Transform):
+    """Blends each matrix's step with `fraction` of a step that has equal singular values."""
+
+    gain: float
+    fraction: float
+
+    def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
+        if self.fraction >= _MINIMUM_WHITENED_FRACTION:
+            whiten_step(
+                step.layout,
+                step.delta,
+                gain=self.gain,
+                fraction=self.fraction,
+                thread_count=step.thread_count,
+            )
+
+
+@dataclass(frozen=True)
+class WeightDecay(Transform):
+    """Removes `fraction` of each matrix, but little more than the norm of its step.
+
+    That limit keeps the decay from erasing a matrix that trains slowly or not at all.
     """
-    previous = np.zeros(delta.size, np.float32) if state is None else parse_momentum(state, delta.size)
-    next_state = np.empty(len(STATE_HEADER) + 4 * delta.size, np.uint8).data
-    next_state[: len(STATE_HEADER)] = STATE_HEADER
-    velocity = parse_momentum(next_state, delta.size)
 
-    def update_chunk(start: int) -> bool:
-        chunk = slice(start, start + _CHUNK_SIZE)
-        with np.errstate(over="ignore", invalid="ignore"):
-            np.multiply(previous[chunk], np.float32(momentum), out=velocity[chunk])
-            velocity[chunk] += delta[chunk]
-            delta[chunk] += np.float32(momentum) * velocity[chunk]
-            delta[chunk] *= np.float32(learning_rate)
-        return bool(np.isfinite(delta[chunk]).all())
+    fraction: float
 
-    with ThreadPoolExecutor(thread_count) as executor:
-        if not all(executor.map(update_chunk, range(0, delta.size, _CHUNK_SIZE))):
-            raise RoundRefusedError(RefusalReason.NON_FINITE_AGGREGATE, "the encoder's step is not finite")
-    return next_state
-
-
-def decay_unquantized_matrices(layout: Layout, step: Vector, parent: Vector, decay: float) -> None:
-    """Add the decay of the small matrices to `step`. The codec applies that of the quantized tensors."""
-    for tensor, indexes in layout.iterate_slices():
-        if not tensor.is_quantized and sum(size > 1 for size in tensor.shape) > 1:
-            step[indexes] -= np.float32(decay) * parent[indexes]
+    def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
+        for index, (tensor, indexes) in enumerate(step.layout.iterate_slices()):
+            if tensor.is_quantized and (parent_energy := sum_squares(step.parent[indexes])):
+                relative_step = math.sqrt(sum_squares(step.delta[indexes]) / parent_energy)
+                step.parent_factors[index] *= 1 - min(self.fraction, _DECAY_TO_STEP_RATIO * relative_step)

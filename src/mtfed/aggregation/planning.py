@@ -6,26 +6,24 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from mtfed.aggregation.affinity import plan_affinity
 from mtfed.aggregation.rates import allocate_uplink_bits, select_downlink_bits, select_minimum_bits
-from mtfed.aggregation.schedule import compute_round_schedule, compute_schedule
+from mtfed.aggregation.schedule import compute_rate, plan_cycle
 from mtfed.aggregation.weights import (
     cap_label_counts,
     compute_task_shares,
     compute_task_weights,
     normalize_weights,
 )
-from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError
-from mtfed.protocol.learning import TrainingDirective, TrainingSettings
+from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import Assignment, Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings
 
 MINIMUM_HEAD_QUORUM = 2
 MAXIMUM_HEAD_QUORUM = 30
-BATCH_FACTOR_RANGE = (0.5, 8.0)
-"""The limits of a site's batch size, relative to `TrainingSettings.batch_size`."""
 
 
 def select_label_counts(
@@ -71,10 +69,13 @@ def plan_round(
     """Freeze a round on top of `base`. `label_counts` holds every registered, unrevoked site."""
     capped_counts = cap_label_counts(select_label_counts(settings, label_counts), settings.aggregation)
     totals = {task: sum(counts.get(task, 0) for counts in capped_counts.values()) for task in settings.tasks}
-    schedule = compute_schedule(
-        definition, settings, version=base.version + 1, label_count=sum(totals.values())
+    task_weights = compute_task_weights(settings, totals, base.learning_state.squared_errors)
+    untrained_tasks = tuple(
+        task for task, head in base.heads.items() if head.is_stale and not head.changed_version
     )
-    task_weights = compute_task_weights(totals, schedule.task_weight_exponent)
+    cycle = plan_cycle(
+        definition, base, {task: totals[task] for task in totals if task not in untrained_tasks}
+    )
     speeds = {site_id: link_kilobits.get(site_id) for site_id in capped_counts}
     rates = allocate_uplink_bits(
         definition.layout,
@@ -99,15 +100,11 @@ def plan_round(
         quorums=compute_quorums(settings, capped_counts, previous_quorums),
         task_weights=task_weights,
         total_label_counts=totals,
-        learning_state=base.learning_state,
-        anchor_versions={
-            task: head.changed_version
-            for task, head in base.heads.items()
-            if head.is_stale and head.changed_version > 0 and task in settings.tasks
-        },
-        untrained_tasks=tuple(
-            task for task, head in base.heads.items() if head.is_stale and head.changed_version == 0
+        learning_state=replace(
+            base.learning_state, cycle=cycle, affinity=plan_affinity(base, settings.tasks)
         ),
+        rate=compute_rate(cycle, base.version),
+        untrained_tasks=untrained_tasks,
     )
 
 
@@ -127,7 +124,10 @@ def create_assignment(
     shares = compute_task_shares(member.label_counts, plan.task_weights, plan.total_label_counts)
     # A head that stays zero fits the same error anew in each round. The encoder gradient of that fit never
     # vanishes, and would make the encoder diverge (journal/new-user-check.md).
-    loss_scales = plan.learning_state.loss_scales | dict.fromkeys(plan.untrained_tasks, 0.0)
+    loss_weights = {
+        task: 0.0 if task in plan.untrained_tasks else share
+        for task, share in normalize_weights(shares).items()
+    }
     return Assignment(
         epoch=plan.epoch,
         round_number=plan.round_number,
@@ -137,24 +137,11 @@ def create_assignment(
         uplink_bits=member.uplink_bits,
         minimum_uplink_bits=select_minimum_bits(definition.layout, plan.settings),
         directive=TrainingDirective(
-            seed=int(hash_bytes(encode((definition.seed, plan.round_number, site_id)))[:9], 16),
-            training=_adjust_training(definition, plan, math.fsum(shares.values())),
+            training=plan.settings.training,
             tasks=plan.settings.tasks,
-            loss_weights={
-                task: share * loss_scales.get(task, 1.0) for task, share in normalize_weights(shares).items()
-            },
+            loss_weights=loss_weights,
             total_label_counts=plan.total_label_counts,
-            affinity=plan.learning_state.affinity,
-            anchor_versions=plan.anchor_versions,
+            squared_errors=plan.learning_state.squared_errors,
+            affinity={task: plan.learning_state.affinity.get(task, {}) for task in loss_weights},
         ),
     )
-
-
-def _adjust_training(definition: Definition, plan: RoundPlan, site_weight: float) -> TrainingSettings:
-    """Draw rows in proportion to the sites' weights, which minimizes the variance of the mean delta."""
-    batch_size = plan.settings.training.batch_size
-    if plan.settings.aggregation.scales_batch_size:
-        factor = min(max(site_weight * len(plan.members), BATCH_FACTOR_RANGE[0]), BATCH_FACTOR_RANGE[1])
-        batch_size = math.ceil(factor * batch_size)
-    dropout_rate = compute_round_schedule(definition, plan).dropout_rate
-    return replace(plan.settings.training, batch_size=batch_size, dropout_rate=dropout_rate)

@@ -109,7 +109,7 @@ def _get_wire_seconds(settings: Settings) -> float:
 def _get_delta_budget(layout: Layout, settings: Settings, kilobits_per_second: float) -> float:
     """Return the bytes that remain for an encoder delta in a round's wire time on a link."""
     size = _get_wire_seconds(settings) * _BYTES_PER_KILOBIT * kilobits_per_second
-    return max(size - _ENVELOPE_SIZE - 4 * layout.head_size * len(settings.tasks), size / 2)
+    return max(size - _ENVELOPE_SIZE - 8 * layout.head_size * len(settings.tasks), size / 2)
 
 
 def _scale_weights(

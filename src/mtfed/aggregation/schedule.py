@@ -1,68 +1,86 @@
-"""The rates of one round, from its version and the federation's label count.
+"""The learning rate of each round. journal/training-round.md has the alternatives.
 
-Early rounds are tuned for speed: a high rate, a whitened step and balanced tasks. All three also make
-the encoder memorize small tasks, so they fade, and what remains minimizes an L2-regularized loss for as
-long as the federation runs (journal/schedule.md). Only `+ - * / sqrt` are used, which are bit-exact.
+The rate follows cycles. A cycle trains at its peak rate for some rounds, and then decays so fast that the
+sum of its rates is finite: on unchanged data the encoder converges, and does not go on to memorize its
+training rows. A new cycle starts when a task gains labels, or when its validation loss rises.
 """
 
 import math
-from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.rounds import RoundPlan
-from mtfed.protocol.settings import Settings
+from mtfed.protocol.learning import Cycle
+from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.validation import ValidationSummary
 
-REFERENCE_LABEL_COUNT = 400_000
-"""The total label count at which the settings apply unchanged."""
+HALF_RATE_AGE = 10
+"""The round of a cycle in which the rate is half of the peak."""
+RESTART_PEAK_RATE = 0.5
+FINE_TUNING_PEAK_RATE = 0.1
+"""The peak of a first cycle whose encoder is already trained."""
+MINIMUM_HEAD_RATE = 0.05
+"""Fitting a head is a convex problem, so the heads can follow the data at any age."""
 
-_DATA_FACTOR_RANGE = (0.1, 4.0)
-_MAXIMUM_WEIGHT_DECAY = 0.5
-_MAXIMUM_ADJUSTED_DROPOUT_RATE = 0.3
-_MINIMUM_WHITENING_FRACTION = 0.01
-
-
-@dataclass(frozen=True, kw_only=True)
-class Schedule:
-    learning_rate: float
-    weight_decay: float
-    whitening_fraction: float
-    """The whitened step's share in a blend with the plain step."""
-    task_weight_exponent: float
-    dropout_rate: float
+_WARMUP_ROUND_COUNT = 3
+_GROWTH_FACTOR = 1.2
+_REFERENCE_AGE = 15
+_REFERENCE_RATE = 0.1
+_SHIFT_ROUND_COUNT = 2
+_SHIFT_FRACTION = 0.02
 
 
-def compute_schedule(
-    definition: Definition, settings: Settings, *, version: int, label_count: int
-) -> Schedule:
-    """Return the rates of the round that creates `version` from `label_count` labels in total."""
-    aggregation, dropout_rate = settings.aggregation, settings.training.dropout_rate
-    data_factor = math.sqrt(label_count / REFERENCE_LABEL_COUNT)
-    data_factor = min(max(data_factor, _DATA_FACTOR_RANGE[0]), _DATA_FACTOR_RANGE[1])
-    if definition.is_pretrained:
-        # The early rates would overwrite the initial weights, and the full decay would erase them.
-        annealing_factor, whitening_ratio = aggregation.minimum_rate_fraction, 0.0
-        decay_factor = annealing_factor * annealing_factor
-    else:
-        annealing_factor = math.sqrt(min(aggregation.annealing_version / version, 1.0))
-        annealing_factor = max(annealing_factor, aggregation.minimum_rate_fraction)
-        whitening_ratio = min(aggregation.whitening_version * data_factor / version, 1.0)
-        decay_factor = _compute_fourth_root(annealing_factor)
-    whitening_fraction = whitening_ratio * whitening_ratio
-    weight_decay = aggregation.weight_decay / (data_factor * _compute_fourth_root(data_factor))
-    exponent_range = aggregation.task_weight_exponent - aggregation.initial_task_weight_exponent
-    return Schedule(
-        learning_rate=aggregation.learning_rate * annealing_factor * math.sqrt(data_factor),
-        weight_decay=min(weight_decay, _MAXIMUM_WEIGHT_DECAY) * decay_factor,
-        whitening_fraction=whitening_fraction if whitening_fraction >= _MINIMUM_WHITENING_FRACTION else 0.0,
-        task_weight_exponent=aggregation.task_weight_exponent - exponent_range * annealing_factor,
-        dropout_rate=min(dropout_rate / data_factor, max(dropout_rate, _MAXIMUM_ADJUSTED_DROPOUT_RATE)),
+def plan_cycle(definition: Definition, base: Manifest, label_counts: dict[str, int]) -> Cycle:
+    """Return the cycle of the round on `base`. `label_counts` has the tasks that train the encoder."""
+    cycle = base.learning_state.cycle
+    if cycle is None:
+        peak_rate = FINE_TUNING_PEAK_RATE if definition.is_pretrained or base.version else 1.0
+        peak_rate = max(peak_rate, 0.0 if definition.is_pretrained else _compute_decay(base.version))
+        return Cycle(base_version=base.version, peak_rate=peak_rate, label_counts=label_counts)
+    if base.version - cycle.base_version >= _REFERENCE_AGE:
+        cycle = _track_losses(cycle, base)
+    has_grown = any(
+        count > _GROWTH_FACTOR * cycle.label_counts.get(task, 0) for task, count in label_counts.items()
     )
+    if has_grown or cycle.shifted_round_count >= _SHIFT_ROUND_COUNT:
+        peak_rate = max(RESTART_PEAK_RATE, compute_rate(cycle, base.version))
+        return Cycle(base_version=base.version, peak_rate=peak_rate, label_counts=label_counts)
+    return cycle
 
 
-def compute_round_schedule(definition: Definition, plan: RoundPlan) -> Schedule:
-    label_count = sum(plan.total_label_counts.values())
-    return compute_schedule(definition, plan.settings, version=plan.base_version + 1, label_count=label_count)
+def compute_rate(cycle: Cycle, base_version: int) -> float:
+    """Return the fraction of the full rate for the round on `base_version`."""
+    age = base_version + 1 - cycle.base_version
+    warmup = 1.0 if cycle.peak_rate > RESTART_PEAK_RATE else min(age / _WARMUP_ROUND_COUNT, 1.0)
+    return cycle.peak_rate * warmup * _compute_decay(age)
 
 
-def _compute_fourth_root(value: float) -> float:
-    return math.sqrt(math.sqrt(value))
+def compute_head_rate(rate: float) -> float:
+    """Return the fraction of its Newton step that a head takes in a round whose encoder has `rate`."""
+    return min(MINIMUM_HEAD_RATE + 4 * math.sqrt(rate), 1.0)
+
+
+def _compute_decay(age: int) -> float:
+    return 1 / (1 + (age / HALF_RATE_AGE) ** 4)
+
+
+def _track_losses(cycle: Cycle, base: Manifest) -> Cycle:
+    """Compare the validation losses in `base` with their references, which only decrease."""
+    references, is_shifted = {}, False
+    for task, head in base.heads.items():
+        summary, reference = head.parent_validation, cycle.reference_losses.get(task)
+        if summary is not None and summary.loss is not None and not head.is_stale:
+            reference = summary.loss if reference is None else reference
+            is_shifted |= summary.loss > reference + _compute_shift_threshold(summary, reference)
+            reference += _REFERENCE_RATE * min(summary.loss - reference, 0)
+        if reference is not None:
+            references[task] = reference
+    shifted_round_count = cycle.shifted_round_count + 1 if is_shifted else 0
+    return replace(cycle, reference_losses=references, shifted_round_count=shifted_round_count)
+
+
+def _compute_shift_threshold(summary: ValidationSummary, reference: float) -> float:
+    """Return the smallest rise of a loss that matters, and that exceeds sampling and privacy noise."""
+    subject_count = max(summary.subject_count, 1)
+    noise = math.sqrt(reference / subject_count) + math.sqrt(summary.site_count) / subject_count
+    return _SHIFT_FRACTION * reference + noise

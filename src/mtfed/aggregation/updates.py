@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -20,21 +21,34 @@ _ENVELOPE_SIZE = 1024
 """A bound on the names, keys and scalars of an update, and of each of its heads."""
 
 
+@dataclass(frozen=True, kw_only=True)
+class HeadResult:
+    delta: Vector
+    training_delta: Vector
+    report: TaskReport
+
+
+@dataclass(frozen=True)
+class TrainingResult:
+    """An update before its encoding."""
+
+    encoder_delta: Vector
+    heads: Mapping[str, HeadResult]
+
+
 def encode_update(
     definition: Definition,
     assignment: Assignment,
+    result: TrainingResult,
     *,
     site_id: str,
-    encoder_delta: Vector,
-    head_deltas: Mapping[str, Vector],
-    reports: Mapping[str, TaskReport],
     bits: float | None = None,
     thread_count: int = 1,
 ) -> bytes:
     """Encode the result of local training at `bits`, which defaults to the assigned rate."""
     encoded_delta = encode_delta(
         definition.layout,
-        encoder_delta,
+        result.encoder_delta,
         sign_seed=derive_sign_seed(definition.seed, assignment.round_number, "uplink"),
         bits=assignment.uplink_bits if bits is None else bits,
         site_id=site_id,
@@ -46,8 +60,12 @@ def encode_update(
             round_number=assignment.round_number,
             base_model_hash=assignment.base_model_hash,
             heads={
-                task: HeadUpdate(delta=delta.astype("<f4").tobytes(), report=reports[task])
-                for task, delta in head_deltas.items()
+                task: HeadUpdate(
+                    delta=head.delta.astype("<f4").tobytes(),
+                    training_delta=head.training_delta.astype("<f4").tobytes(),
+                    report=head.report,
+                )
+                for task, head in result.heads.items()
             },
             encoder_delta=memoryview(encoded_delta),
         )
@@ -57,15 +75,15 @@ def encode_update(
 def get_maximum_update_size(definition: Definition, plan: RoundPlan, site_id: str) -> int:
     member = get_member(plan, site_id)
     correlations_size = len(encode(dict.fromkeys(plan.settings.tasks, 0.0)))
-    head_size = 4 * definition.layout.head_size + correlations_size + _ENVELOPE_SIZE
+    head_size = 8 * definition.layout.head_size + correlations_size + _ENVELOPE_SIZE
     heads_size = len(member.label_counts) * head_size
     return get_maximum_delta_size(definition.layout, member.uplink_bits) + heads_size + _ENVELOPE_SIZE
 
 
-def parse_head_delta(layout: Layout, head: HeadUpdate) -> Vector:
-    if len(head.delta) != 4 * layout.head_size:
-        raise FormatError(f"a head delta has {len(head.delta)} bytes, expected {4 * layout.head_size}")
-    delta = np.frombuffer(head.delta, "<f4")
+def parse_head_delta(layout: Layout, data: bytes) -> Vector:
+    if len(data) != 4 * layout.head_size:
+        raise FormatError(f"a head delta has {len(data)} bytes, expected {4 * layout.head_size}")
+    delta = np.frombuffer(data, "<f4")
     if not np.isfinite(delta).all():
         raise FormatError("a head delta contains NaN or infinity")
     return delta
@@ -97,7 +115,8 @@ def validate_update(
         if not update.heads or not update.heads.keys() <= member.label_counts.keys():
             raise FormatError(f"heads must be a non-empty subset of {sorted(member.label_counts)}")
         for task, head in update.heads.items():
-            _check_norm(f"head {task}", measure_head_norm(parse_head_delta(definition.layout, head)))
+            for data in (head.delta, head.training_delta):
+                _check_norm(f"head {task}", measure_head_norm(parse_head_delta(definition.layout, data)))
         encoder_norm = measure_delta_norm(definition.layout, update.encoder_delta)
         _check_norm("the encoder", encoder_norm)
     except FormatError as error:

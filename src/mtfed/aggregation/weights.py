@@ -4,13 +4,15 @@ Everything but `compute_task_weights`, whose result the plan records, is bit-exa
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from statistics import median_low
 
 from mtfed.protocol.learning import AggregationSettings
 from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.settings import Settings
 
 MAXIMUM_LABEL_COUNT = 10**8
+HALF_WEIGHT_EVENT_COUNT = 60
 
 _FULL_CAP_SITE_COUNT = 100
 _MINIMUM_CAP_FRACTION = 0.3
@@ -56,11 +58,22 @@ def _compute_cap_fraction(site_count: int) -> float:
     return min(max(math.sqrt(site_count / _FULL_CAP_SITE_COUNT), _MINIMUM_CAP_FRACTION), 1.0)
 
 
-def compute_task_weights(total_label_counts: Mapping[str, int], exponent: float) -> dict[str, float]:
-    """Return `w_t`, proportional to `N_t ** exponent`, for the tasks that have labels."""
-    return normalize_weights(
-        {task: math.pow(count, exponent) for task, count in total_label_counts.items() if count > 0}
-    )
+def compute_task_weights(
+    settings: Settings, total_label_counts: Mapping[str, int], squared_errors: Mapping[str, float]
+) -> dict[str, float]:
+    """Return `w_t` for the tasks that have labels: a power of `N_t`, reduced for a task with few events.
+
+    Such a task would make the encoder memorize them. Its head still learns from the other tasks' features.
+    """
+    weights = {}
+    for task, count in total_label_counts.items():
+        if count > 0:
+            # A binary task's squared error is about its prevalence.
+            is_binary = settings.tasks[task].type == "binary"
+            event_count = count * min(squared_errors.get(task, 0.1) if is_binary else 1, 0.25)
+            reliability = event_count**2 / (event_count**2 + HALF_WEIGHT_EVENT_COUNT**2)
+            weights[task] = reliability * math.pow(count, settings.aggregation.task_weight_exponent)
+    return normalize_weights(weights)
 
 
 def compute_task_shares(
@@ -79,23 +92,23 @@ def compute_site_weight(plan: RoundPlan, receipt: Receipt) -> float:
     return math.fsum(shares[task] for task in receipt.summary.tasks)
 
 
-def compute_median_bound(values: Iterable[float], factor: float) -> float:
-    """Return `factor` times the median of the positive `values`, or 0 if there is none.
+def compute_clip_factors(
+    norms: Mapping[str, float], clip_factor: float, *, median_factor: float = 10
+) -> dict[str, float]:
+    """Return the factors that scale each outlier to the reference norm, and 1 for the others.
 
-    The lower median keeps one outlier among two values from raising the bound.
+    An outlier has over `clip_factor` times the reference: the largest norm below the top twentieth, but at
+    most `median_factor` times the median. The median itself would bias a rare outcome, whose few positives
+    are at the sites with the largest norms (journal/faulty-sites.md).
     """
-    positive_values = [value for value in values if value > 0]
-    return factor * median_low(positive_values) if positive_values else 0.0
-
-
-def compute_clip_factors(norms: Mapping[str, float], clip_factor: float) -> dict[str, float]:
-    """Return the factors that scale each outlier to the median norm, and 1 for the others.
-
-    An outlier has over `clip_factor` times the median. Scaling it only to that bound would multiply its
-    site's weight by `clip_factor` (journal/faulty-sites.md).
-    """
-    median = compute_median_bound(norms.values(), 1.0)
-    return {site_id: median / norm if norm > clip_factor * median else 1.0 for site_id, norm in norms.items()}
+    values = sorted(norm for norm in norms.values() if norm > 0)
+    if len(values) < 2:
+        return dict.fromkeys(norms, 1.0)
+    reference = min(values[-2 - len(values) // 20], median_factor * median_low(values))
+    return {
+        site_id: reference / norm if norm > clip_factor * reference else 1.0
+        for site_id, norm in norms.items()
+    }
 
 
 def compute_clipped_weights(

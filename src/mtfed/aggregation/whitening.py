@@ -18,7 +18,7 @@ from mtfed.protocol.definition import Layout
 
 BLOCK_WIDTH = 128
 """A matrix's shorter side is whitened in groups of this size, so the cost is linear in the model size."""
-DAMPING = 0.01
+DAMPING = 0.1
 """Relative to the mean eigenvalue. Directions below it are amplified no further."""
 
 _ITERATION_COUNT = 14

@@ -8,13 +8,14 @@ from mtfed.codec.snapshot import (
     Model,
     create_initial_model,
     get_head,
+    get_training_head,
     hash_model,
     iterate_snapshot_parts,
     measure_snapshot_size,
     parse_model,
     serialize_model,
 )
-from mtfed.codec.step import apply_step, apply_verified_step, encode_step
+from mtfed.codec.step import apply_step, apply_verified_step, compute_training_encoder, encode_step
 from mtfed.codec.summation import DeltaSum, compile_kernels
 
 __all__ = [
@@ -24,6 +25,7 @@ __all__ = [
     "apply_step",
     "apply_verified_step",
     "compile_kernels",
+    "compute_training_encoder",
     "create_initial_model",
     "decode_delta",
     "derive_sign_seed",
@@ -31,6 +33,7 @@ __all__ = [
     "encode_step",
     "get_head",
     "get_maximum_delta_size",
+    "get_training_head",
     "hash_model",
     "iterate_snapshot_parts",
     "measure_delta_norm",

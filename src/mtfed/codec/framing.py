@@ -11,7 +11,7 @@ from mtfed.codec.geometry import Vector, check_finite
 from mtfed.protocol.base import Buffer, T, decode, encode
 from mtfed.protocol.errors import FormatError
 
-_MAXIMUM_HEADER_SIZE = 2**20
+_MAXIMUM_HEADER_SIZE = 2**28
 
 
 def encode_header(header: object) -> bytes:
@@ -58,13 +58,15 @@ class Reader:
         packed = np.frombuffer(self.read_bytes(get_bitmap_size(count)), np.uint8)
         return np.unpackbits(packed, count=count, bitorder="little").view(np.bool_)
 
-    def read_preamble(self, preamble: bytes) -> None:
-        """Check a four-byte magic number and a one-byte format version."""
+    def read_preamble(self, *preambles: bytes) -> int:
+        """Return the format version. Each of `preambles` is the same magic number and a one-byte version."""
         magic, version = self.read_fields("<4sB")
-        if magic != preamble[:4]:
-            raise FormatError(f"the {self._format_name} starts with {magic!r}, expected {preamble[:4]!r}")
-        if version != preamble[4]:
-            raise FormatError(f"the {self._format_name} has format version {version}, expected {preamble[4]}")
+        if magic != (expected := preambles[0][:4]):
+            raise FormatError(f"the {self._format_name} starts with {magic!r}, expected {expected!r}")
+        if version not in (versions := [preamble[4] for preamble in preambles]):
+            names = " or ".join(map(str, versions))
+            raise FormatError(f"the {self._format_name} has format version {version}, expected {names}")
+        return int(version)
 
     def read_header(self, header_type: type[T]) -> T:
         """Decode a length-prefixed MessagePack header. Only the canonical encoding is accepted."""

@@ -1,7 +1,7 @@
 """A model in memory, version 0, and the snapshot format whose hash identifies a model."""
 
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
 import blake3
 import numpy as np
@@ -13,7 +13,9 @@ from mtfed.protocol.base import Buffer, Count, Digest, Name, Struct
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
 
-_PREAMBLE = b"MTFM\x01"
+_PREAMBLE = b"MTFM\x02"
+_VERSION_1_PREAMBLE = b"MTFM\x01"
+"""A model without training state has this version."""
 
 
 @dataclass(frozen=True)
@@ -22,6 +24,14 @@ class Model:
     """The tensors of the layout, flattened, in order."""
     heads: Mapping[str, Vector]
     """An absent head is all zeros."""
+    training_heads: Mapping[str, Vector] = field(default_factory=dict)
+    """The heads that the encoder trains against. An absent one equals the task's head."""
+    pending_change: bytes = b""
+    """The encoded difference from `encoder` to the training encoder, which is the next version's `encoder`.
+
+    The heads are fitted to an encoder that the sites already hold, so the encoder that makes a version's
+    predictions is one round behind the one that they train.
+    """
 
 
 class _SnapshotHeader(Struct, frozen=True, kw_only=True):
@@ -29,8 +39,17 @@ class _SnapshotHeader(Struct, frozen=True, kw_only=True):
     tasks: tuple[Name, ...]
 
 
+class _TrainingHeader(Struct, frozen=True, kw_only=True):
+    tasks: tuple[Name, ...]
+    pending_size: Count
+
+
 def get_head(layout: Layout, model: Model, task: str) -> Vector:
     return model.heads[task] if task in model.heads else np.zeros(layout.head_size, np.float32)
+
+
+def get_training_head(layout: Layout, model: Model, task: str) -> Vector:
+    return model.training_heads[task] if task in model.training_heads else get_head(layout, model, task)
 
 
 def create_initial_model(layout: Layout, seed: int) -> Model:
@@ -52,10 +71,38 @@ def create_initial_model(layout: Layout, seed: int) -> Model:
 
 def iterate_snapshot_parts(model: Model) -> Iterator[Buffer]:
     """Yield the bytes of `serialize_model(model)` without copying the parameters."""
-    tasks = tuple(sorted(model.heads))
-    yield _PREAMBLE + encode_header(_SnapshotHeader(parameter_count=model.encoder.size, tasks=tasks))
-    for vector in (model.encoder, *(model.heads[task] for task in tasks)):
-        yield np.ascontiguousarray(vector, dtype="<f4").data.cast("B")
+    has_training_state = bool(model.training_heads or model.pending_change)
+    yield _PREAMBLE if has_training_state else _VERSION_1_PREAMBLE
+    yield encode_header(_SnapshotHeader(parameter_count=model.encoder.size, tasks=tuple(sorted(model.heads))))
+    yield _get_bytes(model.encoder)
+    yield from (_get_bytes(model.heads[task]) for task in sorted(model.heads))
+    if has_training_state:
+        yield serialize_training_state(model)
+
+
+def serialize_training_state(model: Model) -> bytes:
+    """Return the parts of `model` that no prediction uses."""
+    tasks = tuple(sorted(model.training_heads))
+    header = encode_header(_TrainingHeader(tasks=tasks, pending_size=len(model.pending_change)))
+    return b"".join(
+        [header, *(_get_bytes(model.training_heads[task]) for task in tasks), model.pending_change]
+    )
+
+
+def add_training_state(layout: Layout, model: Model, data: Buffer) -> Model:
+    """Return `model` with the result of `serialize_training_state`, or raise `FormatError`."""
+    reader = Reader(data, "training state")
+    header = reader.read_header(_TrainingHeader)
+    if not header.tasks and not header.pending_size:
+        raise FormatError("the training state is empty")
+    training_heads = reader.read_heads(header.tasks, layout.head_size)
+    pending_change = bytes(reader.read_bytes(header.pending_size))
+    reader.check_end()
+    return replace(model, training_heads=training_heads, pending_change=pending_change)
+
+
+def _get_bytes(vector: Vector) -> memoryview:
+    return np.ascontiguousarray(vector, dtype="<f4").data.cast("B")
 
 
 def serialize_model(model: Model) -> bytes:
@@ -78,7 +125,7 @@ def hash_model(model: Model) -> Digest:
 def parse_model(layout: Layout, data: Buffer) -> Model:
     """Parse a snapshot into arrays that do not refer to `data`, or raise `FormatError`."""
     reader = Reader(data, "snapshot")
-    reader.read_preamble(_PREAMBLE)
+    version = reader.read_preamble(_VERSION_1_PREAMBLE, _PREAMBLE)
     header = reader.read_header(_SnapshotHeader)
     if header.parameter_count != layout.parameter_count:
         raise FormatError(
@@ -86,5 +133,8 @@ def parse_model(layout: Layout, data: Buffer) -> Model:
         )
     encoder = reader.read_floats(header.parameter_count)
     heads = reader.read_heads(header.tasks, layout.head_size)
+    model = Model(encoder.copy(), heads)
+    if version > 1:
+        return add_training_state(layout, model, reader.read_remainder())
     reader.check_end()
-    return Model(encoder.copy(), heads)
+    return model

@@ -1,11 +1,14 @@
-"""A step defines a version: `decay * parent + decode(step)`, bit for bit on any CPU."""
+"""A step defines a version, bit for bit on any CPU.
 
-from collections.abc import Mapping
+It replaces the fresh heads and the parent's pending change, which it applies to the parent's encoder.
+"""
+
+from collections.abc import Mapping, Sequence
 
 from mtfed.codec import kernels
 from mtfed.codec.delta import decode_delta, encode_delta
 from mtfed.codec.framing import Reader, encode_header
-from mtfed.codec.geometry import Selection, Vector, check_finite, convert_vector, get_geometry
+from mtfed.codec.geometry import CHUNK_SIZE, Vector, check_finite, convert_vector
 from mtfed.codec.parallel import open_thread_pool
 from mtfed.codec.snapshot import Model, get_head, hash_model
 from mtfed.protocol.base import Buffer, Fraction, Name, Struct, hash_bytes
@@ -13,10 +16,20 @@ from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.manifest import VersionRecord
 
-_PREAMBLE = b"MTFS\x01"
+_PREAMBLE = b"MTFS\x02"
+_VERSION_1_PREAMBLE = b"MTFS\x01"
 
 
 class _StepHeader(Struct, frozen=True, kw_only=True):
+    tasks: tuple[Name, ...]
+
+
+class _ChangeHeader(Struct, frozen=True, kw_only=True):
+    sign_seed: bytes
+    parent_factors: tuple[Fraction, ...]
+
+
+class _Version1Header(Struct, frozen=True, kw_only=True):
     sign_seed: bytes
     encoder_decay: Fraction
     head_decay: Fraction
@@ -27,29 +40,28 @@ def encode_step(
     layout: Layout,
     *,
     encoder_delta: Vector,
-    encoder_decay: float,
-    head_deltas: Mapping[str, Vector],
-    head_decay: float,
+    parent_factors: Sequence[float],
+    heads: Mapping[str, Vector],
+    training_heads: Mapping[str, Vector],
     sign_seed: bytes,
     bits: float,
     thread_count: int = 1,
 ) -> bytes:
-    """Encode a self-describing step. A decay is the factor on the parent: 1 means no decay.
+    """Encode a self-describing step.
 
-    Raises `FormatError` if a delta has the wrong shape or a non-finite value.
+    `parent_factors` has the factor on each tensor of the training encoder.
+    `heads` and `training_heads` have the same tasks, and replace the parent's.
+    Raises `FormatError` for a wrong shape or a non-finite value.
     """
-    header = _StepHeader(
-        sign_seed=sign_seed,
-        encoder_decay=float(encoder_decay),
-        head_decay=float(head_decay),
-        tasks=tuple(sorted(head_deltas)),
-    )
-    heads = [
-        convert_vector(head_deltas[task], layout.head_size, f"the delta of head {task!r}").data
+    header = _StepHeader(tasks=tuple(sorted(heads)))
+    change_header = _ChangeHeader(sign_seed=sign_seed, parent_factors=tuple(map(float, parent_factors)))
+    vectors = [
+        convert_vector(group[task], layout.head_size, f"head {task!r}").data
+        for group in (heads, training_heads)
         for task in header.tasks
     ]
     delta = encode_delta(layout, encoder_delta, sign_seed=sign_seed, bits=bits, thread_count=thread_count)
-    return b"".join([_PREAMBLE, encode_header(header), *heads, delta])
+    return b"".join([_PREAMBLE, encode_header(header), *vectors, encode_header(change_header), delta])
 
 
 def apply_step(layout: Layout, parent: Model, step: Buffer, *, thread_count: int = 1) -> Model:
@@ -57,31 +69,70 @@ def apply_step(layout: Layout, parent: Model, step: Buffer, *, thread_count: int
 
     Raises `FormatError` if `step` is malformed or the result has a non-finite value.
     """
-    geometry = get_geometry(layout)
-    if parent.encoder.shape != (geometry.parameter_count,):
+    if parent.encoder.shape != (layout.parameter_count,):
         raise FormatError(
-            f"the parent has shape {parent.encoder.shape}, expected ({geometry.parameter_count},)"
+            f"the parent has shape {parent.encoder.shape}, expected ({layout.parameter_count},)"
         )
     reader = Reader(step, "step")
-    reader.read_preamble(_PREAMBLE)
-    header = reader.read_header(_StepHeader)
-    heads = reader.read_heads(header.tasks, layout.head_size)
-    encoder = decode_delta(
-        layout, reader.read_remainder(), sign_seed=header.sign_seed, thread_count=thread_count
+    if reader.read_preamble(_VERSION_1_PREAMBLE, _PREAMBLE) == 1:
+        return _apply_version_1_step(layout, parent, reader, thread_count)
+    tasks = reader.read_header(_StepHeader).tasks
+    heads, training_heads = (reader.read_heads(tasks, layout.head_size) for _ in range(2))
+    return Model(
+        encoder=compute_training_encoder(layout, parent, thread_count=thread_count),
+        heads={**parent.heads, **heads},
+        training_heads={**parent.training_heads, **training_heads},
+        pending_change=bytes(reader.read_remainder()),
     )
 
-    def add_parent(selection: Selection) -> None:
-        decay = 1.0 if selection is geometry.unquantized else header.encoder_decay
-        for part in selection.ranges:
-            kernels.add_scaled(encoder[part], decay, parent.encoder[part])
-            check_finite(encoder[part], "the encoder after the step")
 
-    with open_thread_pool(thread_count, len(geometry.chunks)) as map_tasks:
-        list(map_tasks(add_parent, (*geometry.chunks, geometry.unquantized)))
+def compute_training_encoder(layout: Layout, model: Model, *, thread_count: int = 1) -> Vector:
+    """Return the encoder of `model` after its pending change.
+
+    Raises `FormatError` if the change is malformed or the result has a non-finite value.
+    """
+    if not model.pending_change:
+        return model.encoder
+    reader = Reader(model.pending_change, "pending change")
+    header = reader.read_header(_ChangeHeader)
+    return _apply_change(layout, model.encoder, header, reader.read_remainder(), thread_count)
+
+
+def _apply_change(
+    layout: Layout, parent: Vector, header: _ChangeHeader, delta: Buffer, thread_count: int
+) -> Vector:
+    if len(header.parent_factors) != len(layout.tensors):
+        raise FormatError(
+            f"the step has {len(header.parent_factors)} factors, expected {len(layout.tensors)}"
+        )
+    encoder = decode_delta(layout, delta, sign_seed=header.sign_seed, thread_count=thread_count)
+    parts = [
+        (slice(start, min(start + CHUNK_SIZE, indexes.stop)), factor)
+        for (_, indexes), factor in zip(layout.iterate_slices(), header.parent_factors, strict=True)
+        for start in range(indexes.start, indexes.stop, CHUNK_SIZE)
+    ]
+
+    def add_parent(part: tuple[slice, float]) -> None:
+        indexes, factor = part
+        kernels.add_scaled(encoder[indexes], factor, parent[indexes])
+        check_finite(encoder[indexes], "the encoder after the step")
+
+    with open_thread_pool(thread_count, encoder.size // CHUNK_SIZE) as map_tasks:
+        list(map_tasks(add_parent, parts))
+    return encoder
+
+
+def _apply_version_1_step(layout: Layout, parent: Model, reader: Reader, thread_count: int) -> Model:
+    """Version 1 applies at once. It has one factor for all quantized tensors, and a delta for each head."""
+    header = reader.read_header(_Version1Header)
+    heads = reader.read_heads(header.tasks, layout.head_size)
     for task, head in heads.items():
         parent_head = convert_vector(get_head(layout, parent, task), layout.head_size, f"head {task!r}")
         kernels.add_scaled(head, header.head_decay, parent_head)
         check_finite(head, f"head {task!r} after the step")
+    factors = tuple(header.encoder_decay if tensor.is_quantized else 1.0 for tensor in layout.tensors)
+    change = _ChangeHeader(sign_seed=header.sign_seed, parent_factors=factors)
+    encoder = _apply_change(layout, parent.encoder, change, reader.read_remainder(), thread_count)
     return Model(encoder, {**parent.heads, **heads})
 
 

@@ -1,7 +1,8 @@
 """The built-in encoders. journal/encoder.md records the alternatives."""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 
 import torch
 from torch import Tensor, nn
@@ -10,117 +11,179 @@ from torch.nn import functional
 from mtfed.data.features import BIN_VALUES, CHANNEL_COUNT, LAST, LOG_COUNT, MAXIMUM, MEAN, MINIMUM, RECENCY
 from mtfed.protocol.definition import TensorSpec
 
+EMBEDDING_SIZE = 64
+
 _FILTER_HIDDEN_WIDTH = 16
-_FIXED_FILTERS = (
-    {MEAN: 0.5, LAST: 0.25, MINIMUM: 0.125, MAXIMUM: 0.125},  # Level.
-    {LAST: 1.0, MEAN: -1.0},  # Latest change.
-    dict(enumerate((-0.3, -0.7, 0.5, 0.5), BIN_VALUES.start)),  # Trend over the time bins.
-    {MAXIMUM: 0.5, MINIMUM: -0.5},  # Range.
+_FILTER_STEP_SCALE = 0.04
+_PROJECTION_RATE_FACTOR = 0.4
+_BRANCH_RATE_FACTOR = 0.01
+
+_Filters = Sequence[Mapping[int, float]]
+
+
+def _weigh_bins(*weights: float) -> dict[int, float]:
+    return dict(enumerate(weights, BIN_VALUES.start))
+
+
+_FILTERS: _Filters = (
+    {MEAN: 0.25, LAST: 0.1, MINIMUM: 0.05, MAXIMUM: 0.05} | _weigh_bins(0.45, 0.35, 0.45, 0.25),  # Level.
+    {LAST: 0.7, MEAN: -0.7},  # Latest change.
+    _weigh_bins(-0.2, -0.8, 0.4, 0.45),  # Trend.
+    {MAXIMUM: 0.25, MINIMUM: -0.25},  # Range.
+    {LOG_COUNT: 0.7},
+    {RECENCY: 0.35},
+)
+_VERSION_1_FILTERS: _Filters = (
+    {MEAN: 0.5, LAST: 0.25, MINIMUM: 0.125, MAXIMUM: 0.125},
+    {LAST: 1.0, MEAN: -1.0},
+    _weigh_bins(-0.3, -0.7, 0.5, 0.5),
+    {MAXIMUM: 0.5, MINIMUM: -0.5},
     {LOG_COUNT: 1.0},
     {RECENCY: 0.5},
 )
 
 
-@dataclass(frozen=True, kw_only=True)
-class Dimensions:
-    width: int
-    hidden_width: int
-    block_count: int
-    embedding_size: int
-    expansion_rate_factor: float = 1.0
-    projection_rate_factor: float = 1.0
-    output_rate_factor: float = 1.0
-    """These three multiply the local learning rate of their matrices. See journal/local-optimizer.md."""
-
-
-BUILTIN_DIMENSIONS = {
-    "small": Dimensions(width=64, hidden_width=672, block_count=1, embedding_size=64),
-    "40m": Dimensions(
-        width=512,
-        hidden_width=4864,
-        block_count=8,
-        embedding_size=64,
-        expansion_rate_factor=0.125,
-        projection_rate_factor=0.006,
-        output_rate_factor=0.004,
-    ),
-}
-
-
 class BuiltinEncoder(nn.Module):
-    """A temporal filter that all codes share, then a residual MLP over the filtered codes.
+    """The common part of the built-in encoders: a temporal filter that all codes share, and an input layer.
 
     The filter reduces a code's channels (summaries, and ordered time bins with their masks) to six
     values. It is a fixed linear map plus a learned linear map and a small learned MLP, which can
-    treat a missing bin differently from an average value.
+    treat a missing bin differently from an average value. It maps a code without events to zeros.
     """
 
-    def __init__(self, dimensions: Dimensions, code_count: int) -> None:
+    def __init__(self, code_count: int, *, width: int, filters: _Filters) -> None:
         super().__init__()
-        self.dimensions = dimensions
         self.dropout_rate = 0.0
         self.specs: dict[str, TensorSpec] = {}
-        self.rate_factors: dict[str, float] = {}
-        width, hidden_width, filter_count = dimensions.width, dimensions.hidden_width, len(_FIXED_FILTERS)
+        self.step_scales: dict[str, float] = {}
+        """Each tensor's local step is proportional to its entry."""
         # Not a buffer: it is part of the code, not of a federation's definition.
         self._fixed_filter = torch.tensor(
-            [[weights.get(channel, 0.0) for weights in _FIXED_FILTERS] for channel in range(CHANNEL_COUNT)]
+            [[weights.get(channel, 0.0) for weights in filters] for channel in range(CHANNEL_COUNT)]
         )
-        self.filter_weight = self._add_tensor("filter_weight", (CHANNEL_COUNT, filter_count))
-        self.filter_expansion = self._add_tensor(
+        add_filter = partial(self._add_tensor, step_scale=_FILTER_STEP_SCALE)
+        self.filter_weight = add_filter("filter_weight", (CHANNEL_COUNT, len(filters)))
+        self.filter_expansion = add_filter(
             "filter_expansion", (CHANNEL_COUNT, _FILTER_HIDDEN_WIDTH), bound=0.45
         )
-        self.filter_projection = self._add_tensor(
-            "filter_projection", (_FILTER_HIDDEN_WIDTH, filter_count), bound=0.07
+        self.filter_projection = add_filter(
+            "filter_projection", (_FILTER_HIDDEN_WIDTH, len(filters)), bound=0.07
         )
-        self.input_weight = self._add_matrix("input_weight", code_count * filter_count, width)
-        self.input_bias = self._add_tensor("input_bias", (width,))
-        self._blocks = [
-            (
-                self._add_matrix(
-                    f"block_{index}_expansion",
-                    width,
-                    hidden_width,
-                    rate_factor=dimensions.expansion_rate_factor,
-                ),
-                self._add_matrix(
-                    f"block_{index}_projection",
-                    hidden_width,
-                    width,
-                    rate_factor=dimensions.projection_rate_factor,
-                ),
-            )
-            for index in range(dimensions.block_count)
-        ]
-        if width != dimensions.embedding_size:
-            self.output_weight = self._add_matrix(
-                "output_weight", width, dimensions.embedding_size, rate_factor=dimensions.output_rate_factor
-            )
+        self.input_weight = self._add_matrix("input_weight", code_count * len(filters), width)
+        self.input_bias = self._add_tensor("input_bias", (width,), step_scale=0.04)
 
-    def forward(self, features: Tensor) -> Tensor:
-        channels = features.reshape(-1, CHANNEL_COUNT)
+    def _embed_codes(self, features: Tensor) -> Tensor:
+        """Apply the filter, to the codes that have events, and then the input layer."""
+        all_channels = features.reshape(-1, CHANNEL_COUNT)
+        indexes = all_channels[:, LOG_COUNT].nonzero()[:, 0]
+        channels = all_channels.index_select(0, indexes)
         linear = channels @ (self.filter_weight + self._fixed_filter.to(features.device))
         filtered = torch.addmm(linear, (channels @ self.filter_expansion).relu_(), self.filter_projection)
-        inputs = functional.dropout(filtered.view(len(features), -1), self.dropout_rate, self.training)
-        hidden = torch.addmm(self.input_bias, inputs, self.input_weight)
-        for expansion, projection in self._blocks:
-            hidden = torch.addmm(hidden, functional.silu(hidden @ expansion), projection)
-        if self.dimensions.width == self.dimensions.embedding_size:
-            return hidden
-        return hidden @ self.output_weight
+        filtered = functional.dropout(filtered, self.dropout_rate, self.training)
+        inputs = filtered.new_zeros(len(all_channels), filtered.shape[1]).index_copy_(0, indexes, filtered)
+        return torch.addmm(self.input_bias, inputs.view(len(features), -1), self.input_weight)
 
     def _add_matrix(
-        self, name: str, input_size: int, output_size: int, *, rate_factor: float = 1.0
+        self, name: str, input_size: int, output_size: int, *, gain: float = 1.0, rate_factor: float = 1.0
     ) -> nn.Parameter:
-        self.rate_factors[name] = rate_factor
-        bound = 1 / math.sqrt(input_size)
-        return self._add_tensor(name, (input_size, output_size), bound=bound, is_quantized=True)
+        bound = gain / math.sqrt(input_size)
+        step_scale = rate_factor * bound / math.sqrt(3)
+        return self._add_tensor(
+            name, (input_size, output_size), bound=bound, step_scale=step_scale, is_quantized=True
+        )
 
     def _add_tensor(
-        self, name: str, shape: tuple[int, ...], *, bound: float = 0.0, is_quantized: bool = False
+        self,
+        name: str,
+        shape: tuple[int, ...],
+        *,
+        step_scale: float,
+        bound: float = 0.0,
+        is_quantized: bool = False,
     ) -> nn.Parameter:
         """Register a placeholder without storage. `Encoder.bind` supplies the values."""
         self.specs[name] = TensorSpec(name=name, shape=shape, is_quantized=is_quantized, initial_bound=bound)
+        self.step_scales[name] = step_scale
         parameter = nn.Parameter(torch.zeros(()).expand(shape))
         self.register_parameter(name, parameter)
         return parameter
+
+
+class SmallEncoder(BuiltinEncoder):
+    """One residual block of gated units, which form products of features from the first round."""
+
+    def __init__(self, code_count: int) -> None:
+        super().__init__(code_count, width=EMBEDDING_SIZE, filters=_FILTERS)
+        self.gated_expansion = self._add_matrix("gated_expansion", EMBEDDING_SIZE, 2 * 448, gain=1.5)
+        self.gated_projection = self._add_matrix(
+            "gated_projection", 448, EMBEDDING_SIZE, rate_factor=_PROJECTION_RATE_FACTOR
+        )
+
+    def forward(self, features: Tensor) -> Tensor:
+        hidden = self._embed_codes(features)
+        gates, values = (hidden @ self.gated_expansion).chunk(2, dim=1)
+        return torch.addmm(hidden, gates.contiguous().tanh() * values, self.gated_projection)
+
+
+class LargeEncoder(SmallEncoder):
+    """`SmallEncoder`, and then a wide residual branch of eight blocks.
+
+    The branch trains slowly, because a round's step on a slow link has under a tenth of a bit for each of
+    its parameters.
+    """
+
+    def __init__(self, code_count: int) -> None:
+        super().__init__(code_count)
+        add_matrix = partial(self._add_matrix, rate_factor=_BRANCH_RATE_FACTOR)
+        self.branch_input = self._add_matrix("branch_input", EMBEDDING_SIZE, 512, rate_factor=0.1)
+        self._blocks = [
+            (
+                add_matrix(f"branch_{index}_expansion", 512, 4864),
+                add_matrix(f"branch_{index}_projection", 4864, 512),
+            )
+            for index in range(8)
+        ]
+        self.branch_output = self._add_matrix("branch_output", 512, EMBEDDING_SIZE, gain=0.2, rate_factor=0.1)
+
+    def forward(self, features: Tensor) -> Tensor:
+        hidden = super().forward(features)
+        return torch.addmm(
+            hidden, _apply_blocks(hidden @ self.branch_input, self._blocks), self.branch_output
+        )
+
+
+class Version1Encoder(BuiltinEncoder):
+    """The residual MLP of the federations whose definition has format version 1."""
+
+    def __init__(self, code_count: int, *, width: int, hidden_width: int, block_count: int) -> None:
+        super().__init__(code_count, width=width, filters=_VERSION_1_FILTERS)
+        add_matrix = partial(self._add_matrix, rate_factor=EMBEDDING_SIZE / width / block_count)
+        self._blocks = [
+            (
+                add_matrix(f"block_{index}_expansion", width, hidden_width),
+                add_matrix(f"block_{index}_projection", hidden_width, width),
+            )
+            for index in range(block_count)
+        ]
+        self._has_output_layer = width != EMBEDDING_SIZE
+        if self._has_output_layer:
+            self.output_weight = add_matrix("output_weight", width, EMBEDDING_SIZE)
+
+    def forward(self, features: Tensor) -> Tensor:
+        hidden = _apply_blocks(self._embed_codes(features), self._blocks)
+        return hidden @ self.output_weight if self._has_output_layer else hidden
+
+
+def _apply_blocks(hidden: Tensor, blocks: Sequence[tuple[Tensor, Tensor]]) -> Tensor:
+    for expansion, projection in blocks:
+        hidden = torch.addmm(hidden, functional.silu(hidden @ expansion), projection)
+    return hidden
+
+
+BUILTIN_FACTORIES: Mapping[tuple[str, int], Callable[[int], BuiltinEncoder]] = {
+    ("small", 1): partial(Version1Encoder, width=64, hidden_width=672, block_count=1),
+    ("40m", 1): partial(Version1Encoder, width=512, hidden_width=4864, block_count=8),
+    ("small", 2): SmallEncoder,
+    ("40m", 2): LargeEncoder,
+}
+"""The keys are an encoder's name and the definition's format version. A factory takes the code count."""

@@ -7,20 +7,15 @@ import torch
 
 from mtfed.codec import Model, create_initial_model
 from mtfed.data.schema import read_new_features
-from mtfed.model.architectures import BUILTIN_DIMENSIONS
 from mtfed.model.encoder import Encoder
 from mtfed.model.encoder_checks import check_initial_encoder
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
-from mtfed.protocol.definition import Definition, Layout
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
 
 MAXIMUM_CONSTANTS_SIZE = 4 * 2**20
 """Buffers and frozen parameters travel in the definition up to this many bytes in total."""
-
-
-def build_layout(encoder: str, code_count: int) -> Layout:
-    return Encoder(encoder, code_count).layout
 
 
 def create_definition(
@@ -42,7 +37,7 @@ def create_definition(
             f"the limit of {MAXIMUM_CONSTANTS_SIZE}; load them in the factory, from a file at every site"
         )
 
-    has_initial_snapshot = weights_path is not None or name not in BUILTIN_DIMENSIONS
+    has_initial_snapshot = weights_path is not None or name not in BUILTIN_ENCODERS
     definition = Definition(
         federation_id=federation_id,
         name=configuration.name,

@@ -2,8 +2,9 @@
 
 import contextlib
 import itertools
+import math
 import pkgutil
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import cast
 
 import safetensors.torch
@@ -11,14 +12,15 @@ import torch
 from torch import Tensor, nn
 
 from mtfed.data.features import CHANNEL_COUNT, VALUE_LIMIT
-from mtfed.model.architectures import BUILTIN_DIMENSIONS, BuiltinEncoder
+from mtfed.model.architectures import BUILTIN_FACTORIES, EMBEDDING_SIZE, BuiltinEncoder
 from mtfed.model.device import select_device
 from mtfed.protocol.base import hash_bytes
-from mtfed.protocol.definition import Definition, Layout, TensorSpec
+from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition, Layout, TensorSpec
 from mtfed.protocol.errors import ConfigurationError
 
 _CPU = torch.device("cpu")
 _PROBE_ROW_COUNT = 5
+_CUSTOM_RATE_FACTOR = 1.2
 
 
 class Encoder:
@@ -28,11 +30,13 @@ class Encoder:
     keep their value and dtype and are in no delta.
     """
 
-    def __init__(self, name: str, code_count: int, *, seed: int = 0) -> None:
+    def __init__(
+        self, name: str, code_count: int, *, seed: int = 0, definition_version: int = DEFINITION_VERSION
+    ) -> None:
         self.device = _CPU
         self._bound_views: list[tuple[nn.Parameter, Tensor]] = []
         with seed_generators(seed, _CPU):
-            self.module = _create_module(name, code_count)
+            self.module = _create_module(name, code_count, definition_version)
         self.uses_bfloat16 = any(
             parameter.dtype in (torch.bfloat16, torch.float16) for parameter in self.module.parameters()
         )
@@ -44,7 +48,8 @@ class Encoder:
 
         if isinstance(self.module, BuiltinEncoder):
             tensors = tuple(self.module.specs[key] for key in self.parameters)
-            embedding_size = self.module.dimensions.embedding_size
+            embedding_size = EMBEDDING_SIZE
+            self.step_scales = [self.module.step_scales[key] for key in self.parameters]
         else:
             tensors = tuple(
                 TensorSpec(name=key, shape=tuple(value.shape), is_quantized=value.squeeze().ndim > 1)
@@ -52,6 +57,7 @@ class Encoder:
             )
             with seed_generators(seed, _CPU):
                 embedding_size = self._probe_module(name, code_count)
+            self.step_scales = _compute_step_scales(list(self.parameters.values()))
         self.layout = Layout(tensors=tensors, head_size=embedding_size + 1)
 
     def get_constants(self) -> dict[str, Tensor]:
@@ -161,7 +167,12 @@ class Encoder:
 
 def load_encoder(definition: Definition, *, device: str = "auto") -> Encoder:
     """Build the federation's encoder on `device`. Raise `ConfigurationError` if the local one differs."""
-    encoder = Encoder(definition.encoder, len(definition.features), seed=definition.seed)
+    encoder = Encoder(
+        definition.encoder,
+        len(definition.features),
+        seed=definition.seed,
+        definition_version=definition.format_version,
+    )
     _check_layout(encoder.layout, definition)
     constants = encoder.get_constants()
     if definition.constants:
@@ -191,12 +202,12 @@ def seed_generators(seed: int, device: torch.device) -> Iterator[None]:
         yield
 
 
-def _create_module(name: str, code_count: int) -> nn.Module:
-    if name in BUILTIN_DIMENSIONS:
-        return BuiltinEncoder(BUILTIN_DIMENSIONS[name], code_count)
+def _create_module(name: str, code_count: int, definition_version: int) -> nn.Module:
+    if name in BUILTIN_ENCODERS:
+        return BUILTIN_FACTORIES[name, definition_version](code_count)
     if ":" not in name:
         raise ConfigurationError(
-            f"encoder {name!r} is neither one of {', '.join(BUILTIN_DIMENSIONS)} nor 'package.module:factory'"
+            f"encoder {name!r} is neither one of {', '.join(BUILTIN_ENCODERS)} nor 'package.module:factory'"
         )
     try:
         factory = pkgutil.resolve_name(name)
@@ -216,6 +227,20 @@ def _create_module(name: str, code_count: int) -> nn.Module:
         if nn.parameter.is_lazy(value):
             raise ConfigurationError(f"tensor {key} of encoder {name!r} is lazy; give its layer a size")
     return module.cpu()
+
+
+def _compute_step_scales(parameters: Sequence[Tensor]) -> list[float]:
+    """Return the scale of each tensor's local step: its initial RMS, which is reduced in a deep encoder.
+
+    A tensor that starts at or near zero gets the RMS that a default initializer would give it.
+    """
+    matrix_count = sum(parameter.squeeze().ndim > 1 for parameter in parameters)
+    scales = []
+    for parameter in parameters:
+        default_scale = 1 / math.sqrt(3 * max(64, *parameter.shape, 1))
+        initial_scale = float(parameter.detach().square().mean().sqrt())
+        scales.append(max(initial_scale, default_scale) if parameter.squeeze().ndim > 1 else default_scale)
+    return [_CUSTOM_RATE_FACTOR * scale / math.sqrt(max(matrix_count, 1)) for scale in scales]
 
 
 def _check_layout(local: Layout, definition: Definition) -> None:

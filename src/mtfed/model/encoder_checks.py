@@ -15,9 +15,8 @@ from mtfed.data.features import (
     RECENCY,
     VALUE_LIMIT,
 )
-from mtfed.model.architectures import BUILTIN_DIMENSIONS
 from mtfed.model.encoder import Encoder, load_encoder, seed_generators
-from mtfed.protocol.definition import Definition
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
 
 _CODE_FRACTIONS = (1.0, 0.5, 0.5, 0.25, 0.25, 0.05, 0.0)
@@ -30,7 +29,7 @@ _BFLOAT16_TOLERANCE = 4e-2
 
 def check_initial_encoder(definition: Definition, values: Vector) -> None:
     """Raise `ConfigurationError` if a federation should not start from the encoder weights `values`."""
-    if definition.encoder in BUILTIN_DIMENSIONS:
+    if definition.encoder in BUILTIN_ENCODERS:
         return
     encoder = load_encoder(definition, device="cpu")
     with seed_generators(0, encoder.device):
@@ -43,7 +42,7 @@ def check_initial_encoder(definition: Definition, values: Vector) -> None:
 
 def check_trained_encoder(definition: Definition, values: Vector) -> None:
     """Raise `ConfigurationError` if a row's prediction would be random, or depend on the other rows."""
-    if definition.encoder in BUILTIN_DIMENSIONS:
+    if definition.encoder in BUILTIN_ENCODERS:
         return
     encoder = load_encoder(definition, device="cpu")
     with seed_generators(0, encoder.device):

@@ -63,14 +63,23 @@ def compute_outputs(
         rows = np.arange(len(features))
     heads = torch.from_numpy(stack_heads(encoder.layout, model, task_names)).to(encoder.device)
     outputs = np.empty((len(rows), len(heads)), dtype=np.float32)
+    stop = 0
+    for embeddings in iterate_embeddings(encoder, model, features, rows):
+        start, stop = stop, stop + len(embeddings)
+        outputs[start:stop] = torch.addmm(heads[:, -1], embeddings, heads[:, :-1].T).cpu().numpy()
+        report_progress("Scoring rows", stop, len(rows))
+    return outputs
+
+
+def iterate_embeddings(
+    encoder: Encoder, model: Model, features: Features, rows: NDArray[np.intp]
+) -> Iterator[torch.Tensor]:
+    """Yield the embeddings of `rows` in batches. `encoder` is bound to `model` until the iterator ends."""
     # A version's arrays may be read-only, which `from_numpy` warns of; `bind` does not write.
     with limit_threads(encoder.layout), encoder.bind(from_dlpack(model.encoder).to(encoder.device)):
         for start in range(0, len(rows), INFERENCE_BATCH_SIZE):
-            stop = min(start + INFERENCE_BATCH_SIZE, len(rows))
-            embeddings = encoder.embed(gather_features(features, rows[start:stop], encoder.device))
-            outputs[start:stop] = torch.addmm(heads[:, -1], embeddings, heads[:, :-1].T).cpu().numpy()
-            report_progress("Scoring rows", stop, len(rows))
-    return outputs
+            batch_rows = rows[start : start + INFERENCE_BATCH_SIZE]
+            yield encoder.embed(gather_features(features, batch_rows, encoder.device))
 
 
 def stack_heads(layout: Layout, model: Model, task_names: Iterable[str]) -> Vector:

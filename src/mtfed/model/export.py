@@ -3,6 +3,7 @@
 | File | Content |
 |---|---|
 | `model.safetensors` | `encoder.<name>` for each tensor, `heads.<task>.weight` and `heads.<task>.bias` |
+| `training_state.bin` | Only in format 2: what the model hash covers besides those tensors |
 | `export.json` | `ExportSummary`: the version, and each task's type, label scaling and stale mark |
 | `manifest.json` | The version's manifest |
 | `definition.json` | The encoder's name, its layout and the feature schema |
@@ -23,6 +24,7 @@ import torch
 from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, hash_model
+from mtfed.codec.snapshot import add_training_state, serialize_training_state
 from mtfed.protocol.base import (
     Count,
     Digest,
@@ -43,10 +45,12 @@ from mtfed.storage.files import create_directory, replace_durably, write_atomica
 
 VALIDATION_FILE_NAME = "validation.json"
 _TENSORS_FILE_NAME = "model.safetensors"
+_TRAINING_STATE_FILE_NAME = "training_state.bin"
 _SUMMARY_FILE_NAME = "export.json"
 _MANIFEST_FILE_NAME = "manifest.json"
 _DEFINITION_FILE_NAME = "definition.json"
 _RECALIBRATION_FILE_NAME = "recalibration.json"
+_OPTIONAL_FILE_NAMES = {_TRAINING_STATE_FILE_NAME, _RECALIBRATION_FILE_NAME}
 
 
 class TaskSummary(Struct, frozen=True, kw_only=True):
@@ -58,7 +62,7 @@ class TaskSummary(Struct, frozen=True, kw_only=True):
 
 class ExportSummary(Struct, frozen=True, kw_only=True):
     format_version: Literal[1, 2] = 1
-    """2 if the export is recalibrated."""
+    """2 if the export has training state or is recalibrated."""
     federation: str
     version: Count
     model_hash: Digest
@@ -125,10 +129,12 @@ def write_export(output_directory: Path, export: Export) -> None:
         tensors[f"heads.{task}.weight"] = torch.tensor(head[None, :-1])
         tensors[f"heads.{task}.bias"] = torch.tensor(head[-1:])
     documents = {_DEFINITION_FILE_NAME: format_json(definition), _MANIFEST_FILE_NAME: format_json(manifest)}
+    if model.training_heads or model.pending_change:
+        documents[_TRAINING_STATE_FILE_NAME] = serialize_training_state(model)
     if export.recalibrations:
         documents[_RECALIBRATION_FILE_NAME] = format_json(export.recalibrations)
     summary = ExportSummary(
-        format_version=2 if export.recalibrations else 1,
+        format_version=2 if documents.keys() & _OPTIONAL_FILE_NAMES else 1,
         federation=definition.name,
         version=manifest.version,
         model_hash=manifest.model_hash,
@@ -148,8 +154,8 @@ def write_export(output_directory: Path, export: Export) -> None:
     for file_name, text in (documents | {_SUMMARY_FILE_NAME: format_json(summary)}).items():
         write_atomically(output_directory / file_name, text, mode=0o644)
     (output_directory / VALIDATION_FILE_NAME).unlink(missing_ok=True)  # It describes an earlier export.
-    if not export.recalibrations:
-        (output_directory / _RECALIBRATION_FILE_NAME).unlink(missing_ok=True)
+    for file_name in _OPTIONAL_FILE_NAMES - documents.keys():
+        (output_directory / file_name).unlink(missing_ok=True)
 
 
 def load_export(directory: Path) -> Export:
@@ -169,10 +175,16 @@ def load_export(directory: Path) -> Export:
         raise FormatError(f"{path} lacks the tensor {error}") from error
     except safetensors.SafetensorError as error:
         raise FormatError(f"{path} is not a valid safetensors file: {error}") from error
-    model = Model(encoder=encoder, heads=heads)
+    model = Model(encoder, heads)
+    if _TRAINING_STATE_FILE_NAME in summary.file_hashes:
+        try:
+            training_state = (directory / _TRAINING_STATE_FILE_NAME).read_bytes()
+        except OSError as error:
+            raise ConfigurationError(f"cannot read {error.filename}: {error.strerror}") from error
+        model = add_training_state(definition.layout, model, training_state)
     file_names = [_MANIFEST_FILE_NAME, _DEFINITION_FILE_NAME]
     recalibrations: dict[str, Recalibration] = {}
-    if summary.format_version == 2:
+    if _RECALIBRATION_FILE_NAME in summary.file_hashes:
         file_names.append(_RECALIBRATION_FILE_NAME)
         recalibrations = _read_json(directory / _RECALIBRATION_FILE_NAME, dict[Name, Recalibration])
     hashes = {

@@ -1,76 +1,121 @@
-"""The linear heads during local training. Their gradients are in closed form, in NumPy."""
+"""A site's two updates of each task's linear head. The last value of a head is its bias.
 
-import numpy as np
+The *head* makes a version's predictions. It takes one Newton step per round on the base encoder. That step
+is linear in the site's errors, so the mean over sites is calibrated however the subjects are split.
 
-from mtfed.codec import Model, Vector
-from mtfed.model.evaluation import stack_heads
-from mtfed.model.lending import create_prior
-from mtfed.model.objective import Objective
-from mtfed.protocol.definition import Layout
-from mtfed.protocol.learning import TrainingDirective
+The *training head* only passes gradients to the encoder, and takes small steps together with it. An encoder
+that trains against the Newton head corrects the same error a second time, and oscillates.
+"""
 
-_CURVATURES = {"binary": 0.2, "regression": 1.0}
-"""A typical second derivative of each loss with respect to the head's output."""
-_BIAS_RATE_FACTOR = 0.1
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from mtfed.model.lending import Prior
+from mtfed.model.task_types import TaskType
+
+_SHARED_CURVATURE_FRACTION = 0.4
+_RESTART_LOG_LIKELIHOOD = 8
+_RESTART_LOSS_FRACTION = 0.2
+_DAMPING = 0.03
+_DAMPING_SUBJECT_COUNT = 10
+_WEIGHT_RATE_FACTOR = 2.0
+_BIAS_RATE_FACTOR = 0.4
+_MAXIMUM_ERROR_RATIO = 2.0
 
 
-class LocalHeads:
-    """Trains heads by SGD, normalized by the embeddings' mean squared norm.
+@dataclass(frozen=True, kw_only=True)
+class LocalTask:
+    """One task in one site's round."""
 
-    The step does not depend on the encoder's output scale. It is linear in the gradient, so that the
-    mean over sites stops where the pooled gradient is zero, which calibration requires.
+    task_type: TaskType
+    head: Tensor
+    training_head: Tensor
+    constant_output: float
+    """The best constant output at this site."""
+    loss_weight: float
+    squared_error: float
+    """The mean over the whole federation."""
+
+
+def fit_head(
+    task: LocalTask, prior: Prior, *, embeddings: Tensor, targets: Tensor, weights: Tensor, subject_count: int
+) -> tuple[Tensor, float]:
+    """Return the head after a damped Newton step, and the mean squared error before it.
+
+    `weights` add up to 1. The step starts from `task.head`, unless the encoder has changed so much that the
+    training head or a constant is significantly better. From that far away, Newton's method diverges.
     """
+    inputs = functional.pad(embeddings, (0, 1), value=1.0).double()
+    constant_head = functional.pad(torch.zeros(embeddings.shape[1]), (0, 1), value=task.constant_output)
+    candidates = torch.stack([task.head, task.training_head, constant_head]).double()
+    losses = task.task_type.compute_losses(candidates @ inputs.T, targets) @ weights.double()
+    losses[0] -= _RESTART_LOG_LIKELIHOOD / subject_count + _RESTART_LOSS_FRACTION * losses[0]
+    head = candidates[losses.argmin()]
+    outputs = inputs @ head
+    errors = task.task_type.compute_gradients(outputs, targets)
+    gradient = inputs.T @ (weights * errors)
+    gradient[:-1] += prior.precision @ (head[:-1] - prior.mean)
 
-    def __init__(
-        self, layout: Layout, base: Model, directive: TrainingDirective, objective: Objective
-    ) -> None:
-        terms = [*objective.label_terms, *objective.anchor_terms]
-        types = [directive.tasks[term.task].type for term in terms]
-        self._names = [term.task for term in objective.label_terms]
-        self._base_heads = stack_heads(layout, base, (term.task for term in terms))
-        self._heads = self._base_heads.copy()
-        self._targets = np.stack([term.targets for term in terms], axis=1)
-        self._row_weights = np.stack([term.row_weights for term in terms], axis=1)
-        self._is_binary = np.array([name == "binary" for name in types])
-        self._rates = np.zeros(len(terms), dtype=np.float32)
-        self._encoder_weights = np.array([term.encoder_weight for term in terms], dtype=np.float32)
-        self._priors = [create_prior(name, base, directive) for name in self._names]
-        for index, prior in enumerate(self._priors):
-            self._rates[index] = directive.training.head_learning_rate / _CURVATURES[types[index]]
-            if prior is not None:
-                self._encoder_weights[index] *= prior.encoder_factor
-                self._rates[index] *= prior.head_rate_factor
-        self._squared_norm_sums = np.zeros(len(terms))
-        self._batches = [np.empty((0, layout.head_size - 1), dtype=np.float32)]
-        self._step_count = 0
+    # The exact curvature vanishes where a head is confidently wrong, and the step would diverge there.
+    curvatures = weights * (
+        (1 - _SHARED_CURVATURE_FRACTION) * task.task_type.compute_curvatures(outputs)
+        + _SHARED_CURVATURE_FRACTION * task.task_type.estimate_curvature(task.squared_error)
+    )
+    hessian = (inputs.T * curvatures) @ inputs
+    hessian[:-1, :-1] += prior.precision
+    # The inverse of a Hessian from few subjects is too large on average.
+    damping = _DAMPING + _DAMPING_SUBJECT_COUNT * embeddings.shape[1] / 64 / subject_count
+    hessian.diagonal()[:-1] += damping * curvatures.sum() * prior.embedding_variance
+    return (head - torch.linalg.solve(hessian, gradient)).float(), float((weights * errors.square()).sum())
 
-    def train_batch(self, embeddings: Vector, batch: slice) -> Vector:
-        """Take one step on the objective's rows `batch`, and return the gradient of the encoder's loss."""
-        weights, biases = self._heads[:, :-1], self._heads[:, -1]
-        outputs = embeddings @ weights.T + biases
-        errors = np.where(self._is_binary, 0.5 + 0.5 * np.tanh(0.5 * outputs), outputs) - self._targets[batch]
-        output_gradients = errors * self._row_weights[batch] / len(embeddings)
-        gradient: Vector = (output_gradients * self._encoder_weights) @ weights
-        self._squared_norm_sums += (output_gradients * errors).sum(axis=0) * np.square(weights).sum(axis=1)
 
-        steps = output_gradients * self._rates
-        weights -= steps.T @ embeddings / (np.square(embeddings).sum() / len(embeddings) + 1e-12)
-        biases -= _BIAS_RATE_FACTOR * steps.sum(axis=0)
-        for index, prior in enumerate(self._priors):
-            if prior is not None:
-                prior.adjust_head(self._heads[index], embeddings, steps[:, index], self._rates[index])
-        self._batches.append(embeddings.copy())
-        self._step_count += 1
+class TrainingHeads:
+    """Trains the training heads of `tasks` by SGD, normalized by the embeddings' variance."""
+
+    def __init__(self, tasks: Sequence[LocalTask], *, learning_rate: float) -> None:
+        self.heads = torch.stack([task.training_head for task in tasks])
+        self._task_types = [task.task_type for task in tasks]
+        self._squared_errors = torch.tensor([task.squared_error for task in tasks])
+        self._loss_weights = torch.tensor(
+            [task.loss_weight / task.task_type.estimate_dispersion(task.squared_error) for task in tasks]
+        )
+        curvatures = torch.tensor([task.task_type.estimate_curvature(task.squared_error) for task in tasks])
+        maximum_curvatures = torch.tensor([task.task_type.maximum_curvature for task in tasks])
+        self._rates = learning_rate / (curvatures * maximum_curvatures).sqrt()
+        self._bias_rates = learning_rate / curvatures
+        self._error_sum = self._expected_error_sum = 0.0
+
+    def train_batch(self, embeddings: Tensor, targets: Tensor, row_weights: Tensor) -> Tensor:
+        """Take one step, and return the gradient of the weighted loss with respect to `embeddings`."""
+        weights, biases = self.heads[:, :-1], self.heads[:, -1]
+        columns = zip(
+            self._task_types, functional.linear(embeddings, weights, biases).T, targets.T, strict=True
+        )
+        errors = torch.stack([task_type.compute_gradients(*pair) for task_type, *pair in columns], dim=1)
+        # The biases correct the mean error. If the encoder did so too, its mean output would oscillate.
+        mean_errors = (errors * row_weights).sum(0) / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
+        gradient = ((errors - mean_errors) * row_weights * self._loss_weights) @ weights
+        sensitivities = (row_weights * self._loss_weights).square() * weights.square().sum(1)
+        self._error_sum += float((sensitivities * errors.square()).sum())
+        self._expected_error_sum += float((sensitivities * self._squared_errors).sum())
+
+        steps, mean = errors * row_weights * self._rates, embeddings.mean(0)
+        centered = embeddings - mean
+        variance = centered.square().sum(1).mean() + 1e-4 * mean.square().sum() + 1e-12
+        weight_steps = _WEIGHT_RATE_FACTOR * steps.T @ centered / variance
+        weights -= weight_steps
+        biases -= (
+            _BIAS_RATE_FACTOR * ((errors * row_weights).sum(0) * self._bias_rates).clamp(-3, 3)
+            - weight_steps @ mean
+        )
         return gradient
 
-    def get_embeddings(self) -> Vector:
-        """Return the embeddings of every row trained on so far."""
-        return np.concatenate(self._batches)
-
-    def get_squared_gradient_norms(self) -> dict[str, float]:
-        """Return the mean, over each task's rows, of its unweighted squared gradient norm."""
-        means = self._squared_norm_sums / max(self._step_count, 1)
-        return dict(zip(self._names, means.tolist(), strict=False))
-
-    def get_deltas(self) -> dict[str, Vector]:
-        return dict(zip(self._names, self._heads - self._base_heads, strict=False))
+    def get_error_ratio(self) -> float:
+        """Return the RMS of the errors so far, relative to its expected value in the federation."""
+        if not self._expected_error_sum:
+            return 0.0
+        return min(float((self._error_sum / self._expected_error_sum) ** 0.5), _MAXIMUM_ERROR_RATIO)

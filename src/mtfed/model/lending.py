@@ -1,78 +1,50 @@
-"""Lending: a task with few labels relies on the parent version's heads of related tasks.
+"""The Gaussian prior of a head, through which related tasks lend it strength. See journal/lending.md.
 
-Their weights shape a Gaussian prior on its head, and it leaves the training of the encoder to them.
-Only the task's own labels move its head along their weights. journal/lending.md has the alternatives.
+Its covariance is isotropic, plus one rank along the base version's head of each lender. Its mean is zero,
+unless the administrator has declared a lender as related. A measured affinity does not move the mean,
+because it is the correlation with this very head, and would confirm itself.
 """
 
 from dataclasses import dataclass
 
-import numpy as np
+import torch
+from torch import Tensor
 
-from mtfed.aggregation.affinity import MINIMUM_LENDING_AFFINITY, select_lending_tasks
-from mtfed.codec import Model, Vector
+from mtfed.aggregation.affinity import get_declared_affinity, select_lending_tasks
+from mtfed.codec import Model
 from mtfed.protocol.learning import TrainingDirective
 
-FULL_LENDING_AFFINITY = 0.6
-"""Lending ramps up from `MINIMUM_LENDING_AFFINITY` to this affinity with the closest lender."""
-
-HALF_RELIANCE_LABEL_COUNT = 1000
-"""A fully related task with this many labels keeps half of its weight in the encoder's loss."""
-
-_PRECISION = 0.5
-"""Constant: one that grows with the affinity feeds back, because lending raises the affinity."""
-_LENDER_VARIANCE = 2.0
-"""The prior variance of the part of a head's output that a perfectly related lender explains."""
-_MINIMUM_HEAD_RATE_FACTOR = 0.35
+_OUTPUT_VARIANCE = 0.64
+"""The prior variance of the output of a head without lenders."""
+_LENDER_VARIANCE = 1.0
 
 
 @dataclass(frozen=True)
 class Prior:
-    """The prior on one head's weights. Its covariance is isotropic plus one rank per lender."""
-
-    lender_weights: Vector
-    lender_variances: Vector
-    precision: float
-    """Of the isotropic part, relative to the embedding's total variance."""
-    label_count: int
-    encoder_factor: float
-    """Multiplies the task's weight in the encoder's loss."""
-
-    @property
-    def head_rate_factor(self) -> float:
-        """Slows the head, which would otherwise fit each site's few labels within one round."""
-        return _MINIMUM_HEAD_RATE_FACTOR + (1 - _MINIMUM_HEAD_RATE_FACTOR) * self.encoder_factor
-
-    def adjust_head(self, head: Vector, embeddings: Vector, output_steps: Vector, rate: float) -> None:
-        """Add the prior's part of one SGD step to `head`, in place. The mean output is unchanged.
-
-        The step is preconditioned by the prior's covariance. The labels' gradient, `output_steps`, then
-        also moves the head along the lenders' weights, and the prior's own gradient is a plain decay.
-        """
-        mean = embeddings.mean(axis=0)
-        outputs = (embeddings - mean) @ self.lender_weights.T
-        coefficients = self.lender_variances * (output_steps @ outputs) / (outputs.var(axis=0) + 1e-12)
-        decay = rate * self.precision / self.label_count
-        shift = self.precision * coefficients @ self.lender_weights + decay / (1 + decay) * head[:-1]
-        head[:-1] -= shift
-        head[-1] += shift @ mean
+    mean: Tensor
+    precision: Tensor
+    """It is per label, so each site adds it to the Hessian of its mean loss."""
+    embedding_variance: Tensor
+    """The mean over the dimensions, which makes the prior independent of the encoder's scale."""
 
 
-def create_prior(task: str, base: Model, directive: TrainingDirective) -> Prior | None:
-    """Return the prior of `task`, or None if no task lends to it."""
-    strength = directive.training.lending_strength
+def create_prior(task: str, base: Model, directive: TrainingDirective, embeddings: Tensor) -> Prior:
+    """Return the prior of the weights of `task`, in float64."""
+    size = embeddings.shape[1]
+    variance = (embeddings.var(0, correction=0).mean() + 1e-4 * embeddings.square().mean()).double() + 1e-12
+    mean = torch.zeros(size, dtype=torch.float64)
+    covariance = torch.eye(size, dtype=torch.float64) * _OUTPUT_VARIANCE / (size * variance)
     lenders = select_lending_tasks(task, directive.affinity, directive.total_label_counts)
     lenders = tuple(name for name in lenders if name in base.heads)
-    if not strength or not lenders:
-        return None
-    affinities = np.abs([directive.affinity[task][name] for name in lenders])
-    closest = float(affinities.max())
-    gate = min(1.0, (closest - MINIMUM_LENDING_AFFINITY) / (FULL_LENDING_AFFINITY - MINIMUM_LENDING_AFFINITY))
+    if lenders and (strength := directive.training.lending_strength):
+        directions = torch.stack([torch.tensor(base.heads[name][:-1]) for name in lenders])
+        directions /= (embeddings @ directions.T).var(0, correction=0).add(0.01).sqrt()[:, None]
+        directions = directions.double()
+        affinities = mean.new_tensor([directive.affinity[task][name] for name in lenders]).clamp(-1, 1)
+        shares, explained_fraction = affinities**4 / (affinities**4).sum(), affinities.square().max()
+        covariance *= 1 - 0.9 * min(strength, 1) * explained_fraction
+        covariance += strength * _LENDER_VARIANCE * explained_fraction * (directions.T * shares) @ directions
+        is_declared = [get_declared_affinity(directive.tasks, task, name) is not None for name in lenders]
+        mean = min(strength, 1) * (mean.new_tensor(is_declared) * shares * affinities) @ directions
     label_count = max(directive.total_label_counts.get(task, 0), 1)
-    reliance = gate / (1 + min(label_count / (strength * HALF_RELIANCE_LABEL_COUNT), 1e6) ** 2)
-    return Prior(
-        lender_weights=np.stack([base.heads[name][:-1] for name in lenders]),
-        lender_variances=_LENDER_VARIANCE * reliance * closest**2 * affinities**4 / (affinities**4).sum(),
-        precision=_PRECISION * strength * gate,
-        label_count=label_count,
-        encoder_factor=1 - reliance,
-    )
+    return Prior(mean, torch.linalg.inv(covariance) / label_count, variance)

@@ -1,49 +1,115 @@
-"""The encoder's local optimizer. journal/local-optimizer.md records the alternatives."""
+"""The encoder's local optimizer: preconditioned SGD whose step is relative to each tensor's magnitude.
 
-import math
-from collections.abc import Sequence
+Nothing in it is specific to an architecture, and no statistic that it computes leaves the site.
+journal/training-round.md records the alternatives.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
 
 import torch
 from torch import Tensor
+from torch.overrides import TorchFunctionMode
+
+from mtfed.model.encoder import Encoder
+
+PROBE_ROW_COUNT = 64
+
+_RELATIVE_RATE_FACTOR = 6.0
+"""A step's RMS is the learning rate times this factor times the tensor's step scale."""
+_FREQUENCY_FLOOR = 0.01
+_FREQUENCY_EXPONENT = 0.6
+_WHITENING_DAMPING = 0.015
+"""It is relative to the trace of the inputs' second moment."""
 
 
-class FlatAdam:
-    """Adam on one flat vector, in fused kernels. `torch.optim` would import `torch._dynamo`.
+class LocalOptimizer:
+    """Trains the parameters that `encoder` is bound to. It reads the layers' inputs for `probe_features`."""
 
-    Epsilon is the RMS of all gradients so far. Plain Adam, reset each round, takes sign-like first
-    steps, which amplify the noise in coordinates with a small gradient.
+    def __init__(self, encoder: Encoder, probe_features: Tensor, *, learning_rate: float) -> None:
+        self._parameters = list(encoder.parameters.values())
+        with torch.no_grad(), _InputRecorder() as recorder:
+            encoder.embed(probe_features)
+        self._preconditioners = [
+            _Preconditioner(*recorder.inputs[id(parameter)]) if id(parameter) in recorder.inputs else None
+            for parameter in self._parameters
+        ]
+        self._step_sizes = [_RELATIVE_RATE_FACTOR * learning_rate * scale for scale in encoder.step_scales]
+        self._squared_norm_sums = [0.0] * len(self._parameters)
+        self._step_count = 0
+
+    def apply_gradients(self, error_ratio: float) -> None:
+        """Take one step, and reset the gradients to zero.
+
+        Each gradient is divided by its RMS so far, and multiplied by `error_ratio`: the RMS of the errors
+        behind it, over that of the whole federation. The errors' size thus cancels from the divisor, and
+        the step stays proportional to them. Otherwise a site without a positive would push as hard as one
+        with positives, and the mean over sites would depend on how the subjects are split.
+        """
+        self._step_count += 1
+        for index, parameter in enumerate(self._parameters):
+            gradient, preconditioner = parameter.grad, self._preconditioners[index]
+            assert gradient is not None
+            self._squared_norm_sums[index] += (
+                preconditioner.transform_gradient(gradient) if preconditioner else _sum_squares(gradient)
+            )
+            if mean_square := self._squared_norm_sums[index] / (self._step_count * gradient.numel()):
+                parameter.data.sub_(gradient, alpha=self._step_sizes[index] * error_ratio / mean_square**0.5)
+            gradient.zero_()
+
+
+class _Preconditioner:
+    """Equalizes the curvature along the input axis of one matrix. It uses no label.
+
+    An input that is seldom nonzero, such as a rare code, gets a higher rate. The
+    directions in which the inputs are largest get a lower one.
     """
 
-    def __init__(self, values: Tensor, *, learning_rates: Sequence[tuple[slice, float]]) -> None:
-        """The slices of `learning_rates` partition `values`."""
-        self.values = values
-        self.gradients = torch.zeros_like(values)
-        self._learning_rates = learning_rates
-        self._first_moment = torch.zeros_like(values)
-        self._second_moment = torch.zeros_like(values)
-        self._step_count = 0
-        self._squared_norm_sum = 0.0
+    def __init__(self, inputs: Tensor, input_axis: int) -> None:
+        self._input_axis = input_axis
+        frequencies = (inputs != 0).float().mean(0)
+        scales = ((1 + _FREQUENCY_FLOOR) / (frequencies + _FREQUENCY_FLOOR)) ** _FREQUENCY_EXPONENT
+        self._scales = scales[:, None] if frequencies.min() < 1 / 2 else None
+        if self._scales is not None:
+            inputs = inputs * scales
+        inputs = inputs[torch.randperm(len(inputs))[:PROBE_ROW_COUNT]]
+        gram = inputs @ inputs.T
+        gram.diagonal().add_(_WHITENING_DAMPING * gram.trace() + 1e-12)
+        self._basis = torch.linalg.solve_triangular(torch.linalg.cholesky(gram), inputs, upper=False)
+        """`I - basis.T @ basis` is proportional to the inverse of the inputs' damped second moment."""
 
-    def apply_gradients(self) -> None:
-        """Update `values` in place, and reset `gradients` to zero."""
-        self._step_count += 1
-        self._squared_norm_sum += float(self.gradients.dot(self.gradients))
-        epsilon = 1e-12 + math.sqrt(self._squared_norm_sum / (self._step_count * len(self.values)))
-        step_count = self.values.new_full((), self._step_count)
-        for indexes, learning_rate in self._learning_rates:
-            torch._fused_adam_(
-                [self.values[indexes]],
-                [self.gradients[indexes]],
-                [self._first_moment[indexes]],
-                [self._second_moment[indexes]],
-                [],
-                [step_count],
-                lr=learning_rate,
-                beta1=0.5,
-                beta2=0.999,
-                weight_decay=0.0,
-                eps=epsilon,
-                amsgrad=False,
-                maximize=False,
-            )
-        self.gradients.zero_()
+    def transform_gradient(self, gradient: Tensor) -> float:
+        """Precondition `gradient` in place, and return its squared norm with the inputs rescaled."""
+        matrix = gradient.movedim(self._input_axis, 0)
+        if self._scales is not None:
+            matrix *= self._scales
+        matrix.addmm_(self._basis.T, self._basis @ matrix, alpha=-1)
+        squared_norm = _sum_squares(gradient)
+        if self._scales is not None:
+            matrix *= self._scales
+        return squared_norm
+
+
+class _InputRecorder(TorchFunctionMode):
+    """Records the input rows of each matrix product, and the matrix's input axis, by the matrix's `id`."""
+
+    def __init__(self) -> None:
+        self.inputs: dict[int, tuple[Tensor, int]] = {}
+
+    def __torch_function__(
+        self,
+        function: Callable[..., Any],
+        types: object,
+        arguments: Sequence[Any] = (),
+        keywords: Mapping[str, Any] | None = None,
+    ) -> Any:
+        match name := getattr(function, "__name__", ""), arguments:
+            case ("linear" | "matmul", [inputs, matrix, *_]) | ("addmm", [_, inputs, matrix]):
+                if isinstance(matrix, torch.nn.Parameter) and matrix.ndim == 2 and inputs.numel():
+                    rows = inputs.to_dense().reshape(-1, inputs.shape[-1]).float()
+                    self.inputs[id(matrix)] = rows, int(name == "linear")
+        return function(*arguments, **(keywords or {}))
+
+
+def _sum_squares(tensor: Tensor) -> float:
+    return float(tensor.flatten() @ tensor.flatten())

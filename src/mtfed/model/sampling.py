@@ -1,6 +1,7 @@
-"""Drawing one round's training rows."""
+"""The weights of a site's labelled rows, and the rows that it draws in a round."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -9,63 +10,111 @@ from numpy.typing import NDArray
 from mtfed.codec import Vector
 from mtfed.data.dataset import Dataset
 
+SUBJECT_WEIGHT_FACTOR = 3
+"""A subject's weight is its row count, up to this multiple of the median subject's."""
+EPOCH_COUNT = 2.0
+MAXIMUM_BATCH_FACTOR = 8
+MAXIMUM_HEAD_ROW_COUNT = 4096
+"""A task's Newton step uses all of its rows, or this many draws if it has more."""
+
+_MINIMUM_TASK_SHARE = 0.05
+
+Rows = NDArray[np.intp]
+
 
 @dataclass(frozen=True)
 class Sample:
-    rows: NDArray[np.intp]
-    labels: Vector
-    """`[row_count, task_count]`, unscaled, 0 where unlabelled."""
+    rows: Rows
     weights: Vector
-    """Importance weights: `mean(weights[:, t] * loss)` estimates task t's mean loss over its labels."""
-    minimum_row_count: int
-    """The length of the shortest prefix of `rows` with `minimum_subject_count` subjects of every task."""
+    """`[row_count, task_count]`. `weights[:, t] @ losses` estimates the mean loss of task t at the site."""
 
 
-def draw_sample(
-    dataset: Dataset,
-    task_names: Sequence[str],
-    row_count: int,
-    generator: np.random.Generator,
-    *,
-    minimum_subject_count: int = 1,
-) -> Sample:
-    """Draw an equal share of `row_count` rows from each task's labelled rows, in random order.
-
-    A task that labels few of the site's rows is thereby in every batch. Each row then serves every
-    task that labels it. Unless `row_count` is 0, rows are added until every task has
-    `minimum_subject_count` distinct subjects, or all of its subjects.
-    """
-    labelled_rows = [np.flatnonzero(~np.isnan(dataset.labels[name])) for name in task_names]
-    label_counts = np.array([len(rows) for rows in labelled_rows])
-    task_count = len(task_names)
-    share = -(-row_count // task_count)
-    # Consecutive slices of one random order: tasks with the same rows repeat none before all are used.
-    priorities = generator.random(len(dataset.features))
-    ordered_rows = [rows[priorities[rows].argsort()] for rows in labelled_rows]
-    draws = [
-        rows.take(np.arange(index * share, (index + 1) * share), mode="wrap")
-        for index, rows in enumerate(ordered_rows)
-    ]
-    rows = generator.permutation(np.concatenate(draws))[:row_count]
-
-    minimum_row_count = 0
-    for name, candidates in zip(task_names, ordered_rows, strict=True) if row_count else ():
-        indices = _find_new_subjects(dataset, name, rows)[:minimum_subject_count]
-        if len(indices) < minimum_subject_count:
-            extended_rows = np.concatenate([rows, candidates])
-            indices = _find_new_subjects(dataset, name, extended_rows)[:minimum_subject_count]
-            rows = np.concatenate([rows, extended_rows[indices[indices >= len(rows)]]])
-            indices = _find_new_subjects(dataset, name, rows)
-        minimum_row_count = max(minimum_row_count, int(indices[-1]) + 1)
-
-    labels = np.stack([dataset.labels[name][rows] for name in task_names], axis=1)
-    densities = ~np.isnan(labels) / label_counts
-    weights = densities / densities.mean(axis=1, keepdims=True)
-    return Sample(rows, np.nan_to_num(labels), weights.astype(np.float32), minimum_row_count)
+def compute_row_weights(subject_indexes: Rows) -> NDArray[np.float64]:
+    """Return weights that add up to 1, for rows whose subjects are numbered from 0 without a gap."""
+    row_counts = np.bincount(subject_indexes)
+    limit = SUBJECT_WEIGHT_FACTOR * np.quantile(row_counts, 0.5, method="lower")
+    subject_weights = np.minimum(row_counts, limit)
+    weights: NDArray[np.float64] = (subject_weights / subject_weights.sum() / row_counts)[subject_indexes]
+    return weights
 
 
-def _find_new_subjects(dataset: Dataset, task: str, rows: NDArray[np.intp]) -> NDArray[np.intp]:
-    """Return the ascending indices into `rows` at which a subject first has a label of `task`."""
-    labelled_indices = np.flatnonzero(~np.isnan(dataset.labels[task][rows]))
-    _, first_indices = np.unique(dataset.subject_ids[rows[labelled_indices]], return_index=True)
-    return labelled_indices[np.sort(first_indices)]
+class RowSampler:
+    """Draws rows of `dataset`. The columns of a sample's weights are in the order of the given tasks."""
+
+    def __init__(self, dataset: Dataset) -> None:
+        self.subject_counts: dict[str, int] = {}
+        """It has the tasks with at least one label."""
+        self._subject_ids = dataset.subject_ids
+        self._weights: dict[str, Vector] = {}
+        for task, labels in dataset.labels.items():
+            if len(rows := np.flatnonzero(~np.isnan(labels))):
+                subjects, subject_indexes = np.unique(dataset.subject_ids[rows], return_inverse=True)
+                self.subject_counts[task] = len(subjects)
+                self._weights[task] = np.zeros(dataset.row_count, np.float32)
+                self._weights[task][rows] = compute_row_weights(subject_indexes)
+
+    def draw_head_sample(self, tasks: Mapping[str, float], generator: np.random.Generator) -> Sample:
+        """Return distinct rows for the Newton steps of the heads of `tasks`."""
+        selections = []
+        for task in tasks:
+            rows = np.flatnonzero(self._weights[task])
+            weights = self._weights[task][rows]
+            if len(rows) > MAXIMUM_HEAD_ROW_COUNT:
+                draws = _draw_systematically(self._weights[task], MAXIMUM_HEAD_ROW_COUNT, generator)
+                rows, draw_counts = np.unique(draws, return_counts=True)
+                weights = (draw_counts / len(draws)).astype(np.float32)
+            selections.append((rows, weights))
+        all_rows = np.unique(np.concatenate([rows for rows, _ in selections]))
+        sample = Sample(all_rows, np.zeros((len(all_rows), len(tasks)), np.float32))
+        for index, (rows, weights) in enumerate(selections):
+            sample.weights[all_rows.searchsorted(rows), index] = weights
+        return sample
+
+    def draw_batches(
+        self,
+        loss_weights: Mapping[str, float],
+        generator: np.random.Generator,
+        *,
+        step_count: int,
+        minimum_batch_size: int,
+        minimum_subject_count: int,
+    ) -> Iterator[tuple[Sample, bool]]:
+        """Yield each step's batch, and whether training may stop after it.
+
+        Rows are drawn in proportion to their weight in the loss. Training may stop once every task has had
+        `minimum_subject_count` distinct subjects, or all of its subjects. The batches grow until that holds.
+        """
+        total_weight = math.fsum(loss_weights.values()) or 1.0
+        probabilities = np.zeros(len(self._subject_ids), np.float32)
+        for task, weight in loss_weights.items():
+            probabilities += max(weight / total_weight, _MINIMUM_TASK_SHARE) * self._weights[task]
+        probabilities /= probabilities.sum()
+        effective_row_count = 1 / float(probabilities @ probabilities)
+        batch_size = max(round(EPOCH_COUNT * effective_row_count / step_count), minimum_batch_size)
+        batch_size = min(batch_size, MAXIMUM_BATCH_FACTOR * minimum_batch_size)
+
+        def has_enough_subjects(rows: Rows) -> bool:
+            return all(
+                len(np.unique(self._subject_ids[rows[self._weights[task][rows] > 0]]))
+                >= min(minimum_subject_count, self.subject_counts[task])
+                for task in loss_weights
+            )
+
+        while not has_enough_subjects(
+            rows := _draw_systematically(probabilities, step_count * batch_size, generator)
+        ):
+            batch_size *= 2
+        weights = np.stack([self._weights[task][rows] for task in loss_weights], axis=1)
+        weights /= batch_size * probabilities[rows, None]
+        may_stop = False
+        for stop in range(batch_size, len(rows) + 1, batch_size):
+            may_stop = may_stop or has_enough_subjects(rows[:stop])
+            yield Sample(rows[stop - batch_size : stop], weights[stop - batch_size : stop]), may_stop
+
+
+def _draw_systematically(weights: Vector, draw_count: int, generator: np.random.Generator) -> Rows:
+    """Return rows in random order. The number of draws of each is its expected number, rounded randomly."""
+    rows = generator.permutation(np.flatnonzero(weights))
+    boundaries = weights[rows].cumsum(dtype=np.float64)
+    points = (generator.permutation(draw_count) + generator.random()) * (boundaries[-1] / draw_count)
+    return np.take(rows, boundaries[:-1].searchsorted(points))

@@ -7,6 +7,7 @@ A head's *output* is a logit or a standardized value. A *target* is a label on t
 a *mean* is the target that an output predicts. Methods on tensors are elementwise and differentiable.
 """
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -65,6 +66,18 @@ class TaskType(ABC):
         """Return the second derivative of the loss with respect to `outputs`."""
 
     @abstractmethod
+    def fit_constant(self, targets: Tensor, weights: Tensor, subject_count: int) -> tuple[float, float]:
+        """Return the best constant output and its squared error, both with a prior of one subject."""
+
+    @abstractmethod
+    def estimate_curvature(self, squared_error: float) -> float:
+        """Return the mean curvature of a calibrated head whose means have `squared_error`."""
+
+    @abstractmethod
+    def estimate_dispersion(self, squared_error: float) -> float:
+        """Return the divisor that turns the loss of such a head into its negative log-likelihood."""
+
+    @abstractmethod
     def convert_outputs(self, outputs: Values) -> NDArray[np.float64]:
         """Convert outputs to probabilities, or to values in the labels' unit."""
 
@@ -114,6 +127,17 @@ class BinaryTask(TaskType):
     def compute_curvatures(self, outputs: Tensor) -> Tensor:
         return torch.sigmoid(outputs) * torch.sigmoid(-outputs)
 
+    def fit_constant(self, targets: Tensor, weights: Tensor, subject_count: int) -> tuple[float, float]:
+        prevalence = (float(weights @ targets) * subject_count + 0.5) / (subject_count + 1)
+        prevalence = min(prevalence, 1 - 1e-6)
+        return math.log(prevalence / (1 - prevalence)), prevalence * (1 - prevalence)
+
+    def estimate_curvature(self, squared_error: float) -> float:
+        return min(squared_error, self.maximum_curvature)
+
+    def estimate_dispersion(self, squared_error: float) -> float:
+        return 1.0
+
     def convert_outputs(self, outputs: Values) -> NDArray[np.float64]:
         return self.compute_means(torch.tensor(outputs, dtype=torch.float64)).numpy()
 
@@ -161,6 +185,8 @@ class RegressionTask(TaskType):
     """Targets are clipped to this, so that an impossible label does not destabilize training."""
     _REPORTED_VALUE_LIMIT = 5.0
     _LABEL_NOISE_SCALE = 0.5
+    _MINIMUM_DISPERSION = 0.3
+    """It keeps a nearly deterministic label from dominating the encoder."""
 
     def scale_labels(self, labels: Tensor) -> Tensor:
         targets = (labels - self.settings.mean) / self.settings.std
@@ -174,6 +200,16 @@ class RegressionTask(TaskType):
 
     def compute_curvatures(self, outputs: Tensor) -> Tensor:
         return torch.ones_like(outputs)
+
+    def fit_constant(self, targets: Tensor, weights: Tensor, subject_count: int) -> tuple[float, float]:
+        mean = float(weights @ targets)
+        return mean, (float(weights @ (targets - mean).square()) * subject_count + 1) / (subject_count + 1)
+
+    def estimate_curvature(self, squared_error: float) -> float:
+        return 1.0
+
+    def estimate_dispersion(self, squared_error: float) -> float:
+        return max(squared_error, self._MINIMUM_DISPERSION)
 
     def convert_outputs(self, outputs: Values) -> NDArray[np.float64]:
         return outputs.astype(np.float64) * self.settings.std + self.settings.mean

@@ -1,4 +1,4 @@
-"""One site's training in one round."""
+"""One site's training in one round: a Newton step for each head, then local steps for the encoder."""
 
 import math
 import time
@@ -7,130 +7,201 @@ from dataclasses import dataclass
 
 import numpy as np
 import torch
+from torch import Tensor
 
-from mtfed.codec import Model, Vector
+from mtfed.aggregation.updates import HeadResult, TrainingResult
+from mtfed.codec import Model, Vector, compute_training_encoder, get_head, get_training_head
 from mtfed.data.dataset import SiteDataset
+from mtfed.model.anchors import AnchorLoss
 from mtfed.model.architectures import BuiltinEncoder
 from mtfed.model.encoder import load_encoder, seed_generators
-from mtfed.model.evaluation import gather_features
-from mtfed.model.heads import LocalHeads
-from mtfed.model.objective import Objective, create_objective
-from mtfed.model.optimizer import FlatAdam
-from mtfed.model.rates import compute_rate_factors
+from mtfed.model.evaluation import gather_features, iterate_embeddings
+from mtfed.model.heads import LocalTask, TrainingHeads, fit_head
+from mtfed.model.lending import create_prior
+from mtfed.model.noise import derive_key
+from mtfed.model.optimizer import PROBE_ROW_COUNT, LocalOptimizer
+from mtfed.model.sampling import Rows, RowSampler
+from mtfed.model.task_types import create_task_type
 from mtfed.model.validation import MINIMUM_CELL_COUNT, correlate_heads, validate_model
 from mtfed.protocol.allocator import release_free_memory
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import TaskReport, TrainingDirective
 
-_LARGE_BATCH_SIZE = 96
-"""Smaller batches free too little memory to be worth the page faults of the next round."""
+_LARGE_SAMPLE_SIZE = 500
+"""Smaller samples free too little memory to be worth the page faults of the next round."""
 
 
-@dataclass(frozen=True)
-class TrainingResult:
-    encoder_delta: Vector
-    head_deltas: dict[str, Vector]
-    reports: dict[str, TaskReport]
+@dataclass(frozen=True, kw_only=True)
+class LocalRound:
+    """The inputs of one round at a site, besides its data and its policy."""
+
+    round_number: int
+    base: Model
+    directive: TrainingDirective
+    anchors: Mapping[str, Model]
+    """For each stale task, the version whose outputs the site keeps."""
+    deadline: float = math.inf
+    """After this `time.monotonic`, no step starts unless the subject minimum needs it."""
+    report_progress: Callable[[], None] = lambda: None
+    """It is called after every batch."""
 
 
 class LocalTrainer:
-    """Trains on one site's data. It keeps no state, and no copy of the model, between calls of `train`."""
+    """Trains on one site's data. It keeps no state, and no copy of the model, between rounds.
 
-    def __init__(self, definition: Definition, dataset: SiteDataset, *, device: str = "auto") -> None:
+    `secret_seed` and the round number determine the rows that it draws, so the coordinator does not know
+    them. Each task trains on at least `minimum_subject_count` subjects, whatever the directive. Without
+    `reports_metrics`, the reports have neither validation sums nor correlations.
+    """
+
+    def __init__(
+        self,
+        definition: Definition,
+        dataset: SiteDataset,
+        *,
+        secret_seed: bytes,
+        minimum_subject_count: int = 0,
+        reports_metrics: bool = True,
+        device: str = "auto",
+    ) -> None:
         self._encoder = load_encoder(definition, device=device)
         self._dataset = dataset
-        self._label_counts = dataset.training.get_label_counts()
-        self._rate_factors = compute_rate_factors(self._encoder, len(definition.features))
+        self._sampler = RowSampler(dataset.training)
+        self._secret_seed = secret_seed
+        self._minimum_subject_count = minimum_subject_count
+        self._reports_metrics = reports_metrics
 
-    def train(
-        self,
-        base: Model,
-        directive: TrainingDirective,
-        *,
-        anchors: Mapping[int, Model] = {},
-        time_limit_seconds: float | None = None,
-        report_progress: Callable[[], None] = lambda: None,
-        reports_metrics: bool = True,
-        minimum_subject_count: int = 1,
-        secret_seed: bytes | None = None,
-    ) -> TrainingResult:
-        """Train the tasks of `directive.loss_weights` that have labels here, starting from `base`.
-
-        `anchors` holds the versions named in `directive.anchor_versions`; a missing one is skipped.
-        Each task trains on at least `minimum_subject_count` subjects, whatever the batch size; after
-        those, no step starts once `time_limit_seconds` have passed. Without `reports_metrics`, the
-        reports have neither validation metrics nor correlations. Without `secret_seed`, the validation
-        sums have no privacy noise.
-        """
-        deadline = time.monotonic() + (math.inf if time_limit_seconds is None else time_limit_seconds)
-        encoder = self._encoder
-        names = sorted(name for name in directive.loss_weights if self._label_counts.get(name))
-        if not names:
-            return TrainingResult(np.zeros_like(base.encoder), {}, {})
-        metrics, correlations = {}, {}
-        if reports_metrics:
-            tasks = {name: directive.tasks[name] for name in names}
-            with seed_generators(directive.seed, encoder.device), encoder.report_batches(report_progress):
-                metrics = validate_model(
-                    encoder, base, tasks, self._dataset.validation, secret_seed=secret_seed
+    def train_round(self, inputs: LocalRound) -> TrainingResult:
+        """Train the tasks of the directive's `loss_weights`, all of which must have labels here."""
+        encoder, base, directive = self._encoder, inputs.base, inputs.directive
+        key = derive_key(self._secret_seed, "training", str(inputs.round_number))
+        generator = np.random.default_rng(int.from_bytes(key))
+        torch_seed = int(generator.integers(2**63))
+        with seed_generators(torch_seed, encoder.device), encoder.report_batches(inputs.report_progress):
+            sample = self._sampler.draw_head_sample(directive.loss_weights, generator)
+            features = self._dataset.training.features
+            embeddings = torch.cat(list(iterate_embeddings(encoder, base, features, sample.rows))).cpu()
+            targets, weights = self._get_targets(directive, sample.rows), torch.from_numpy(sample.weights)
+            tasks, fitted_heads, squared_errors = {}, {}, {}
+            for index, name in enumerate(directive.loss_weights):
+                rows = weights[:, index] > 0
+                tasks[name] = self._create_task(inputs, name, targets[rows, index], weights[rows, index])
+                fitted_heads[name], squared_errors[name] = fit_head(
+                    tasks[name],
+                    create_prior(name, base, directive, embeddings),
+                    embeddings=embeddings[rows],
+                    targets=targets[rows, index],
+                    weights=weights[rows, index],
+                    subject_count=self._sampler.subject_counts[name],
                 )
-
-        with seed_generators(directive.seed, encoder.device), encoder.report_batches(report_progress):
-            objective = create_objective(
-                encoder,
-                self._dataset.training,
-                directive,
-                task_names=names,
-                anchors=anchors,
-                minimum_subject_count=minimum_subject_count,
-            )
-            heads = LocalHeads(encoder.layout, base, directive, objective)
-            encoder_delta = self._run_steps(base, directive, objective, heads, deadline)
-        if directive.training.batch_size >= _LARGE_BATCH_SIZE:
+            heads = TrainingHeads(list(tasks.values()), learning_rate=directive.training.head_learning_rate)
+            encoder_delta = self._train_encoder(inputs, heads, generator)
+            reports = self._create_reports(inputs, embeddings, squared_errors)
+        if len(sample.rows) >= _LARGE_SAMPLE_SIZE:
             release_free_memory()
+        return TrainingResult(
+            encoder_delta,
+            {
+                name: HeadResult(
+                    delta=fitted_heads[name].numpy() - get_head(encoder.layout, base, name),
+                    training_delta=training_head.numpy() - get_training_head(encoder.layout, base, name),
+                    report=reports[name],
+                )
+                for (name, task), training_head in zip(tasks.items(), heads.heads, strict=True)
+            },
+        )
 
-        embeddings = heads.get_embeddings()
-        if reports_metrics and len(np.unique(objective.rows[: len(embeddings)])) >= MINIMUM_CELL_COUNT:
-            correlations = correlate_heads(base, sorted(directive.tasks), embeddings)
-        reports = {
-            name: TaskReport(
-                squared_gradient_norm=squared_norm,
-                validation=metrics.get(name),
-                correlations=correlations.get(name, {}),
-            )
-            for name, squared_norm in heads.get_squared_gradient_norms().items()
-        }
-        return TrainingResult(encoder_delta, heads.get_deltas(), reports)
-
-    def _run_steps(
-        self,
-        base: Model,
-        directive: TrainingDirective,
-        objective: Objective,
-        heads: LocalHeads,
-        deadline: float,
+    def _train_encoder(
+        self, inputs: LocalRound, heads: TrainingHeads, generator: np.random.Generator
     ) -> Vector:
         """Train a copy of the encoder together with `heads`, and return the encoder's delta."""
-        encoder, settings, rows = self._encoder, directive.training, objective.rows
+        encoder, base, directive = self._encoder, inputs.base, inputs.directive
+        settings, features = directive.training, self._dataset.training.features
+        if not settings.step_count:
+            return np.zeros_like(base.encoder)
+        batches = list(
+            self._sampler.draw_batches(
+                directive.loss_weights,
+                generator,
+                step_count=settings.step_count,
+                minimum_batch_size=settings.batch_size,
+                minimum_subject_count=self._minimum_subject_count,
+            )
+        )
+        rows = np.concatenate([batch.rows for batch, _ in batches])
+        anchor_loss = AnchorLoss(
+            encoder, base, directive, anchors=inputs.anchors, features=features, rows=rows
+        )
         if isinstance(encoder.module, BuiltinEncoder):
             encoder.module.dropout_rate = settings.dropout_rate
-        optimizer = FlatAdam(
-            torch.tensor(base.encoder, device=encoder.device),
-            learning_rates=[
-                (indexes, settings.learning_rate * factor) for indexes, factor in self._rate_factors
-            ],
+        training_encoder = compute_training_encoder(
+            encoder.layout, base, thread_count=torch.get_num_threads()
         )
-        with encoder.bind(optimizer.values, optimizer.gradients):
-            for step in range(step_count := settings.step_count):
-                batch = slice(len(rows) * step // step_count, len(rows) * (step + 1) // step_count)
-                features = gather_features(self._dataset.training.features, rows[batch], encoder.device)
-                embeddings = encoder.embed(features)
-                gradient = heads.train_batch(embeddings.detach().cpu().numpy(), batch)
+        values = torch.tensor(training_encoder, device=encoder.device)
+        with encoder.bind(values, torch.zeros_like(values)):
+            probe_features = gather_features(features, rows[:PROBE_ROW_COUNT], encoder.device)
+            optimizer = LocalOptimizer(encoder, probe_features, learning_rate=settings.learning_rate)
+            for batch, may_stop in batches:
+                outputs = encoder.embed(gather_features(features, batch.rows, encoder.device))
+                embeddings, targets = outputs.detach().cpu(), self._get_targets(directive, batch.rows)
+                gradient = heads.train_batch(embeddings, targets, torch.from_numpy(batch.weights))
+                anchor_loss.add_gradient(gradient, embeddings, batch.rows)
                 # A scalar, because passing a gradient to `backward` imports SymPy.
-                torch.autograd.backward((embeddings * torch.from_numpy(gradient).to(encoder.device)).sum())
-                optimizer.apply_gradients()
-                if batch.stop >= objective.minimum_row_count and time.monotonic() >= deadline:
+                torch.autograd.backward((outputs * gradient.to(encoder.device)).sum())
+                optimizer.apply_gradients(heads.get_error_ratio())
+                if may_stop and time.monotonic() >= inputs.deadline:
                     break
-        delta = optimizer.values.cpu().numpy()
-        delta -= base.encoder
+        delta = values.cpu().numpy()
+        delta -= training_encoder
         return delta
+
+    def _create_task(self, inputs: LocalRound, name: str, targets: Tensor, weights: Tensor) -> LocalTask:
+        """Use the site's own mean label for what the federation has not estimated yet."""
+        layout, base, directive = self._encoder.layout, inputs.base, inputs.directive
+        task_type = create_task_type(directive.tasks[name])
+        bias, label_variance = task_type.fit_constant(targets, weights, self._sampler.subject_counts[name])
+        head, training_head = (torch.tensor(get(layout, base, name)) for get in (get_head, get_training_head))
+        if name not in base.heads:
+            head[-1] = training_head[-1] = bias
+        return LocalTask(
+            task_type=task_type,
+            head=head,
+            training_head=training_head,
+            constant_output=bias,
+            loss_weight=directive.loss_weights[name],
+            squared_error=directive.squared_errors.get(name, label_variance),
+        )
+
+    def _get_targets(self, directive: TrainingDirective, rows: Rows) -> Tensor:
+        """Return `[row_count, task_count]`, with 0 where a row has no label."""
+        labels = self._dataset.training.labels
+        columns = [
+            create_task_type(directive.tasks[name]).scale_labels(torch.from_numpy(labels[name][rows]))
+            for name in directive.loss_weights
+        ]
+        return torch.stack(columns, dim=1).nan_to_num()
+
+    def _create_reports(
+        self, inputs: LocalRound, embeddings: Tensor, squared_errors: Mapping[str, float]
+    ) -> dict[str, TaskReport]:
+        validation, correlations = {}, {}
+        if self._reports_metrics:
+            validation = validate_model(
+                self._encoder,
+                inputs.base,
+                {name: inputs.directive.tasks[name] for name in squared_errors},
+                self._dataset.validation,
+                secret_seed=self._secret_seed if self._minimum_subject_count else None,
+            )
+            if len(embeddings) >= MINIMUM_CELL_COUNT:
+                correlations = correlate_heads(
+                    inputs.base, sorted(inputs.directive.tasks), embeddings.numpy()
+                )
+        return {
+            name: TaskReport(
+                squared_error=float(f"{squared_error:.1e}"),
+                validation=validation.get(name),
+                correlations=correlations.get(name, {}),
+            )
+            for name, squared_error in squared_errors.items()
+        }

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from statistics import median_low
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +12,7 @@ from mtfed.model.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.metrics import Values
 from mtfed.model.noise import KeyedNoise, derive_key
+from mtfed.model.sampling import compute_row_weights
 from mtfed.model.task_types import ValidationRows, create_task_type
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationReport
@@ -22,9 +22,6 @@ MAXIMUM_VALIDATION_ROW_COUNT = 4096
 
 MINIMUM_CELL_COUNT = 11
 """Correlations over fewer rows do not leave a site."""
-
-SUBJECT_WEIGHT_FACTOR = 3
-"""A subject's weight is its row count, up to this multiple of the median subject's."""
 
 _VARYING_NOISE_FRACTION = 0.2
 """The noise that changes with the model, relative to the constant noise."""
@@ -77,12 +74,11 @@ def create_validation_report(
     """
     if not np.isfinite(outputs).all():
         return None
-    subjects, subject_indexes, row_counts = np.unique(subject_ids, return_inverse=True, return_counts=True)
-    subject_weights = np.minimum(row_counts, SUBJECT_WEIGHT_FACTOR * median_low(row_counts.tolist()))
+    subjects, subject_indexes = np.unique(subject_ids, return_inverse=True)
     rows = ValidationRows(
         outputs=outputs.astype(np.float64),
         labels=labels.astype(np.float64),
-        weights=(subject_weights / subject_weights.mean() / row_counts)[subject_indexes],
+        weights=len(subjects) * compute_row_weights(subject_indexes),
         subject_indexes=subject_indexes,
         subject_count=len(subjects),
     )

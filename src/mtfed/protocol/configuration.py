@@ -35,6 +35,11 @@ class FederationConfiguration(Settings, frozen=True, kw_only=True):
         for site_id, site in self.sites.items():
             if unknown_tasks := sorted(set(site.tasks) - self.tasks.keys()):
                 raise ValueError(f"sites.{site_id}.tasks names {unknown_tasks}, which are not under [tasks]")
+        for name, task in self.tasks.items():
+            if unknown_tasks := sorted(task.related.keys() - (self.tasks.keys() - {name})):
+                raise ValueError(
+                    f"tasks.{name}.related names {unknown_tasks}, expected other tasks of [tasks]"
+                )
 
     def get_settings(self) -> Settings:
         return Settings(**{name: getattr(self, name) for name in Settings.__struct_fields__})

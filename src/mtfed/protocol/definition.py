@@ -2,9 +2,12 @@
 
 import math
 from collections.abc import Iterator
-from typing import Literal
+from typing import Final, Literal
 
 from mtfed.protocol.base import Count, Digest, Finite, NonNegative, Positive, PositiveCount, PublicKey, Struct
+
+DEFINITION_VERSION: Final = 2
+BUILTIN_ENCODERS = ("small", "40m")
 
 
 class FeatureSpec(Struct, frozen=True, kw_only=True):
@@ -50,12 +53,13 @@ class Layout(Struct, frozen=True, kw_only=True):
 
 
 class Definition(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = DEFINITION_VERSION
+    """It selects the architecture of a built-in encoder."""
     federation_id: str
     """Random. Every signature covers it."""
     name: str
     seed: Count
-    """Seeds version 0, the codec's signs and local training."""
+    """Seeds version 0 and the codec's signs."""
     public_key: PublicKey
     """Verifies `VersionRecord.signature`."""
     encoder: str

@@ -2,100 +2,114 @@
 
 from typing import Annotated, Literal
 
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, Positive, PositiveCount, Struct
-from mtfed.protocol.validation import ValidationMetrics, ValidationReport
+from mtfed.protocol.validation import ValidationReport
 
 Factor = Annotated[float, Meta(ge=1, le=1e9)]
+Correlation = Annotated[float, Meta(ge=-1, le=1)]
 
 
 class TaskSettings(Struct, frozen=True, kw_only=True):
     type: Literal["binary", "regression"]
     quorum: PositiveCount | None = None
-    """Overrides the default head quorum."""
+    """It overrides the default head quorum."""
     mean: Finite = 0.0
     std: Positive = 1.0
     """Regression labels are scaled by `mean` and `std`."""
+    related: dict[Name, Correlation] = {}
+    """The expected correlation of this task's risk with other tasks' risks. It is the affinity's prior."""
 
 
 class TrainingSettings(Struct, frozen=True, kw_only=True):
     step_count: Count = 10
     batch_size: PositiveCount = 32
+    """The smallest batch. A site with more rows takes batches of up to 8 times this size."""
     learning_rate: Positive = 4e-3
-    """The encoder's Adam rate at up to 100,000 parameters. Larger encoders scale it down."""
+    """The size of a local step, which each tensor scales by its initial magnitude."""
     head_learning_rate: Annotated[float, Meta(gt=0, le=1.5)] = 0.5
-    """The heads' step, relative to the inverse of the trace of their curvature."""
+    """The training heads' local step, relative to their curvature."""
     dropout_rate: Annotated[float, Meta(ge=0, le=0.9)] = 0.04
-    """Applies to the input of a built-in encoder's MLP. It is adjusted to the total label count."""
+    """It applies to the input of a built-in encoder's MLP."""
     lending_strength: Annotated[float, Meta(ge=0, le=100)] = 1.0
-    """Scales the help that a head gets from related heads. 0 turns lending off."""
+    """It scales the influence of related heads on a head's prior. 0 turns lending off."""
     anchor_strength: NonNegative = 1.0
-    """Scales the loss that keeps a stale head's outputs. 0 turns stale protection off."""
+    """It scales the loss that keeps a stale head's outputs. 0 turns stale protection off."""
 
 
 class AggregationSettings(Struct, frozen=True, kw_only=True):
-    """`mtfed.aggregation.schedule` adjusts the rates to the version and to the total label count."""
-
     task_weight_exponent: Fraction = 0.85
     """A task's weight in the encoder is proportional to its label count to this power."""
-    initial_task_weight_exponent: Fraction = 0.6
-    """Applies at first, and gives way to `task_weight_exponent` as the learning rate falls."""
     count_cap_factor: Factor = 10.0
     """A site's label count is capped at no more than this multiple of the task's median."""
     clip_factor: Factor = 3.0
-    """A delta above this multiple of the round's median norm is scaled to the median. A reported gradient
-    norm is clipped to this multiple."""
-    normalizes_gradients: bool = True
-    scales_batch_size: bool = True
-    """Whether a site's batch size is in proportion to its weight, within limits."""
+    """A delta above this multiple of the other sites' largest norms is an outlier."""
     learning_rate: Annotated[float, Meta(gt=0, le=100)] = 1.4
-    """Multiplies the encoder's step."""
+    """It multiplies the encoder's step."""
     momentum: Fraction = 0.9
     weight_decay: Fraction = 0.016
-    """The fraction of the encoder's quantized tensors that is removed in a round."""
+    """At the full rate, a round removes 10 times this fraction of each of the encoder's matrices."""
     unquantized_decay_ratio: Fraction = 0.3
-    """The decay of unquantized matrices and of a fresh head's weights, relative to `weight_decay`."""
-    annealing_version: PositiveCount = 20
-    """After this version, the learning rate falls with the root of the version."""
-    minimum_rate_fraction: Fraction = 0.1
-    """The floor of that fall."""
-    whitening_version: Count = 10
-    """After this version, whitening fades with the square of the version. 0 turns whitening off."""
+    """The decay of the training heads' weights, relative to that of the encoder."""
     whitening_gain: Annotated[float, Meta(gt=0, le=100)] = 2.0
-    """Multiplies the norm of each matrix's whitened step."""
+    """It multiplies the norm of each matrix's whitened step."""
+
+    # The files and records of release 0.1.0 have these keys. They have no effect.
+    initial_task_weight_exponent: float | UnsetType = UNSET
+    normalizes_gradients: bool | UnsetType = UNSET
+    scales_batch_size: bool | UnsetType = UNSET
+    annealing_version: int | UnsetType = UNSET
+    minimum_rate_fraction: float | UnsetType = UNSET
+    whitening_version: int | UnsetType = UNSET
 
 
 class TrainingDirective(Struct, frozen=True, kw_only=True):
-    """The input of one site's local training in one round, besides the base version and its data."""
+    """The coordinator's input to one site's local training in one round."""
 
-    seed: Count
     training: TrainingSettings
     tasks: dict[Name, TaskSettings]
-    """Every task of the federation."""
+    """It has every task of the federation."""
     loss_weights: dict[Name, NonNegative]
-    """The encoder's loss weight, `c_it * s_t`, for each task that this site is to train."""
+    """The weight in the encoder's loss of each task that this site is to train."""
     total_label_counts: dict[Name, Count]
-    affinity: dict[Name, dict[Name, Finite]]
-    anchor_versions: dict[Name, Count]
-    """For each stale head, the last version at which it was fresh."""
+    squared_errors: dict[Name, Positive] = {}
+    affinity: dict[Name, dict[Name, Finite]] = {}
+    """It has the rows of the tasks in `loss_weights`."""
 
 
 class TaskReport(Struct, frozen=True, kw_only=True):
-    """The task metadata that accompanies a head delta."""
+    """The task metadata that accompanies a head delta. It is measured on the base version."""
 
-    squared_gradient_norm: NonNegative
-    """The mean squared norm of the task's gradient at the encoder output."""
+    squared_error: NonNegative | None = None
+    """The mean squared difference of the prediction and the label, over the training rows."""
     validation: ValidationReport | None = None
-    """It is measured on the base version."""
-    metrics: ValidationMetrics | None = None
-    """Only sites of release 0.1.0 send this field. It is ignored."""
-    correlations: dict[Name, Annotated[float, Meta(ge=-1, le=1)]] = {}
-    """Of this head's output with each other head's, over the round's training rows."""
+    correlations: dict[Name, Correlation] = {}
+    """The correlation of this head's output with each other head's, over the training rows."""
+
+
+class Cycle(Struct, frozen=True, kw_only=True):
+    """One rise and decay of the learning rate. `aggregation.schedule` starts one when the data changes."""
+
+    base_version: Count
+    """The version on which the cycle's first round trains."""
+    peak_rate: Fraction
+    label_counts: dict[Name, Count]
+    """Each trained task's total when the cycle started."""
+    reference_losses: dict[Name, NonNegative] = {}
+    """Each task's validation loss since the rate decayed."""
+    shifted_round_count: Count = 0
+    """The number of consecutive rounds in which a task's loss was significantly above its reference."""
 
 
 class LearningState(Struct, frozen=True, kw_only=True):
     """Derived scalars that a manifest passes to the next plan. They are not part of the model hash."""
 
-    loss_scales: dict[Name, Positive] = {}
+    cycle: Cycle | None = None
+    squared_errors: dict[Name, Positive] = {}
+    """The mean of the sites' `TaskReport.squared_error`."""
     affinity: dict[Name, dict[Name, Finite]] = {}
+    removed_heads: dict[Name, Count] = {}
+    """The `HeadRecord.changed_version` of each head whose task is no longer in the settings."""
+    loss_scales: dict[Name, Positive] | UnsetType = UNSET
+    """Only the manifests of release 0.1.0 have it."""

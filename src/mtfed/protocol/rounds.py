@@ -2,9 +2,12 @@
 
 from typing import Final, Literal
 
+from msgspec import UNSET, UnsetType
+
 from mtfed.protocol.base import (
     Count,
     Digest,
+    Fraction,
     Name,
     NonNegative,
     PositiveCount,
@@ -34,8 +37,8 @@ class Member(Struct, frozen=True, kw_only=True):
 class RoundPlan(Struct, frozen=True, kw_only=True):
     """Everything that is frozen when a round opens."""
 
-    format_version: Literal[1, 2, 3] = PLAN_VERSION
-    """It identifies the arithmetic of aggregation. Version 1 rounded after each update, in site order."""
+    format_version: Literal[2, 3] = PLAN_VERSION
+    """It identifies the arithmetic of aggregation."""
     required_capabilities: CapabilityBits = BASELINE_CAPABILITIES
     """A site that lacks one of these is told to upgrade, and the round does not wait for it."""
     epoch: PositiveCount
@@ -48,9 +51,12 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     task_weights: dict[Name, NonNegative]
     total_label_counts: dict[Name, Count]
     learning_state: LearningState
-    anchor_versions: dict[Name, Count]
+    rate: Fraction = 1.0
+    """The fraction of the full learning rate."""
     untrained_tasks: tuple[Name, ...] = ()
     """Stale heads that have never been fresh. Their labels do not train the encoder."""
+    anchor_versions: dict[Name, Count] | UnsetType = UNSET
+    """Only plans of version 2 have it."""
     downlink_bits: BitRate = 32
     """The rate of the step. Plans before version 3 have no such field."""
 
@@ -71,14 +77,16 @@ class Assignment(Struct, frozen=True, kw_only=True):
 
 class HeadUpdate(Struct, frozen=True, kw_only=True):
     delta: bytes
-    """`Layout.head_size` little-endian float32 values."""
+    """The head's Newton step, as `Layout.head_size` little-endian float32 values."""
+    training_delta: bytes
+    """The change of the training head, in the same format."""
     report: TaskReport
 
 
 class Update(Struct, frozen=True, kw_only=True):
     """One site's result for one round. The update's digest is the hash of its encoding."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     site_id: Name
     round_number: PositiveCount
     base_model_hash: Digest

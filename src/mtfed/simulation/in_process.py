@@ -1,26 +1,29 @@
 """A federation in one process, for learning experiments.
 
-It calls the planning, training, codec and aggregation code that a cluster runs, and gives the same
+It calls the planning, policy, training, codec and aggregation code that a cluster runs, and gives the same
 model hashes. It has no network, storage or signatures.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
 from mtfed.aggregation.aggregate import aggregate_round, create_genesis_manifest
+from mtfed.aggregation.optimizer import Transform, create_optimizer
 from mtfed.aggregation.planning import create_assignment, plan_round
-from mtfed.aggregation.updates import encode_update, validate_update
+from mtfed.aggregation.updates import TrainingResult, encode_update, validate_update
 from mtfed.codec import Model
 from mtfed.codec.parallel import map_ahead
 from mtfed.data.dataset import SiteDataset, load_site_dataset
 from mtfed.model.definition import create_definition
-from mtfed.model.training import LocalTrainer, TrainingResult
 from mtfed.protocol.base import Buffer, encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.manifest import Manifest
-from mtfed.protocol.rounds import Assignment, Quorums, Receipt, RoundPlan
+from mtfed.protocol.rounds import Quorums, Receipt, RoundPlan
 from mtfed.protocol.settings import Settings
+from mtfed.site.anchors import select_anchor_versions
+from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
+from mtfed.site.training import SiteTrainer, apply_policy
 
 ResultTransform = Callable[[str, TrainingResult], TrainingResult]
 """Receives a site's ID and result before encoding, for example to simulate a faulty site."""
@@ -32,6 +35,11 @@ _PLACEHOLDER_SIGNATURE = bytes(64)
 def define_federation(configuration: FederationConfiguration) -> tuple[Definition, Model]:
     """Return the definition and version 0, with placeholders for the identity, which no model depends on."""
     return create_definition(configuration, federation_id="in-process", public_key=_PLACEHOLDER_KEY)
+
+
+def derive_site_seed(federation_seed: int, site_id: str) -> bytes:
+    """Return the secret seed of a simulated site, which makes a simulation repeatable."""
+    return bytes.fromhex(hash_bytes(encode([federation_seed, site_id])))
 
 
 def load_sites(
@@ -67,21 +75,35 @@ class InProcessFederation:
         *,
         settings: Settings,
         datasets: Mapping[str, SiteDataset],
+        policy: Policy | None = None,
+        optimizer_factory: Callable[[RoundPlan], Sequence[Transform]] = create_optimizer,
         device: str = "cpu",
     ) -> None:
         self.definition = definition
         self.model = initial_model
         self.manifest = create_genesis_manifest(definition, settings=settings, model=initial_model)
-        self.label_counts = {site_id: data.training.get_label_counts() for site_id, data in datasets.items()}
+        self.anchors: dict[str, Model] = {}
+        self.label_counts: dict[str, dict[str, int]] = {}
         self.link_kilobits: dict[str, int] = {}
         self._settings = settings
-        self._trainers = {
-            site_id: LocalTrainer(definition, data, device=device) for site_id, data in datasets.items()
-        }
+        self._site_configuration = SiteConfiguration(
+            data_directory=Path(), policy=policy or Policy(), resources=ResourceSettings(device=device)
+        )
+        self._optimizer_factory = optimizer_factory
+        self._trainers: dict[str, SiteTrainer] = {}
         self._round_number = 0
         self._quorums: Quorums | None = None
         self._optimizer_state: Buffer | None = None
-        self._anchors: dict[int, Model] = {}
+        self._anchor_versions: dict[str, int] = {}
+        for site_id, dataset in datasets.items():
+            self.set_dataset(site_id, dataset)
+
+    def set_dataset(self, site_id: str, dataset: SiteDataset) -> None:
+        """Add a site or replace its data, from the next round on."""
+        secret_seed = derive_site_seed(self.definition.seed, site_id)
+        data = apply_policy(self._site_configuration.policy, dataset, secret_seed=secret_seed)
+        self._trainers[site_id] = SiteTrainer(self._site_configuration, self.definition, data)
+        self.label_counts[site_id] = dict(data.label_counts)
 
     def apply_settings(self, settings: Settings) -> None:
         """Change the settings from the next round on, as `mtfed admin apply` does."""
@@ -102,54 +124,24 @@ class InProcessFederation:
         self._quorums = plan.quorums
         return plan
 
-    def train_site(
-        self, plan: RoundPlan, site_id: str, *, reports_metrics: bool = True
-    ) -> tuple[Assignment, TrainingResult]:
+    def create_payload(
+        self, plan: RoundPlan, site_id: str, *, transform_result: ResultTransform | None = None
+    ) -> bytes:
         assignment = create_assignment(
             self.definition, plan, site_id, seconds_remaining=plan.settings.deadline_seconds
         )
-        result = self._trainers[site_id].train(
-            self.model,
-            assignment.directive,
-            anchors=self._anchors,
-            reports_metrics=reports_metrics,
-            secret_seed=site_id.encode(),
-        )
-        return assignment, result
-
-    def create_payload(
-        self,
-        plan: RoundPlan,
-        site_id: str,
-        *,
-        transform_result: ResultTransform | None = None,
-        reports_metrics: bool = True,
-    ) -> bytes:
-        assignment, result = self.train_site(plan, site_id, reports_metrics=reports_metrics)
+        result = self._trainers[site_id].run_round(self.model, assignment, anchors=self.anchors)
         if transform_result is not None:
             result = transform_result(site_id, result)
-        return encode_update(
-            self.definition,
-            assignment,
-            site_id=site_id,
-            encoder_delta=result.encoder_delta,
-            head_deltas=result.head_deltas,
-            reports=result.reports,
-        )
+        return encode_update(self.definition, assignment, result, site_id=site_id)
 
     def run_round(
-        self,
-        *,
-        absent_sites: Collection[str] = (),
-        transform_result: ResultTransform | None = None,
-        reports_metrics: bool = True,
+        self, *, absent_sites: Collection[str] = (), transform_result: ResultTransform | None = None
     ) -> Manifest:
         """Commit the next version from every member but `absent_sites`, or raise `RoundRefusedError`."""
         plan = self.open_round()
         payloads = {
-            site_id: self.create_payload(
-                plan, site_id, transform_result=transform_result, reports_metrics=reports_metrics
-            )
+            site_id: self.create_payload(plan, site_id, transform_result=transform_result)
             for site_id in plan.members
             if site_id not in absent_sites
         }
@@ -173,13 +165,18 @@ class InProcessFederation:
             optimizer_state=self._optimizer_state,
             receipts=list(receipts),
             read_payload=lambda receipt: payloads[receipt.site_id],
+            optimizer_factory=self._optimizer_factory,
             thread_count=thread_count,
         )
-        anchor_versions = {
-            head.changed_version for head in aggregate.manifest.heads.values() if head.is_stale
-        }
-        candidates = self._anchors | {self.manifest.version: self.model}
-        self._anchors = {version: candidates[version] for version in anchor_versions & candidates.keys()}
+        models = {version: self.anchors[task] for task, version in self._anchor_versions.items()}
+        models[self.manifest.version] = self.model
+        self._anchor_versions = select_anchor_versions(
+            self._anchor_versions,
+            model=aggregate.model,
+            stale_tasks=aggregate.manifest.stale_tasks,
+            candidate_version=self.manifest.version,
+        )
+        self.anchors = {task: models[version] for task, version in self._anchor_versions.items()}
         self.manifest, self.model = aggregate.manifest, aggregate.model
         self._optimizer_state = aggregate.optimizer_state
         return self.manifest

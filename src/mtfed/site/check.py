@@ -13,12 +13,13 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.endpoint import PROTOCOL_VERSION, Empty
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
 from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE, FederationResponse, ProbeRequest
+from mtfed.site.anchors import MAXIMUM_ANCHOR_COUNT
 from mtfed.site.check_result import CheckResult
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.data_check import check_data
 from mtfed.site.egress import Egress
 from mtfed.site.state import SiteState, check_epoch, verify_definition
-from mtfed.site.versions import MAXIMUM_ANCHOR_COUNT, read_installed_version
+from mtfed.site.versions import read_installed_version
 
 _MAXIMUM_SKEW_SECONDS = 60
 _RECOMMENDED_KILOBITS_PER_SECOND = 250

@@ -5,17 +5,15 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from mtfed.protocol.base import Name, PositiveCount, Struct
-from mtfed.protocol.definition import Definition
+from mtfed.protocol.base import Count, Name, PositiveCount, Struct
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
-
-BUILTIN_ENCODERS = ("small", "40m")
 
 
 class Policy(Struct, frozen=True, kw_only=True):
     allowed_tasks: tuple[Name, ...] | None = None
     """None allows every task that has labels."""
-    minimum_subject_count: PositiveCount = 11
+    minimum_subject_count: Count = 11
     """The fewest subjects behind a task's part of an update. A task with fewer is not registered."""
     reports_metrics: bool = True
     permitted_encoder: str | None = None

@@ -50,20 +50,8 @@ def _create_update(state: SiteState, tasks: dict[str, TaskSettings]) -> tuple[Dr
     site_id = state.read_identity().site_id
     data = load_permitted_data(state, configuration, definition, tasks)
     trainer = SiteTrainer(configuration, definition, data)
-    directive = TrainingDirective(
-        seed=0,
-        training=TrainingSettings(),
-        tasks=tasks,
-        loss_weights=dict.fromkeys(tasks, 1.0),
-        total_label_counts=data.label_counts,
-        affinity={},
-        anchor_versions={},
-    )
-    initial = _create_model(definition)
-    first = trainer.train(initial, directive)
-    base = Model(encoder=initial.encoder + first.encoder_delta, heads=first.head_deltas)
-    del initial, first
     bits = select_nominal_bits(definition.layout, Settings(tasks=tasks))
+    base = _create_model(definition)
     assignment = Assignment(
         epoch=1,
         round_number=1,
@@ -72,17 +60,16 @@ def _create_update(state: SiteState, tasks: dict[str, TaskSettings]) -> tuple[Dr
         seconds_remaining=0,
         uplink_bits=bits,
         minimum_uplink_bits=bits,
-        directive=directive,
+        directive=TrainingDirective(
+            training=TrainingSettings(),
+            tasks=tasks,
+            loss_weights=dict.fromkeys(tasks, 1 / len(tasks)),
+            total_label_counts=data.label_counts,
+        ),
     )
-    result = trainer.train(base, directive)
-    payload = encode_update(
-        definition,
-        assignment,
-        site_id=site_id,
-        encoder_delta=result.encoder_delta,
-        head_deltas=result.head_deltas,
-        reports=result.reports,
-    )
+    heads = {task: head.delta for task, head in trainer.run_round(base, assignment).heads.items()}
+    result = trainer.run_round(Model(base.encoder, heads), assignment)
+    payload = encode_update(definition, assignment, result, site_id=site_id)
     update = decode(payload, Update)
     preview = DryRun(
         site_id=site_id,
@@ -90,7 +77,7 @@ def _create_update(state: SiteState, tasks: dict[str, TaskSettings]) -> tuple[Dr
         update_size=len(payload),
         encoder_delta_size=len(update.encoder_delta),
         heads={
-            task: HeadPreview(delta_size=len(head.delta), report=head.report)
+            task: HeadPreview(delta_size=len(head.delta + head.training_delta), report=head.report)
             for task, head in update.heads.items()
         },
     )

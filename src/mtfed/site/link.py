@@ -78,7 +78,7 @@ class UploadBudget:
         self._maximum_bits = assignment.uplink_bits
         self.minimum_bits = min(assignment.minimum_uplink_bits, assignment.uplink_bits)
         self._layout = layout
-        self._heads_size = 4 * layout.head_size * len(assignment.directive.loss_weights)
+        self._heads_size = 8 * layout.head_size * len(assignment.directive.loss_weights)
         # Encoding on a slow core, and then ingest and one failover, as far as the round has time for them.
         self._margin_seconds = 5e-8 * layout.parameter_count + min(15.0, 0.1 * assignment.seconds_remaining)
 

@@ -4,9 +4,9 @@ import asyncio
 import functools
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
-from mtfed.aggregation.updates import encode_update
+from mtfed.aggregation.updates import TrainingResult, encode_update
 from mtfed.protocol import site_api
 from mtfed.protocol.base import PositiveCount, Struct, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError
@@ -24,9 +24,6 @@ from mtfed.site.state import SiteState, read_recomputable_file
 from mtfed.site.training import DeclineError, SiteTrainer, translate_errors
 from mtfed.site.upload import upload_update
 from mtfed.site.versions import VersionStore
-
-if TYPE_CHECKING:
-    from mtfed.model.training import TrainingResult
 
 _MAXIMUM_PROBE_INTERVAL = 64
 _ROUND_CLOSED_CODES = (ErrorCode.LATE, ErrorCode.CONFLICT, ErrorCode.NOT_MEMBER)
@@ -109,11 +106,11 @@ class Participation:
                 f"the link cannot carry an update in {get_seconds_remaining():.0f} s",
             )
 
-        def train_model() -> "TrainingResult":
-            result = trainer.train(
+        def train_model() -> TrainingResult:
+            result = trainer.run_round(
                 held.model,
-                assignment.directive,
-                anchors=self._store.load_anchors(assignment.directive.anchor_versions.values()),
+                assignment,
+                anchors=self._store.load_anchors(),
                 time_limit_seconds=budget.get_training_seconds(get_seconds_remaining()),
                 report_progress=functools.partial(self._report_batch, assignment.round_number),
             )
@@ -134,10 +131,8 @@ class Participation:
                 payload = encode_update(
                     definition,
                     assignment,
+                    result,
                     site_id=self._client.egress.identity.site_id,
-                    encoder_delta=result.encoder_delta,
-                    head_deltas=result.head_deltas,
-                    reports=result.reports,
                     bits=bits,
                     thread_count=trainer.configuration.resources.thread_count,
                 )

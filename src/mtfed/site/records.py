@@ -8,7 +8,6 @@ from typing import Any, Literal
 
 from mtfed.protocol.base import Digest, Struct
 from mtfed.protocol.errors import ErrorCode
-from mtfed.protocol.learning import TaskReport
 from mtfed.protocol.site_api import KnownVersion
 
 Source = Literal["seed", "step", "snapshot", "disk"]
@@ -55,8 +54,8 @@ class UpdateRecord(BaseRecord, frozen=True, kw_only=True, tag="update"):
     base_model_hash: Digest
     digest: Digest
     size: int
-    reports: dict[str, TaskReport]
-    """The keys are the update's tasks."""
+    reports: dict[str, object]
+    """Each task's `TaskReport`, with the fields of the release that sent it."""
 
 
 class InstallRecord(BaseRecord, frozen=True, kw_only=True, tag="install"):

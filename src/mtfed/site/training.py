@@ -2,24 +2,24 @@
 
 import contextlib
 import logging
+import math
+import time
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 
+from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError
-from mtfed.protocol.learning import TaskSettings, TrainingDirective
+from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import DeclineReason
-from mtfed.site.configuration import SiteConfiguration
+from mtfed.site.configuration import Policy, SiteConfiguration
 from mtfed.site.state import SiteState
-
-if TYPE_CHECKING:
-    from mtfed.model.training import TrainingResult
 
 _logger = logging.getLogger(__name__)
 
@@ -56,7 +56,7 @@ class PermittedData:
     subject_counts: dict[str, int]
     """The number of labelled training subjects of each allowed task."""
     label_counts: dict[str, int]
-    """Only the tasks that the policy admits."""
+    """Those counts, for the tasks that the policy admits. All labels of one subject count as one."""
     secret_seed: bytes = field(repr=False)
 
 
@@ -67,72 +67,85 @@ def load_permitted_data(
     tasks: Mapping[str, TaskSettings],
 ) -> PermittedData:
     """Load the features through the state directory's cache. Labels of other tasks are never read."""
-    policy = configuration.policy
     dataset = load_site_dataset(
         configuration.data_directory,
         features=definition.features,
-        tasks={name: task for name, task in tasks.items() if policy.allows_task(name)},
+        tasks={name: task for name, task in tasks.items() if configuration.policy.allows_task(name)},
         cache_directory=state.cache_directory,
     )
+    return apply_policy(configuration.policy, dataset, secret_seed=state.load_secret_seed())
+
+
+def apply_policy(policy: Policy, dataset: SiteDataset, *, secret_seed: bytes) -> PermittedData:
     training = dataset.training
     subject_counts = {
         task: len(np.unique(training.subject_ids[~np.isnan(labels)]))
         for task, labels in training.labels.items()
+        if policy.allows_task(task)
     }
     label_counts = {
-        task: count
-        for task, count in training.get_label_counts().items()
-        if subject_counts[task] >= policy.minimum_subject_count
+        task: count for task, count in subject_counts.items() if count >= max(policy.minimum_subject_count, 1)
     }
-    return PermittedData(dataset, subject_counts, label_counts, state.load_secret_seed())
+    return PermittedData(dataset, subject_counts, label_counts, secret_seed)
 
 
 class SiteTrainer:
-    """Trains under one configuration, on one state of the data. Its methods block."""
+    """Trains under one configuration, on one state of the data. Its methods block.
+
+    A running site, `site dry-run` and the learning benchmarks all train through `run_round`.
+    """
 
     def __init__(self, configuration: SiteConfiguration, definition: Definition, data: PermittedData) -> None:
         self.configuration = configuration
         self._label_counts = data.label_counts
-        self._secret_seed = data.secret_seed if configuration.policy.minimum_subject_count else None
         with translate_errors(DeclineReason.POLICY):
             configuration.policy.check_encoder(definition)
         with translate_errors(DeclineReason.MODEL_MISMATCH):
             from mtfed.model.training import LocalTrainer  # Imports PyTorch.
 
-            self._trainer = LocalTrainer(definition, data.dataset, device=configuration.resources.device)
+            self._trainer = LocalTrainer(
+                definition,
+                data.dataset,
+                secret_seed=data.secret_seed,
+                minimum_subject_count=configuration.policy.minimum_subject_count,
+                reports_metrics=configuration.policy.reports_metrics,
+                device=configuration.resources.device,
+            )
 
-    def train(
+    def run_round(
         self,
         base: Model,
-        directive: TrainingDirective,
+        assignment: Assignment,
         *,
-        anchors: Mapping[int, Model] = {},
-        time_limit_seconds: float | None = None,
+        anchors: Mapping[str, Model] = {},
+        time_limit_seconds: float = math.inf,
         report_progress: Callable[[], None] = lambda: None,
-    ) -> "TrainingResult":
-        """Train those tasks of `directive` that the policy admits."""
+    ) -> TrainingResult:
+        """Train those tasks of `assignment` that the policy admits."""
         import torch
 
+        from mtfed.model.training import LocalRound
+
+        assigned_weights = assignment.directive.loss_weights
         loss_weights = {
-            task: weight for task, weight in directive.loss_weights.items() if task in self._label_counts
+            task: assigned_weights[task] for task in sorted(assigned_weights.keys() & self._label_counts)
         }
         if not loss_weights:
             raise DeclineError(
                 DeclineReason.POLICY,
-                f"the policy and the data admit none of the assigned tasks {sorted(directive.loss_weights)}",
+                f"the policy and the data admit none of the assigned tasks {sorted(assigned_weights)}",
             )
+        inputs = LocalRound(
+            round_number=assignment.round_number,
+            base=base,
+            directive=msgspec.structs.replace(assignment.directive, loss_weights=loss_weights),
+            anchors=anchors,
+            deadline=time.monotonic() + time_limit_seconds,
+            report_progress=report_progress,
+        )
         torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
         with translate_errors(DeclineReason.TRAINING_ERROR):
-            return self._trainer.train(
-                base,
-                msgspec.structs.replace(directive, loss_weights=loss_weights),
-                anchors=anchors,
-                time_limit_seconds=time_limit_seconds,
-                report_progress=report_progress,
-                reports_metrics=self.configuration.policy.reports_metrics,
-                minimum_subject_count=self.configuration.policy.minimum_subject_count,
-                secret_seed=self._secret_seed,
-            )
+            return self._trainer.train_round(inputs)
 
 
 class TrainerCache:

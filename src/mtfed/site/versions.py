@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Literal
 
@@ -15,12 +14,12 @@ from mtfed.protocol.failpoints import Step, reach_step
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import KnownVersion
+from mtfed.site.anchors import select_anchor_versions
 from mtfed.site.egress import Egress
 from mtfed.site.records import InstallRecord, Source
 from mtfed.site.state import SiteState, read_recomputable_file
 from mtfed.storage.blobs import BlobStore
 
-MAXIMUM_ANCHOR_COUNT = 4
 _logger = logging.getLogger(__name__)
 
 
@@ -119,7 +118,7 @@ class VersionStore:
         is_recovering = self.installed is not None and record.version < self.installed.record.version
         if not is_recovering:
             installed = InstalledVersion(
-                epoch=self._epoch, record=record, anchor_versions=self._select_anchors(record)
+                epoch=self._epoch, record=record, anchor_versions=self._select_anchors(record, model)
             )
             await asyncio.to_thread(self._state.write_file, self._state.installed_version_path, installed)
             self._log_installation(record, model, source)
@@ -142,32 +141,27 @@ class VersionStore:
         if self._save_task is not None:
             await asyncio.shield(self._save_task)
 
-    def load_anchors(self, versions: Iterable[int]) -> dict[int, Model]:
-        """Return those of `versions` that the site has kept. Blocks."""
-        requested = set(versions)
-        anchors = {self.held.version: self.held.model} if self.held and self.held.version in requested else {}
-        retained = requested & set(self.installed.anchor_versions.values() if self.installed else ())
-        for key in self._blobs.list_keys(BlobKind.SNAPSHOT) if retained else ():
-            if key.round_number in retained and (data := self._blobs.get(key)):
-                anchors[key.round_number] = parse_model(self.definition.layout, data)
-        return anchors
+    def load_anchors(self) -> dict[str, Model]:
+        """Return the anchor of each stale task, if the site still has it. Blocks."""
+        versions = self.installed.anchor_versions if self.installed else {}
+        models = {self.held.version: self.held.model} if self.held else {}
+        for key in self._blobs.list_keys(BlobKind.SNAPSHOT) if versions else ():
+            if key.round_number in set(versions.values()) - models.keys() and (data := self._blobs.get(key)):
+                models[key.round_number] = parse_model(self.definition.layout, data)
+        return {task: models[version] for task, version in versions.items() if version in models}
 
     def _set_installed(self, installed: InstalledVersion | None) -> None:
         self.installed = installed
         self._egress.known_version = installed.known_version if installed else None
 
-    def _select_anchors(self, record: VersionRecord) -> dict[str, int]:
-        if self.installed is None:
-            return {}
-        parent = self.installed.record
-        anchors = {
-            task: version
-            for task, version in self.installed.anchor_versions.items()
-            if task in record.stale_tasks
-        }
-        if record.version == parent.version + 1 and len(set(anchors.values())) < MAXIMUM_ANCHOR_COUNT:
-            anchors |= {task: parent.version for task in record.stale_tasks if task not in parent.stale_tasks}
-        return anchors
+    def _select_anchors(self, record: VersionRecord, model: Model) -> dict[str, int]:
+        holds_parent = self.held is not None and self.held.version == record.version - 1
+        return select_anchor_versions(
+            self.installed.anchor_versions if self.installed else {},
+            model=model,
+            stale_tasks=record.stale_tasks,
+            candidate_version=record.version - holds_parent,
+        )
 
     def _log_installation(self, record: VersionRecord, model: Model, source: Source) -> None:
         if self._egress.log is not None:

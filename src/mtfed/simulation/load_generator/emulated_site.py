@@ -201,12 +201,13 @@ class _EmulatedSite:
             self._arguments.record_event(self._site, Step.SITE_RECEIPT_RECEIVED, round_number)
 
     def _create_update(self, assignment: Assignment, encoder_delta: bytes) -> bytes:
-        generator = np.random.default_rng(assignment.directive.seed)
+        generator = np.random.default_rng([assignment.round_number, *self._site.site_id.encode()])
         head_size = self._definition.layout.head_size
         heads = {
             task: HeadUpdate(
                 delta=generator.normal(0, _DELTA_SCALE, head_size).astype("<f4").tobytes(),
-                report=TaskReport(squared_gradient_norm=1.0),
+                training_delta=bytes(4 * head_size),
+                report=TaskReport(squared_error=0.1),
             )
             for task in assignment.directive.loss_weights
         }
