@@ -117,4 +117,5 @@ def _draw_systematically(weights: Vector, draw_count: int, generator: np.random.
     rows = generator.permutation(np.flatnonzero(weights))
     boundaries = weights[rows].cumsum(dtype=np.float64)
     points = (generator.permutation(draw_count) + generator.random()) * (boundaries[-1] / draw_count)
-    return np.take(rows, boundaries[:-1].searchsorted(points))
+    draws: Rows = rows[boundaries[:-1].searchsorted(points)]
+    return draws
