@@ -99,3 +99,17 @@ async def test_one_command_continues_after_most_sites_have_left(start_cluster):
     await replica.stop()
     await replica.start()
     assert (await get_site_status(cluster.admin, "site-001")).seconds_since_seen > 3
+
+
+async def test_a_site_that_never_finishes_delays_only_one_round(start_cluster, small_cohort):
+    cluster = await start_cluster(last_version=3, round_seconds=20)
+    paths = sorted((small_cohort / "sites").iterdir())
+    endless = SiteOptions(data_directory=paths[0], training_seconds=ROUND_SECONDS)
+    await cluster.add_sites({"endless": endless, "first": paths[1], "second": paths[2]})
+    with cluster.breakpoints.arm(Step.SITE_TRAINED, lambda arrival: arrival.round_number == 2) as hold:
+        await cluster.supervise(hold, "the training of round 2")
+        assert "endless" not in (await cluster.admin.get_status()).current_round.awaited_sites
+        status = await get_site_status(cluster.admin, "endless")
+        assert (status.outcome, status.phase) == ("late", "training")
+    await cluster.wait_for_version(3)
+    assert await list_contributors(cluster, 3) == ["first", "second"]

@@ -103,10 +103,7 @@ class AdminClient(Archive):
 
     async def exclude_absent_sites(self) -> tuple[str, ...]:
         """Recompute the quorums without the members that cannot take part, and return those."""
-        sites = (await self.get_status()).sites
-        site_ids = tuple(site.site_id for site in sites if site.label_counts and not site.is_available)
-        await self.call(admin_api.EXCLUDE, admin_api.ExcludeRequest(site_ids=site_ids))
-        return site_ids
+        return (await self.call(admin_api.EXCLUDE_ABSENT, Empty())).site_ids
 
     async def dump_metadata(self) -> MetadataDump:
         return await self.call(admin_api.DUMP_METADATA, Empty(), timeout_seconds=_TRANSFER_TIMEOUT_SECONDS)

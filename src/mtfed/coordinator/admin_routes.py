@@ -14,6 +14,7 @@ from mtfed.protocol import admin_api
 from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import BlobKey, MetadataDump
 from mtfed.protocol.endpoint import Empty
+from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.site_api import VersionsRequest, VersionsResponse
 from mtfed.storage import records
@@ -64,7 +65,7 @@ class AdminRoutes:
             serving.create_route(admin_api.REVOKE, self._revoke, authorize=authorize),
             serving.create_route(admin_api.PAUSE, self._pause, authorize=authorize),
             serving.create_route(admin_api.APPLY, self._apply, authorize=authorize),
-            serving.create_route(admin_api.EXCLUDE, self._exclude_sites, authorize=authorize),
+            serving.create_route(admin_api.EXCLUDE_ABSENT, self._exclude_absent, authorize=authorize),
             serving.create_route(admin_api.GET_STATUS, self._get_status, authorize=authorize),
             serving.create_route(admin_api.LIST_ROUNDS, self._list_rounds, authorize=authorize),
             serving.create_route(admin_api.LIST_VERSIONS, self._list_versions, authorize=authorize),
@@ -91,9 +92,13 @@ class AdminRoutes:
         await registry.apply_settings(self._view, request.settings)
         return Empty()
 
-    async def _exclude_sites(self, request: admin_api.ExcludeRequest) -> Empty:
-        await registry.exclude_sites(self._view, request.site_ids)
-        return Empty()
+    async def _exclude_absent(self, _: Empty) -> admin_api.ExcludeResponse:
+        if self._node.site_monitor.get_moment().is_recovering:
+            raise UnavailableError("running sites may still be reconnecting to this replica")
+        sites = (await get_cluster_status(self._node)).sites
+        site_ids = tuple(site.site_id for site in sites if site.label_counts and not site.is_available)
+        await registry.exclude_sites(self._view, site_ids)
+        return admin_api.ExcludeResponse(site_ids=site_ids)
 
     async def _get_status(self, _: Empty) -> admin_api.ClusterStatus:
         return await get_cluster_status(self._node)

@@ -7,6 +7,7 @@ import time
 from aiohttp import web
 
 from mtfed.coordinator.node import Node
+from mtfed.coordinator.view import ClusterView
 from mtfed.protocol.base import Digest, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError, VerificationError
 from mtfed.protocol.signing import create_request_statement, verify_signature
@@ -54,13 +55,14 @@ class RateLimiter:
 
 
 class SiteAuthenticator:
-    def __init__(self, node: Node) -> None:
-        self._node = node
+    def __init__(self, view: ClusterView, federation_id: str) -> None:
+        self._view = view
+        self._federation_id = federation_id
         self._rate_limiter = RateLimiter()
 
     def verify_request(self, request: web.Request, body: bytes, public_key: bytes) -> None:
         statement = create_request_statement(
-            self._node.configuration.federation_id,
+            self._federation_id,
             path=request.path,
             caller_header=request.headers[CALLER_HEADER],
             body=body,
@@ -74,20 +76,20 @@ class SiteAuthenticator:
             public_key = self._verify_site(request, caller, body)
         except (RequestError, VerificationError):
             # The site may have just enrolled through another replica.
-            await self._node.view.synchronize()
+            await self._view.synchronize()
             public_key = self._verify_site(request, caller, body)
         self._rate_limiter.admit_request(caller.site_id)
         return public_key
 
     def get_site(self, site_id: str) -> SiteRecord:
-        site = self._node.view.sites.get(site_id, SiteRecord())
+        site = self._view.sites.get(site_id, SiteRecord())
         if site.is_revoked:
             raise RequestError(ErrorCode.REVOKED, f"site {site_id} is revoked; it needs a new invitation")
         return site
 
     async def check_known_version(self, caller: Caller) -> None:
         """Refuse a caller whose version is not in this cluster's history, so that it never goes back."""
-        view, known = self._node.view, caller.known_version
+        view, known = self._view, caller.known_version
         if known is None:
             return
         if known.epoch != view.federation.epoch:

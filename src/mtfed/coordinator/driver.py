@@ -26,6 +26,7 @@ from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
 
 _TICK_SECONDS = 0.2
+_IDLE_SECONDS = 5.0
 _LOGGED_SITE_COUNT = 20
 
 _logger = logging.getLogger(__name__)
@@ -59,7 +60,21 @@ class RoundDriver:
                 if has_failed_long and node.peers.get_names():
                     node.election.resign()
                 await asyncio.sleep(RETRY_SECONDS)
-            await self._view.wait_for_change(revision, _TICK_SECONDS)
+            await self._view.wait_for_change(revision, self._get_sleep_seconds())
+
+    def _get_sleep_seconds(self) -> float:
+        """Any change of the view ends the sleep, so only decisions that depend on the time need a timer."""
+        view = self._view
+        seconds: float | None = _TICK_SECONDS
+        if view.round.state is RoundState.FINISHED:
+            seconds = round_logic.get_seconds_to_next_round(
+                view.round, view.settings, age_seconds=view.round_age_seconds
+            )
+        return (
+            max(seconds, _TICK_SECONDS)
+            if seconds is not None and self._node.election.is_leader
+            else _IDLE_SECONDS
+        )
 
     async def _advance_round(self) -> None:
         record = self._view.round

@@ -9,7 +9,7 @@ from typing import NoReturn
 from mtfed.coordinator.view import ClusterView
 from mtfed.protocol.base import encode
 from mtfed.protocol.errors import UnavailableError
-from mtfed.storage.records import LEADER_KEY, LeaderRecord
+from mtfed.storage.records import LEADER_KEY, LeaderRecord, RoundState
 
 _HEARTBEATS_PER_TIMEOUT = 6
 
@@ -43,7 +43,10 @@ class Election:
             if conditions != self._view.get_conditions(LEADER_KEY):
                 conditions, changed_at = self._view.get_conditions(LEADER_KEY), now
             is_vacant = self._view.leader is None or now - changed_at >= self._timeout_seconds
-            if (self.is_leader or is_vacant) and now >= self._resigned_until:
+            # Between rounds the heartbeats are most of a replica's work, and a needless takeover is free.
+            is_idle = self._view.round.state is RoundState.FINISHED
+            is_due = self.is_leader and (not is_idle or now - changed_at >= self._timeout_seconds / 4)
+            if (is_due or is_vacant) and now >= self._resigned_until:
                 await self._write_heartbeat(conditions)
             await asyncio.sleep(random.uniform(0.8, 1.0) * self._timeout_seconds / _HEARTBEATS_PER_TIMEOUT)
 

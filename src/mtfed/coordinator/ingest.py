@@ -12,8 +12,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from mtfed.aggregation.updates import get_maximum_update_size, validate_update
-from mtfed.coordinator.node import Node
+from mtfed.coordinator.history import History
+from mtfed.coordinator.metrics import Metrics
+from mtfed.coordinator.replication import Replicator
 from mtfed.coordinator.transfers import OutgoingTransfer
+from mtfed.coordinator.view import ClusterView
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.concurrency import create_shared_task
@@ -44,13 +47,24 @@ class _Upload:
 class Ingest:
     """Holds at most one upload per site, so temporary disk use is bounded by the membership."""
 
-    def __init__(self, node: Node) -> None:
-        self._node = node
-        self._view = node.view
+    def __init__(
+        self,
+        view: ClusterView,
+        history: History,
+        replicator: Replicator,
+        metrics: Metrics,
+        *,
+        thread_count: int,
+    ) -> None:
+        self._view = view
+        self._history = history
+        self._replicator = replicator
+        self._blobs = replicator.blobs
+        self._metrics = metrics
         self._uploads: dict[str, _Upload] = {}
         self._locks: dict[str, asyncio.Lock] = {}
         # Threads of its own, which bound the number of whole updates in memory.
-        self._validation_executor = ThreadPoolExecutor(node.thread_count, thread_name_prefix="validation")
+        self._validation_executor = ThreadPoolExecutor(thread_count, thread_name_prefix="validation")
 
     async def receive_piece(self, site_id: str, public_key: bytes, request: UploadRequest) -> UploadResponse:
         started_at = time.monotonic()
@@ -70,8 +84,8 @@ class Ingest:
         if round_number > self._view.round.last_finished_round:
             receipt = self._view.receipts.get(site_id)
             return receipt if receipt is not None and receipt.round_number == round_number else None
-        result = await self._node.history.find_result(round_number)
-        receipts = () if result is None else await self._node.history.get_receipts(result)
+        result = await self._history.find_result(round_number)
+        receipts = () if result is None else await self._history.get_receipts(result)
         return next((receipt for receipt in receipts if receipt.site_id == site_id), None)
 
     async def _advance_upload(
@@ -83,7 +97,7 @@ class Ingest:
             await self._view.synchronize()
         if not self._accepts_update(site_id, request.round_number):
             return request.size, await self._resolve_closed_upload(site_id, request)
-        plan = await self._node.history.get_plan(self._view.round)
+        plan = await self._history.get_plan(self._view.round)
         self._check_size(site_id, plan, request)
         async with self._locks.setdefault(site_id, asyncio.Lock()):
             upload = self._get_upload(site_id, request)
@@ -121,7 +135,7 @@ class Ingest:
         return receipt
 
     def _check_size(self, site_id: str, plan: RoundPlan, request: UploadRequest) -> None:
-        maximum_size = get_maximum_update_size(self._node.history.definition, plan, site_id)
+        maximum_size = get_maximum_update_size(self._history.definition, plan, site_id)
         if request.size > maximum_size:
             raise RequestError(
                 ErrorCode.TOO_LARGE, f"size {request.size} exceeds the limit of {maximum_size}"
@@ -132,7 +146,7 @@ class Ingest:
     def _verify_signature(self, site_id: str, public_key: bytes, request: UploadRequest) -> None:
         """Check the signature that goes into the receipt. Each piece is authenticated as a request."""
         statement = create_update_statement(
-            self._node.configuration.federation_id,
+            self._history.definition.federation_id,
             site_id=site_id,
             round_number=request.round_number,
             digest=request.digest,
@@ -147,9 +161,9 @@ class Ingest:
             if upload.completion is not None and not upload.completion.done():
                 raise UnavailableError("another update from this site is being processed")
             self._discard_upload(site_id, upload)
-        blobs = self._node.blobs
+        blobs = self._blobs
         path = blobs.temporary_directory / uuid.uuid4().hex
-        transfer = self._node.replicator.create_transfer(key, owner=site_id)
+        transfer = self._replicator.create_transfer(key, owner=site_id)
         upload = self._uploads[site_id] = _Upload(key, request.size, path, transfer)
         # An earlier attempt, here or on a peer, may have stored the update without writing the receipt.
         if blobs.contains(key):
@@ -173,7 +187,7 @@ class Ingest:
             raise
         upload.offset += len(data)
         upload.transfer.forward_prefix(upload.path, upload.offset, total_size=upload.size)
-        self._node.metrics.uploaded_bytes.inc(len(data))
+        self._metrics.uploaded_bytes.inc(len(data))
         reach_step(Step.INGEST_PIECE_RECEIVED, upload.key.round_number)
 
     async def _complete_upload(
@@ -184,7 +198,7 @@ class Ingest:
         )
         reach_step(Step.INGEST_VALIDATED, plan.round_number)
         await asyncio.to_thread(self._store_upload, upload)
-        durability_conditions = await self._node.replicator.replicate(upload.transfer)
+        durability_conditions = await self._replicator.replicate(upload.transfer)
         reach_step(Step.INGEST_DURABLE, plan.round_number)
         receipt = Receipt(
             site_id=site_id,
@@ -205,17 +219,17 @@ class Ingest:
         return await self._resolve_closed_upload(site_id, request)
 
     def _validate_upload(self, site_id: str, plan: RoundPlan, upload: _Upload) -> UpdateSummary:
-        payload = upload.path.read_bytes() if upload.path.exists() else self._node.blobs.get(upload.key)
+        payload = upload.path.read_bytes() if upload.path.exists() else self._blobs.get(upload.key)
         if payload is None or len(payload) != upload.size or hash_bytes(payload) != upload.key.digest:
             raise RequestError(
                 ErrorCode.DIGEST_MISMATCH, f"the {upload.size} bytes do not have digest {upload.key.digest}"
             )
-        return validate_update(self._node.history.definition, plan, site_id=site_id, payload=payload)
+        return validate_update(self._history.definition, plan, site_id=site_id, payload=payload)
 
     def _store_upload(self, upload: _Upload) -> None:
         if upload.path.exists():
-            self._node.blobs.adopt(upload.key, upload.path)
-        elif not self._node.blobs.verify(upload.key):
+            self._blobs.adopt(upload.key, upload.path)
+        elif not self._blobs.verify(upload.key):
             raise UnavailableError(f"the local copy of blob {upload.key} is gone")
 
     async def _write_receipt(self, receipt: Receipt, durability_conditions: dict[str, int]) -> bool:

@@ -37,6 +37,8 @@ class StoreBlobResponse(Struct, frozen=True, kw_only=True):
 class LivenessReport(Struct, frozen=True, kw_only=True):
     observations: tuple[Observation, ...]
     """Their times are relative to the creation of the report."""
+    unreachable_peers: tuple[Name, ...] = ()
+    """The receiver relays the observations to these replicas, which the sender cannot reach."""
 
 
 class LivenessResponse(Struct, frozen=True, kw_only=True):

@@ -104,7 +104,7 @@ async def _run_until_authority_changes(paths: ReplicaPaths, configuration: Repli
 
 
 async def _run_node(node: Node, session: aiohttp.ClientSession) -> None:
-    ingest = Ingest(node)
+    ingest = Ingest(node.view, node.history, node.replicator, node.metrics, thread_count=node.thread_count)
     api_routes = [
         *SiteRoutes(node, ingest).create_routes(),
         *AdminRoutes(node).create_routes(),

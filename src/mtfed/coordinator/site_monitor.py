@@ -28,6 +28,7 @@ from mtfed.storage.records import RoundState
 
 _OPEN_ROUND_INTERVAL_SECONDS = 0.25
 _IDLE_INTERVAL_SECONDS = 3.0
+_RETRY_SECONDS = 1.0
 _SAVE_INTERVAL_SECONDS = 30.0
 _RELEASE = importlib.metadata.version("mtfed")
 
@@ -62,6 +63,7 @@ class SiteMonitor:
         self._path = data_directory / "liveness.msgpack"
         self._connections: dict[tuple[str, int], web.RequestHandler] = {}
         self._unreported_sites: dict[str, set[str]] = {name: set() for name in peers.get_names()}
+        self._unreachable_peers: set[str] = set()
         self._checked = Signal()
         self._load_table()
 
@@ -125,6 +127,8 @@ class SiteMonitor:
 
     async def merge_report(self, report: LivenessReport) -> LivenessResponse:
         self._merge_observations(report, created_at=time.monotonic())
+        for name in self._unreported_sites.keys() & report.unreachable_peers:
+            self._unreported_sites[name].update(item.site_id for item in report.observations)
         return LivenessResponse(observer_id=self.table.observer_id)
 
     async def run(self) -> None:
@@ -165,7 +169,10 @@ class SiteMonitor:
                 )
             except UnavailableError:
                 unreported_sites.update(site_ids)
+                self._unreachable_peers.add(name)
+                await asyncio.sleep(_RETRY_SECONDS)
                 continue
+            self._unreachable_peers.discard(name)
             if response.observer_id != observer_id:
                 observer_id = response.observer_id
                 unreported_sites.update(self.table.iterate_site_ids())
@@ -173,7 +180,8 @@ class SiteMonitor:
     def _create_report(self, site_ids: list[str]) -> LivenessReport:
         now = time.monotonic()
         return LivenessReport(
-            observations=tuple(item.shift_times(-now) for item in self.table.list_observations(site_ids))
+            observations=tuple(item.shift_times(-now) for item in self.table.list_observations(site_ids)),
+            unreachable_peers=tuple(self._unreachable_peers),
         )
 
     def _merge_observations(self, report: LivenessReport, *, created_at: float) -> None:

@@ -34,7 +34,7 @@ class SiteRoutes:
         self._view = node.view
         self._monitor = node.site_monitor
         self._ingest = ingest
-        self._authenticator = SiteAuthenticator(node)
+        self._authenticator = SiteAuthenticator(node.view, node.configuration.federation_id)
         self._read_latest_blob = alru_cache(maxsize=2)(node.replicator.read_required)
         """Every site asks for the latest step and manifest at once, while the disk is busiest."""
         self._polling = Polling(

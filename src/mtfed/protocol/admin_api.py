@@ -51,8 +51,8 @@ class ApplyRequest(Struct, frozen=True, kw_only=True):
     settings: Settings
 
 
-class ExcludeRequest(Struct, frozen=True, kw_only=True):
-    """Withdraws the sites' label counts until they register them again, and recomputes the quorums."""
+class ExcludeResponse(Struct, frozen=True, kw_only=True):
+    """The members that could not take part. Their label counts are withdrawn until they register again."""
 
     site_ids: tuple[Name, ...]
 
@@ -150,7 +150,7 @@ INVITE = Endpoint("/v1/admin/invite", InviteRequest, RegistryResponse)
 REVOKE = Endpoint("/v1/admin/revoke", RevokeRequest, RegistryResponse)
 PAUSE = Endpoint("/v1/admin/pause", PauseRequest, Empty)
 APPLY = Endpoint("/v1/admin/apply", ApplyRequest, Empty)
-EXCLUDE = Endpoint("/v1/admin/exclude", ExcludeRequest, Empty)
+EXCLUDE_ABSENT = Endpoint("/v1/admin/exclude-absent", Empty, ExcludeResponse)
 GET_STATUS = Endpoint("/v1/admin/status", Empty, ClusterStatus)
 LIST_ROUNDS = Endpoint("/v1/admin/rounds", RoundsRequest, RoundsResponse)
 LIST_VERSIONS = Endpoint(

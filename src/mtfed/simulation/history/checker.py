@@ -15,6 +15,7 @@ from mtfed.protocol.errors import ErrorCode, VerificationError
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.signing import verify_version
+from mtfed.protocol.site_api import HEARTBEAT
 from mtfed.simulation.history.events import Event, FaultChanged, Leak, Request, Response
 from mtfed.simulation.history.observer import Observation
 
@@ -169,14 +170,18 @@ def _check_version_order(events: Sequence[Event]) -> Iterator[str]:
             if event.latest.version > highest_versions[-1]:
                 times.append(event.time)
                 highest_versions.append(event.latest.version)
-        elif isinstance(event, Request) and event.known_version is not None and not event.is_passive_poll:
-            # A passive poll can wait in a handshake and be overtaken by requests with a newer version.
+        elif isinstance(event, Request) and event.known_version is not None and not _is_concurrent(event):
             version = event.known_version.version
             if version < held_versions.get(event.client, 0):
                 yield f"{event.client} went back from version {held_versions[event.client]} to {version}"
             held_versions[event.client] = version
         elif isinstance(event, FaultChanged) and (event.kind, event.state) == ("lose_state", "started"):
             held_versions |= dict.fromkeys(event.targets, 0)
+
+
+def _is_concurrent(request: Request) -> bool:
+    """A request beside the site's main loop can wait in a handshake, and be overtaken by a newer version."""
+    return request.is_passive_poll or request.path == HEARTBEAT.path or request.path.endswith("/manifest")
 
 
 def _check_quorums(responses: Sequence[Response], observation: Observation) -> Iterator[str]:

@@ -28,7 +28,7 @@ _HEADER_PATTERNS = {
     "content-length": r"\d+",
     "content-type": "application/msgpack",
     "host": r"127\.0\.0\.1:\d+",
-    "range": r"bytes=\d+-",
+    "range": r"bytes=\d+-\d*",
     "user-agent": r"mtfed(/[\w.]+)?|Python/[\d.]+ aiohttp/[\w.]+",
     PROTOCOL_HEADER.lower(): r"\d+",
     site_api.CALLER_HEADER.lower(): r"[\w=-]+",

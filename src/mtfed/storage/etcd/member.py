@@ -16,7 +16,7 @@ from mtfed.storage.etcd.process import EtcdProcess
 
 _logger = logging.getLogger(__name__)
 _STATUS_POLL_SECONDS = 0.05
-_HEALTH_INTERVAL_SECONDS = 0.5
+_HEALTH_INTERVAL_SECONDS = 1.5
 _GENERATION_INTERVAL_SECONDS = 3.0
 _COMPARISON_INTERVAL_SECONDS = 60.0
 
