@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
-
 from mtfed.aggregation.normalization import MAXIMUM_LOSS_SCALE, MINIMUM_LOSS_SCALE, compute_loss_scales
+
 from mtfed.aggregation.planning import create_assignment
 from mtfed.protocol.learning import LearningState, TaskReport
 from tests.aggregation.federation import DEFINITION, RARE_SITE_IDS, SITE_IDS, Federation

@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
+from mtfed.model.rates import compute_rate_factors
 
 from mtfed.codec import Model
 from mtfed.model.encoder import Encoder
-from mtfed.model.rates import compute_rate_factors
 from mtfed.model.training import LocalTrainer
 from tests.model.training_setup import TASKS, create_directive, create_site_dataset, define_federation
 

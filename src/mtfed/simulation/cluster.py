@@ -120,6 +120,7 @@ class LocalCluster:
                 proxy_url=options.proxy_url,
                 allowed_ports=frozenset({*api_ports, urlsplit(options.proxy_url).port or 0}),
                 training_seconds=options.training_seconds,
+                policy=options.policy,
             )
             self.sites[name] = Site(self._site_launcher, arguments)
 
@@ -127,14 +128,18 @@ class LocalCluster:
         await self._site_launcher.start()
         invitations = [invitation async for invitation in map_concurrently(self.admin.invite, names)]
         sites = [(self.sites[invitation.site_id].arguments, invitation) for invitation in invitations]
-        encoder = (await self.admin.get_definition()).encoder
+        definition = await self.admin.get_definition()
         process_count = min(count_usable_cpus(), math.ceil(len(sites) / _SITES_PER_ENROLLMENT_PROCESS))
 
         async def run_enrollment(index: int) -> None:
             process = ChildProcess(
                 self._site_launcher,
                 function=f"{SITE_MODULE}:enroll_sites",
-                argument=EnrollmentArguments(sites=sites[index::process_count], permitted_encoder=encoder),
+                argument=EnrollmentArguments(
+                    sites=sites[index::process_count],
+                    permitted_encoder=definition.encoder,
+                    federation_seed=definition.seed,
+                ),
                 log_path=Path(sites[index][0].control.directory, "enrollment.log"),
             )
             await process.start()

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import psutil
@@ -11,6 +11,7 @@ from mtfed.admin.client import AdminClient
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaPaths, Service
 from mtfed.simulation.processes.arguments import ReplicaArguments, SiteArguments
 from mtfed.simulation.processes.launcher import ChildProcess, Launcher
+from mtfed.site.configuration import Policy
 from mtfed.site.state import SiteState
 
 REPLICA_MODULE = "mtfed.simulation.processes.replica_main"
@@ -22,6 +23,7 @@ class SiteOptions:
     data_directory: Path
     proxy_url: str = ""
     training_seconds: float = 0.0
+    policy: Policy = field(default_factory=Policy)
 
 
 class Replica(ChildProcess):

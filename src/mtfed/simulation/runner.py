@@ -133,6 +133,7 @@ class _Run:
                     data_directory=path,
                     proxy_url=shaper.proxy_urls.get(name, ""),
                     training_seconds=self._site_classes[name].training_seconds,
+                    policy=self._scenario.policy,
                 )
                 for name, path in cohort.site_directories.items()
             }

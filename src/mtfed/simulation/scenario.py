@@ -11,6 +11,7 @@ from mtfed.protocol.base import Count, Fraction, Name, NonNegative, Positive, Po
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.simulation.faults.specification import Fault, FaultKind, Names, RandomFaults
 from mtfed.simulation.network.link import Link
+from mtfed.site.configuration import Policy
 
 
 class DataSource(Struct, frozen=True, kw_only=True):
@@ -61,6 +62,8 @@ class Scenario(Struct, frozen=True, kw_only=True):
     round_seconds: Positive | None = None
     settings: dict[str, Any] = {}
     """Overrides keys of federation.toml."""
+    policy: Policy = Policy()
+    """The [policy] of every site's site.toml."""
     sites: tuple[SiteClass, ...] = ()
     faults: tuple[Fault, ...] = ()
     random_faults: RandomFaults = RandomFaults()

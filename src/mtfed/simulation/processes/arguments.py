@@ -5,6 +5,7 @@ from pathlib import Path
 from mtfed.protocol.base import Struct
 from mtfed.protocol.site_api import Invitation
 from mtfed.simulation.processes.control import Control
+from mtfed.site.configuration import Policy
 
 
 class ReplicaArguments(Struct, frozen=True, kw_only=True):
@@ -21,6 +22,7 @@ class SiteArguments(Struct, frozen=True, kw_only=True):
     """Empty for a direct connection."""
     allowed_ports: frozenset[int]
     training_seconds: float
+    policy: Policy
 
     @property
     def state_directory(self) -> Path:
@@ -30,3 +32,4 @@ class SiteArguments(Struct, frozen=True, kw_only=True):
 class EnrollmentArguments(Struct, frozen=True, kw_only=True):
     sites: list[tuple[SiteArguments, Invitation]]
     permitted_encoder: str
+    federation_seed: int

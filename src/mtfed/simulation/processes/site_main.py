@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import torch
+from msgspec.structs import replace
 
 from mtfed import codec
 from mtfed.data.channels import compile_channel_kernel
@@ -16,12 +17,15 @@ from mtfed.protocol.errors import MtfedError, UnavailableError
 from mtfed.protocol.logs import configure_logging
 from mtfed.protocol.site_api import Invitation
 from mtfed.simulation.history.wiretap import Wiretap
+from mtfed.simulation.in_process import derive_site_seed
 from mtfed.simulation.processes.arguments import EnrollmentArguments, SiteArguments
 from mtfed.simulation.processes.control import Control, SimulatorStep, record_steps
-from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings
+from mtfed.site.configuration import NetworkSettings, ResourceSettings
 from mtfed.site.enrollment import enroll_site
 from mtfed.site.loop import run_site
 from mtfed.site.progress import Progress
+from mtfed.site.state import SecretSeed, SiteState
+from mtfed.storage.files import write_atomically
 
 _ENROLLMENT_TIMEOUT_SECONDS = 300.0
 
@@ -66,14 +70,14 @@ def enroll_sites(argument: bytes) -> None:
     wiretap.install()
     for site, invitation in arguments.sites:
         try:
-            _enroll_site(site, invitation, wiretap, permitted_encoder=arguments.permitted_encoder)
+            _enroll_site(site, invitation, wiretap, arguments)
         except (MtfedError, OSError) as error:
             print(f"site {site.control.name} (data in {site.data_directory}): {error}", file=sys.stderr)
             os._exit(1)
 
 
 def _enroll_site(
-    site: SiteArguments, invitation: Invitation, wiretap: Wiretap, *, permitted_encoder: str
+    site: SiteArguments, invitation: Invitation, wiretap: Wiretap, arguments: EnrollmentArguments
 ) -> None:
     from mtfed.simulation.history.markers import plant_markers, sample_feature_markers  # Imports Polars.
 
@@ -87,7 +91,7 @@ def _enroll_site(
             invitation,
             state_directory=site.state_directory,
             data_directory=marked_directory,
-            policy=Policy(permitted_encoder=permitted_encoder),
+            policy=replace(site.policy, permitted_encoder=arguments.permitted_encoder),
             network=NetworkSettings(proxy=site.proxy_url),
             resources=ResourceSettings(device="cpu"),
         )
@@ -98,4 +102,6 @@ def _enroll_site(
         except UnavailableError:  # A replica fault may be in progress. An operator would try again too.
             if is_last_attempt:
                 raise
+    seed = SecretSeed(seed=derive_site_seed(arguments.federation_seed, control.name))
+    write_atomically(SiteState(site.state_directory).secret_seed_path, encode(seed))
     control.markers_path.write_bytes(encode(markers + sample_feature_markers(data.dataset.training)))
