@@ -31,6 +31,10 @@ guided the last changes, so this is no independent test. One of 15 MIMIC subject
 The first hour of each PhysioNet 2019 stay was refused at first: `ICULOS` counts hours, so its mean follows the
 observation window. Values that grow at one rate in all subjects, indicators and integer categories are now exempt.
 
+A warning for frequent sentinels fired at all 240 PhysioNet 2012 sites, whose published heights include -1. One site cannot
+tell whether the others share that convention, so the warning was removed. A warning for any code without its values
+fired on a MIMIC lab that is nearly always text, so it needs 1.5% of the common codes.
+
 ## Wrong units
 
 One code of PhysioNet 2019 was rescaled at a time. The table counts the refusals.

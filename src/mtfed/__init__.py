@@ -3,12 +3,19 @@
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from mtfed.protocol.errors import MtfedError, StaleHeadWarning
+from mtfed.protocol.errors import DataWarning, MtfedError, StaleHeadWarning
 
 if TYPE_CHECKING:
     from mtfed.model.prediction import Predictor
 
-__all__ = ["MtfedError", "StaleHeadWarning", "export_site_version", "export_version", "load_model"]
+__all__ = [
+    "DataWarning",
+    "MtfedError",
+    "StaleHeadWarning",
+    "export_site_version",
+    "export_version",
+    "load_model",
+]
 
 # The functions import their implementations, because a coordinator process must not import PyTorch.
 

@@ -107,6 +107,7 @@ MISMATCHES = {
         "unmapped_codes",
         "3 of the schema's 6 .*'L_PHOSPHATE'",
     ),
+    "text_values": (replace_cells(CODE != "HR", VALUE, None), "wrong_unit", "no event of 'BUN', "),
     "only_local_codes": (EVENTS.with_columns(code="L_" + CODE), "unmapped_codes", "6 of the schema's 6"),
     "absent_codes": (EVENTS.filter(CODE == "HR"), "unmapped_codes", "5 of the schema's 6"),
     "untimed_results": (
@@ -163,6 +164,11 @@ def test_one_ward_and_short_stays_are_not_another_unit(tmp_path):
         for code, value in (("WARD", 1), ("IS_PREGNANT", 1), ("HOURS_IN_UNIT", 12 - hours))
     ]
     assert load_site(write_site(tmp_path, events), features).warnings == ()
+
+
+def test_one_code_without_its_values_is_reported(tmp_path):
+    (warning,) = load_site(write_site(tmp_path, replace_cells(CODE == "HR", VALUE, None))).warnings
+    assert "no event of 'HR' has a numeric_value" in warning
 
 
 def test_unmapped_diagnoses_are_refused(tmp_path):

@@ -22,6 +22,7 @@ _COHORT_SUBJECT_COUNT = 20
 """Fewer subjects than this may lack most codes by chance."""
 _SUFFICIENT_CODE_COUNT = 10
 _EXTREME_DISTANCE = 30.0
+_TEXT_CODE_FRACTION_LIMIT = 0.015
 _LISTED_COUNT = 8
 _VERIFICATION_ADVICE = f"If a code's data is correct as it is, mark it as verified in {MAPPING_FILE}."
 
@@ -42,6 +43,7 @@ def inspect_profile(profile: Profile, directory: Path) -> tuple[str, ...]:
         *_inspect_codes(profile),
         *_inspect_times(profile),
         *_inspect_values(profile),
+        *_inspect_missing_values(profile),
         *_inspect_rows(profile),
     ]
     if reasons := [finding.reason for finding in findings if finding.reason]:
@@ -201,6 +203,23 @@ def _inspect_values(profile: Profile) -> Iterator[_Finding]:
                 f"{spec.mean:g} and std {spec.std:g}; convert the unit in {MAPPING_FILE}"
             )
             yield _Finding(message, "wrong_unit" if is_refused else None)
+
+
+def _inspect_missing_values(profile: Profile) -> Iterator[_Finding]:
+    """Find codes whose numbers were lost, for example to `text_value`."""
+    indexes = {index for index, spec in enumerate(profile.features) if spec.mean is not None}
+    codes = (
+        profile.series.filter(pl.col("code_index").is_in(indexes - profile.verified_indexes))
+        .group_by("code_index")
+        .agg(pl.len(), pl.col("number_count").sum())
+        .filter(pl.col("len") >= _COHORT_SUBJECT_COUNT)
+        .sort("code_index")
+    )
+    names = [profile.features[index].code for index in codes.filter(number_count=0)["code_index"]]
+    # A large schema has a few codes whose results are nearly always text.
+    if len(names) > _TEXT_CODE_FRACTION_LIMIT * codes.height:
+        message = f"no event of {_list_codes(names)} has a numeric_value, but the schema expects one"
+        yield _Finding(message, "wrong_unit" if 2 * len(names) >= codes.height else None)
 
 
 def _list_codes(codes: Iterable[str]) -> str:

@@ -177,6 +177,7 @@ def _summarize_series(events: pl.DataFrame) -> pl.DataFrame:
         .agg(
             value_count=value.count(),
             value_sum=value.sum(),
+            number_count=pl.col("numeric_value").is_finite().sum(),
             minimum_value=value.min(),
             maximum_value=value.max(),
             minimum_time=time.min(),
