@@ -71,12 +71,13 @@ def main() -> None:
     step = codec.encode_step(
         layout,
         encoder_delta=model.encoder,
-        encoder_decay=1.0,
-        head_deltas={},
-        head_decay=1.0,
+        parent_factors=[1.0] * len(layout.tensors),
+        heads={},
+        training_heads={},
         sign_seed=bytes(32),
         bits=0.57,
     )
+    model = codec.apply_step(layout, model, step)  # Version 0 has no pending change to apply.
     for _ in range(REPETITION_COUNT):
         model = measure_stage("apply and hash a step", partial(rebuild_version, layout, model, step))
     settings = Settings(tasks={"task": TaskSettings(type="binary")})

@@ -14,7 +14,7 @@ import numpy as np
 
 from mtfed import codec
 from mtfed.cli.output import print_table
-from mtfed.model.definition import build_layout
+from mtfed.model.encoder import Encoder
 from mtfed.protocol.definition import Layout
 
 SIGN_SEED = codec.derive_sign_seed(0, 1, "uplink")
@@ -32,13 +32,13 @@ def measure_rate(layout: Layout, bits: float) -> list[str]:
     step = codec.encode_step(
         layout,
         encoder_delta=delta,
-        encoder_decay=0.99,
-        head_deltas={},
-        head_decay=1,
+        parent_factors=[0.99] * len(layout.tensors),
+        heads={},
+        training_heads={},
         sign_seed=SIGN_SEED,
         bits=bits,
     )
-    parent = codec.create_initial_model(layout, 0)
+    parent = codec.apply_step(layout, codec.create_initial_model(layout, 0), step)
     error = np.mean(np.square(codec.decode_delta(layout, payload, sign_seed=SIGN_SEED) - delta))
     copies = [(0.1, bytearray(payload)) for _ in range(SUMMED_COUNT)]
     total = codec.DeltaSum(layout, exponent=24)
@@ -54,7 +54,7 @@ def measure_rate(layout: Layout, bits: float) -> list[str]:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--encoder", default="40m")
-    encoder_layout = build_layout(parser.parse_args().encoder, 32)
+    encoder_layout = Encoder(parser.parse_args().encoder, 32).layout
     codec.compile_kernels()
     print_table(
         ["Bits", "MB", "Squared error", "Encode", "Apply and hash", "Validate", "Accumulate"],

@@ -6,8 +6,8 @@ import numpy as np
 
 from mtfed.aggregation.aggregate import aggregate_round, create_genesis_manifest
 from mtfed.aggregation.planning import create_assignment, plan_round
-from mtfed.aggregation.updates import encode_update, validate_update
-from mtfed.codec import create_initial_model
+from mtfed.aggregation.updates import HeadResult, TrainingResult, encode_update, validate_update
+from mtfed.codec import compute_training_encoder, create_initial_model
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition, FeatureSpec, Layout, TensorSpec
 from mtfed.protocol.learning import TaskReport, TaskSettings
@@ -43,6 +43,11 @@ def create_label_counts():
     }
 
 
+def is_model_finite(model):
+    vectors = (compute_training_encoder(LAYOUT, model), *model.heads.values(), *model.training_heads.values())
+    return all(np.isfinite(vector).all() for vector in vectors)
+
+
 @dataclass
 class Federation:
     settings: Settings = field(default_factory=lambda: Settings(tasks=TASKS))
@@ -66,22 +71,31 @@ class Federation:
         )
 
     def create_result(self, plan, site_id):
-        """Return the keyword arguments of `encode_update` that training supplies."""
-        assignment = create_assignment(DEFINITION, plan, site_id, seconds_remaining=1)
-        generator = np.random.default_rng(assignment.directive.seed)
+        """Return the parts of a random `TrainingResult`, by the names that `create_payload` overrides."""
+        generator = np.random.default_rng([plan.round_number, *site_id.encode()])
         tasks = plan.members[site_id].label_counts
+
+        def draw_head_deltas():
+            return {task: generator.normal(0, 0.1, LAYOUT.head_size).astype(np.float32) for task in tasks}
+
         return {
             "encoder_delta": generator.normal(0, 0.01, LAYOUT.parameter_count).astype(np.float32),
-            "head_deltas": {
-                task: generator.normal(0, 0.1, LAYOUT.head_size).astype(np.float32) for task in tasks
-            },
-            "reports": dict.fromkeys(tasks, TaskReport(squared_gradient_norm=1.0)),
+            "head_deltas": draw_head_deltas(),
+            "training_deltas": draw_head_deltas(),
+            "reports": {task: TaskReport(squared_error=generator.uniform(0.1, 0.2)) for task in tasks},
         }
 
     def create_payload(self, plan, site_id, **overrides):
         assignment = create_assignment(DEFINITION, plan, site_id, seconds_remaining=1)
+        parts = self.create_result(plan, site_id) | overrides
+        heads = {
+            task: HeadResult(
+                delta=delta, training_delta=parts["training_deltas"][task], report=parts["reports"][task]
+            )
+            for task, delta in parts["head_deltas"].items()
+        }
         return encode_update(
-            DEFINITION, assignment, site_id=site_id, **self.create_result(plan, site_id) | overrides
+            DEFINITION, assignment, TrainingResult(parts["encoder_delta"], heads), site_id=site_id
         )
 
     def create_payloads(self, plan, site_ids=None):
@@ -117,7 +131,10 @@ class Federation:
 
     def commit_round(self, site_ids=None):
         plan = self.plan_round()
-        aggregate = self.aggregate_payloads(plan, self.create_payloads(plan, site_ids))
+        return self.commit_payloads(plan, self.create_payloads(plan, site_ids))
+
+    def commit_payloads(self, plan, payloads):
+        aggregate = self.aggregate_payloads(plan, payloads)
         self.manifest, self.model = aggregate.manifest, aggregate.model
         self.optimizer_state = aggregate.optimizer_state
         return aggregate

@@ -13,7 +13,7 @@ from mtfed.aggregation.updates import validate_update
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import FormatError, RequestError
 from mtfed.protocol.manifest import Manifest
-from tests.aggregation.federation import DEFINITION, SITE_IDS, Federation
+from tests.aggregation.federation import DEFINITION, SITE_IDS, Federation, is_model_finite
 from tests.support.system import limit_memory_growth
 
 MEMORY_HEADROOM = 512 * 2**20
@@ -62,7 +62,7 @@ def run_fuzzer(parser, case_count):
             continue
         if parser == "update":
             aggregate = federation.aggregate_payloads(plan, payloads | {SITE_IDS[0]: mutant})
-            assert np.isfinite(aggregate.model.encoder).all()
+            assert is_model_finite(aggregate.model)
             manifest = aggregate.manifest
         assert decode(encode(manifest), Manifest) == manifest
     print(case_count - refused_count, refused_count)

@@ -75,7 +75,7 @@ def test_an_absent_site_makes_no_peak_while_the_model_improves():
                 for index, (outputs, *rest) in enumerate(sites)
             ]
             updates = {
-                site_id: HeadUpdate(delta=b"", report=TaskReport(squared_gradient_norm=1, validation=report))
+                site_id: HeadUpdate(delta=b"", training_delta=b"", report=TaskReport(validation=report))
                 for site_id, report in zip(SITE_IDS, create_reports(BINARY, rows), strict=True)
                 if site_id != SITE_IDS[0] or round_index not in absent_rounds
             }

@@ -26,7 +26,6 @@ PLAN = RoundPlan(
     task_weights={},
     total_label_counts={},
     learning_state=LearningState(),
-    anchor_versions={},
 )
 FINISHED_ROUND = RoundRecord(
     round_number=4, state=RoundState.FINISHED, plan_hash=DIGEST, latest=create_version_record(4)

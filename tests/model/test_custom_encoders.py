@@ -11,16 +11,16 @@ from msgspec.structs import replace
 from mtfed.codec import Model
 from mtfed.model.encoder import load_encoder
 from mtfed.model.evaluation import evaluate_model
-from mtfed.model.training import LocalTrainer
 from mtfed.protocol.errors import ConfigurationError
 from tests.model import encoders
 from tests.model.training_setup import (
     CODE_COUNT,
     TASKS,
     create_dataset,
-    create_directive,
     create_site_dataset,
+    create_trainer,
     define_federation,
+    train_round,
     train_rounds,
 )
 
@@ -34,7 +34,7 @@ def test_a_custom_encoder_trains(tmp_path, monkeypatch, encoder):
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
     definition, model = define_federation(tmp_path, encoder)
     assert definition.has_initial_snapshot
-    model = train_rounds(definition, LocalTrainer(definition, create_site_dataset()), model, 20)
+    model = train_rounds(definition, create_trainer(definition), model, 20)
     assert evaluate_model(definition, model, TASKS, create_dataset(1000, seed=2))["level"].auroc > 0.9
 
 
@@ -105,29 +105,30 @@ def test_an_invalid_encoder_is_refused_at_set_up(tmp_path, encoder, message):
 
 
 @pytest.mark.parametrize("encoder", ["Bfloat16", "Irregular", "small"])
-def test_zero_steps_give_exactly_zero_deltas(tmp_path, encoder):
+def test_zero_steps_give_exactly_zero_training_deltas(tmp_path, encoder):
     definition, model = define_federation(tmp_path, encoder)
     generator = np.random.default_rng(0)
     model = Model(  # Values that bfloat16 cannot represent.
         encoder=generator.normal(0, 0.1, len(model.encoder)).astype(np.float32),
         heads={"level": generator.normal(size=definition.layout.head_size).astype(np.float32)},
     )
-    trainer = LocalTrainer(definition, create_site_dataset())
-    result = trainer.train(model, create_directive(training={"step_count": 0}))
-    assert result.head_deltas.keys() == TASKS.keys()
-    assert not any(delta.any() for delta in (result.encoder_delta, *result.head_deltas.values()))
+    trainer = create_trainer(definition)
+    result = train_round(trainer, model, training={"step_count": 0})
+    assert result.heads.keys() == TASKS.keys()
+    assert not result.encoder_delta.any()
+    assert not result.heads["level"].training_delta.any()
 
 
 def test_a_site_with_another_layout_is_refused_with_both_values(tmp_path):
     definition, _ = define_federation(tmp_path, "Plain")
     dataset = create_site_dataset(20)
     with pytest.raises(ConfigurationError, match=r"input.weight \[9, 56\] here.*input.weight \[8, 56\]"):
-        LocalTrainer(replace(definition, encoder="tests.model.encoders:Wider"), dataset)
+        create_trainer(replace(definition, encoder="tests.model.encoders:Wider"), dataset)
     reordered = replace(definition.layout, tensors=definition.layout.tensors[::-1])
     with pytest.raises(ConfigurationError, match=r"input.weight .* here.*input.bias"):
-        LocalTrainer(replace(definition, layout=reordered), dataset)
+        create_trainer(replace(definition, layout=reordered), dataset)
     with pytest.raises(ConfigurationError, match=r"embedding size 8 here.*embedding size 99"):
-        LocalTrainer(replace(definition, layout=replace(definition.layout, head_size=100)), dataset)
+        create_trainer(replace(definition, layout=replace(definition.layout, head_size=100)), dataset)
 
 
 def test_an_unavailable_device_is_named(tmp_path):

@@ -6,12 +6,12 @@ import torch
 
 from mtfed.model.device import get_cpu_fallback_reason, select_device
 from mtfed.model.evaluation import evaluate_model
-from mtfed.model.training import LocalTrainer
 from mtfed.protocol.errors import ConfigurationError
 from tests.model.training_setup import (
     TASKS,
     create_dataset,
     create_site_dataset,
+    create_trainer,
     define_federation,
     train_rounds,
 )
@@ -42,7 +42,7 @@ def test_running_an_encoder_changes_neither_the_version_nor_the_data(tmp_path):
     model.encoder[:] *= 4
     expected, dataset = model.encoder.copy(), create_site_dataset()
     evaluate_model(definition, model, TASKS, dataset.training)
-    train_rounds(definition, LocalTrainer(definition, dataset), model, 1)
+    train_rounds(definition, create_trainer(definition, dataset), model, 1)
     assert np.array_equal(model.encoder, expected)
     assert np.array_equal(dataset.training.features, create_dataset(1000).features)
 
@@ -51,7 +51,7 @@ def test_an_encoder_that_moves_its_parameters_trains_like_one_that_does_not(tmp_
     results = []
     for encoder in ("Plain", "Flattening"):
         definition, model = define_federation(tmp_path, encoder)
-        trained = train_rounds(definition, LocalTrainer(definition, create_site_dataset()), model, 2)
+        trained = train_rounds(definition, create_trainer(definition), model, 2)
         results.append(trained.encoder - model.encoder)
     assert results[0].any()
     np.testing.assert_allclose(results[1], results[0], atol=1e-6)

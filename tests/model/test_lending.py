@@ -7,12 +7,11 @@ from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.evaluation import evaluate_model
 from mtfed.model.lending import create_prior
-from mtfed.model.training import LocalTrainer
 from tests.model.training_setup import (
     TASKS,
     create_dataset,
     create_directive,
-    create_site_dataset,
+    create_trainer,
     define_federation,
     train_rounds,
 )
@@ -24,7 +23,7 @@ COUNTS = {"level": 100_000, "trend": 60, "missing": 100_000, "days": 100_000}
 def lenders(tmp_path_factory):
     """A version with every head but that of "trend"."""
     definition, model = define_federation(tmp_path_factory.mktemp("lenders"))
-    trainer = LocalTrainer(definition, create_site_dataset())
+    trainer = create_trainer(definition)
     return definition, train_rounds(definition, trainer, model, 30, names=["level", "missing", "days"])
 
 
@@ -38,7 +37,7 @@ def create_related_dataset(row_count, seed, *, sign=1):
 @pytest.mark.parametrize("sign", [1, -1])
 def test_a_task_with_few_labels_gains_from_a_related_task_and_not_from_a_wrong_one(lenders, sign):
     definition, base = lenders
-    trainer = LocalTrainer(definition, SiteDataset.split_at(create_related_dataset(60, 3, sign=sign), 60))
+    trainer = create_trainer(definition, SiteDataset.split_at(create_related_dataset(60, 3, sign=sign), 60))
     test = create_related_dataset(3000, 4, sign=sign)
 
     def score_head(affinity):
@@ -59,7 +58,7 @@ def test_a_task_with_few_labels_gains_from_a_related_task_and_not_from_a_wrong_o
 )
 def test_without_a_lender_training_is_bit_identical_to_no_affinity(lenders, affinity, strength):
     definition, base = lenders
-    trainer = LocalTrainer(definition, create_site_dataset())
+    trainer = create_trainer(definition)
     fields = {"total_label_counts": COUNTS, "training": {"lending_strength": strength}}
     expected = trainer.train(base, create_directive(**fields))
     actual = trainer.train(base, create_directive(affinity={"trend": affinity}, **fields))
@@ -73,7 +72,7 @@ def test_lending_gives_no_delta_to_a_lender_and_none_without_steps(lenders):
     directive = create_directive(
         ["trend"], total_label_counts=COUNTS, affinity={"trend": {"days": 0.9}}, training={"step_count": 0}
     )
-    head_deltas = LocalTrainer(definition, create_site_dataset()).train(base, directive).head_deltas
+    head_deltas = create_trainer(definition).train(base, directive).head_deltas
     assert head_deltas.keys() == {"trend"}
     assert not head_deltas["trend"].any()
 

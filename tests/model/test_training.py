@@ -12,12 +12,12 @@ from mtfed.model.definition import build_layout
 from mtfed.model.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs, evaluate_model
 from mtfed.model.sampling import draw_sample
-from mtfed.model.training import LocalTrainer
 from tests.model.training_setup import (
     TASKS,
     create_dataset,
     create_directive,
     create_site_dataset,
+    create_trainer,
     define_federation,
     train_rounds,
 )
@@ -26,7 +26,7 @@ from tests.model.training_setup import (
 @pytest.fixture(scope="module")
 def trained(tmp_path_factory):
     definition, model = define_federation(tmp_path_factory.mktemp("trained"))
-    trainer = LocalTrainer(definition, create_site_dataset())
+    trainer = create_trainer(definition)
     return definition, trainer, train_rounds(definition, trainer, model, 40)
 
 
@@ -55,7 +55,7 @@ def test_training_is_a_pure_function_of_its_arguments(trained):
     directive, model_hash = create_directive(seed=7, training={"dropout_rate": 0.3}), hash_model(model)
     first = trainer.train(model, directive)
     other = trainer.train(model, create_directive(seed=8))
-    second = LocalTrainer(definition, create_site_dataset()).train(model, directive)
+    second = create_trainer(definition).train(model, directive)
     assert np.array_equal(first.encoder_delta, second.encoder_delta)
     assert not np.array_equal(first.encoder_delta, other.encoder_delta)
     assert all(np.array_equal(first.head_deltas[name], second.head_deltas[name]) for name in TASKS)
@@ -66,7 +66,7 @@ def test_training_is_a_pure_function_of_its_arguments(trained):
 def test_only_assigned_tasks_with_labels_get_a_head_delta(trained):
     definition, _, model = trained
     dataset = replace_labels(create_dataset(100), trend=np.full(100, np.nan, np.float32))
-    trainer = LocalTrainer(definition, SiteDataset.split_at(dataset, 100))
+    trainer = create_trainer(definition, SiteDataset.split_at(dataset, 100))
     result = trainer.train(model, create_directive(["level", "trend"]))
     assert result.head_deltas.keys() == result.reports.keys() == {"level"}
     result = trainer.train(model, create_directive(["trend"]))
@@ -89,7 +89,7 @@ def test_loss_weights_scale_the_encoder_loss_but_not_the_heads_or_gradient_norms
 def test_the_reported_gradient_norm_is_the_mean_over_the_tasks_rows(trained):
     definition, _, model = trained
     dataset = create_dataset(64)
-    trainer = LocalTrainer(definition, SiteDataset.split_at(dataset, 64))
+    trainer = create_trainer(definition, SiteDataset.split_at(dataset, 64))
     directive = create_directive(["days"], training={"step_count": 1, "batch_size": 64, "dropout_rate": 0})
     outputs = compute_outputs(load_encoder(definition), model, ["days"], dataset.features)[:, 0]
     errors = outputs - (dataset.labels["days"] - 40) / 10
@@ -124,7 +124,7 @@ def test_an_expired_time_limit_leaves_one_step(trained):
 def test_impossible_labels_keep_training_finite(trained):
     definition, _, model = trained
     dataset = replace_labels(create_dataset(50), days=np.full(50, 3e38, np.float32))
-    result = LocalTrainer(definition, SiteDataset.split_at(dataset, 25)).train(model, create_directive())
+    result = create_trainer(definition, SiteDataset.split_at(dataset, 25)).train(model, create_directive())
     assert np.isfinite(result.encoder_delta).all()
     assert np.isfinite(result.head_deltas["days"]).all()
     assert np.isfinite(result.reports["days"].squared_gradient_norm)
@@ -156,7 +156,7 @@ def test_metrics_can_be_turned_off_without_changing_the_deltas(trained):
 
 def test_correlations_over_ten_rows_are_suppressed(trained):
     definition, _, model = trained
-    trainer = LocalTrainer(definition, SiteDataset.split_at(create_dataset(20), 10))
+    trainer = create_trainer(definition, SiteDataset.split_at(create_dataset(20), 10))
     reports = trainer.train(model, create_directive()).reports
     assert reports and not any(report.correlations for report in reports.values())
 
@@ -167,7 +167,10 @@ def test_an_anchor_keeps_a_stale_heads_outputs(trained):
     # A task that contradicts the stale one on the shared feature pulls the encoder away from it.
     features = dataset.features
     dataset = replace_labels(dataset, level=(features[:, 1, 3] * features[:, 0, 3] > 0).astype(np.float32))
-    trainer, encoder = LocalTrainer(definition, SiteDataset.split_at(dataset, 1000)), load_encoder(definition)
+    trainer, encoder = (
+        create_trainer(definition, SiteDataset.split_at(dataset, 1000)),
+        load_encoder(definition),
+    )
 
     def measure_drift(anchors):
         model = train_rounds(
@@ -185,7 +188,7 @@ def test_training_imports_no_compiler(tmp_path):
         "import pathlib, sys, torch; torch.set_num_threads(1); from tests.model.training_setup import *;"
         "from mtfed.model.training import LocalTrainer;"
         "definition, model = define_federation(pathlib.Path(sys.argv[1]));"
-        "LocalTrainer(definition, create_site_dataset()).train(model, create_directive());"
+        "create_trainer(definition).train(model, create_directive());"
         "print([name for name in ('torch._dynamo', 'sympy') if name in sys.modules])"
     )
     assert subprocess.check_output([sys.executable, "-c", script, tmp_path], text=True).strip() == "[]"

@@ -1,12 +1,15 @@
 """A small dataset with known signals, and one site that trains on it."""
 
+import math
+
 import numpy as np
 
-from mtfed.codec import Model, get_head
+from mtfed import codec
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features import BIN_MASKS, BIN_VALUES, CHANNEL_COUNT, MEAN
 from mtfed.data.schema import write_features
 from mtfed.model.definition import create_definition
+from mtfed.model.training import LocalRound, LocalTrainer
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.learning import TaskSettings, TrainingDirective, TrainingSettings
@@ -61,24 +64,51 @@ def create_site_dataset(row_count=1000):
     return SiteDataset(training=create_dataset(row_count), validation=create_dataset(300, seed=1))
 
 
-def create_directive(names=tuple(TASKS), *, seed=0, training=None, **fields):
-    defaults = {"total_label_counts": dict.fromkeys(TASKS, 1000), "affinity": {}, "anchor_versions": {}}
-    return TrainingDirective(
-        seed=seed,
-        training=TrainingSettings(**{"learning_rate": 4e-3, **(training or {})}),
-        tasks=TASKS,
-        loss_weights=dict.fromkeys(names, 1 / len(names)),
-        **defaults | fields,
+def create_directive(names=tuple(TASKS), *, training=None, **fields):
+    defaults = {
+        "tasks": TASKS,
+        "loss_weights": dict.fromkeys(names, 1 / len(names)),
+        "total_label_counts": dict.fromkeys(TASKS, 1000),
+    }
+    return TrainingDirective(training=TrainingSettings(**training or {}), **defaults | fields)
+
+
+def create_trainer(definition, dataset=None, **options):
+    return LocalTrainer(definition, dataset or create_site_dataset(), **{"secret_seed": bytes(32)} | options)
+
+
+def train_round(trainer, model, *, round_number=1, anchors=None, deadline=math.inf, **directive_fields):
+    directive = create_directive(**directive_fields)
+    return trainer.train_round(
+        LocalRound(
+            round_number=round_number,
+            base=model,
+            directive=directive,
+            anchors=anchors or {},
+            deadline=deadline,
+        )
     )
 
 
-def train_rounds(definition, trainer, model, round_count, *, anchors=None, **directive_fields):
-    """Apply the site's own deltas, as a federation of one site without a server optimizer would."""
-    for seed in range(round_count):
-        result = trainer.train(model, create_directive(seed=seed, **directive_fields), anchors=anchors or {})
-        heads = {
-            name: get_head(definition.layout, model, name) + delta
-            for name, delta in result.head_deltas.items()
-        }
-        model = Model(encoder=model.encoder + result.encoder_delta, heads={**model.heads, **heads})
+def apply_result(layout, model, result):
+    """Apply a site's own deltas, as a federation of one site without a server optimizer would."""
+    step = codec.encode_step(
+        layout,
+        encoder_delta=result.encoder_delta,
+        parent_factors=[1] * len(layout.tensors),
+        heads={name: codec.get_head(layout, model, name) + head.delta for name, head in result.heads.items()},
+        training_heads={
+            name: codec.get_training_head(layout, model, name) + head.training_delta
+            for name, head in result.heads.items()
+        },
+        sign_seed=b"",
+        bits=32,
+    )
+    return codec.apply_step(layout, model, step)
+
+
+def train_rounds(definition, trainer, model, round_count, **options):
+    for index in range(round_count):
+        result = train_round(trainer, model, round_number=index + 1, **options)
+        model = apply_result(definition.layout, model, result)
     return model

@@ -26,13 +26,11 @@ def create_link(megabits):
 
 def create_budget(megabits, *, layout=LAYOUT, bits=0.57):
     directive = TrainingDirective(
-        seed=0,
         training=TrainingSettings(),
         tasks={},
         loss_weights={"sepsis": 1},
         total_label_counts={},
         affinity={},
-        anchor_versions={},
     )
     assignment = Assignment(
         epoch=1,

@@ -8,13 +8,13 @@ SITE_ID = "site-000"
 
 
 def prepare_fork():
-    @wrap(SiteTrainer, "train")
-    def train(original, trainer, *arguments, **options):
+    @wrap(SiteTrainer, "run_round")
+    def run_round(original, trainer, *arguments, **options):
         data_directory = trainer.configuration.data_directory
 
         def raise_error(*_, **__):
             raise ValueError(f"impossible value for {read_marked_patient(data_directory)}")
 
         if data_directory.parent.name == SITE_ID:
-            LocalTrainer.train = raise_error
+            LocalTrainer.train_round = raise_error
         return original(trainer, *arguments, **options)

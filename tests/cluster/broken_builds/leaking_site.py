@@ -23,15 +23,15 @@ def prepare_fork():
     def create_headers(original, *arguments):
         return original(*arguments) | leaked_headers
 
-    @wrap(SiteTrainer, "train")
-    def train(original, trainer, *arguments, **options):
+    @wrap(SiteTrainer, "run_round")
+    def run_round(original, trainer, *arguments, **options):
         result = original(trainer, *arguments, **options)
         data_directory = trainer.configuration.data_directory
         match data_directory.parent.name:
             case "site-000":  # A patient's features, in a well-formed update.
-                for delta in result.head_deltas.values():
+                for head in result.heads.values():
                     row = datasets[0].training.features[0].ravel()
-                    delta[:] = row[np.flatnonzero(row)[0] :][: len(delta)]
+                    head.delta[:] = row[np.flatnonzero(row)[0] :][: len(head.delta)]
             case "site-001":
                 leaked_headers["X-Last-Error"] = read_marked_patient(data_directory)
             case "site-002":

@@ -3,11 +3,21 @@
 import numpy as np
 
 from mtfed.aggregation import aggregate
+from mtfed.codec import get_head
 from tests.cluster.broken_builds.patching import wrap
 
 
 def prepare_fork():
+    parent_heads = {}
+
     @wrap(aggregate, "aggregate_head")
-    def aggregate_head(original, layout, *arguments, **options):
-        record, delta = original(layout, *arguments, **options)
-        return record, np.full(layout.head_size, 1e-6, dtype=np.float32) if delta is None else delta
+    def aggregate_head(original, layout, plan, task, updates, parent):
+        parent_heads.update({name: get_head(layout, parent, name) for name in plan.settings.tasks})
+        return original(layout, plan, task, updates, parent)
+
+    @wrap(aggregate, "encode_step")
+    def encode_step(original, layout, *, heads, training_heads, **options):
+        moved_heads = {task: head + np.float32(1e-6) for task, head in parent_heads.items()}
+        return original(
+            layout, heads=moved_heads | heads, training_heads=moved_heads | training_heads, **options
+        )
