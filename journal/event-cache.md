@@ -39,7 +39,7 @@ Long histories are the slow case, probably from cache misses in the bisection. A
 
 A mapped page stays in the resident set, although the kernel can reclaim it. With the 1.75 GB cache of 10M rows, 1,000
 random batches reached 2.29 GB at 18 µs a row. Releasing the pages after every 64 rows gave 1.17 GB at 38 µs. Caches over
-1 GiB therefore release them. A real site with that data peaked at 1.32 GB in `site enroll`, and at 1.04 GB in three
-rounds with "small" and the trainer of plan version 2.
+1 GiB therefore release them. A real site with that data peaked at 1.43 GB in `site enroll`, and at 1.19 GB in three
+rounds with "small" (1.32 and 1.04 GB in a run with the trainer of plan version 2).
 
 The kernel follows stored offsets without bounds checks, so the cache gained a BLAKE3 checksum.
