@@ -34,7 +34,9 @@ async def time_round(cluster: LocalCluster, site_id: str, fault: str, step: Step
     site, version = cluster.sites[site_id], cluster.latest_version + 1
     await wait_for_sites(cluster)
     with cluster.breakpoints.arm(step, lambda arrival: arrival.name == site_id) as hold:
-        await cluster.admin.apply_settings(replace((await cluster.admin.get_status()).settings, last_version=version))
+        await cluster.admin.apply_settings(
+            replace((await cluster.admin.get_status()).settings, last_version=version)
+        )
         await hold
         fault_time = time.time()
         if fault == "silence":

@@ -81,6 +81,7 @@ async def test_one_command_continues_after_most_sites_have_left(start_cluster):
     await wait_until(is_stalled)
     output = await run_admin_command(cluster, "status")
     assert "3 absent" in output and "Missing: site-000, site-001, site-002" in output
+    await wait_until(lambda: "training is stalled" in cluster.replicas["replica-1"].log_path.read_text())
     assert "site-000, site-001, site-002" in await run_admin_command(cluster, "admin", "exclude-absent")
     await cluster.wait_for_version(2)
     assert await list_contributors(cluster, 2) == ["site-003", "site-004"]

@@ -6,12 +6,12 @@ import pytest
 
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.failpoints import Step
+from mtfed.simulation.egress import create_unlogged_egress
 from mtfed.simulation.faults.specification import Fault, FaultKind, RandomFaults
 from mtfed.simulation.history.events import Response, read_history
 from mtfed.simulation.scenario import Scenario, SiteClass
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
-from mtfed.site.egress import Egress
 from mtfed.site.participation import PendingUpdate
 from mtfed.site.state import read_file
 from mtfed.site.upload import upload_update
@@ -73,7 +73,7 @@ async def test_an_old_result_gets_its_receipt_or_is_refused_under_a_new_leader(s
 
     for replica in cluster.replicas.values():
         network = NetworkSettings(proxy="", urls=(replica.url,))
-        async with Egress(site.state.read_identity(), network, log=None) as egress:
+        async with create_unlogged_egress(site.state.read_identity(), network) as egress:
             client = SiteClient(egress)
             receipt = await upload_update(client, round_number=pending.round_number, payload=pending.payload)
             assert receipt == original

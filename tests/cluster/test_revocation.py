@@ -9,9 +9,9 @@ from mtfed.protocol import site_api
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.failpoints import Step
+from mtfed.simulation.egress import create_unlogged_egress
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
-from mtfed.site.egress import Egress
 from mtfed.site.participation import PendingUpdate
 from mtfed.site.state import read_file
 from mtfed.site.upload import upload_update
@@ -21,7 +21,7 @@ from tests.coordinator.clusters import train_until
 @contextlib.asynccontextmanager
 async def connect_to_replica(site, replica):
     network = NetworkSettings(proxy="", urls=(replica.url,))
-    async with Egress(site.state.read_identity(), network, log=None) as egress:
+    async with create_unlogged_egress(site.state.read_identity(), network) as egress:
         yield SiteClient(egress)
 
 

@@ -8,8 +8,8 @@ from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import BlobKind
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.failpoints import Step
+from mtfed.simulation.egress import create_unlogged_egress
 from mtfed.site.configuration import NetworkSettings
-from mtfed.site.egress import Egress
 from mtfed.site.participation import PendingUpdate
 from mtfed.site.state import read_file
 from tests.coordinator.clusters import apply_settings, list_blob_paths
@@ -23,7 +23,7 @@ async def test_an_update_with_a_wrong_signature_gets_no_receipt_and_does_not_blo
         state = cluster.sites[(await cluster.supervise(arrival, "a stored update")).arrival.name].state
         payload = read_file(state.pending_update_path, PendingUpdate).payload
         digest, middle = hash_bytes(payload), len(payload) // 2
-        async with Egress(state.read_identity(), NetworkSettings(proxy=""), log=None) as egress:
+        async with create_unlogged_egress(state.read_identity(), NetworkSettings(proxy="")) as egress:
 
             async def send_piece(signature, start, end):
                 request = site_api.UploadRequest(

@@ -8,9 +8,9 @@ from mtfed.admin.certificates import CertificateAuthority
 from mtfed.protocol.definition import Layout, TensorSpec
 from mtfed.protocol.learning import TrainingDirective, TrainingSettings
 from mtfed.protocol.rounds import Assignment
+from mtfed.simulation.egress import create_unlogged_egress
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
-from mtfed.site.egress import Egress
 from mtfed.site.link import LinkEstimator, UploadBudget
 from mtfed.site.state import Credential, Identity
 
@@ -106,7 +106,7 @@ def test_sites_spread_evenly_over_the_replicas_and_over_the_survivors():
             ca_certificate=certificate,
             credentials=(Credential(private_key=bytes(32), token_hash=""),),
         )
-        rankings.append(SiteClient(Egress(identity, NetworkSettings(), log=None)).urls)
+        rankings.append(SiteClient(create_unlogged_egress(identity, NetworkSettings())).urls)
 
     counts = Counter(tuple(urls[:2]) for urls in rankings)
     assert len(counts) == 6 and all(70 < count < 130 for count in counts.values())

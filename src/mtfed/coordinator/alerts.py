@@ -2,6 +2,7 @@
 
 import enum
 import logging
+from collections.abc import Iterable
 
 _logger = logging.getLogger(__name__)
 
@@ -23,6 +24,14 @@ class Alerts:
         self.messages: dict[AlertKind, str] = {}
         self.task_messages: dict[str, str] = {}
         """The alerts on validation metrics, by task. Every replica derives the same ones."""
+        self.site_messages: dict[str, str] = {}
+        """The alerts about sites, by the text before their colon. Only the leader has them."""
+
+    def set_site_alerts(self, messages: Iterable[str]) -> None:
+        by_subject = {message.partition(":")[0]: message for message in messages}
+        for subject in by_subject.keys() - self.site_messages.keys():
+            _logger.error(by_subject[subject], extra={"alert": "sites"})
+        self.site_messages = by_subject
 
     def set_task_alerts(self, messages: dict[str, str]) -> None:
         """Replace all task alerts. Their figures change in every round, so only new tasks are logged."""

@@ -112,7 +112,7 @@ class SiteAuthenticator:
         public_key = self.get_site(caller.site_id).public_key
         if public_key is None:
             message = f"site {caller.site_id} is not enrolled"
-            if (epoch := self._node.view.federation.epoch) > 1:
+            if (epoch := self._view.federation.epoch) > 1:
                 message += f"; if it enrolled before the restore, run `mtfed site accept-epoch {epoch}`"
             raise RequestError(ErrorCode.UNAUTHORIZED, message)
         self.verify_request(request, body, public_key)

@@ -19,7 +19,9 @@ def create_health_routes(node: Node) -> list[web.RouteDef]:
         node.metrics.set_gauges(
             ready=node.is_ready,
             leader=node.is_ready and node.election.is_leader,
-            alerts=len(node.alerts.messages) + len(node.alerts.task_messages),
+            alerts=len(node.alerts.messages)
+            + len(node.alerts.task_messages)
+            + len(node.alerts.site_messages),
             free_disk_bytes=node.free_disk_bytes,
             certificate_remaining_seconds=get_remaining_validity(credentials.certificate).total_seconds(),
             authority_remaining_seconds=get_remaining_validity(credentials.ca_certificate).total_seconds(),

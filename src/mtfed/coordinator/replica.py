@@ -11,6 +11,7 @@ import logging
 import signal
 import socket
 import ssl
+import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -32,6 +33,7 @@ from mtfed.coordinator.node import Node
 from mtfed.coordinator.peer_routes import create_peer_routes
 from mtfed.coordinator.repair import catch_up
 from mtfed.coordinator.site_routes import SiteRoutes
+from mtfed.coordinator.status import monitor_site_alerts
 from mtfed.coordinator.trust_routes import create_trust_routes
 from mtfed.protocol.allocator import reuse_large_buffers
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths, Service
@@ -47,6 +49,10 @@ _IO_THREAD_COUNT = 32
 _CONNECTION_BACKLOG = 4096
 _LISTENER_COUNT = 16
 """uvloop accepts one connection per listener and iteration, which under load would time out new sites."""
+_COLLECTION_THRESHOLD = 50_000
+"""At the default of 700 allocations, the objects of each held request survive into the old generation."""
+_SWITCH_INTERVAL_SECONDS = 0.0005
+"""The event loop releases the GIL for each TLS record, and a busy thread keeps it for this long."""
 _IDLE_CONNECTION_SECONDS = 120.0
 
 _logger = logging.getLogger(__name__)
@@ -66,6 +72,8 @@ def serve_replica(directory: Path) -> None:
     reuse_large_buffers()
     compile_kernels()
     gc.freeze()  # A full collection stops the event loop, and Numba alone adds 50,000 objects to it.
+    gc.set_threshold(_COLLECTION_THRESHOLD)
+    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     uvloop.run(run_until_signal())
 
 
@@ -154,6 +162,7 @@ async def _serve_as_member(
                 group.create_task(node.view.notify_disconnections()),
                 group.create_task(node.election.run()),
                 group.create_task(node.site_monitor.run()),
+                group.create_task(monitor_site_alerts(node)),
                 group.create_task(RoundDriver(node).run()),
                 group.create_task(Maintenance(node, ingest).run()),
             ]

@@ -1,7 +1,9 @@
 """The cluster status that `mtfed status` and the dashboard show."""
 
 import asyncio
+import contextlib
 import dataclasses
+from typing import NoReturn
 
 from mtfed.coordinator import peer_api, round_logic
 from mtfed.coordinator.history import History, OutdatedPlanError
@@ -17,6 +19,7 @@ from mtfed.storage.records import RoundRecord, RoundState
 from mtfed.storage.seed import ROUNDS_PER_EPOCH
 
 _PEER_TIMEOUT_SECONDS = 1.0
+_ALERT_INTERVAL_SECONDS = 15.0
 
 
 async def get_cluster_status(node: Node) -> ClusterStatus:
@@ -69,6 +72,16 @@ async def get_cluster_status(node: Node) -> ClusterStatus:
             *node.alerts.task_messages.values(),
         ),
     )
+
+
+async def monitor_site_alerts(node: Node) -> NoReturn:
+    """Log and count the alerts of the status, also when nobody asks for it."""
+    while True:
+        await asyncio.sleep(_ALERT_INTERVAL_SECONDS)
+        with contextlib.suppress(UnavailableError):
+            node.alerts.set_site_alerts(
+                (await get_cluster_status(node)).alerts if node.election.is_leader else ()
+            )
 
 
 async def _find_plan(history: History, record: RoundRecord) -> RoundPlan | None:

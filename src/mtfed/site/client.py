@@ -1,7 +1,6 @@
 """Failover between replicas. It needs no trainer and no model, so a load generator can use it too.
 
-async with Egress(identity, NetworkSettings(), log=None) as egress:
-    client = SiteClient(egress)
+async with connect_site(state) as client:
     response = await client.poll(handled_round=0)
 """
 
@@ -37,7 +36,7 @@ from mtfed.site.egress_log import EgressLog
 from mtfed.site.link import LinkEstimator
 from mtfed.site.state import AnnouncedUrls, Identity, SiteState, SiteTrust, read_recomputable_file
 
-BASE_TIMEOUT_SECONDS = 4.0
+_BASE_TIMEOUT_SECONDS = 4.0
 _MAXIMUM_TIMEOUT_SECONDS = 30.0
 _MAXIMUM_BACKOFF_SECONDS = 5.0
 _FAILBACK_SECONDS = 15.0
@@ -64,7 +63,7 @@ class SiteClient:
         """`read_identity` reloads the keys after a refusal. A command passes `retries_forever=False`."""
         self.egress = egress
         self.link = LinkEstimator(maximum_kilobits_per_second=egress.network.maximum_kilobits_per_second)
-        self.timeout_seconds = BASE_TIMEOUT_SECONDS
+        self.timeout_seconds = _BASE_TIMEOUT_SECONDS
         """Grows while requests time out, so that an overloaded cluster is not flooded with retries."""
         self._segment_size = self.maximum_segment_size
         """Bounds each download request once a response was slow to begin: some proxies buffer it whole."""
@@ -181,7 +180,7 @@ class SiteClient:
                 if is_timeout(error) and first_byte_time == math.inf:
                     self._segment_size = _MINIMUM_SEGMENT_SIZE
                 raise
-            if first_byte_time - start_time < BASE_TIMEOUT_SECONDS / 4 and self._segment_size < size:
+            if first_byte_time - start_time < _BASE_TIMEOUT_SECONDS / 4 and self._segment_size < size:
                 self._segment_size = min(2 * self._segment_size, self.maximum_segment_size)
             if actual_digest not in (None, digest):
                 path.unlink()
@@ -218,7 +217,7 @@ class SiteClient:
                         preferred_url,
                         site_api.POLL,
                         site_api.PASSIVE_POLL,
-                        timeout_seconds=BASE_TIMEOUT_SECONDS,
+                        timeout_seconds=_BASE_TIMEOUT_SECONDS,
                     )
                     self.url = preferred_url
 
@@ -231,7 +230,7 @@ class SiteClient:
                 break
             except (UnavailableError, RequestError, VerificationError) as error:
                 await self.handle_failure(url, error, failure_count)
-        self.timeout_seconds = max(BASE_TIMEOUT_SECONDS, 0.8 * self.timeout_seconds)
+        self.timeout_seconds = max(_BASE_TIMEOUT_SECONDS, 0.8 * self.timeout_seconds)
         return result
 
     async def handle_failure(self, url: str, error: Exception, failure_count: int) -> None:

@@ -9,6 +9,7 @@ import http.client
 import secrets
 import socket
 import ssl
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import Any, Self
@@ -45,7 +46,7 @@ SITE_ENDPOINTS: tuple[Endpoint[Any, Any], ...] = (
     site_api.GET_OUTCOME,
     site_api.PROBE,
 )
-_KEEPALIVE_SECONDS = 5.0
+_KEEPALIVE_SECONDS = 20.0
 """Proxies drop idle connections silently, so a connection that was idle for longer is not reused."""
 _DIAGNOSIS_TIMEOUT_SECONDS = 10.0
 
@@ -53,14 +54,15 @@ _DIAGNOSIS_TIMEOUT_SECONDS = 10.0
 class Egress:
     """One attempt per method call, at one replica. An async context manager."""
 
-    def __init__(self, identity: Identity, network: NetworkSettings, *, log: EgressLog | None) -> None:
-        """`log` is None only in a load generator, which has no patient data."""
+    def __init__(self, identity: Identity, network: NetworkSettings, *, log: EgressLog) -> None:
         self.identity = identity
         self.network = network
         self.log = log
         self.credential = identity.credentials[0]
         self.known_version: KnownVersion | None = None
         self.instance_id = 0
+        self.response_times: dict[str, float] = {}
+        """By URL, the monotonic time of the last successful response."""
         self.failure_reason: DeclineReason | None = None
         self._context = _create_tls_context(identity.ca_certificate, network)
         self.trust: TrustRecord | None = None
@@ -225,9 +227,6 @@ class Egress:
         self, url: str, path: str, message: dict[str, Any] | None, body_size: int
     ) -> Iterator[dict[str, Any]]:
         """Log the request, yield the fields of its `ResponseRecord` to be filled in, and log that."""
-        if self.log is None:
-            yield {}
-            return
         request_id = secrets.token_hex(8)
         self.log.append(
             RequestRecord,
@@ -242,6 +241,7 @@ class Egress:
         try:
             yield result
             result["outcome"] = "ok"
+            self.response_times[url] = time.monotonic()
         except RequestError as error:
             result.update(outcome="refused", error_code=error.code, error=str(error))
             raise

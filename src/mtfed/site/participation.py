@@ -178,17 +178,16 @@ class Participation:
             digest=hash_bytes(payload),
             payload=payload,
         )
-        if self._client.egress.log is not None:
-            self._client.egress.log.append(
-                UpdateRecord,
-                is_durable=True,
-                epoch=pending.epoch,
-                round_number=pending.round_number,
-                base_model_hash=update.base_model_hash,
-                digest=pending.digest,
-                size=len(payload),
-                reports={task: head.report for task, head in update.heads.items()},
-            )
+        self._client.egress.log.append(
+            UpdateRecord,
+            is_durable=True,
+            epoch=pending.epoch,
+            round_number=pending.round_number,
+            base_model_hash=update.base_model_hash,
+            digest=pending.digest,
+            size=len(payload),
+            reports={task: head.report for task, head in update.heads.items()},
+        )
         self._state.write_file(self._state.pending_update_path, pending)
         return pending
 

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import logging
 import secrets
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator
 from typing import NoReturn
 
@@ -11,7 +13,7 @@ from mtfed.protocol import site_api
 from mtfed.protocol.concurrency import cancel_tasks
 from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.site_api import HEARTBEAT_SECONDS, HeartbeatRequest, Phase
-from mtfed.site.client import BASE_TIMEOUT_SECONDS, SiteClient
+from mtfed.site.client import SiteClient
 
 COMPUTATION_TIMEOUT_SECONDS = 10.0
 """Loading or training that reports no progress for this long is stalled."""
@@ -20,6 +22,8 @@ _TRANSFER_TIMEOUT_SECONDS = 30.0
 _FIRST_HEARTBEAT_SECONDS = 1.0
 """Work that ends sooner needs no heartbeat."""
 _RETRY_SECONDS = 0.25
+
+_logger = logging.getLogger(__name__)
 
 
 class Progress:
@@ -33,13 +37,15 @@ class Progress:
         self._progress_time = time.monotonic()
         self._longest_batch_seconds = 0.0
         self._previous_longest_batch_seconds = 0.0
-        self._idle_time = self._progress_time
+        self._idle_time = self._phase_time = self._progress_time
+        self._phase_seconds = defaultdict[str, float](float)
         self._is_busy = asyncio.Event()
         self._failure_count = 0
 
     def enter_phase(self, phase: Phase, subject: str = "") -> None:
         """`subject` tells the site's operator what the phase waits for. It does not leave the site."""
         self.report_progress()
+        self._record_phase_time()
         if self.phase is Phase.IDLE:
             self._idle_time = self._progress_time
         if phase is Phase.TRAINING:
@@ -50,6 +56,15 @@ class Progress:
             self._is_busy.clear()
         else:
             self._is_busy.set()
+
+    def _record_phase_time(self) -> None:
+        """Add the time of the phase that ends. After an upload, log and reset the totals."""
+        self._phase_seconds[f"{self.phase}_seconds"] += self._progress_time - self._phase_time
+        self._phase_time = self._progress_time
+        if self.phase is Phase.UPLOADING:
+            totals = {name: round(seconds, 3) for name, seconds in self._phase_seconds.items()}
+            _logger.info("phase times since the previous upload", extra=totals)
+            self._phase_seconds.clear()
 
     def report_progress(self) -> None:
         now = time.monotonic()
@@ -116,7 +131,7 @@ class Progress:
         )
         try:
             response = await client.egress.call(
-                url, site_api.HEARTBEAT, request, timeout_seconds=HEARTBEAT_SECONDS + BASE_TIMEOUT_SECONDS
+                url, site_api.HEARTBEAT, request, timeout_seconds=HEARTBEAT_SECONDS + client.timeout_seconds
             )
         except MtfedError:  # The site's other requests meet the same error, and report it.
             self._report_transfer_progress()  # No transfer can advance without a replica.

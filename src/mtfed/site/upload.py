@@ -16,6 +16,7 @@ from mtfed.site.client import SiteClient, is_timeout
 
 _SLOWEST_BYTES_PER_SECOND = 12_500
 """A piece times out below this rate even if its replica answers, because its connection is dead."""
+_EMPTY_PROBE = ProbeRequest(padding=b"", response_size=0)
 _INGEST_TIMEOUT_SECONDS = 60.0
 _MAXIMUM_MISMATCH_COUNT = 5
 _MAXIMUM_RETURN_COUNT = 2
@@ -57,17 +58,19 @@ class _Upload:
         mismatch_count = 0
         should_return_to_holder = False
         while True:
-            url = self._client.url
+            url, start_time = self._client.url, time.monotonic()
             try:
                 # Each further attempt first asks for the status, so nothing that arrived is sent again.
                 response = await self._send_piece(url, 0, b"") if is_resumed else UploadResponse(offset=0)
                 is_resumed = True
                 if (
                     response.receipt is None
-                    and should_return_to_holder
                     and self._holder_url is not None
                     and self._holder_url != url
                     and self._return_counts[self._holder_url] < _MAXIMUM_RETURN_COUNT
+                    and (
+                        should_return_to_holder or await self._answers_promptly(self._holder_url, start_time)
+                    )
                 ):
                     self._return_counts[self._holder_url] += 1
                     self._client.url, self._holder_url = self._holder_url, None
@@ -84,6 +87,15 @@ class _Upload:
                 should_return_to_holder = not (url == self._holder_url and is_timeout(error))
                 self._failure_count += 1
                 await self._client.handle_failure(url, error, self._failure_count)
+
+    async def _answers_promptly(self, url: str, start_time: float) -> bool:
+        """Whether `url` answers about as quickly as the replica that was asked at `start_time`."""
+        timeout_seconds = 0.5 + 2 * (time.monotonic() - start_time)
+        try:
+            await self._client.egress.call(url, site_api.PROBE, _EMPTY_PROBE, timeout_seconds=timeout_seconds)
+        except UnavailableError:
+            return False
+        return True
 
     async def _send_remainder(
         self, url: str, response: UploadResponse, should_abandon: Callable[[int], bool]
@@ -162,7 +174,9 @@ class _Upload:
         call = asyncio.create_task(
             self._client.egress.call(url, site_api.UPLOAD, request, timeout_seconds=timeout_seconds)
         )
-        interval_seconds = 2 + self._client.link.get_transfer_seconds(len(request.data))
+        interval_seconds = 2 + max(
+            self._client.link.get_transfer_seconds(len(request.data)), self._client.timeout_seconds / 2
+        )
         watchdog = asyncio.create_task(self._fail_when_silent(url, interval_seconds))
         try:
             await asyncio.wait([call, watchdog], return_when=asyncio.FIRST_COMPLETED)
@@ -175,12 +189,17 @@ class _Upload:
             await cancel_tasks([call, watchdog])
 
     async def _fail_when_silent(self, url: str, interval_seconds: float) -> None:
-        request = ProbeRequest(padding=b"", response_size=0)
+        response_time = time.monotonic()
         while True:
-            await asyncio.sleep(interval_seconds)
+            await asyncio.sleep(response_time + interval_seconds - time.monotonic())
+            # A heartbeat's response makes a probe, and the TLS handshake of a third connection, needless.
+            if (latest_time := self._client.egress.response_times.get(url, 0.0)) > response_time:
+                response_time = latest_time
+                continue
+            response_time = time.monotonic()
             try:
                 await self._client.egress.call(
-                    url, site_api.PROBE, request, timeout_seconds=self._client.timeout_seconds
+                    url, site_api.PROBE, _EMPTY_PROBE, timeout_seconds=self._client.timeout_seconds
                 )
             except RequestError:
                 continue  # A refusal also shows that the replica is alive.

@@ -164,16 +164,15 @@ class VersionStore:
         )
 
     def _log_installation(self, record: VersionRecord, model: Model, source: Source) -> None:
-        if self._egress.log is not None:
-            self._egress.log.append(
-                InstallRecord,
-                epoch=self._epoch,
-                version=record.version,
-                manifest_hash=record.manifest_hash,
-                source=source,
-                model_hash=record.model_hash,
-                head_hashes={task: hash_bytes(head.tobytes()) for task, head in model.heads.items()},
-            )
+        self._egress.log.append(
+            InstallRecord,
+            epoch=self._epoch,
+            version=record.version,
+            manifest_hash=record.manifest_hash,
+            source=source,
+            model_hash=record.model_hash,
+            head_hashes={task: hash_bytes(head.tobytes()) for task, head in model.heads.items()},
+        )
         _logger.info(
             "installed version %d", record.version, extra={"version": record.version, "source": source}
         )

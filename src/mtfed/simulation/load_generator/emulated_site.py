@@ -31,11 +31,11 @@ from mtfed.protocol.rounds import Assignment, HeadUpdate, Update
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import Phase
+from mtfed.simulation.egress import create_unlogged_egress
 from mtfed.simulation.load_generator.records import InvitedSite, ProcessArguments
 from mtfed.simulation.processes.control import EMULATED_BATCH_SECONDS
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
-from mtfed.site.egress import Egress
 from mtfed.site.link import UploadBudget
 from mtfed.site.loop import ASSIGNMENT_LIFETIME_SECONDS
 from mtfed.site.progress import Progress
@@ -91,7 +91,7 @@ async def _run_site(arguments: ProcessArguments, invited: InvitedSite, source: _
     invitation = invited.invitation
     credential = Credential(private_key=secrets.token_bytes(32), token_hash=hash_bytes(invitation.token))
     identity = Identity.from_invitation(invitation, (credential,))
-    async with Egress(identity, NetworkSettings(proxy=invited.proxy_url), log=None) as egress:
+    async with create_unlogged_egress(identity, NetworkSettings(proxy=invited.proxy_url)) as egress:
         client = SiteClient(egress)
         request = site_api.EnrollRequest(token=invitation.token, public_key=credential.public_key)
         federation = await client.call(site_api.ENROLL, request)
