@@ -115,7 +115,7 @@ class Federation:
             for site_id, payload in payloads.items()
         ]
 
-    def aggregate_payloads(self, plan, payloads, *, thread_count=1):
+    def aggregate_payloads(self, plan, payloads, **options):
         unread_payloads = dict(payloads)
         return aggregate_round(
             definition=DEFINITION,
@@ -126,15 +126,15 @@ class Federation:
             optimizer_state=self.optimizer_state,
             receipts=self.create_receipts(plan, payloads),
             read_payload=lambda receipt: unread_payloads.pop(receipt.site_id),
-            thread_count=thread_count,
+            **options,
         )
 
     def commit_round(self, site_ids=None):
         plan = self.plan_round()
         return self.commit_payloads(plan, self.create_payloads(plan, site_ids))
 
-    def commit_payloads(self, plan, payloads):
-        aggregate = self.aggregate_payloads(plan, payloads)
+    def commit_payloads(self, plan, payloads, **options):
+        aggregate = self.aggregate_payloads(plan, payloads, **options)
         self.manifest, self.model = aggregate.manifest, aggregate.model
         self.optimizer_state = aggregate.optimizer_state
         return aggregate

@@ -1,14 +1,27 @@
 import pytest
+from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import select_lending_tasks, update_affinity
-from mtfed.protocol.learning import TaskReport
+from mtfed.aggregation.planning import create_assignment
+from mtfed.protocol.base import decode, encode
+from mtfed.protocol.errors import FormatError
+from mtfed.protocol.learning import LearningState, TaskReport, TaskSettings
+from mtfed.protocol.settings import Settings
+from tests.aggregation.federation import DEFINITION, SITE_IDS, TASKS, Federation
 
 
 def create_reports(*correlations):
-    return {
-        f"site-{index}": TaskReport(squared_gradient_norm=1.0, correlations=values)
-        for index, values in enumerate(correlations)
-    }
+    return {f"site-{index}": TaskReport(correlations=values) for index, values in enumerate(correlations)}
+
+
+def converge_affinity(plan, reports):
+    for _ in range(300):
+        plan = replace(plan, learning_state=LearningState(affinity=update_affinity(plan, reports)))
+    return plan.learning_state.affinity
+
+
+def declare_relation(value):
+    return Settings(tasks=TASKS | {"rare": TaskSettings(type="binary", related={"common": value})})
 
 
 def test_affinity_converges_to_the_median_report_despite_one_false_report():
@@ -16,9 +29,8 @@ def test_affinity_converges_to_the_median_report_despite_one_false_report():
         "a": create_reports({"b": 0.7, "negative": -0.5}, {"b": -1.0, "unknown": 1.0}),
         "b": create_reports({"a": 0.7}),
     }
-    affinity = {}
-    for _ in range(100):
-        affinity = update_affinity(affinity, ["a", "b", "negative", "untrained"], reports)
+    tasks = dict.fromkeys(["a", "b", "negative", "untrained"], TASKS["common"])
+    affinity = converge_affinity(Federation(Settings(tasks=tasks)).plan_round(), reports)
     assert affinity["a"] == pytest.approx({"a": 1, "b": 0.7, "negative": -0.5, "untrained": 0}, abs=1e-3)
     assert all(
         value == affinity[other][task] for task, row in affinity.items() for other, value in row.items()
@@ -27,10 +39,44 @@ def test_affinity_converges_to_the_median_report_despite_one_false_report():
 
 def test_affinity_is_unchanged_without_reports():
     affinity = {"a": {"a": 1.0, "b": 0.4}, "b": {"a": 0.4, "b": 1.0}}
-    assert update_affinity(affinity, ["a", "b"], {"a": create_reports({})}) == affinity
+    plan = replace(Federation().plan_round(), learning_state=LearningState(affinity=affinity))
+    assert update_affinity(plan, {"a": create_reports({})}) == affinity
 
 
 def test_lenders_are_related_with_either_sign_and_have_many_more_labels():
     affinity = {"scarce": {"scarce": 1, "related": 0.8, "negative": -0.6, "unrelated": 0.1, "small": 0.9}}
     counts = {"scarce": 300, "related": 9000, "negative": 9000, "unrelated": 9000, "small": 400}
     assert select_lending_tasks("scarce", affinity, counts) == ("negative", "related")
+
+
+def test_a_declared_relation_lends_from_the_first_round():
+    federation = Federation(declare_relation(-0.8))
+    assignment = create_assignment(DEFINITION, federation.plan_round(), SITE_IDS[0], seconds_remaining=1)
+    assert assignment.directive.affinity == {
+        "common": {"common": 1, "rare": -0.8},
+        "rare": {"common": -0.8, "rare": 1},
+    }
+    heads = federation.commit_round().manifest.heads
+    assert (heads["rare"].lending_tasks, heads["common"].lending_tasks) == (("common",), ())
+
+
+def test_a_relation_can_be_declared_changed_and_withdrawn_in_a_running_federation():
+    federation = Federation()
+    for value in (0.8, -0.5, None):
+        federation.commit_round()
+        federation.settings = declare_relation(value) if value else Settings(tasks=TASKS)
+        assert federation.plan_round().learning_state.affinity["common"]["rare"] == (value or 0)
+
+
+@pytest.mark.parametrize(("label_count", "expected"), [(1, 0.8), (10**6, -0.2)])
+def test_measurements_override_a_declaration_only_with_many_labels(label_count, expected):
+    plan = Federation(declare_relation(0.8), {"a": {"common": 10**6, "rare": label_count}}).plan_round()
+    affinity = converge_affinity(plan, {"rare": create_reports({"common": -0.2})})
+    assert affinity["rare"]["common"] == pytest.approx(expected, abs=0.02)
+
+
+@pytest.mark.parametrize("other", ["comon", "rare"])
+def test_a_relation_to_an_unknown_task_or_to_the_task_itself_is_refused(other):
+    document = {"tasks": {"common": {"type": "binary"}, "rare": {"type": "binary", "related": {other: 0.5}}}}
+    with pytest.raises(FormatError, match=f"tasks.rare.related.*{other}"):
+        decode(encode(document), Settings)

@@ -5,16 +5,15 @@ import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
-from mtfed.aggregation.optimizer import STATE_HEADER, apply_momentum, decay_unquantized_matrices
-from mtfed.aggregation.schedule import compute_round_schedule
-from mtfed.aggregation.updates import MAXIMUM_DELTA_NORM
-from mtfed.aggregation.weights import compute_clipped_weights
-from mtfed.codec import apply_step, hash_model
+from mtfed.aggregation.optimizer import NesterovMomentum, compute_weight_decay
+from mtfed.aggregation.schedule import compute_head_rate
+from mtfed.aggregation.updates import MAXIMUM_DELTA_NORM, get_maximum_update_size
+from mtfed.codec import apply_step, compute_training_encoder, hash_model, parse_model, serialize_model
 from mtfed.protocol.base import decode, encode, hash_bytes
-from mtfed.protocol.definition import Layout, TensorSpec
 from mtfed.protocol.errors import FormatError, RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TaskReport, TaskSettings
 from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.rounds import PLAN_VERSION
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import SUM_NAMES, ValidationReport
 from tests.aggregation.federation import (
@@ -25,9 +24,8 @@ from tests.aggregation.federation import (
     TASKS,
     UNCOMPRESSED,
     Federation,
+    is_model_finite,
 )
-
-QUANTIZED_SIZE = LAYOUT.tensors[0].size
 
 
 def create_federation(**aggregation):
@@ -50,11 +48,11 @@ def test_the_manifest_describes_the_version():
     assert sum(update.weight for update in manifest.updates) == pytest.approx(1)
 
 
-def test_the_encoder_follows_nesterov_momentum_with_weight_decay():
-    federation = create_federation(momentum=0.5, whitening_version=0, annealing_version=1)
-    velocity = 0
+def test_the_optimizer_receives_the_weighted_mean_delta_and_its_previous_state():
+    federation = create_federation()
+    velocity, expected = 0, federation.model.encoder.astype(np.float64)
     for _ in range(3):
-        plan, expected = federation.plan_round(), federation.model.encoder.astype(np.float64)
+        plan = federation.plan_round()
         mean_delta = sum(
             plan.task_weights[task]
             * count
@@ -63,22 +61,32 @@ def test_the_encoder_follows_nesterov_momentum_with_weight_decay():
             for site_id, member in plan.members.items()
             for task, count in member.label_counts.items()
         )
-        schedule = compute_round_schedule(DEFINITION, plan)
+        model = federation.commit_payloads(
+            plan,
+            federation.create_payloads(plan),
+            optimizer_factory=lambda _: [NesterovMomentum(0.5, learning_rate=2)],
+        ).model
+        np.testing.assert_allclose(model.encoder, expected, atol=1e-6)
         velocity = 0.5 * velocity + mean_delta
-        expected[:QUANTIZED_SIZE] *= 1 - schedule.weight_decay
-        expected += schedule.learning_rate * (mean_delta + 0.5 * velocity)
-        np.testing.assert_allclose(federation.commit_round().model.encoder, expected, atol=1e-6)
+        expected += 2 * (mean_delta + 0.5 * velocity)
+        np.testing.assert_allclose(compute_training_encoder(LAYOUT, model), expected, atol=1e-6)
 
 
-def test_a_head_is_the_count_weighted_mean_of_its_own_deltas():
-    federation = create_federation()
-    plan = federation.plan_round()
-    expected = np.average(
-        [federation.create_result(plan, site_id)["head_deltas"]["rare"] for site_id in RARE_SITE_IDS],
-        weights=[federation.label_counts[site_id]["rare"] for site_id in RARE_SITE_IDS],
-        axis=0,
-    )
-    np.testing.assert_allclose(federation.commit_round().model.heads["rare"], expected, atol=1e-6)
+def test_a_head_follows_the_count_weighted_mean_of_its_own_deltas():
+    federation = create_federation(unquantized_decay_ratio=0)
+    counts = [federation.label_counts[site_id]["rare"] for site_id in RARE_SITE_IDS]
+    head = training_head = 0
+    for head_rate in (1, compute_head_rate(0)):  # The first step of a head is a full step at any rate.
+        plan = replace(federation.plan_round(), rate=0.0)
+        results = [federation.create_result(plan, site_id) for site_id in RARE_SITE_IDS]
+        delta, training_delta = (
+            np.average([result[part]["rare"] for result in results], weights=counts, axis=0)
+            for part in ("head_deltas", "training_deltas")
+        )
+        head, training_head = head + head_rate * delta, training_head + training_delta
+        model = federation.commit_payloads(plan, federation.create_payloads(plan)).model
+        np.testing.assert_allclose(model.heads["rare"], head, atol=1e-6)
+        np.testing.assert_allclose(model.training_heads["rare"], training_head, atol=1e-6)
 
 
 @settings(derandomize=True, deadline=None, max_examples=15)
@@ -101,29 +109,41 @@ def test_arrival_order_and_thread_count_change_no_bit(site_ids, thread_count):
 @pytest.mark.parametrize(("absent_count", "is_stale"), [(2, False), (3, True)])
 def test_a_head_below_its_quorum_is_stale_and_bit_identical(absent_count, is_stale):
     federation = Federation()
-    fresh_head = federation.commit_round().model.heads["rare"].tobytes()
+
+    def get_head_state():
+        return (
+            federation.model.heads["rare"].tobytes(),
+            federation.model.training_heads["rare"].tobytes(),
+            federation.manifest.learning_state.squared_errors["rare"],
+        )
+
+    federation.commit_round()
+    fresh_state = get_head_state()
     for version in (2, 3):
         aggregate = federation.commit_round(SITE_IDS[absent_count:])
         record, survivors = aggregate.manifest.heads["rare"], tuple(RARE_SITE_IDS[absent_count:])
-        assert (aggregate.model.heads["rare"].tobytes() == fresh_head) == record.is_stale == is_stale
+        for actual, fresh in zip(get_head_state(), fresh_state, strict=True):
+            assert (actual == fresh) == record.is_stale == is_stale
         assert record.changed_version == (1 if is_stale else version)
         assert (record.withheld_sites, tuple(record.site_weights)) == (
             (survivors, ()) if is_stale else ((), survivors)
         )
-        assert federation.plan_round().anchor_versions == ({"rare": 1} if is_stale else {})
         assert not aggregate.manifest.heads["common"].is_stale
 
 
-def test_the_weights_of_a_fresh_head_decay_but_not_its_bias():
+def test_the_weights_of_a_fresh_training_head_decay_but_not_its_bias():
     federation = create_federation(unquantized_decay_ratio=0.5)
-    parent = federation.commit_round().model.heads["rare"]
+    parent = federation.commit_round().model.training_heads["rare"]
     plan = federation.plan_round()
     payloads = {
-        site_id: federation.create_payload(plan, site_id, head_deltas={"rare": np.zeros_like(parent)})
+        site_id: federation.create_payload(
+            plan, site_id, training_deltas=dict.fromkeys(TASKS, np.zeros_like(parent))
+        )
         for site_id in RARE_SITE_IDS
     }
-    head = federation.aggregate_payloads(plan, payloads).model.heads["rare"]
-    factor = 1 - 0.5 * compute_round_schedule(DEFINITION, plan).weight_decay
+    head = federation.aggregate_payloads(plan, payloads).model.training_heads["rare"]
+    factor = 1 - 0.5 * compute_weight_decay(plan)
+    assert factor < 1
     np.testing.assert_allclose(head, [*(factor * parent[:-1]), parent[-1]], rtol=1e-6)
 
 
@@ -139,14 +159,14 @@ def test_an_update_counts_only_for_the_heads_that_it_contains():
     assert "rare" not in aggregate.model.heads
 
 
-def test_a_task_added_later_is_stale_without_an_anchor_until_sites_label_it():
+def test_a_task_added_later_is_stale_and_untrained_until_sites_label_it():
     federation = Federation()
     federation.commit_round()
     federation.settings = replace(
         federation.settings, tasks=TASKS | {"新任务": TaskSettings(type="regression")}
     )
     assert federation.commit_round().manifest.heads["新任务"].is_stale
-    assert federation.plan_round().anchor_versions == {}
+    assert federation.plan_round().untrained_tasks == ("新任务",)
     for site_id in SITE_IDS[:2]:
         federation.label_counts[site_id]["新任务"] = 30
     assert federation.commit_round().manifest.heads["新任务"].changed_version == 3
@@ -168,21 +188,30 @@ def test_a_lost_optimizer_state_is_recorded_as_a_reset():
     assert federation.commit_round().manifest.is_optimizer_reset
 
 
-def test_only_an_outlier_is_scaled_to_the_median_norm():
-    norms = {"zero": 0.0, "small": 1.0, "median": 2.0, "other": 2.0, "large": 6.0, "outlier": 2000.0}
-    weights = compute_clipped_weights(dict.fromkeys(norms, 1.0), norms, clip_factor=3)
-    assert weights == pytest.approx(dict.fromkeys(norms, 1 / 6) | {"outlier": 1 / 6000})
+@pytest.mark.parametrize("format_version", range(1, PLAN_VERSION))
+def test_a_plan_of_an_earlier_format_version_is_refused(format_version):
+    federation = Federation()
+    plan = federation.plan_round()
+    with pytest.raises(FormatError, match=f"format version {format_version}, expected {PLAN_VERSION}"):
+        federation.aggregate_payloads(
+            replace(plan, format_version=format_version), federation.create_payloads(plan)
+        )
 
 
-def test_unquantized_matrices_decay_but_vectors_do_not():
-    tensors = [("quantized", (2, 2), True), ("matrix", (2, 2), False), ("vector", (1, 2), False)]
-    layout = Layout(
-        tensors=tuple(TensorSpec(name=name, shape=shape, is_quantized=flag) for name, shape, flag in tensors),
-        head_size=1,
-    )
-    step = np.zeros(10, np.float32)
-    decay_unquantized_matrices(layout, step, np.ones(10, np.float32), 0.5)
-    assert step.tolist() == [0] * 4 + [-0.5] * 4 + [0] * 2
+def test_a_removed_task_keeps_its_head_and_its_history_when_it_returns_below_quorum():
+    federation = Federation()
+    federation.commit_round()
+    trained = federation.commit_round().model
+    federation.settings = Settings(tasks={"common": TASKS["common"]})
+    for _ in range(2):
+        assert "rare" not in federation.commit_round().manifest.heads
+    federation.settings = Settings(tasks=TASKS)
+    for _ in range(2):
+        record = federation.commit_round(SITE_IDS[3:]).manifest.heads["rare"]
+        assert (record.is_stale, record.changed_version) == (True, 2)
+        assert federation.plan_round().untrained_tasks == ()
+    assert federation.model.heads["rare"].tobytes() == trained.heads["rare"].tobytes()
+    assert federation.model.training_heads["rare"].tobytes() == trained.training_heads["rare"].tobytes()
 
 
 @pytest.mark.parametrize("site_ids", [SITE_IDS, SITE_IDS[:2]])
@@ -191,70 +220,80 @@ def test_a_scaled_delta_is_clipped(site_ids):
     federation.label_counts = {site_id: federation.label_counts[site_id] for site_id in site_ids}
     plan = federation.plan_round()
     result, models = federation.create_result(plan, site_ids[0]), []
-    for scale in (1e3, 1e8):
+    for scale in (1e5, 1e8):
         payload = federation.create_payload(
             plan,
             site_ids[0],
             encoder_delta=scale * result["encoder_delta"],
-            head_deltas={task: scale * delta for task, delta in result["head_deltas"].items()},
+            **{
+                part: {task: scale * delta for task, delta in result[part].items()}
+                for part in ("head_deltas", "training_deltas")
+            },
         )
         models.append(
             federation.aggregate_payloads(
                 plan, federation.create_payloads(plan) | {site_ids[0]: payload}
             ).model
         )
-    np.testing.assert_allclose(models[0].encoder, models[1].encoder, atol=1e-5)
-    np.testing.assert_allclose(models[0].heads["rare"], models[1].heads["rare"], atol=1e-5)
+    np.testing.assert_allclose(*(compute_training_encoder(LAYOUT, model) for model in models), atol=1e-5)
+    np.testing.assert_allclose(*(model.heads["rare"] for model in models), atol=1e-5)
+    np.testing.assert_allclose(*(model.training_heads["rare"] for model in models), atol=1e-5)
 
 
+def create_extreme_payload(federation, plan, site_id, generator, magnitudes):
+    sums = {name: generator.choice([-1e30, 0, 5e-324, 1e30]) for name in SUM_NAMES}
+    report = TaskReport(
+        squared_error=generator.choice([None, 0, 5e-324, 1e30]),
+        validation=ValidationReport(subject_count=generator.choice([1, 10**12]), is_perturbed=True, **sums),
+        correlations={task: generator.choice([-1, 1]) for task in (*TASKS, "unknown")},
+    )
+    tasks = plan.members[site_id].label_counts
+    encoder_delta, delta, training_delta = (
+        np.full(size, generator.choice(magnitudes), np.float32)
+        for size in (LAYOUT.parameter_count, LAYOUT.head_size, LAYOUT.head_size)
+    )
+    return federation.create_payload(
+        plan,
+        site_id,
+        encoder_delta=encoder_delta,
+        head_deltas=dict.fromkeys(tasks, delta),
+        training_deltas=dict.fromkeys(tasks, training_delta),
+        reports=dict.fromkeys(tasks, report),
+    )
+
+
+@pytest.mark.parametrize(
+    "aggregation",
+    [{}, {"learning_rate": 100, "momentum": 1, "whitening_gain": 100, "weight_decay": 1, "clip_factor": 1e9}],
+)
 @pytest.mark.parametrize("seed", range(8))
-def test_extreme_valid_updates_always_commit_a_finite_version_and_a_valid_manifest(seed):
+def test_extreme_valid_updates_always_commit_a_finite_version_and_a_valid_manifest(seed, aggregation):
     generator = random.Random(seed)
-    federation = Federation()
+    tasks = TASKS | {"common": TaskSettings(type="regression", std=generator.choice([1e-30, 1e30]))}
+    federation = Federation(Settings(tasks=tasks, aggregation=AggregationSettings(**aggregation)))
     for counts in federation.label_counts.values():
         counts["common"] = generator.choice([1, 10**12])
+    magnitudes = [0, 1e-44, 1e-20, MAXIMUM_DELTA_NORM / 200]
+    magnitudes = magnitudes[seed : seed + 1] or magnitudes
+    for _ in range(20):
+        plan = federation.plan_round()
+        assert decode(encode(plan), type(plan)) == plan
+        payloads = {
+            site_id: create_extreme_payload(federation, plan, site_id, generator, magnitudes)
+            for site_id in generator.sample(SITE_IDS, generator.randint(8, 12))
+        }
+        aggregate = federation.commit_payloads(plan, payloads)
+        assert is_model_finite(aggregate.model)
+        assert decode(encode(aggregate.manifest), Manifest) == aggregate.manifest
+
+
+def test_a_round_of_256_tasks_commits():
+    tasks = {f"task-{index}": TaskSettings(type="binary") for index in range(256)}
+    federation = Federation(Settings(tasks=tasks), {site_id: dict.fromkeys(tasks, 1) for site_id in "ab"})
     plan = federation.plan_round()
-    payloads = {}
-    for site_id in SITE_IDS:
-        magnitudes = [0, 1e-44, 1e-20, MAXIMUM_DELTA_NORM / 200]
-        value = magnitudes[seed] if seed < len(magnitudes) else generator.choice(magnitudes)
-        sums = {name: generator.choice([-1e30, 0, 5e-324, 1e30]) for name in SUM_NAMES}
-        validation = ValidationReport(subject_count=generator.choice([1, 10**12]), is_perturbed=True, **sums)
-        report = TaskReport(squared_gradient_norm=generator.choice([0, 5e-324, 1e30]), validation=validation)
-        tasks = plan.members[site_id].label_counts
-        payloads[site_id] = federation.create_payload(
-            plan,
-            site_id,
-            encoder_delta=np.full(LAYOUT.parameter_count, value, np.float32),
-            head_deltas=dict.fromkeys(tasks, np.full(LAYOUT.head_size, value, np.float32)),
-            reports=dict.fromkeys(tasks, report),
-        )
-    aggregate = federation.aggregate_payloads(plan, payloads)
-    assert all(
-        np.isfinite(values).all() for values in (aggregate.model.encoder, *aggregate.model.heads.values())
-    )
+    reports = dict.fromkeys(tasks, TaskReport(squared_error=0.1, correlations=dict.fromkeys(tasks, 0.123)))
+    payloads = {site_id: federation.create_payload(plan, site_id, reports=reports) for site_id in "ab"}
+    assert len(payloads["a"]) <= get_maximum_update_size(DEFINITION, plan, "a")
+    aggregate = federation.commit_payloads(plan, payloads)
+    assert parse_model(LAYOUT, serialize_model(aggregate.model)).training_heads.keys() == tasks.keys()
     assert decode(encode(aggregate.manifest), Manifest) == aggregate.manifest
-
-
-def test_a_non_finite_step_refuses_the_round():
-    state = STATE_HEADER + np.full(4, 3e38, "<f4").tobytes()
-    with pytest.raises(RoundRefusedError) as error:
-        apply_momentum(np.full(4, 3e38, np.float32), state, momentum=0.9, learning_rate=1)
-    assert error.value.reason == RefusalReason.NON_FINITE_AGGREGATE
-
-
-@pytest.mark.parametrize("state", [b"", STATE_HEADER + bytes(12), STATE_HEADER[:-1] + b"\x02" + bytes(16)])
-def test_an_optimizer_state_of_another_size_or_format_is_an_error(state):
-    with pytest.raises(FormatError):
-        apply_momentum(np.zeros(4, np.float32), state, momentum=0.9, learning_rate=1)
-
-
-def test_momentum_is_the_same_across_chunks_and_threads():
-    delta, previous = np.random.default_rng(0).normal(size=(2, 300_001)).astype(np.float32)
-    velocity = np.float32(0.9) * previous + delta
-    expected = (delta + np.float32(0.9) * velocity) * np.float32(0.7)
-    state = apply_momentum(
-        delta, STATE_HEADER + previous.tobytes(), momentum=0.9, learning_rate=0.7, thread_count=3
-    )
-    assert delta.tobytes() == expected.tobytes()
-    assert bytes(state) == STATE_HEADER + velocity.tobytes()

@@ -4,10 +4,10 @@ import pytest
 from hypothesis import given, settings, strategies
 
 from mtfed.aggregation.planning import compute_quorums, create_assignment
-from mtfed.aggregation.weights import compute_task_shares
+from mtfed.aggregation.weights import compute_task_shares, compute_task_weights
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import ErrorCode, RequestError
-from mtfed.protocol.learning import AggregationSettings, TaskSettings, TrainingSettings
+from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.rounds import Assignment, RoundPlan
 from mtfed.protocol.settings import Settings, SiteSettings
 from tests.aggregation.federation import DEFINITION, RARE_SITE_IDS, SITE_IDS, TASKS, Federation
@@ -52,10 +52,17 @@ def test_settings_select_the_tasks_and_the_members():
 
 
 def test_task_weights_follow_the_exponent():
-    aggregation = AggregationSettings(initial_task_weight_exponent=0.5)
-    label_counts = {"a": {"common": 450, "rare": 50}, "b": {"common": 450, "rare": 50}}
+    aggregation = AggregationSettings(task_weight_exponent=0.5)
+    label_counts = {site_id: {"common": 4_500_000, "rare": 500_000} for site_id in "ab"}
     plan = Federation(Settings(tasks=TASKS, aggregation=aggregation), label_counts).plan_round()
-    assert plan.task_weights == pytest.approx({"common": 0.75, "rare": 0.25})
+    assert plan.task_weights == pytest.approx({"common": 0.75, "rare": 0.25}, abs=1e-3)
+
+
+def test_a_task_with_few_positives_has_less_weight_than_one_with_as_many_labels():
+    weights = compute_task_weights(
+        Settings(tasks=TASKS), dict.fromkeys(TASKS, 2000), {"common": 0.2, "rare": 0.001}
+    )
+    assert 0 < weights["rare"] < weights["common"] / 2
 
 
 @pytest.mark.parametrize("task", ["rare", "only_site"])
@@ -102,29 +109,6 @@ def test_any_label_counts_give_a_valid_plan_whose_shares_sum_to_the_task_weights
         assert decode(encode(assignment), Assignment) == assignment
         assert assignment.directive.loss_weights.keys() == member.label_counts.keys()
         assert sum(assignment.directive.loss_weights.values()) == pytest.approx(1)
-
-
-def test_training_seeds_differ_by_site_and_round():
-    federation = Federation()
-    seeds = set()
-    for _ in range(2):
-        plan = federation.plan_round()
-        seeds |= {
-            create_assignment(DEFINITION, plan, site, seconds_remaining=1).directive.seed for site in SITE_IDS
-        }
-        federation.commit_round()
-    assert len(seeds) == 2 * len(SITE_IDS)
-
-
-@pytest.mark.parametrize(("scales_batch_size", "expected"), [(True, [16, 32, 56]), (False, [32, 32, 32])])
-def test_batch_size_follows_the_site_weight(scales_batch_size, expected):
-    aggregation = AggregationSettings(scales_batch_size=scales_batch_size)
-    label_counts = {"a": {"common": 260}, "b": {"common": 990}, "c": {"common": 1750}}
-    plan = Federation(
-        Settings(tasks=TASKS, training=TrainingSettings(batch_size=32), aggregation=aggregation), label_counts
-    ).plan_round()
-    assignments = [create_assignment(DEFINITION, plan, site_id, seconds_remaining=1) for site_id in "abc"]
-    assert [assignment.directive.training.batch_size for assignment in assignments] == expected
 
 
 def test_a_task_trains_the_encoder_only_once_its_head_has_met_its_quorum():

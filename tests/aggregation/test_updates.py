@@ -14,6 +14,7 @@ from mtfed.protocol.validation import SUM_NAMES, ValidationReport
 from tests.aggregation.federation import DEFINITION, LAYOUT, SITE_IDS, TASKS, UNCOMPRESSED, Federation
 
 SITE_ID = SITE_IDS[0]
+VALIDATION = {"subject_count": 20, "is_perturbed": False} | dict.fromkeys(SUM_NAMES, 1.0)
 NON_SUMMABLE_VALUES = [math.nan, math.inf, -math.inf, 3e38, 1e20]
 
 
@@ -47,7 +48,7 @@ def test_the_size_limit_allows_the_longest_names_and_every_metric(bits):
     federation = Federation(settings, {site_id: {task: 1}})
     plan = federation.plan_round()
     validation = ValidationReport(subject_count=10**12, is_perturbed=True, **dict.fromkeys(SUM_NAMES, 0.5))
-    reports = {task: TaskReport(squared_gradient_norm=1.0, validation=validation)}
+    reports = {task: TaskReport(squared_error=1.0, validation=validation)}
     payload = federation.create_payload(plan, site_id, reports=reports)
     assert len(payload) <= get_maximum_update_size(DEFINITION, plan, site_id)
 
@@ -58,7 +59,7 @@ def test_the_size_limit_allows_the_longest_names_and_every_metric(bits):
         ("round_number", 2, ErrorCode.LATE),
         ("base_model_hash", "0" * 64, ErrorCode.LATE),
         ("site_id", SITE_IDS[1], ErrorCode.INVALID_UPDATE),
-        ("format_version", 2, ErrorCode.INVALID_UPDATE),
+        ("format_version", 1, ErrorCode.INVALID_UPDATE),
         ("heads", {}, ErrorCode.INVALID_UPDATE),
         ("encoder_delta", b"", ErrorCode.INVALID_UPDATE),
         ("encoder_delta", "text", ErrorCode.INVALID_UPDATE),
@@ -79,23 +80,28 @@ def test_a_head_that_the_site_does_not_label_is_refused():
 
 @pytest.mark.parametrize("codec", [CodecSettings(), UNCOMPRESSED])
 @pytest.mark.parametrize("size_change", [-4, -1, 1, 4])
-@pytest.mark.parametrize("part", ["encoder", "head"])
+@pytest.mark.parametrize("part", ["encoder", "delta", "training_delta"])
 def test_a_last_tensor_of_another_size_is_refused(codec, size_change, part):
     plan, document = create_document(Federation(Settings(tasks=TASKS, codec=codec)))
-    parent, key = (document, "encoder_delta") if part == "encoder" else (document["heads"]["rare"], "delta")
+    parent, key = (document, "encoder_delta") if part == "encoder" else (document["heads"]["rare"], part)
     parent[key] = (parent[key] + bytes(4))[: len(parent[key]) + size_change]
     assert get_error_code(plan, document) == ErrorCode.INVALID_UPDATE
 
 
 @pytest.mark.parametrize("codec", [CodecSettings(), UNCOMPRESSED])
 @pytest.mark.parametrize("value", NON_SUMMABLE_VALUES)
-@pytest.mark.parametrize("part", ["encoder", "head"])
+@pytest.mark.parametrize("part", ["encoder", "delta", "training_delta"])
 def test_a_value_that_could_make_a_sum_non_finite_is_refused(codec, value, part):
     federation = Federation(Settings(tasks=TASKS, codec=codec))
     plan, document = create_document(federation)
     result = federation.create_result(plan, SITE_ID)
-    last_value = (result["encoder_delta"] if part == "encoder" else result["head_deltas"]["rare"])[-1]
-    parent, key = (document, "encoder_delta") if part == "encoder" else (document["heads"]["rare"], "delta")
+    deltas = {
+        "encoder": result["encoder_delta"],
+        "delta": result["head_deltas"]["rare"],
+        "training_delta": result["training_deltas"]["rare"],
+    }
+    last_value = deltas[part][-1]
+    parent, key = (document, "encoder_delta") if part == "encoder" else (document["heads"]["rare"], part)
     assert parent[key].count(last_value.tobytes()) == 1
     parent[key] = parent[key].replace(last_value.tobytes(), np.float32(value).tobytes())
     assert get_error_code(plan, document) == ErrorCode.INVALID_UPDATE
@@ -113,9 +119,13 @@ def test_quantized_values_whose_sum_could_overflow_are_refused():
 @pytest.mark.parametrize(
     "report",
     [
-        *({"squared_gradient_norm": value} for value in (-1.0, math.nan, math.inf, 1e300)),
-        *({"squared_gradient_norm": 1.0, "metrics": {"row_count": count}} for count in (0, -5, 2**63)),
-        {"squared_gradient_norm": 1.0, "metrics": {"row_count": 20, "auroc": math.nan}},
+        *({"squared_error": value} for value in (-1.0, math.nan, math.inf, 1e300)),
+        *(
+            {"squared_error": 1.0, "validation": VALIDATION | {"subject_count": count}}
+            for count in (0, -5, 2**63)
+        ),
+        {"squared_error": 1.0, "validation": VALIDATION | {"loss_sum": math.nan}},
+        {"correlations": {"common": 1.5}},
     ],
 )
 def test_an_impossible_report_is_refused(report):

@@ -11,6 +11,7 @@ import numpy as np
 import zstandard
 
 from mtfed import codec
+from mtfed.codec.snapshot import add_training_state, serialize_training_state
 from mtfed.protocol.errors import FormatError
 from tests.codec.samples import (
     SMALL_LAYOUT,
@@ -73,10 +74,16 @@ def run_fuzzer(iteration_count):
     delta, sparse_delta = create_delta(SMALL_LAYOUT), create_delta(DELTA_LAYOUT)
     sparse_delta[4000:5000] = 0
     parent = codec.Model(delta, {"a": delta[:5], "b": delta[5:10]})
+    child = codec.apply_step(SMALL_LAYOUT, parent, encode_step(SMALL_LAYOUT, delta))
 
     def check_step(step):
         model = codec.apply_step(SMALL_LAYOUT, parent, step)
-        assert all(np.isfinite(vector).all() for vector in (model.encoder, *model.heads.values()))
+        encoders = (model.encoder, codec.compute_training_encoder(SMALL_LAYOUT, model))
+        vectors = (*encoders, *model.heads.values(), *model.training_heads.values())
+        assert all(np.isfinite(vector).all() for vector in vectors)
+
+    def check_training_state(data):
+        assert serialize_training_state(add_training_state(SMALL_LAYOUT, parent, data)) == data
 
     def check_snapshot(snapshot):
         assert codec.serialize_model(codec.parse_model(SMALL_LAYOUT, snapshot)) == snapshot
@@ -88,6 +95,8 @@ def run_fuzzer(iteration_count):
         (check_step, encode_step(SMALL_LAYOUT, delta)),
         (check_step, (VERSION_2_DIRECTORY / "small-0.step").read_bytes()),
         (check_snapshot, codec.serialize_model(parent)),
+        (check_snapshot, codec.serialize_model(child)),
+        (check_training_state, serialize_training_state(child)),
     ]
     codec.compile_kernels()
     limit_memory_growth(128 * 2**20)

@@ -139,17 +139,25 @@ def average_deltas(layout, weighted_payloads, sign_seed, *, exponent, total_weig
     return np.where(plain == 0, mean, mean + np.float32(plain * factor))
 
 
-def apply_step(layout, encoder, heads, step):
+def read_header(stream):
+    return msgspec.msgpack.decode(stream.read(*read_fields(stream, "<I")))
+
+
+def apply_step(layout, step, *, encoder, heads, training_heads, pending_change):
+    """Return the next version's four parts, in the order of the keyword arguments."""
     stream = io.BytesIO(step)
-    magic, version, header_size = read_fields(stream, "<4sBI")
-    assert (magic, version) == (b"MTFS", 1)
-    header = msgspec.msgpack.decode(stream.read(header_size))
-    heads = dict(heads)
-    for task in header["tasks"]:
-        parent_head = heads.get(task, np.zeros(layout.head_size, np.float32))
-        heads[task] = np.float32(header["head_decay"]) * parent_head + read_floats(stream, layout.head_size)
-    decays = np.where(get_quantized_mask(layout), np.float32(header["encoder_decay"]), np.float32(1))
-    return decays * encoder + decode_delta(layout, stream.read(), header["sign_seed"]), heads
+    assert stream.read(5) == b"MTFS\2"
+    tasks = read_header(stream)["tasks"]
+    heads, training_heads = (
+        group | {task: read_floats(stream, layout.head_size) for task in tasks}
+        for group in (heads, training_heads)
+    )
+    if pending_change:
+        change = io.BytesIO(pending_change)
+        header = read_header(change)
+        factors = np.repeat(np.float32(header["parent_factors"]), [tensor.size for tensor in layout.tensors])
+        encoder = factors * encoder + decode_delta(layout, change.read(), header["sign_seed"])
+    return encoder, heads, training_heads, stream.read()
 
 
 def create_initial_encoder(layout, seed):

@@ -53,13 +53,14 @@ def decode_delta(layout, payload):
     return codec.decode_delta(layout, payload, sign_seed=SIGN_SEED)
 
 
-def encode_step(layout, delta, tasks=("a", "死亡 [率]"), bits=0.57, encoder_decay=0.99):
+def encode_step(layout, delta, tasks=("a", "死亡 [率]"), bits=0.57, parent_factors=(0.99, 1, 0.3, 0.7)):
+    heads = {task: delta[index : index + layout.head_size] for index, task in enumerate(tasks)}
     return codec.encode_step(
         layout,
         encoder_delta=delta,
-        encoder_decay=encoder_decay,
-        head_deltas={task: delta[index : index + layout.head_size] for index, task in enumerate(tasks)},
-        head_decay=0.9,
+        parent_factors=parent_factors,
+        heads=heads,
+        training_heads={task: head[::-1] for task, head in heads.items()},
         sign_seed=SIGN_SEED,
         bits=bits,
     )

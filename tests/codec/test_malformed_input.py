@@ -106,5 +106,5 @@ def test_fuzzed_parsers_raise_only_format_errors_under_a_memory_limit_and_bounds
         cwd=Path(__file__).parents[2],
     )
     outcomes = json.loads(output)
-    assert len(outcomes) == 8
+    assert len(outcomes) == 10
     assert min(outcomes.values()) > 20

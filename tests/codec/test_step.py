@@ -1,6 +1,7 @@
 import os
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -27,12 +28,12 @@ GOLDEN_MODEL_HASH = "e4b6d39b8537370acf39f180e4c4dbd8e97664b3014a3d66b15da06bf4c
 
 
 def build_golden_model():
-    """Apply four steps whose inputs come from the hash stream, and check each against the reference."""
+    """Apply five steps whose inputs come from the hash stream, and check each against the reference."""
     model = codec.create_initial_model(LARGE_LAYOUT, 7)
     assert model.encoder.tobytes() == reference.create_initial_encoder(LARGE_LAYOUT, 7).tobytes()
-    for index, bits in enumerate([0.02, 0.3, 0.7, 32]):
+    for index, bits in enumerate([0.02, 0.3, 0.7, 32, 0.02]):
         step = encode_step(LARGE_LAYOUT, create_uneven_delta(LARGE_LAYOUT, index), bits=bits)
-        expected = codec.Model(*reference.apply_step(LARGE_LAYOUT, model.encoder, model.heads, step))
+        expected = codec.Model(*reference.apply_step(LARGE_LAYOUT, step, **vars(model)))
         model = codec.apply_step(LARGE_LAYOUT, model, step, thread_count=index + 1)
         assert codec.serialize_model(model) == codec.serialize_model(expected)
     return model
@@ -53,7 +54,7 @@ def test_versions_match_the_reference_and_the_golden_hash():
         ),
     ],
 )
-def test_steps_with_delta_format_2_rebuild_their_versions(name, layout, expected_hash):
+def test_the_version_1_steps_of_the_first_release_rebuild_their_versions(name, layout, expected_hash):
     model = codec.create_initial_model(layout, 7)
     for path in sorted(VERSION_2_DIRECTORY.glob(f"{name}-*.step")):
         model = codec.apply_step(layout, model, path.read_bytes(), thread_count=2)
@@ -71,39 +72,71 @@ def test_golden_hash_holds_without_simd_extensions(tmp_path):
     assert result.returncode == 0
 
 
-def test_decay_spares_unquantized_tensors_absent_heads_and_the_parent():
-    encoder = create_delta(SMALL_LAYOUT)
-    parent = codec.Model(encoder, {"a": encoder[:5], "stale": np.array([-0.0, 1, 2, 3, 4], np.float32)})
+def test_a_step_replaces_its_heads_at_once_and_changes_the_encoder_one_version_later():
+    encoder, delta = create_delta(SMALL_LAYOUT), create_delta(SMALL_LAYOUT, 1)
+    stale_head = np.array([-0.0, 1, 2, 3, 4], np.float32)
+    parent = codec.Model(encoder, {"a": encoder[:5], "stale": stale_head}, {"stale": 2 * stale_head})
     snapshot = codec.serialize_model(parent)
-    step = encode_step(SMALL_LAYOUT, np.zeros_like(encoder), tasks=["a", "new"], encoder_decay=0.5)
+    step = encode_step(SMALL_LAYOUT, delta, tasks=["a", "new"], bits=32, parent_factors=[0.5, 1, 0.5, 1])
     model = codec.apply_step(SMALL_LAYOUT, parent, step)
-    assert np.array_equal(
-        model.encoder, np.where(reference.get_quantized_mask(SMALL_LAYOUT), encoder / 2, encoder)
-    )
-    assert np.array_equal(model.heads["a"], np.float32(0.9) * encoder[:5])
-    assert model.heads["stale"].tobytes() == parent.heads["stale"].tobytes()
-    assert not model.heads["new"].any()
+    assert np.array_equal(model.encoder, encoder)
+    assert np.array_equal([model.heads["a"], model.heads["new"]], [delta[:5], delta[1:6]])
+    assert np.array_equal(model.training_heads["a"], delta[4::-1])
+    assert model.heads["stale"].tobytes() == stale_head.tobytes()
+    assert model.training_heads["stale"].tobytes() == (2 * stale_head).tobytes()
+
+    expected = np.where(reference.get_quantized_mask(SMALL_LAYOUT), encoder / 2, encoder) + delta
+    assert np.array_equal(codec.compute_training_encoder(SMALL_LAYOUT, model), expected)
+    assert np.array_equal(codec.apply_step(SMALL_LAYOUT, model, step).encoder, expected)
     assert codec.serialize_model(parent) == snapshot
 
 
-@pytest.mark.parametrize(("index", "message"), [(0, "encoder"), (5001, "encoder"), (None, "head 'a'")])
-def test_step_that_overflows_is_refused(index, message):
-    encoder, head = np.zeros(SMALL_LAYOUT.parameter_count, np.float32), np.zeros(5, np.float32)
-    if index is None:
-        head[0] = 3e38
-    else:
-        encoder[index] = 3e38
-    step = codec.encode_step(
-        SMALL_LAYOUT,
-        encoder_delta=encoder,
-        encoder_decay=1,
-        head_deltas={"a": head},
-        head_decay=1,
-        sign_seed=b"",
-        bits=1,
-    )
-    with pytest.raises(FormatError, match=f"{message} after the step has a non-finite value"):
-        codec.apply_step(SMALL_LAYOUT, codec.Model(encoder, {"a": head}), step)
+@pytest.mark.parametrize("index", [0, 5001])
+def test_a_pending_change_that_overflows_is_refused(index):
+    encoder = np.zeros(SMALL_LAYOUT.parameter_count, np.float32)
+    encoder[index] = 3e38
+    step = encode_step(SMALL_LAYOUT, encoder, bits=1)
+    model = codec.apply_step(SMALL_LAYOUT, codec.Model(encoder, {}), step)
+    with pytest.raises(FormatError, match="encoder after the step has a non-finite value"):
+        codec.apply_step(SMALL_LAYOUT, model, step)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+@pytest.mark.parametrize("part", ["encoder_delta", "heads", "training_heads"])
+def test_a_non_finite_value_is_never_encoded(part, value):
+    delta = create_delta(SMALL_LAYOUT)
+    parts = {
+        "encoder_delta": delta,
+        "heads": {"a": delta[:5].copy()},
+        "training_heads": {"a": delta[:5].copy()},
+    }
+    (delta if part == "encoder_delta" else parts[part]["a"])[0] = value
+    with pytest.raises(FormatError, match="non-finite"):
+        codec.encode_step(SMALL_LAYOUT, parent_factors=[1] * 4, sign_seed=b"", bits=1, **parts)
+
+
+def test_a_pending_change_needs_one_factor_per_tensor():
+    step = encode_step(SMALL_LAYOUT, create_delta(SMALL_LAYOUT), parent_factors=[1])
+    model = codec.apply_step(SMALL_LAYOUT, codec.create_initial_model(SMALL_LAYOUT, 0), step)
+    with pytest.raises(FormatError, match="1 factors, expected 4"):
+        codec.compute_training_encoder(SMALL_LAYOUT, model)
+
+
+def test_a_snapshot_has_version_2_only_with_training_state_and_its_hash_covers_that_state():
+    step = encode_step(SMALL_LAYOUT, create_delta(SMALL_LAYOUT))
+    model = codec.apply_step(SMALL_LAYOUT, codec.create_initial_model(SMALL_LAYOUT, 0), step)
+    variants = [
+        model,
+        replace(model, pending_change=b""),
+        replace(model, training_heads={}),
+        codec.Model(model.encoder, model.heads),
+    ]
+    snapshots = [codec.serialize_model(variant) for variant in variants]
+    assert [snapshot[4] for snapshot in snapshots] == [2, 2, 2, 1]
+    assert len(set(snapshots)) == len(variants)
+    for variant, snapshot in zip(variants, snapshots, strict=True):
+        np.testing.assert_equal(vars(codec.parse_model(SMALL_LAYOUT, snapshot)), vars(variant))
+        assert codec.hash_model(variant) == hash_bytes(snapshot)
 
 
 def test_verified_step_checks_both_hashes():

@@ -1,0 +1,45 @@
+import numpy as np
+import pytest
+
+from mtfed.aggregation.optimizer import EncoderStep, NesterovMomentum, WeightDecay
+from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from tests.codec.samples import create_layout
+
+
+def create_step(layout, delta, *, parent_value=1.0):
+    return EncoderStep(
+        layout=layout,
+        parent=np.full(layout.parameter_count, parent_value, np.float32),
+        delta=np.full(layout.parameter_count, delta, np.float32),
+        parent_factors=[1.0] * len(layout.tensors),
+        thread_count=3,
+    )
+
+
+def test_momentum_is_the_same_across_chunks_and_threads():
+    delta, previous = np.random.default_rng(0).normal(size=(2, 300_001)).astype(np.float32)
+    velocity = np.float32(0.9) * previous + delta
+    step = create_step(create_layout(len(delta)), delta)
+    NesterovMomentum(0.9, learning_rate=0.7).transform_step(step, {"momentum": previous})
+    assert step.delta.tobytes() == ((delta + np.float32(0.9) * velocity) * np.float32(0.7)).tobytes()
+    assert previous.tobytes() == velocity.tobytes()
+
+
+def test_a_non_finite_step_refuses_the_round():
+    step = create_step(create_layout(4), 3e38)
+    with pytest.raises(RoundRefusedError) as error:
+        NesterovMomentum(0.9, learning_rate=1).transform_step(step, {"momentum": step.delta.copy()})
+    assert error.value.reason == RefusalReason.NON_FINITE_AGGREGATE
+
+
+def test_weight_decay_spares_unquantized_tensors_and_matrices_that_do_not_train():
+    step = create_step(create_layout(*[2] * 5), np.repeat([1, 1, 0, 0, 1e-4], 2))
+    WeightDecay(0.25).transform_step(step, {})
+    assert step.parent_factors[:4] == [0.75, 1, 1, 1]
+    assert 0.99 < step.parent_factors[4] < 1
+
+
+def test_weight_decay_accepts_a_zero_matrix():
+    step = create_step(create_layout(4), 1, parent_value=0)
+    WeightDecay(0.25).transform_step(step, {})
+    assert step.parent_factors == [1]
