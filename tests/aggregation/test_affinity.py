@@ -3,8 +3,8 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import select_lending_tasks, update_affinity
 from mtfed.aggregation.planning import create_assignment
-from mtfed.protocol.base import decode, encode
-from mtfed.protocol.errors import FormatError
+from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
+from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import LearningState, TaskReport, TaskSettings
 from mtfed.protocol.settings import Settings
 from tests.aggregation.federation import DEFINITION, SITE_IDS, TASKS, Federation
@@ -76,7 +76,12 @@ def test_measurements_override_a_declaration_only_with_many_labels(label_count, 
 
 
 @pytest.mark.parametrize("other", ["comon", "rare"])
-def test_a_relation_to_an_unknown_task_or_to_the_task_itself_is_refused(other):
-    document = {"tasks": {"common": {"type": "binary"}, "rare": {"type": "binary", "related": {other: 0.5}}}}
-    with pytest.raises(FormatError, match=f"tasks.rare.related.*{other}"):
-        decode(encode(document), Settings)
+def test_a_relation_to_an_unknown_task_or_to_the_task_itself_is_refused(other, tmp_path):
+    document = {
+        "name": "test",
+        "features": "features.csv",
+        "tasks": {"common": {"type": "binary"}, "rare": {"type": "binary", "related": {other: 0.5}}},
+    }
+    (tmp_path / "federation.toml").write_bytes(format_toml(document))
+    with pytest.raises(ConfigurationError, match=f"tasks.rare.related.*{other}"):
+        read_toml(tmp_path / "federation.toml", FederationConfiguration)

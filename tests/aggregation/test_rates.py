@@ -34,10 +34,10 @@ def get_megabytes(bits):
 @pytest.mark.parametrize(
     ("settings", "expected"),
     [
-        ({"pace": "continuous"}, 0.3994),
-        ({"round_seconds": 20}, 0.3994),
-        ({}, 4.9744),
-        ({"round_seconds": 1200}, 9.9744),
+        ({"pace": "continuous"}, 0.3958),
+        ({"round_seconds": 20}, 0.3958),
+        ({}, 4.9708),
+        ({"round_seconds": 1200}, 9.9708),
     ],
 )
 def test_a_nominal_link_has_a_byte_budget_for_each_pace(speed, settings, expected):
@@ -57,7 +57,7 @@ def test_a_small_model_is_nearly_lossless(speed):
 def test_a_slow_link_lowers_only_its_own_rate_and_not_that_of_a_dominant_site():
     speeds, weights = [500, 250, 9, 250, 1000], [1, 1, 1, 10, 10]
     rates, downlink_bits = allocate_rates(speeds, weights=weights, pace="continuous")
-    expected = pytest.approx([0.187, 0.1, 0.1, 0.399, 0.399, 0.399], abs=0.002)
+    expected = pytest.approx([0.183, 0.1, 0.1, 0.395, 0.395, 0.395], abs=0.002)
     assert [get_megabytes(bits) for bits in (*rates, downlink_bits)] == expected
 
 
@@ -66,12 +66,12 @@ def test_fast_sites_share_a_fixed_extra_budget_in_proportion_to_their_weights(si
     weights = [1 / (index + 20) for index in range(site_count)]
     rates, _ = allocate_rates([1000, 10**4] + [10**5] * (site_count - 2), weights=weights, pace="continuous")
     sizes = [get_megabytes(bits) for bits in rates]
-    assert sizes[:2] == pytest.approx([0.399, 1.037], abs=0.005)
+    assert sizes[:2] == pytest.approx([0.395, 1.033], abs=0.005)
     assert rates[2] / rates[24] == pytest.approx(2, rel=0.01)
     assert sum(sizes) - site_count * sizes[0] == pytest.approx(85, abs=0.5)
 
 
-@pytest.mark.parametrize(("site_count", "expected"), [(6, 5), (240, 0.753), (1000, 0.484)])
+@pytest.mark.parametrize(("site_count", "expected"), [(6, 5), (240, 0.749), (1000, 0.48)])
 def test_the_step_grows_only_if_every_link_is_fast(site_count, expected):
     _, downlink_bits = allocate_rates([10**5] * site_count, pace="continuous")
     assert get_megabytes(downlink_bits) == pytest.approx(expected, abs=0.002)

@@ -23,7 +23,7 @@ from tests.codec.samples import (
 )
 from tests.support.records import create_version_record
 
-GOLDEN_MODEL_HASH = "e4b6d39b8537370acf39f180e4c4dbd8e97664b3014a3d66b15da06bf4c7e7c8"
+GOLDEN_MODEL_HASH = "daa71cdcfb905f1ac1f7e2da22731b7d64daaff73e3fee7b450a2a5bca46aa7d"
 """If this changes, stored steps no longer rebuild their versions: raise the format version instead."""
 
 

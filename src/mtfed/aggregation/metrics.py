@@ -72,12 +72,18 @@ def impute_reports(
         site_id: replace(
             report,
             **{
-                name: getattr(report, name) + report.subject_count * change
+                name: _clip_sum(getattr(report, name) + report.subject_count * change, report.subject_count)
                 for name, change in changes.items()
             },
         )
         for site_id, report in absent_reports.items()
     }
+
+
+def _clip_sum(value: float, subject_count: int) -> float:
+    """Keep an imputed sum in the range of a `ValidationReport`, or the next round could not parse it."""
+    limit = _MAXIMUM_MEAN * subject_count
+    return min(max(value, -limit), limit)
 
 
 def summarize_reports(

@@ -45,7 +45,9 @@ def plan_cycle(definition: Definition, base: Manifest, label_counts: dict[str, i
     if has_grown or cycle.shifted_round_count >= _SHIFT_ROUND_COUNT:
         peak_rate = max(RESTART_PEAK_RATE, compute_rate(cycle, base.version))
         return Cycle(base_version=base.version, peak_rate=peak_rate, label_counts=label_counts)
-    return cycle
+    # A task that is removed, or has never met its quorum, starts a cycle when it trains again.
+    trained_counts = {task: count for task, count in cycle.label_counts.items() if task in label_counts}
+    return replace(cycle, label_counts=trained_counts)
 
 
 def compute_rate(cycle: Cycle, base_version: int) -> float:
@@ -69,10 +71,12 @@ def _track_losses(cycle: Cycle, base: Manifest) -> Cycle:
     references, is_shifted = {}, False
     for task, head in base.heads.items():
         summary, reference = head.parent_validation, cycle.reference_losses.get(task)
-        if summary is not None and summary.loss is not None and not head.is_stale:
-            reference = summary.loss if reference is None else reference
-            is_shifted |= summary.loss > reference + _compute_shift_threshold(summary, reference)
-            reference += _REFERENCE_RATE * min(summary.loss - reference, 0)
+        if summary is not None and summary.loss and not head.is_stale:
+            # The threshold assumes standardized labels.
+            loss = summary.loss / (base.settings.tasks[task].std ** 2 if summary.log_loss is None else 1)
+            reference = loss if reference is None else reference
+            is_shifted |= loss > reference + _compute_shift_threshold(summary, reference)
+            reference += _REFERENCE_RATE * min(loss - reference, 0)
         if reference is not None:
             references[task] = reference
     shifted_round_count = cycle.shifted_round_count + 1 if is_shifted else 0

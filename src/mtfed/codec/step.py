@@ -67,7 +67,8 @@ def encode_step(
 def apply_step(layout: Layout, parent: Model, step: Buffer, *, thread_count: int = 1) -> Model:
     """Return the version that follows `parent`. A head that is absent from `step` is shared with `parent`.
 
-    Raises `FormatError` if `step` is malformed or the result has a non-finite value.
+    Raises `FormatError` if `step` is malformed or the result has a non-finite value. The step's own pending
+    change is parsed only by `compute_training_encoder`.
     """
     if parent.encoder.shape != (layout.parameter_count,):
         raise FormatError(
