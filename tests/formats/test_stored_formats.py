@@ -166,8 +166,8 @@ def test_a_federation_file_is_read(sample):
 
 
 @pytest.mark.parametrize("name", BUILTIN_ENCODERS)
-def test_a_builtin_encoder_gives_stored_weights_the_same_meaning(name):
-    encoder = Encoder(name, 3)
+def test_a_version_1_builtin_encoder_gives_stored_weights_the_same_meaning(name):
+    encoder = Encoder(name, 3, definition_version=1)
     model = create_initial_model(encoder.layout, 0)
     model.heads["task"] = np.cos(np.arange(encoder.layout.head_size, dtype=np.float32))
     features = np.sin(np.arange(3 * 3 * CHANNEL_COUNT, dtype=np.float32)).reshape(3, 3, CHANNEL_COUNT)

@@ -6,13 +6,13 @@ import pytest
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.evaluation import evaluate_model
-from mtfed.model.lending import create_prior
+from mtfed.protocol.learning import TaskSettings
 from tests.model.training_setup import (
     TASKS,
     create_dataset,
-    create_directive,
     create_trainer,
     define_federation,
+    train_round,
     train_rounds,
 )
 
@@ -24,7 +24,8 @@ def lenders(tmp_path_factory):
     """A version with every head but that of "trend"."""
     definition, model = define_federation(tmp_path_factory.mktemp("lenders"))
     trainer = create_trainer(definition)
-    return definition, train_rounds(definition, trainer, model, 30, names=["level", "missing", "days"])
+    model = train_rounds(definition, trainer, model, 30, names=["level", "missing", "days"])
+    return definition, Model(model.encoder, model.heads)
 
 
 def create_related_dataset(row_count, seed, *, sign=1):
@@ -41,11 +42,16 @@ def test_a_task_with_few_labels_gains_from_a_related_task_and_not_from_a_wrong_o
     test = create_related_dataset(3000, 4, sign=sign)
 
     def score_head(affinity):
-        directive = create_directive(["trend"], total_label_counts=COUNTS, affinity={"trend": affinity})
-        model = base
-        for _ in range(15):
-            head = model.heads.get("trend", 0) + trainer.train(model, directive).head_deltas["trend"]
-            model = Model(encoder=base.encoder, heads={**base.heads, "trend": head})
+        model = train_rounds(
+            definition,
+            trainer,
+            base,
+            15,
+            names=["trend"],
+            total_label_counts=COUNTS,
+            affinity={"trend": affinity},
+            training={"step_count": 0},
+        )
         return evaluate_model(definition, model, TASKS, test)["trend"].auroc
 
     assert score_head({"days": 0.9 * sign}) > 0.015 + max(score_head({}), score_head({"missing": 0.9}))
@@ -60,31 +66,53 @@ def test_without_a_lender_training_is_bit_identical_to_no_affinity(lenders, affi
     definition, base = lenders
     trainer = create_trainer(definition)
     fields = {"total_label_counts": COUNTS, "training": {"lending_strength": strength}}
-    expected = trainer.train(base, create_directive(**fields))
-    actual = trainer.train(base, create_directive(affinity={"trend": affinity}, **fields))
+    expected = train_round(trainer, base, **fields)
+    actual = train_round(trainer, base, affinity={"trend": affinity}, **fields)
     assert np.array_equal(actual.encoder_delta, expected.encoder_delta)
-    assert np.array_equal(actual.head_deltas["trend"], expected.head_deltas["trend"])
+    assert np.array_equal(actual.heads["trend"].delta, expected.heads["trend"].delta)
 
 
-def test_lending_gives_no_delta_to_a_lender_and_none_without_steps(lenders):
+def test_lending_gives_no_delta_to_a_lender(lenders):
     definition, base = lenders
-    base = Model(encoder=base.encoder, heads={**base.heads, "trend": base.heads["level"]})
-    directive = create_directive(
-        ["trend"], total_label_counts=COUNTS, affinity={"trend": {"days": 0.9}}, training={"step_count": 0}
+    trainer = create_trainer(definition)
+    expected = train_round(trainer, base, total_label_counts=COUNTS)
+    actual = train_round(trainer, base, total_label_counts=COUNTS, affinity={"trend": {"days": 0.9}})
+    assert [
+        name for name in TASKS if not np.array_equal(actual.heads[name].delta, expected.heads[name].delta)
+    ] == ["trend"]
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_declared_relation_ranks_a_task_that_has_no_positive_yet(lenders, sign):
+    definition, base = lenders
+    dataset = dataclasses.replace(create_dataset(20), labels={"trend": np.zeros(20, np.float32)})
+    model = train_rounds(
+        definition,
+        create_trainer(definition, SiteDataset.split_at(dataset, 20)),
+        base,
+        5,
+        names=["trend"],
+        tasks=TASKS | {"trend": TaskSettings(type="binary", related={"days": 0.9 * sign})},
+        total_label_counts=COUNTS | {"trend": 20},
+        affinity={"trend": {"days": 0.9 * sign}},
+        training={"step_count": 0},
     )
-    head_deltas = create_trainer(definition).train(base, directive).head_deltas
-    assert head_deltas.keys() == {"trend"}
-    assert not head_deltas["trend"].any()
+    test = create_related_dataset(3000, 4, sign=sign)
+    assert evaluate_model(definition, model, TASKS, test)["trend"].auroc > 0.75
 
 
 def test_lending_fades_as_the_label_count_grows(lenders):
-    _, base = lenders
-    factors = [
-        create_prior(
-            "trend",
-            base,
-            create_directive(total_label_counts=COUNTS | {"trend": count}, affinity={"trend": {"days": 0.9}}),
-        ).encoder_factor
-        for count in (100, 40_000)
-    ]
-    assert factors == pytest.approx([0, 1], abs=0.02)
+    definition, base = lenders
+    trainer = create_trainer(definition)
+
+    def measure_influence(label_count):
+        counts = {"days": 10**9, "trend": label_count}
+        without_lender, with_lender = (
+            train_round(trainer, base, total_label_counts=counts, affinity={"trend": row})
+            .heads["trend"]
+            .delta
+            for row in ({}, {"days": 0.9})
+        )
+        return np.linalg.norm(with_lender - without_lender) / np.linalg.norm(without_lender)
+
+    assert measure_influence(10**6) < 0.02 < 0.2 < measure_influence(100)

@@ -1,4 +1,6 @@
 import dataclasses
+import itertools
+import math
 import subprocess
 import sys
 
@@ -6,19 +8,24 @@ import numpy as np
 import pytest
 
 from mtfed.aggregation.metrics import summarize_reports
+from mtfed.aggregation.updates import MAXIMUM_DELTA_NORM, TrainingResult
 from mtfed.codec import Model, get_maximum_delta_size, hash_model
 from mtfed.data.dataset import SiteDataset
-from mtfed.model.definition import build_layout
-from mtfed.model.encoder import load_encoder
+from mtfed.model.encoder import Encoder, load_encoder
 from mtfed.model.evaluation import compute_outputs, evaluate_model
-from mtfed.model.sampling import draw_sample
+from mtfed.model.sampling import MAXIMUM_HEAD_ROW_COUNT, RowSampler
+from mtfed.model.training import LocalRound
+from mtfed.protocol.base import decode, encode
+from mtfed.protocol.learning import TaskReport
 from tests.model.training_setup import (
     TASKS,
+    apply_result,
     create_dataset,
     create_directive,
     create_site_dataset,
     create_trainer,
     define_federation,
+    train_round,
     train_rounds,
 )
 
@@ -34,9 +41,18 @@ def replace_labels(dataset, **labels):
     return dataclasses.replace(dataset, labels={**dataset.labels, **labels})
 
 
+def get_reports(result):
+    return {name: head.report for name, head in result.heads.items()}
+
+
+def concatenate_deltas(result):
+    deltas = [delta for head in result.heads.values() for delta in (head.delta, head.training_delta)]
+    return np.concatenate([result.encoder_delta, *deltas])
+
+
 def test_builtin_encoders_have_their_stated_sizes():
-    assert build_layout("small", 32).parameter_count == pytest.approx(100_000, rel=0.05)
-    layout = build_layout("40m", 32)
+    assert Encoder("small", 32).layout.parameter_count == pytest.approx(100_000, rel=0.05)
+    layout = Encoder("40m", 32).layout
     assert layout.parameter_count == pytest.approx(40e6, rel=0.02)
     assert sum(spec.size for spec in layout.tensors if not spec.is_quantized) < 2000
     assert get_maximum_delta_size(layout, 32) >= 4 * layout.parameter_count
@@ -52,87 +68,175 @@ def test_training_learns_levels_time_order_missingness_and_regression(trained):
 
 def test_training_is_a_pure_function_of_its_arguments(trained):
     definition, trainer, model = trained
-    directive, model_hash = create_directive(seed=7, training={"dropout_rate": 0.3}), hash_model(model)
-    first = trainer.train(model, directive)
-    other = trainer.train(model, create_directive(seed=8))
-    second = create_trainer(definition).train(model, directive)
-    assert np.array_equal(first.encoder_delta, second.encoder_delta)
-    assert not np.array_equal(first.encoder_delta, other.encoder_delta)
-    assert all(np.array_equal(first.head_deltas[name], second.head_deltas[name]) for name in TASKS)
-    assert first.reports == second.reports
+    training, model_hash = {"dropout_rate": 0.3}, hash_model(model)
+    first = train_round(trainer, model, training=training)
+    others = [
+        train_round(trainer, model, training=training, round_number=2),
+        train_round(create_trainer(definition, secret_seed=b"1" * 32), model, training=training),
+    ]
+    second = train_round(create_trainer(definition), model, training=training)
+    assert np.array_equal(concatenate_deltas(first), concatenate_deltas(second))
+    assert not any(np.array_equal(first.encoder_delta, other.encoder_delta) for other in others)
+    assert get_reports(first) == get_reports(second)
     assert hash_model(model) == model_hash
 
 
-def test_only_assigned_tasks_with_labels_get_a_head_delta(trained):
-    definition, _, model = trained
-    dataset = replace_labels(create_dataset(100), trend=np.full(100, np.nan, np.float32))
-    trainer = create_trainer(definition, SiteDataset.split_at(dataset, 100))
-    result = trainer.train(model, create_directive(["level", "trend"]))
-    assert result.head_deltas.keys() == result.reports.keys() == {"level"}
-    result = trainer.train(model, create_directive(["trend"]))
-    assert not result.head_deltas
-    assert not result.encoder_delta.any()
+def test_the_labels_of_an_unassigned_task_have_no_effect(trained):
+    definition, trainer, model = trained
+    dataset = create_dataset(1000)
+    dataset = replace_labels(
+        dataset, trend=1 - dataset.labels["trend"], days=np.full(1000, np.nan, np.float32)
+    )
+    expected = train_round(trainer, model, names=["level"])
+    actual = train_round(
+        create_trainer(definition, SiteDataset.split_at(dataset, 1000)), model, names=["level"]
+    )
+    assert actual.heads.keys() == {"level"}
+    assert np.array_equal(concatenate_deltas(actual), concatenate_deltas(expected))
 
 
-def test_loss_weights_scale_the_encoder_loss_but_not_the_heads_or_gradient_norms(trained):
+def test_loss_weights_scale_the_encoder_loss_but_not_the_heads_or_the_reports(trained):
     _, trainer, model = trained
-    directive = create_directive(["level"], training={"step_count": 1})
-    weighted = trainer.train(model, directive)
-    directive.loss_weights["level"] = 0.0
-    unweighted = trainer.train(model, directive)
+    weighted, unweighted = (
+        train_round(trainer, model, loss_weights={"level": weight}, training={"step_count": 1})
+        for weight in (1.0, 0.0)
+    )
     assert weighted.encoder_delta.any()
     assert not unweighted.encoder_delta.any()
-    assert np.array_equal(weighted.head_deltas["level"], unweighted.head_deltas["level"])
-    assert weighted.reports == unweighted.reports
+    expected, actual = weighted.heads["level"], unweighted.heads["level"]
+    assert np.array_equal(actual.delta, expected.delta)
+    np.testing.assert_allclose(actual.training_delta, expected.training_delta, atol=1e-5)
+    assert actual.report == expected.report
 
 
-def test_the_reported_gradient_norm_is_the_mean_over_the_tasks_rows(trained):
-    definition, _, model = trained
-    dataset = create_dataset(64)
-    trainer = create_trainer(definition, SiteDataset.split_at(dataset, 64))
-    directive = create_directive(["days"], training={"step_count": 1, "batch_size": 64, "dropout_rate": 0})
+def test_the_reported_squared_error_is_the_mean_over_the_tasks_rows_to_two_digits(trained):
+    definition, trainer, model = trained
+    dataset, model = create_dataset(1000), Model(model.encoder, model.heads)
     outputs = compute_outputs(load_encoder(definition), model, ["days"], dataset.features)[:, 0]
-    errors = outputs - (dataset.labels["days"] - 40) / 10
-    expected = np.mean(errors**2) * np.sum(model.heads["days"][:-1] ** 2)
-    report = trainer.train(model, directive).reports["days"]
-    assert report.squared_gradient_norm == pytest.approx(expected, rel=1e-3)
+    expected = np.mean((outputs - (dataset.labels["days"] - 40) / 10) ** 2)
+    assert train_round(trainer, model).heads["days"].report.squared_error == float(f"{expected:.1e}")
 
 
-def test_a_sample_is_unbiased_for_a_task_that_labels_few_rows():
+def test_a_head_is_fitted_to_the_encoder_of_the_version_that_it_joins(tmp_path):
+    definition, model = define_federation(tmp_path)
+    trainer, layout = create_trainer(definition), definition.layout
+    replacement = define_federation(tmp_path, seed=1)[1].encoder
+    model = apply_result(layout, model, TrainingResult(replacement - model.encoder, {}))
+    model = apply_result(layout, model, train_round(trainer, model))
+    expected = apply_result(layout, Model(model.encoder, {}), train_round(trainer, Model(model.encoder, {})))
+    np.testing.assert_allclose(model.heads["days"], expected.heads["days"], atol=1e-5)
+
+
+def test_batches_are_unbiased_for_a_task_that_labels_few_rows():
     dataset = create_dataset(2000)
     sparse = np.where(np.arange(2000) < 40, dataset.labels["days"], np.nan).astype(np.float32)
     dataset = replace_labels(dataset, days=sparse, level=(np.arange(2000) < 1000).astype(np.float32))
-    samples = [
-        draw_sample(dataset, ["days", "level"], 320, np.random.default_rng(seed)) for seed in range(200)
-    ]
-    estimates = np.mean([(sample.labels * sample.weights).mean(axis=0) for sample in samples], axis=0)
-    assert estimates == pytest.approx([np.nanmean(sparse), 0.5], rel=0.02)
-    assert all((sample.weights[:, 0] > 0).sum() >= 160 for sample in samples)
-
-
-def test_an_expired_time_limit_leaves_one_step(trained):
-    _, trainer, model = trained
-    one_step = trainer.train(model, create_directive(), time_limit_seconds=0).encoder_delta
-    assert (
-        0
-        < np.abs(one_step).max()
-        <= 4e-3
-        < np.abs(trainer.train(model, create_directive()).encoder_delta).max()
+    labels = np.nan_to_num(np.stack([sparse, dataset.labels["level"]], axis=1))
+    batches = RowSampler(dataset).draw_batches(
+        {"days": 0.5, "level": 0.5},
+        np.random.default_rng(0),
+        step_count=1000,
+        minimum_batch_size=32,
+        minimum_subject_count=0,
     )
+    samples = [sample for sample, _ in batches]
+    estimates = np.mean([(labels[sample.rows] * sample.weights).sum(axis=0) for sample in samples], axis=0)
+    assert estimates == pytest.approx([np.nanmean(sparse), 0.5], rel=0.02)
+    assert np.mean([sample.weights[:, 0] > 0 for sample in samples]) >= 0.5
 
 
-def test_impossible_labels_keep_training_finite(trained):
+@pytest.mark.parametrize("subject_count", [100, 3 * MAXIMUM_HEAD_ROW_COUNT])
+def test_a_subject_with_half_of_the_rows_has_a_bounded_share_of_a_head_sample(subject_count):
+    subject_ids = np.minimum(np.arange(2 * subject_count), subject_count)
+    dataset = dataclasses.replace(create_dataset(len(subject_ids)), subject_ids=subject_ids)
+    sample = RowSampler(dataset).draw_head_sample({"level": 1}, np.random.default_rng(0))
+    assert len(sample.rows) <= MAXIMUM_HEAD_ROW_COUNT
+    assert sample.weights.sum() == pytest.approx(1)
+    assert sample.weights[sample.rows >= subject_count].sum() < 10 / subject_count
+    assert sample.weights[sample.rows < subject_count / 2].sum() == pytest.approx(0.5, abs=0.05)
+
+
+def test_an_expired_deadline_leaves_one_step_and_the_whole_newton_step(trained):
+    _, trainer, model = trained
+    results, batch_counts = [], []
+    for deadline in (0, math.inf):
+        counter = itertools.count()
+        directive = create_directive(training={"step_count": 10})
+        inputs = LocalRound(
+            round_number=1,
+            base=model,
+            directive=directive,
+            anchors={},
+            deadline=deadline,
+            report_progress=counter.__next__,
+        )
+        results.append(trainer.train_round(inputs))
+        batch_counts.append(next(counter))
+    assert batch_counts[1] - batch_counts[0] == 9
+    assert 0 < np.linalg.norm(results[0].encoder_delta) < np.linalg.norm(results[1].encoder_delta)
+    assert np.array_equal(*(result.heads["level"].delta for result in results))
+
+
+def fill_labels(dataset, value):
+    labels = {
+        name: np.full(dataset.row_count, value if name == "days" else value > 0, np.float32) for name in TASKS
+    }
+    return replace_labels(dataset, **labels)
+
+
+def fill_features(dataset, value):
+    return dataclasses.replace(dataset, features=np.full_like(dataset.features, value))
+
+
+DEGENERATE_DATASETS = {
+    "one row": lambda: create_dataset(1),
+    "two rows": lambda: create_dataset(2),
+    "one subject": lambda: dataclasses.replace(create_dataset(50), subject_ids=np.zeros(50, int)),
+    "no positives": lambda: fill_labels(create_dataset(50), 0),
+    "only positives": lambda: fill_labels(create_dataset(50), 40),
+    "impossible labels": lambda: fill_labels(create_dataset(50), 3e38),
+    "no events": lambda: fill_features(create_dataset(50), 0),
+    "constant features": lambda: fill_features(create_dataset(50), 5),
+}
+
+
+def check_result(result):
+    assert np.linalg.norm(concatenate_deltas(result)) < MAXIMUM_DELTA_NORM
+    assert all(decode(encode(report), TaskReport) == report for report in get_reports(result).values())
+
+
+@pytest.mark.parametrize("squared_error", [None, 1e-4, 1e30])
+@pytest.mark.parametrize("name", DEGENERATE_DATASETS)
+def test_degenerate_data_gives_a_valid_update(trained, tmp_path, name, squared_error):
+    definition, _, trained_model = trained
+    dataset = DEGENERATE_DATASETS[name]()
+    trainer = create_trainer(definition, SiteDataset(dataset, dataset))
+    fields = {
+        "squared_errors": dict.fromkeys(TASKS, squared_error) if squared_error else {},
+        "affinity": {"level": {"days": 1.0}},
+        "total_label_counts": dict.fromkeys(TASKS, 10**6) | {"level": 1},
+    }
+    for model in (define_federation(tmp_path)[1], trained_model):
+        for _ in range(3):
+            result = train_round(trainer, model, **fields)
+            check_result(result)
+            model = apply_result(definition.layout, model, result)
+
+
+def test_a_site_trains_256_tasks(trained):
     definition, _, model = trained
-    dataset = replace_labels(create_dataset(50), days=np.full(50, 3e38, np.float32))
-    result = create_trainer(definition, SiteDataset.split_at(dataset, 25)).train(model, create_directive())
-    assert np.isfinite(result.encoder_delta).all()
-    assert np.isfinite(result.head_deltas["days"]).all()
-    assert np.isfinite(result.reports["days"].squared_gradient_norm)
+    tasks = {f"task-{index}": TASKS["level"] for index in range(256)}
+    dataset = create_dataset(60)
+    dataset = dataclasses.replace(dataset, labels=dict.fromkeys(tasks, dataset.labels["level"]))
+    trainer = create_trainer(definition, SiteDataset.split_at(dataset, 50), minimum_subject_count=11)
+    result = train_round(trainer, model, names=tasks, tasks=tasks)
+    check_result(result)
+    assert result.heads.keys() == tasks.keys()
 
 
 def test_reports_describe_the_base_version(trained):
     definition, trainer, model = trained
-    reports = trainer.train(model, create_directive()).reports
+    reports = get_reports(train_round(trainer, model))
     expected = evaluate_model(definition, model, TASKS, create_site_dataset().validation)
     for name, report in reports.items():
         summary = summarize_reports(TASKS[name], [report.validation])
@@ -144,20 +248,22 @@ def test_correlations_are_those_of_the_heads_outputs(trained):
     _, trainer, model = trained
     level = model.heads["level"]
     model = Model(encoder=model.encoder, heads={"level": level, "trend": -2 * level, "missing": 0 * level})
-    assert trainer.train(model, create_directive(["level"])).reports["level"].correlations == {"trend": -1}
+    assert train_round(trainer, model, names=["level"]).heads["level"].report.correlations == {"trend": -1}
 
 
 def test_metrics_can_be_turned_off_without_changing_the_deltas(trained):
-    _, trainer, model = trained
-    result = trainer.train(model, create_directive(), reports_metrics=False)
-    assert all(report.validation is None and not report.correlations for report in result.reports.values())
-    assert np.array_equal(result.encoder_delta, trainer.train(model, create_directive()).encoder_delta)
+    definition, trainer, model = trained
+    result = train_round(create_trainer(definition, reports_metrics=False), model)
+    assert all(
+        report.validation is None and not report.correlations for report in get_reports(result).values()
+    )
+    assert np.array_equal(concatenate_deltas(result), concatenate_deltas(train_round(trainer, model)))
 
 
 def test_correlations_over_ten_rows_are_suppressed(trained):
     definition, _, model = trained
     trainer = create_trainer(definition, SiteDataset.split_at(create_dataset(20), 10))
-    reports = trainer.train(model, create_directive()).reports
+    reports = get_reports(train_round(trainer, model))
     assert reports and not any(report.correlations for report in reports.values())
 
 
@@ -173,22 +279,19 @@ def test_an_anchor_keeps_a_stale_heads_outputs(trained):
     )
 
     def measure_drift(anchors):
-        model = train_rounds(
-            definition, trainer, fresh, 20, anchors=anchors, names=["level"], anchor_versions={"days": 40}
-        )
+        model = train_rounds(definition, trainer, fresh, 20, anchors=anchors, names=["level"])
         assert np.array_equal(model.heads["days"], fresh.heads["days"])
         before, after = (compute_outputs(encoder, version, ["days"], features) for version in (fresh, model))
         return np.std(after - before)
 
-    assert measure_drift({40: fresh}) < 0.5 * measure_drift({})
+    assert measure_drift({"days": fresh}) < 0.5 * measure_drift({})
 
 
 def test_training_imports_no_compiler(tmp_path):
     script = (
         "import pathlib, sys, torch; torch.set_num_threads(1); from tests.model.training_setup import *;"
-        "from mtfed.model.training import LocalTrainer;"
         "definition, model = define_federation(pathlib.Path(sys.argv[1]));"
-        "create_trainer(definition).train(model, create_directive());"
+        "train_round(create_trainer(definition), model);"
         "print([name for name in ('torch._dynamo', 'sympy') if name in sys.modules])"
     )
     assert subprocess.check_output([sys.executable, "-c", script, tmp_path], text=True).strip() == "[]"

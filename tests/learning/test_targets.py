@@ -1,0 +1,71 @@
+"""Model quality with the default settings. The benchmarks in benchmarks/quality have the tight limits."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from mtfed.protocol.settings import Settings
+from tests.learning.cohort import TASKS, Cohort, create_federation
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+
+
+@pytest.fixture(scope="module")
+def holdout():
+    return Cohort(10_000, seed=0)
+
+
+def run_rounds(federation, round_count):
+    for _ in range(round_count):
+        federation.run_round()
+
+
+def score_version(federation, holdout):
+    return holdout.compute_scores(holdout.compute_outputs(federation))
+
+
+def test_scores_and_calibration_do_not_depend_on_the_split(tmp_path, holdout):
+    cohort, scores = Cohort(5000, seed=1), []
+    for site_count in (3, 48):
+        sites = cohort.split_sites(site_count)
+        federation = create_federation(tmp_path, sites)
+        run_rounds(federation, 9)
+        for _ in range(3):
+            federation.run_round()
+            outputs = holdout.compute_outputs(federation)
+            scores.append(holdout.compute_scores(outputs))
+            for task in ("common", "rare", "hourly"):
+                observed = np.nanmean(np.concatenate([site.training.labels[task] for site in sites.values()]))
+                predicted = np.mean(1 / (1 + np.exp(-outputs[task])))
+                print(site_count, task, predicted / observed)
+                assert predicted == pytest.approx(observed, rel=0.25), (site_count, task)
+    assert sum(not np.nansum(site.training.labels["rare"]) for site in sites.values()) >= 10
+    print(np.array(scores), holdout.compute_scores(holdout.true_outputs))
+    np.testing.assert_array_less(holdout.compute_scores(holdout.true_outputs) - scores, 0.05)
+    np.testing.assert_array_less(np.ptp(scores, axis=0), 0.03)
+
+
+def test_no_task_gets_worse_on_data_that_the_encoder_could_memorize(tmp_path, holdout):
+    federation, scores = create_federation(tmp_path, Cohort(2500, seed=2).split_sites(3)), []
+    for _ in range(12):
+        run_rounds(federation, 10)
+        scores.append(score_version(federation, holdout))
+    print(np.array(scores), federation.manifest.learning_state.cycle)
+    np.testing.assert_array_less(np.maximum.accumulate(scores) - scores, 0.015)
+    np.testing.assert_array_less(holdout.compute_scores(holdout.true_outputs) - scores[-1], 0.06)
+
+
+def test_a_stale_head_keeps_its_score_beside_four_untrained_tasks(tmp_path, holdout):
+    federation = create_federation(tmp_path, Cohort(2500, seed=3).split_sites(3))
+    tasks = dict(TASKS)
+    for index in range(4):
+        run_rounds(federation, 2)
+        tasks = tasks | {f"unlabelled-{index}": TASKS["common"]}
+        federation.apply_settings(Settings(tasks=tasks))
+    federation.run_round()
+    fresh_model, fresh_scores = federation.model, score_version(federation, holdout)
+    federation.apply_settings(Settings(tasks=tasks | {"rare": replace(TASKS["rare"], quorum=4)}))
+    run_rounds(federation, 15)
+    assert list(federation.anchors) == ["rare"] and federation.anchors["rare"] is fresh_model
+    print(fresh_scores, score_version(federation, holdout))
+    np.testing.assert_array_less(fresh_scores - score_version(federation, holdout), 0.02)
