@@ -15,12 +15,15 @@ DOCUMENT_PATH = Path(__file__).parents[2] / "docs" / "deployment.md"
 
 
 def list_defaults(struct, prefix=""):
+    obsolete_names = {
+        field.name for field in msgspec.structs.fields(struct.cls) if field.default is msgspec.UNSET
+    }
     for field in struct.fields:
         if isinstance(field.type, StructType):
             yield from list_defaults(field.type, f"{prefix}{field.name}.")
-        elif isinstance(field.type, DictType):
+        elif isinstance(field.type, DictType) and isinstance(field.type.value_type, StructType):
             yield from list_defaults(field.type.value_type, f"{prefix}{field.name}.NAME.")
-        else:
+        elif field.name not in obsolete_names:
             yield prefix + field.name, None if field.default is msgspec.NODEFAULT else field.default
 
 

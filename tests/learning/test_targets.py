@@ -47,8 +47,8 @@ def test_scores_and_calibration_do_not_depend_on_the_split(tmp_path, holdout):
 
 def test_no_task_gets_worse_on_data_that_the_encoder_could_memorize(tmp_path, holdout):
     federation, scores = create_federation(tmp_path, Cohort(2500, seed=2).split_sites(3)), []
-    for _ in range(12):
-        run_rounds(federation, 10)
+    for _ in range(16):
+        run_rounds(federation, 5)
         scores.append(score_version(federation, holdout))
     print(np.array(scores), federation.manifest.learning_state.cycle)
     np.testing.assert_array_less(np.maximum.accumulate(scores) - scores, 0.015)

@@ -38,21 +38,22 @@ def create_related_dataset(row_count, seed, *, sign=1):
 @pytest.mark.parametrize("sign", [1, -1])
 def test_a_task_with_few_labels_gains_from_a_related_task_and_not_from_a_wrong_one(lenders, sign):
     definition, base = lenders
-    trainer = create_trainer(definition, SiteDataset.split_at(create_related_dataset(60, 3, sign=sign), 60))
+    datasets = [
+        SiteDataset.split_at(create_related_dataset(60, seed, sign=sign), 60) for seed in range(5, 11)
+    ]
     test = create_related_dataset(3000, 4, sign=sign)
 
     def score_head(affinity):
-        model = train_rounds(
-            definition,
-            trainer,
-            base,
-            15,
-            names=["trend"],
-            total_label_counts=COUNTS,
-            affinity={"trend": affinity},
-            training={"step_count": 0},
-        )
-        return evaluate_model(definition, model, TASKS, test)["trend"].auroc
+        fields = {
+            "total_label_counts": COUNTS,
+            "affinity": {"trend": affinity},
+            "training": {"step_count": 0},
+        }
+        models = [
+            train_rounds(definition, create_trainer(definition, dataset), base, 10, names=["trend"], **fields)
+            for dataset in datasets
+        ]
+        return np.mean([evaluate_model(definition, model, TASKS, test)["trend"].auroc for model in models])
 
     assert score_head({"days": 0.9 * sign}) > 0.015 + max(score_head({}), score_head({"missing": 0.9}))
 

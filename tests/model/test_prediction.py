@@ -71,7 +71,7 @@ def test_an_export_holds_the_exact_version_and_its_stale_marks(export_directory)
         ("definition.json", lambda data: data.replace(b"AGE", b"Age"), VerificationError),
         (
             "export.json",
-            lambda data: data.replace(b'"format_version": 1', b'"format_version": 99'),
+            lambda data: data.replace(b'"format_version": ', b'"format_version": 9'),
             FormatError,
         ),
     ],

@@ -1,8 +1,8 @@
 import dataclasses
-import itertools
 import math
 import subprocess
 import sys
+from functools import partial
 
 import numpy as np
 import pytest
@@ -160,7 +160,7 @@ def test_an_expired_deadline_leaves_one_step_and_the_whole_newton_step(trained):
     _, trainer, model = trained
     results, batch_counts = [], []
     for deadline in (0, math.inf):
-        counter = itertools.count()
+        calls = []
         directive = create_directive(training={"step_count": 10})
         inputs = LocalRound(
             round_number=1,
@@ -168,10 +168,10 @@ def test_an_expired_deadline_leaves_one_step_and_the_whole_newton_step(trained):
             directive=directive,
             anchors={},
             deadline=deadline,
-            report_progress=counter.__next__,
+            report_progress=partial(calls.append, None),
         )
         results.append(trainer.train_round(inputs))
-        batch_counts.append(next(counter))
+        batch_counts.append(len(calls))
     assert batch_counts[1] - batch_counts[0] == 9
     assert 0 < np.linalg.norm(results[0].encoder_delta) < np.linalg.norm(results[1].encoder_delta)
     assert np.array_equal(*(result.heads["level"].delta for result in results))

@@ -87,7 +87,9 @@ class InProcessFederation:
         self.link_kilobits: dict[str, int] = {}
         self._settings = settings
         self._site_configuration = SiteConfiguration(
-            data_directory=Path(), policy=policy or Policy(), resources=ResourceSettings(device=device)
+            data_directory=Path(),
+            policy=policy or Policy(permitted_encoder=definition.encoder),
+            resources=ResourceSettings(device=device),
         )
         self._optimizer_factory = optimizer_factory
         self._trainers: dict[str, SiteTrainer] = {}
