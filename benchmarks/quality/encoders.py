@@ -1,0 +1,40 @@
+"""Custom encoders as a user would write them: PyTorch's layers and initialization, and no tuned rates."""
+
+import torch
+from torch import Tensor, nn
+
+from mtfed.data.features import BIN_COUNT, BIN_MASKS, BIN_VALUES
+
+
+class MlpEncoder(nn.Sequential):
+    """An MLP with LayerNorm over all channels of all codes."""
+
+    def __init__(self, code_count: int, channel_count: int) -> None:
+        super().__init__(
+            nn.Flatten(),
+            nn.Linear(code_count * channel_count, 128),
+            nn.LayerNorm(128),
+            nn.GELU(),
+            nn.Dropout(0.1),
+            nn.Linear(128, 64),
+            nn.LayerNorm(64),
+            nn.GELU(),
+        )
+
+
+class TransformerEncoder(nn.Module):
+    """One transformer layer over a token for the codes' summaries and a token for each time bin."""
+
+    def __init__(self, code_count: int, channel_count: int, width: int = 48) -> None:
+        super().__init__()
+        self.summary_input = nn.Linear(code_count * BIN_VALUES.start, width)
+        self.bin_input = nn.Linear(2 * code_count, width)
+        self.positions = nn.Parameter(0.02 * torch.randn(1 + BIN_COUNT, width))
+        self.layer = nn.TransformerEncoderLayer(width, 4, 2 * width, batch_first=True, norm_first=True)
+        self.norm = nn.LayerNorm(width)
+
+    def forward(self, features: Tensor) -> Tensor:
+        summary = self.summary_input(features[..., : BIN_VALUES.start].flatten(1))
+        bins = self.bin_input(torch.cat([features[..., BIN_VALUES], features[..., BIN_MASKS]], dim=1).mT)
+        tokens = torch.cat([summary[:, None], bins], dim=1) + self.positions
+        return self.norm(self.layer(tokens)[:, 0])
