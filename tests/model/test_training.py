@@ -137,12 +137,13 @@ def test_batches_are_unbiased_for_a_task_that_labels_few_rows():
         np.random.default_rng(0),
         step_count=1000,
         minimum_batch_size=32,
-        minimum_subject_count=0,
     )
-    samples = [sample for sample, _ in batches]
-    estimates = np.mean([(labels[sample.rows] * sample.weights).sum(axis=0) for sample in samples], axis=0)
+    sample = batches.sample
+    estimates = np.mean(
+        [(labels[sample.rows[draws]] * sample.weights[draws]).sum(axis=0) for draws in batches.steps], axis=0
+    )
     assert estimates == pytest.approx([np.nanmean(sparse), 0.5], rel=0.02)
-    assert np.mean([sample.weights[:, 0] > 0 for sample in samples]) >= 0.5
+    assert np.mean(sample.weights[:, 0] > 0) >= 0.5
 
 
 @pytest.mark.parametrize("subject_count", [100, 3 * MAXIMUM_HEAD_ROW_COUNT])
