@@ -66,13 +66,11 @@ def get_declared_affinity(tasks: Mapping[str, TaskSettings], first: str, second:
     return fmean(values) if values else None
 
 
-def select_lending_tasks(
-    task: str, affinity: Affinity, total_label_counts: Mapping[str, int]
-) -> tuple[str, ...]:
-    """Return the tasks that lend to `task`: related, with either sign, and with many more labels."""
-    minimum_count = MINIMUM_LENDER_COUNT_RATIO * total_label_counts.get(task, 0)
+def select_lending_tasks(task: str, affinity: Affinity, event_counts: Mapping[str, float]) -> tuple[str, ...]:
+    """Return the tasks that lend to `task`: related, with either sign, and with many more events."""
+    minimum_count = MINIMUM_LENDER_COUNT_RATIO * event_counts.get(task, 0)
     return tuple(
         other
         for other, value in sorted(affinity.get(task, {}).items())
-        if abs(value) > MINIMUM_LENDING_AFFINITY and total_label_counts.get(other, 0) > minimum_count
+        if abs(value) > MINIMUM_LENDING_AFFINITY and event_counts.get(other, 0) > minimum_count
     )

@@ -7,10 +7,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from mtfed.aggregation.affinity import select_lending_tasks
-from mtfed.aggregation.optimizer import compute_weight_decay
 from mtfed.aggregation.schedule import compute_head_rate
 from mtfed.aggregation.updates import measure_head_norm, parse_head_delta
-from mtfed.aggregation.weights import compute_clip_factors, normalize_weights
+from mtfed.aggregation.weights import compute_clip_factors, estimate_event_counts, normalize_weights
 from mtfed.codec import Model, Vector, get_head, get_training_head
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.manifest import HeadRecord
@@ -39,9 +38,11 @@ def aggregate_head(
     )
     training_head = get_training_head(layout, parent, task) + training_delta
     # Without a decay the training head grows as the encoder shrinks, which cancels the regularization.
-    decay = plan.settings.aggregation.unquantized_decay_ratio * compute_weight_decay(plan)
+    decay = plan.settings.aggregation.unquantized_decay_ratio * plan.weight_decay
     training_head[:-1] *= np.float32(1 - decay)
-    lending_tasks = select_lending_tasks(task, plan.learning_state.affinity, plan.total_label_counts)
+    state = plan.learning_state
+    event_counts = estimate_event_counts(plan.settings.tasks, plan.total_label_counts, state.squared_errors)
+    lending_tasks = select_lending_tasks(task, state.affinity, event_counts)
     return FreshHead(
         record=HeadRecord(
             quorum=plan.quorums.heads[task],

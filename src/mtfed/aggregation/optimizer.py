@@ -19,8 +19,6 @@ from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.rounds import RoundPlan
 
-_DECAY_GAIN = 10
-_MAXIMUM_DECAY = 0.5
 _MINIMUM_WHITENED_FRACTION = 0.01
 _DECAY_TO_STEP_RATIO = 1.5
 _CHUNK_SIZE = 1 << 17
@@ -51,12 +49,8 @@ def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
     return [
         NesterovMomentum(settings.momentum, learning_rate=settings.learning_rate * plan.rate),
         Whitening(settings.whitening_gain, fraction=plan.rate * plan.rate),
-        WeightDecay(compute_weight_decay(plan)),
+        WeightDecay(plan.weight_decay),
     ]
-
-
-def compute_weight_decay(plan: RoundPlan) -> float:
-    return min(_DECAY_GAIN * plan.settings.aggregation.weight_decay, _MAXIMUM_DECAY) * plan.rate
 
 
 @dataclass(frozen=True)

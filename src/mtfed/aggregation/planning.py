@@ -8,11 +8,12 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import plan_affinity
 from mtfed.aggregation.rates import allocate_uplink_bits, select_downlink_bits, select_minimum_bits
-from mtfed.aggregation.schedule import compute_rate, plan_cycle
+from mtfed.aggregation.schedule import compute_rate, compute_weight_decay, plan_cycle
 from mtfed.aggregation.weights import (
     cap_label_counts,
     compute_task_shares,
     compute_task_weights,
+    estimate_event_counts,
     normalize_weights,
 )
 from mtfed.protocol.definition import Definition
@@ -69,13 +70,16 @@ def plan_round(
     """Freeze a round on top of `base`. `label_counts` holds every registered, unrevoked site."""
     capped_counts = cap_label_counts(select_label_counts(settings, label_counts), settings.aggregation)
     totals = {task: sum(counts.get(task, 0) for counts in capped_counts.values()) for task in settings.tasks}
-    task_weights = compute_task_weights(settings, totals, base.learning_state.squared_errors)
+    event_counts = estimate_event_counts(settings.tasks, totals, base.learning_state.squared_errors)
+    task_weights = compute_task_weights(totals, event_counts, settings.aggregation.task_weight_exponent)
     untrained_tasks = tuple(
         task for task, head in base.heads.items() if head.is_stale and not head.changed_version
     )
+    event_count = math.fsum(event_counts.values())
     cycle = plan_cycle(
-        definition, base, {task: totals[task] for task in totals if task not in untrained_tasks}
+        definition, base, {task: totals[task] for task in totals if task not in untrained_tasks}, event_count
     )
+    rate = compute_rate(cycle, base.version, event_count)
     speeds = {site_id: link_kilobits.get(site_id) for site_id in capped_counts}
     rates = allocate_uplink_bits(
         definition.layout,
@@ -103,7 +107,8 @@ def plan_round(
         learning_state=replace(
             base.learning_state, cycle=cycle, affinity=plan_affinity(base, settings.tasks)
         ),
-        rate=compute_rate(cycle, base.version),
+        rate=rate,
+        weight_decay=compute_weight_decay(settings.aggregation, rate, event_count),
         untrained_tasks=untrained_tasks,
     )
 

@@ -2,59 +2,81 @@
 
 The rate follows cycles. A cycle trains at its peak rate for some rounds, and then decays so fast that the
 sum of its rates is finite: on unchanged data the encoder converges, and does not go on to memorize its
-training rows. A new cycle starts when a task gains labels, or when its validation loss rises.
+training rows. Falling validation scores lower the rate sooner. A new cycle starts when a task gains labels,
+or when its validation loss rises after the rate has decayed.
 """
 
 import math
+from statistics import fmean
 
 from msgspec.structs import replace
 
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.learning import Cycle
+from mtfed.protocol.learning import AggregationSettings, Cycle
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.validation import ValidationSummary
 
+REFERENCE_EVENT_COUNT = 15_000
+"""With fewer events in all tasks together, a cycle is shorter and the weight decay is stronger."""
 HALF_RATE_AGE = 10
-"""The round of a cycle in which the rate is half of the peak."""
+"""The round of a cycle in which the rate is half of the peak, at `REFERENCE_EVENT_COUNT`."""
 RESTART_PEAK_RATE = 0.5
 FINE_TUNING_PEAK_RATE = 0.1
 """The peak of a first cycle whose encoder is already trained."""
 MINIMUM_HEAD_RATE = 0.05
 """Fitting a head is a convex problem, so the heads can follow the data at any age."""
 
+_DATA_FACTOR_RANGE = (0.4, 1.8)
+_DECAY_GAIN = 13
+_MAXIMUM_DECAY = 0.5
 _WARMUP_ROUND_COUNT = 3
 _GROWTH_FACTOR = 1.2
-_REFERENCE_AGE = 15
+_REFERENCE_ANNEALING = 0.15
+_FALL_RATE_FACTOR = 0.5
+_MINIMUM_FALL = 0.002
+_FALL_STANDARD_ERROR_FRACTION = 0.1
 _REFERENCE_RATE = 0.1
 _SHIFT_ROUND_COUNT = 2
 _SHIFT_FRACTION = 0.02
 
 
-def plan_cycle(definition: Definition, base: Manifest, label_counts: dict[str, int]) -> Cycle:
+def plan_cycle(
+    definition: Definition, base: Manifest, label_counts: dict[str, int], event_count: float
+) -> Cycle:
     """Return the cycle of the round on `base`. `label_counts` has the tasks that train the encoder."""
     cycle = base.learning_state.cycle
     if cycle is None:
-        peak_rate = FINE_TUNING_PEAK_RATE if definition.is_pretrained or base.version else 1.0
-        peak_rate = max(peak_rate, 0.0 if definition.is_pretrained else _compute_decay(base.version))
+        annealing = 0.0 if definition.is_pretrained else _compute_annealing(base.version, event_count)
+        peak_rate = max(annealing, FINE_TUNING_PEAK_RATE)
         return Cycle(base_version=base.version, peak_rate=peak_rate, label_counts=label_counts)
-    if base.version - cycle.base_version >= _REFERENCE_AGE:
+    annealing = _compute_annealing(base.version - cycle.base_version, event_count)
+    cycle = _track_scores(cycle, base)
+    if annealing < _REFERENCE_ANNEALING:
         cycle = _track_losses(cycle, base)
     has_grown = any(
         count > _GROWTH_FACTOR * cycle.label_counts.get(task, 0) for task, count in label_counts.items()
     )
     if has_grown or cycle.shifted_round_count >= _SHIFT_ROUND_COUNT:
-        peak_rate = max(RESTART_PEAK_RATE, compute_rate(cycle, base.version))
+        peak_rate = max(RESTART_PEAK_RATE, cycle.peak_rate * annealing)
         return Cycle(base_version=base.version, peak_rate=peak_rate, label_counts=label_counts)
     # A task that is removed, or has never met its quorum, starts a cycle when it trains again.
     trained_counts = {task: count for task, count in cycle.label_counts.items() if task in label_counts}
     return replace(cycle, label_counts=trained_counts)
 
 
-def compute_rate(cycle: Cycle, base_version: int) -> float:
+def compute_rate(cycle: Cycle, base_version: int, event_count: float) -> float:
     """Return the fraction of the full rate for the round on `base_version`."""
     age = base_version + 1 - cycle.base_version
     warmup = 1.0 if cycle.peak_rate > RESTART_PEAK_RATE else min(age / _WARMUP_ROUND_COUNT, 1.0)
-    return cycle.peak_rate * warmup * _compute_decay(age)
+    small_data_factor = min(2 * _compute_data_factor(event_count) ** 2, 1.0)
+    return cycle.peak_rate * small_data_factor * warmup * _compute_annealing(age, event_count)
+
+
+def compute_weight_decay(settings: AggregationSettings, rate: float, event_count: float) -> float:
+    """Return the fraction of each matrix that a round at `rate` removes."""
+    return rate * min(
+        _DECAY_GAIN * settings.weight_decay / _compute_data_factor(event_count) ** 2, _MAXIMUM_DECAY
+    )
 
 
 def compute_head_rate(rate: float) -> float:
@@ -62,8 +84,35 @@ def compute_head_rate(rate: float) -> float:
     return min(MINIMUM_HEAD_RATE + 4 * math.sqrt(rate), 1.0)
 
 
-def _compute_decay(age: int) -> float:
-    return 1 / (1 + (age / HALF_RATE_AGE) ** 4)
+def _compute_data_factor(event_count: float) -> float:
+    factor = math.sqrt(math.sqrt(event_count / REFERENCE_EVENT_COUNT))
+    return min(max(factor, _DATA_FACTOR_RANGE[0]), _DATA_FACTOR_RANGE[1])
+
+
+def _compute_annealing(age: int, event_count: float) -> float:
+    return 1 / (1 + (age / (HALF_RATE_AGE * _compute_data_factor(event_count))) ** 4)
+
+
+def _track_scores(cycle: Cycle, base: Manifest) -> Cycle:
+    """Halve the rate if the validation scores in `base` have fallen, on average, since it last was."""
+    scores, standard_errors = {}, {}
+    for task, head in base.heads.items():
+        summary = head.parent_validation
+        if summary and summary.score is not None and summary.score_standard_error and not head.is_stale:
+            scores[task], standard_errors[task] = summary.score, summary.score_standard_error
+    if not scores:
+        return cycle
+    best_scores = {task: max(score, cycle.best_scores.get(task, score)) for task, score in scores.items()}
+    fall = fmean(
+        [
+            best_scores[task] - scores[task] - _FALL_STANDARD_ERROR_FRACTION * standard_errors[task]
+            for task in scores
+        ],
+        weights=[standard_errors[task] ** -2 for task in scores],
+    )
+    if fall > _MINIMUM_FALL:
+        return replace(cycle, peak_rate=_FALL_RATE_FACTOR * cycle.peak_rate, best_scores=scores)
+    return replace(cycle, best_scores=best_scores)
 
 
 def _track_losses(cycle: Cycle, base: Manifest) -> Cycle:

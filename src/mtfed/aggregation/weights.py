@@ -7,9 +7,8 @@ import math
 from collections.abc import Mapping
 from statistics import median_low
 
-from mtfed.protocol.learning import AggregationSettings
+from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.rounds import Receipt, RoundPlan
-from mtfed.protocol.settings import Settings
 
 MAXIMUM_LABEL_COUNT = 10**8
 HALF_WEIGHT_EVENT_COUNT = 60
@@ -58,22 +57,33 @@ def _compute_cap_fraction(site_count: int) -> float:
     return min(max(math.sqrt(site_count / _FULL_CAP_SITE_COUNT), _MINIMUM_CAP_FRACTION), 1.0)
 
 
+def estimate_event_counts(
+    tasks: Mapping[str, TaskSettings], label_counts: Mapping[str, int], squared_errors: Mapping[str, float]
+) -> dict[str, float]:
+    """Return a measure of the information in each task's labels: for a rare outcome, its positives.
+
+    A binary task's squared error is about its prevalence. A regression label counts like a balanced one.
+    """
+    return {
+        task: count * min(squared_errors.get(task, 0.1) if tasks[task].type == "binary" else 1, 0.25)
+        for task, count in label_counts.items()
+        if count > 0
+    }
+
+
 def compute_task_weights(
-    settings: Settings, total_label_counts: Mapping[str, int], squared_errors: Mapping[str, float]
+    label_counts: Mapping[str, int], event_counts: Mapping[str, float], exponent: float
 ) -> dict[str, float]:
     """Return `w_t` for the tasks that have labels: a power of `N_t`, reduced for a task with few events.
 
     Such a task would make the encoder memorize them. Its head still learns from the other tasks' features.
     """
-    weights = {}
-    for task, count in total_label_counts.items():
-        if count > 0:
-            # A binary task's squared error is about its prevalence.
-            is_binary = settings.tasks[task].type == "binary"
-            event_count = count * min(squared_errors.get(task, 0.1) if is_binary else 1, 0.25)
-            reliability = event_count**2 / (event_count**2 + HALF_WEIGHT_EVENT_COUNT**2)
-            weights[task] = reliability * math.pow(count, settings.aggregation.task_weight_exponent)
-    return normalize_weights(weights)
+    return normalize_weights(
+        {
+            task: math.pow(label_counts[task], exponent) / (1 + (HALF_WEIGHT_EVENT_COUNT / event_count) ** 2)
+            for task, event_count in event_counts.items()
+        }
+    )
 
 
 def compute_task_shares(

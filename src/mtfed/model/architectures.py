@@ -14,6 +14,7 @@ from mtfed.protocol.definition import TensorSpec
 EMBEDDING_SIZE = 64
 
 _FILTER_HIDDEN_WIDTH = 16
+_GATE_BIAS_BOUND = 2.0
 _FILTER_STEP_SCALE = 0.04
 _PROJECTION_RATE_FACTOR = 0.4
 _BRANCH_RATE_FACTOR = 0.01
@@ -79,7 +80,8 @@ class BuiltinEncoder(nn.Module):
         channels = all_channels.index_select(0, indexes)
         linear = channels @ (self.filter_weight + self._fixed_filter.to(features.device))
         filtered = torch.addmm(linear, (channels @ self.filter_expansion).relu_(), self.filter_projection)
-        filtered = functional.dropout(filtered, self.dropout_rate, self.training)
+        if self.training and self.dropout_rate:
+            filtered = filtered * torch.rand_like(filtered).ge_(self.dropout_rate).div_(1 - self.dropout_rate)
         inputs = filtered.new_zeros(len(all_channels), filtered.shape[1]).index_copy_(0, indexes, filtered)
         return torch.addmm(self.input_bias, inputs.view(len(features), -1), self.input_weight)
 
@@ -115,6 +117,7 @@ class SmallEncoder(BuiltinEncoder):
     def __init__(self, code_count: int) -> None:
         super().__init__(code_count, width=EMBEDDING_SIZE, filters=_FILTERS)
         self.gated_expansion = self._add_matrix("gated_expansion", EMBEDDING_SIZE, 2 * 448, gain=1.5)
+        self.gate_bias = self._add_tensor("gate_bias", (448,), bound=_GATE_BIAS_BOUND, step_scale=0.2)
         self.gated_projection = self._add_matrix(
             "gated_projection", 448, EMBEDDING_SIZE, rate_factor=_PROJECTION_RATE_FACTOR
         )
@@ -122,7 +125,13 @@ class SmallEncoder(BuiltinEncoder):
     def forward(self, features: Tensor) -> Tensor:
         hidden = self._embed_codes(features)
         gates, values = (hidden @ self.gated_expansion).chunk(2, dim=1)
-        return torch.addmm(hidden, gates.contiguous().tanh() * values, self.gated_projection)
+        # The gate is tanh. On some CPUs, `Tensor.tanh` takes six times as long as this form.
+        return torch.addmm(
+            hidden,
+            (self.gate_bias.add(gates, alpha=2).sigmoid_() - 0.5) * values,
+            self.gated_projection,
+            alpha=2,
+        )
 
 
 class LargeEncoder(SmallEncoder):

@@ -22,7 +22,8 @@ _RESTART_LOG_LIKELIHOOD = 8
 _RESTART_LOSS_FRACTION = 0.2
 _DAMPING = 0.03
 _DAMPING_SUBJECT_COUNT = 10
-_WEIGHT_RATE_FACTOR = 2.0
+_CURVATURE_EXPONENT = 0.7
+_WEIGHT_RATE_FACTOR = 3.0
 _BIAS_RATE_FACTOR = 0.4
 _MAXIMUM_ERROR_RATIO = 2.0
 
@@ -81,11 +82,13 @@ class TrainingHeads:
         self._task_types = [task.task_type for task in tasks]
         self._squared_errors = torch.tensor([task.squared_error for task in tasks])
         self._loss_weights = torch.tensor(
-            [task.loss_weight / task.task_type.estimate_dispersion(task.squared_error) for task in tasks]
+            [task.loss_weight * task.task_type.compute_loss_scale(task.squared_error) for task in tasks]
         )
         curvatures = torch.tensor([task.task_type.estimate_curvature(task.squared_error) for task in tasks])
         maximum_curvatures = torch.tensor([task.task_type.maximum_curvature for task in tasks])
-        self._rates = learning_rate / (curvatures * maximum_curvatures).sqrt()
+        self._rates = learning_rate / (
+            maximum_curvatures * (curvatures / maximum_curvatures) ** _CURVATURE_EXPONENT
+        )
         self._bias_rates = learning_rate / curvatures
         self._error_sum = self._expected_error_sum = 0.0
 

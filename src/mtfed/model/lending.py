@@ -11,10 +11,11 @@ import torch
 from torch import Tensor
 
 from mtfed.aggregation.affinity import get_declared_affinity, select_lending_tasks
+from mtfed.aggregation.weights import estimate_event_counts
 from mtfed.codec import Model
 from mtfed.protocol.learning import TrainingDirective
 
-_OUTPUT_VARIANCE = 0.64
+_OUTPUT_VARIANCE = 0.4
 """The prior variance of the output of a head without lenders."""
 _LENDER_VARIANCE = 1.0
 
@@ -34,7 +35,10 @@ def create_prior(task: str, base: Model, directive: TrainingDirective, embedding
     variance = (embeddings.var(0, correction=0).mean() + 1e-4 * embeddings.square().mean()).double() + 1e-12
     mean = torch.zeros(size, dtype=torch.float64)
     covariance = torch.eye(size, dtype=torch.float64) * _OUTPUT_VARIANCE / (size * variance)
-    lenders = select_lending_tasks(task, directive.affinity, directive.total_label_counts)
+    event_counts = estimate_event_counts(
+        directive.tasks, directive.total_label_counts, directive.squared_errors
+    )
+    lenders = select_lending_tasks(task, directive.affinity, event_counts)
     lenders = tuple(name for name in lenders if name in base.heads)
     if lenders and (strength := directive.training.lending_strength):
         directions = torch.stack([torch.tensor(base.heads[name][:-1]) for name in lenders])

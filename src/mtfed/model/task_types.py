@@ -74,8 +74,8 @@ class TaskType(ABC):
         """Return the mean curvature of a calibrated head whose means have `squared_error`."""
 
     @abstractmethod
-    def estimate_dispersion(self, squared_error: float) -> float:
-        """Return the divisor that turns the loss of such a head into its negative log-likelihood."""
+    def compute_loss_scale(self, squared_error: float) -> float:
+        """Return the factor on the encoder's loss that keeps such a task from vanishing or dominating."""
 
     @abstractmethod
     def convert_outputs(self, outputs: Values) -> NDArray[np.float64]:
@@ -135,8 +135,8 @@ class BinaryTask(TaskType):
     def estimate_curvature(self, squared_error: float) -> float:
         return min(squared_error, self.maximum_curvature)
 
-    def estimate_dispersion(self, squared_error: float) -> float:
-        return 1.0
+    def compute_loss_scale(self, squared_error: float) -> float:
+        return math.cbrt(0.15 / squared_error)
 
     def convert_outputs(self, outputs: Values) -> NDArray[np.float64]:
         return self.compute_means(torch.tensor(outputs, dtype=torch.float64)).numpy()
@@ -208,8 +208,8 @@ class RegressionTask(TaskType):
     def estimate_curvature(self, squared_error: float) -> float:
         return 1.0
 
-    def estimate_dispersion(self, squared_error: float) -> float:
-        return max(squared_error, self._MINIMUM_DISPERSION)
+    def compute_loss_scale(self, squared_error: float) -> float:
+        return 0.7 / max(squared_error, self._MINIMUM_DISPERSION)
 
     def convert_outputs(self, outputs: Values) -> NDArray[np.float64]:
         return outputs.astype(np.float64) * self.settings.std + self.settings.mean

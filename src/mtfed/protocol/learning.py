@@ -49,7 +49,7 @@ class AggregationSettings(Struct, frozen=True, kw_only=True):
     """It multiplies the encoder's step."""
     momentum: Fraction = 0.9
     weight_decay: Fraction = 0.016
-    """At the full rate, a round removes 10 times this fraction of each of the encoder's matrices."""
+    """It scales the fraction of each of the encoder's matrices that a round removes."""
     unquantized_decay_ratio: Fraction = 0.3
     """The decay of the training heads' weights, relative to that of the encoder."""
     whitening_gain: Annotated[float, Meta(gt=0, le=100)] = 2.0
@@ -96,6 +96,8 @@ class Cycle(Struct, frozen=True, kw_only=True):
     peak_rate: Fraction
     label_counts: dict[Name, Count]
     """Each trained task's total when the cycle started."""
+    best_scores: dict[Name, Finite] = {}
+    """Each task's highest validation score since `peak_rate` last changed."""
     reference_losses: dict[Name, NonNegative] = {}
     """Each task's validation loss since the rate decayed."""
     shifted_round_count: Count = 0

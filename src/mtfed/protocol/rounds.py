@@ -53,6 +53,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     learning_state: LearningState
     rate: Fraction = 1.0
     """The fraction of the full learning rate."""
+    weight_decay: Fraction = 0.0
+    """The fraction of each of the encoder's matrices that the round removes."""
     untrained_tasks: tuple[Name, ...] = ()
     """Stale heads that have never been fresh. Their labels do not train the encoder."""
     anchor_versions: dict[Name, Count] | UnsetType = UNSET
