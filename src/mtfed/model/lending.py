@@ -1,8 +1,8 @@
 """The Gaussian prior of a head, through which related tasks lend it strength. See journal/lending.md.
 
-Its covariance is isotropic, plus one rank along the base version's head of each lender. Its mean is zero,
-unless the administrator has declared a lender as related. A measured affinity does not move the mean,
-because it is the correlation with this very head, and would confirm itself.
+Its covariance is isotropic, plus one rank along the base version's head of each lender. A lender that the
+administrator has declared as related also moves the mean, and narrows the isotropic part. A measured
+affinity does neither, because it is the correlation with this very head, and would confirm itself.
 """
 
 from dataclasses import dataclass
@@ -15,7 +15,7 @@ from mtfed.aggregation.weights import estimate_event_counts
 from mtfed.codec import Model
 from mtfed.protocol.learning import TrainingDirective
 
-_OUTPUT_VARIANCE = 0.4
+_OUTPUT_VARIANCE = 0.8
 """The prior variance of the output of a head without lenders."""
 _LENDER_VARIANCE = 1.0
 
@@ -46,9 +46,10 @@ def create_prior(task: str, base: Model, directive: TrainingDirective, embedding
         directions = directions.double()
         affinities = mean.new_tensor([directive.affinity[task][name] for name in lenders]).clamp(-1, 1)
         shares, explained_fraction = affinities**4 / (affinities**4).sum(), affinities.square().max()
-        covariance *= 1 - 0.9 * min(strength, 1) * explained_fraction
-        covariance += strength * _LENDER_VARIANCE * explained_fraction * (directions.T * shares) @ directions
         is_declared = [get_declared_affinity(directive.tasks, task, name) is not None for name in lenders]
-        mean = min(strength, 1) * (mean.new_tensor(is_declared) * shares * affinities) @ directions
+        declared_affinities = min(strength, 1) * mean.new_tensor(is_declared) * affinities
+        mean = (shares * declared_affinities) @ directions
+        covariance *= 1 - 0.9 * declared_affinities.square().max()
+        covariance += strength * _LENDER_VARIANCE * explained_fraction * (directions.T * shares) @ directions
     label_count = max(directive.total_label_counts.get(task, 0), 1)
     return Prior(mean, torch.linalg.inv(covariance) / label_count, variance)
