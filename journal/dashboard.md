@@ -47,3 +47,19 @@ With 240 sites, one task's curve had no band and the rare task's curve fell shar
 Both come from which sites report: sites suppress metrics over few positives, so some curves rest on
 one site, and the mean jumps when the set of reporting sites changes. Each card now says how many sites its figure is
 over.
+
+## Dead things looked healthy
+
+A trial with faults showed a green header above a dead replica's data, with no warning for 33 s after SIGSTOP. The page
+learned of a failure only when a request failed, and the status waited in one queue with history reads.
+
+- The header now follows the age of the last status, on a timer: after 5 s it says "No connection" and grays the page.
+  The status has its own loop.
+- Basic authentication is gone: it has no sign-out, and a page cannot tell a wrong token from none. A session cookie would
+  need a signing key, expiry and revocation. The tab instead keeps the token in session storage and sends it as a bearer
+  token, so a rotation signs everyone out. The static files are public, and contain no data.
+- Sampling had omitted the best version of 5 of 11 tasks. The replica's ranking now adds that point to each curve.
+- The affinity map is an HTML table, because the scaled SVG had 5 px text on a phone and cut long names.
+
+Playwright could not drive Debian's Firefox ESR: it sends `emulation.setMediaFeaturesOverride`, which that release does
+not know. The tests speak WebDriver BiDi to Firefox directly, which needs no driver program.
