@@ -6,8 +6,6 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.metrics import summarize_reports, summarize_validation
 from mtfed.model.task_types import create_task_type
-from mtfed.protocol.learning import TaskReport
-from mtfed.protocol.rounds import HeadUpdate
 from mtfed.protocol.validation import SUM_NAMES
 from tests.aggregation.federation import SITE_IDS, Federation
 from tests.support.validation import BINARY, REGRESSION, create_reports, draw_rows
@@ -62,25 +60,25 @@ def test_one_faulty_site_cannot_dominate(site_count, name):
 
 
 def test_an_absent_site_makes_no_peak_while_the_model_improves():
-    plan = Federation().plan_round()
     sites = draw_sites(BINARY, len(SITE_IDS), 500)
     noise = np.random.default_rng(99).normal(size=500).astype(np.float32)
 
     def compute_curve(absent_rounds):
-        state, summaries = {}, []
+        federation, summaries = Federation(), []
         for round_index, noise_scale in enumerate([2.0, 1.5, 1.0, 0.8, 0.8]):
             # The model is worse at the first site than at the others.
             rows = [
                 (outputs + (noise_scale + 2 * (index == 0)) * noise, *rest)
                 for index, (outputs, *rest) in enumerate(sites)
             ]
-            updates = {
-                site_id: HeadUpdate(delta=b"", training_delta=b"", report=TaskReport(validation=report))
-                for site_id, report in zip(SITE_IDS, create_reports(BINARY, rows), strict=True)
-                if site_id != SITE_IDS[0] or round_index not in absent_rounds
-            }
-            validation, state = summarize_validation(plan, {"common": updates}, state)
-            summaries.append(validation["common"])
+            plan, payloads = federation.plan_round(), {}
+            for site_id, validation in zip(SITE_IDS, create_reports(BINARY, rows), strict=True):
+                if site_id != SITE_IDS[0] or round_index not in absent_rounds:
+                    reports = federation.create_result(plan, site_id)["reports"]
+                    reports["common"] = replace(reports["common"], validation=validation)
+                    payloads[site_id] = federation.create_payload(plan, site_id, reports=reports)
+            manifest = federation.commit_payloads(plan, payloads).manifest
+            summaries.append(manifest.heads["common"].parent_validation)
         return summaries
 
     expected, actual = compute_curve(()), compute_curve((1, 2, 4))
