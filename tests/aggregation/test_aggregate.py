@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
-from mtfed.aggregation.optimizer import NesterovMomentum, compute_weight_decay
+from mtfed.aggregation.optimizer import NesterovMomentum
 from mtfed.aggregation.schedule import compute_head_rate
 from mtfed.aggregation.updates import MAXIMUM_DELTA_NORM, get_maximum_update_size
 from mtfed.codec import apply_step, compute_training_encoder, hash_model, parse_model, serialize_model
@@ -142,7 +142,7 @@ def test_the_weights_of_a_fresh_training_head_decay_but_not_its_bias():
         for site_id in RARE_SITE_IDS
     }
     head = federation.aggregate_payloads(plan, payloads).model.training_heads["rare"]
-    factor = 1 - 0.5 * compute_weight_decay(plan)
+    factor = 1 - 0.5 * plan.weight_decay
     assert factor < 1
     np.testing.assert_allclose(head, [*(factor * parent[:-1]), parent[-1]], rtol=1e-6)
 

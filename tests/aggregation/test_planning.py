@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings, strategies
 
 from mtfed.aggregation.planning import compute_quorums, create_assignment
-from mtfed.aggregation.weights import compute_task_shares, compute_task_weights
+from mtfed.aggregation.weights import compute_task_shares, compute_task_weights, estimate_event_counts
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.learning import AggregationSettings, TaskSettings
@@ -59,9 +59,9 @@ def test_task_weights_follow_the_exponent():
 
 
 def test_a_task_with_few_positives_has_less_weight_than_one_with_as_many_labels():
-    weights = compute_task_weights(
-        Settings(tasks=TASKS), dict.fromkeys(TASKS, 2000), {"common": 0.2, "rare": 0.001}
-    )
+    label_counts = dict.fromkeys(TASKS, 2000)
+    event_counts = estimate_event_counts(TASKS, label_counts, {"common": 0.2, "rare": 0.001})
+    weights = compute_task_weights(label_counts, event_counts, exponent=1)
     assert 0 < weights["rare"] < weights["common"] / 2
 
 

@@ -15,7 +15,7 @@ CONVERGED_VERSION = 60
 YEAR_ROUND_COUNT = 52_560
 
 
-def run_rounds(federation, round_count, *, site_ids=None, loss_factor=1.0):
+def run_rounds(federation, round_count, *, site_ids=None, loss_factor=1.0, auroc=0.8):
     """Return the rate of each round. The validation losses of the sites differ by a factor of 12."""
     rates = []
     for _ in range(round_count):
@@ -26,6 +26,8 @@ def run_rounds(federation, round_count, *, site_ids=None, loss_factor=1.0):
                 is_perturbed=False,
                 label_sum=200,
                 prediction_sum=200,
+                pair_sum=160,
+                concordance_sum=160 * (2 * auroc - 1),
                 loss_sum=loss_factor * 50 * (1 + SITE_IDS.index(site_id)),
             )
             reports = dict.fromkeys(plan.settings.tasks, TaskReport(squared_error=0.1, validation=validation))
@@ -37,6 +39,10 @@ def run_rounds(federation, round_count, *, site_ids=None, loss_factor=1.0):
 
 def get_cycle_start(federation):
     return federation.manifest.learning_state.cycle.base_version
+
+
+def get_peak_rate(federation):
+    return federation.manifest.learning_state.cycle.peak_rate
 
 
 def add_task(federation, site_ids):
@@ -59,10 +65,11 @@ def federation(converged_federation):
     return federation
 
 
-def test_the_rates_of_a_cycle_have_a_finite_sum_but_the_heads_keep_learning(federation):
+@pytest.mark.parametrize("event_count", [0, 10**4, 10**12])
+def test_the_rates_of_a_cycle_have_a_finite_sum_but_the_heads_keep_learning(federation, event_count):
     assert get_cycle_start(federation) == 0
     cycle = federation.manifest.learning_state.cycle
-    rates = [compute_rate(cycle, version) for version in range(YEAR_ROUND_COUNT)]
+    rates = [compute_rate(cycle, version, event_count) for version in range(YEAR_ROUND_COUNT)]
     assert 0 <= min(rates) < max(rates) <= 1
     assert sum(rates[1000:]) < 0.01 * sum(rates[:1000])
     assert 0.001 < compute_head_rate(rates[-1]) <= compute_head_rate(max(rates)) <= 1
@@ -72,9 +79,9 @@ def test_the_rates_of_a_cycle_have_a_finite_sum_but_the_heads_keep_learning(fede
 def test_the_first_cycle_of_a_trained_encoder_has_a_low_peak(is_pretrained, version):
     genesis = Federation().manifest
     cycle = plan_cycle(
-        replace(DEFINITION, is_pretrained=is_pretrained), replace(genesis, version=version), {}
+        replace(DEFINITION, is_pretrained=is_pretrained), replace(genesis, version=version), {}, 10**4
     )
-    assert 0 < cycle.peak_rate <= plan_cycle(DEFINITION, genesis, {}).peak_rate / 2
+    assert 0 < cycle.peak_rate <= plan_cycle(DEFINITION, genesis, {}, 10**4).peak_rate / 2
 
 
 @pytest.mark.parametrize("task", TASKS)
@@ -145,3 +152,29 @@ def test_the_absence_and_return_of_sites_start_no_cycle(federation, site_ids):
     run_rounds(federation, 15, site_ids=site_ids)
     run_rounds(federation, 6)
     assert get_cycle_start(federation) == 0
+
+
+@pytest.mark.parametrize(
+    ("aurocs", "expected_indexes"),
+    [
+        pytest.param([0.5, 0.7, 0.8, 0.8, 0.81], [], id="rise"),
+        pytest.param([0.8, 0.7995, 0.8, 0.7995, 0.8], [], id="noise"),
+        pytest.param([0.7, 0.8, 0.75, 0.75, 0.75], [2], id="one fall"),
+        pytest.param([0.8, 0.75, 0.76, 0.7, 0.7], [1, 3], id="two falls"),
+    ],
+)
+def test_each_fall_of_the_scores_lowers_the_rate_once(aurocs, expected_indexes):
+    federation, indexes = Federation(), []
+    for index, auroc in enumerate(aurocs):
+        run_rounds(federation, 1, auroc=auroc)
+        if federation.plan_round().learning_state.cycle.peak_rate < get_peak_rate(federation):
+            indexes.append(index)
+    assert indexes == expected_indexes
+
+
+def test_small_falls_of_the_scores_accumulate():
+    federation, peak_rates = Federation(), []
+    for index in range(30):
+        run_rounds(federation, 1, auroc=0.8 - 0.001 * index)
+        peak_rates.append(get_peak_rate(federation))
+    assert peak_rates[0] == peak_rates[2] > peak_rates[-1]
