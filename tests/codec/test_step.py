@@ -33,7 +33,8 @@ def build_golden_model():
     assert model.encoder.tobytes() == reference.create_initial_encoder(LARGE_LAYOUT, 7).tobytes()
     for index, bits in enumerate([0.02, 0.3, 0.7, 32, 0.02]):
         step = encode_step(LARGE_LAYOUT, create_uneven_delta(LARGE_LAYOUT, index), bits=bits)
-        expected = codec.Model(*reference.apply_step(LARGE_LAYOUT, step, **vars(model)))
+        fields = {name: value for name, value in vars(model).items() if name != "specification"}
+        expected = codec.Model(*reference.apply_step(LARGE_LAYOUT, step, **fields))
         model = codec.apply_step(LARGE_LAYOUT, model, step, thread_count=index + 1)
         assert codec.serialize_model(model) == codec.serialize_model(expected)
     return model

@@ -4,6 +4,7 @@ import abc
 from collections.abc import Container, Sequence
 
 from mtfed import codec
+from mtfed.codec.migration import parse_migration
 from mtfed.protocol.admin_api import MAXIMUM_ROUND_COUNT
 from mtfed.protocol.base import Digest, decode
 from mtfed.protocol.cluster import BlobKey, BlobKind
@@ -17,7 +18,7 @@ from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.protocol.trust import TrustRecord
 from mtfed.protocol.validation import BestVersion, VersionValidation
 from mtfed.storage.rebuilding import Rebuilder
-from mtfed.storage.records import get_manifest_key
+from mtfed.storage.records import get_manifest_key, get_step_key
 
 
 class Archive(abc.ABC):
@@ -80,10 +81,19 @@ class Archive(abc.ABC):
         return data
 
     async def get_definition(self) -> Definition:
+        """Return the definition of version 0."""
         if self._definition is None:
             key = BlobKey(kind=BlobKind.DEFINITION, round_number=0, digest=self.definition_hash)
             self._definition = decode(await self.get_blob(key), Definition)
         return self._definition
+
+    async def read_definition(self, manifest: Manifest) -> Definition:
+        """Return the definition with the model specification that `manifest` references."""
+        definition = await self.get_definition()
+        if not manifest.specification_version:
+            return definition
+        step = await self.get_blob(get_step_key(await self.get_version(manifest.specification_version)))
+        return definition.apply_specification(parse_migration(step)[0].specification)
 
     async def verify_versions(self, records: Sequence[VersionRecord]) -> None:
         """Verify the signatures of `records`, which are in ascending order."""

@@ -14,7 +14,7 @@ from mtfed.protocol.errors import (
     FormatError,
     VerificationError,
 )
-from mtfed.protocol.manifest import Refusal, RoundResult, VersionRecord
+from mtfed.protocol.manifest import Refusal, RoundResult, SpecificationReference, VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.storage import records
 from mtfed.storage.rebuilding import RebuiltVersion
@@ -91,6 +91,8 @@ class _Audit:
         for result in results:
             self._parents[result.round_number] = parent
             parent = result.version or parent
+        self._specifications: dict[int, SpecificationReference | None] = {}
+        """The reference in each intact manifest, by version."""
         self.violations: list[str] = []
         self.verified_keys: set[BlobKey] = set()
 
@@ -115,6 +117,7 @@ class _Audit:
             else:
                 await self._archive.verify_versions([result.version])
                 manifest = await self._archive.read_manifest(result.version)
+                self._specifications[result.version.version] = manifest.specification or None
                 parent = self._parents[result.round_number]
                 violations += invariants.check_manifest(
                     manifest, result.version, parent, self._archive.definition_hash
@@ -139,10 +142,15 @@ class _Audit:
             parent = RebuiltVersion(base_record, await self._archive.fetch_model(base_record.version))
             rebuilt_count = 0 if self._first_parent else 1
             async for child in rebuilder.iterate_successors(parent, versions[-1].version):
-                for violation in invariants.check_stale_heads(
-                    layout, child.record, parent.model, child.model
-                ):
-                    self.violations.append(f"version {child.record.version}: {violation}")
+                version = child.record.version
+                violations = list(
+                    invariants.check_stale_heads(layout, child.record, parent.model, child.model)
+                )
+                if version in self._specifications:
+                    violations += invariants.check_specification(
+                        version, self._specifications[version], parent.model, child.model
+                    )
+                self.violations += [f"version {version}: {violation}" for violation in violations]
                 parent = child
                 rebuilt_count += 1
                 self._report_progress("Rebuilding versions", rebuilt_count, len(versions))
@@ -158,6 +166,8 @@ class _Audit:
             if result.version is None or parent is None:
                 continue
             try:
+                if (await self._archive.read_manifest(result.version)).is_migration:
+                    continue
                 input_keys = await recompute_version(self._archive, result, parent, self._report_progress)
             except _MISMATCH_ERRORS as error:
                 self.violations.append(f"{_describe_round(result)} cannot be recomputed: {error}")

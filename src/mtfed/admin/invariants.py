@@ -5,10 +5,10 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from mtfed import codec
-from mtfed.protocol.base import Digest
+from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.errors import VerificationError
-from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
+from mtfed.protocol.manifest import Manifest, RoundResult, SpecificationReference, VersionRecord
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.signing import create_update_statement, verify_signature
 from mtfed.storage.seed import ROUNDS_PER_EPOCH
@@ -73,7 +73,15 @@ def check_manifest(
     if parent is not None:
         if record.epoch < parent.epoch:
             yield f"epoch {record.epoch} follows epoch {parent.epoch}"
-        yield from _check_quorums(manifest)
+        yield from _check_migration(manifest) if manifest.is_migration else _check_quorums(manifest)
+
+
+def _check_migration(manifest: Manifest) -> Iterator[str]:
+    if manifest.updates:
+        yield f"the migration lists {len(manifest.updates)} updates"
+    for task, head in manifest.heads.items():
+        if head.site_weights or head.withheld_sites or (head.changed_version and not head.is_stale):
+            yield f"head {task} is neither carried over nor reset by the migration"
 
 
 def _check_quorums(manifest: Manifest) -> Iterator[str]:
@@ -94,9 +102,24 @@ def _check_quorums(manifest: Manifest) -> Iterator[str]:
 def check_stale_heads(
     layout: Layout, record: VersionRecord, parent: codec.Model, model: codec.Model
 ) -> Iterator[str]:
+    if model.specification != parent.specification:
+        return  # A migration can only move the entries of a head, along with those of the embedding.
     for task in record.stale_tasks:
         if any(
             get_vector(layout, model, task).tobytes() != get_vector(layout, parent, task).tobytes()
             for get_vector in (codec.get_head, codec.get_training_head)
         ):
             yield f"stale head {task} differs from its parent"
+
+
+def check_specification(
+    version: int, reference: SpecificationReference | None, parent: codec.Model, model: codec.Model
+) -> Iterator[str]:
+    """Require that `reference` is to the model's specification, which only migrations change."""
+    digest = None if model.specification is None else hash_bytes(encode(model.specification))
+    if digest != (reference and reference.digest):
+        yield f"the model has specification {digest}, which its manifest does not reference"
+    if (model.specification != parent.specification) != (
+        reference is not None and reference.version == version
+    ):
+        yield "the manifest and the step disagree on whether the version is a migration"

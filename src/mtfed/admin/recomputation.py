@@ -32,8 +32,8 @@ async def recompute_version(
     directory, which bounds memory and the time in which retention could delete one.
     """
     assert result.version is not None
-    definition = await archive.get_definition()
     manifest = await archive.read_manifest(result.version)
+    definition = await archive.read_definition(manifest)
     parent_manifest = await archive.read_manifest(parent)
     receipts = manifest.receipts
     optimizer_key = None if manifest.is_optimizer_reset else get_optimizer_key(parent_manifest)

@@ -142,6 +142,7 @@ def aggregate_round(
         round_number=plan.round_number,
         parent_hash=parent_hash,
         definition_hash=parent_manifest.definition_hash,
+        specification=parent_manifest.specification,
         model_hash=hash_model(model),
         step_hash=hash_bytes(step),
         optimizer_state_hash=hash_bytes(state.data),

@@ -10,12 +10,14 @@ from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import CHUNK_SIZE, Vector
 from mtfed.codec.hash_stream import read_hash_stream
 from mtfed.protocol.base import Buffer, Count, Digest, Name, Struct
-from mtfed.protocol.definition import Layout
+from mtfed.protocol.definition import Layout, ModelSpecification
 from mtfed.protocol.errors import FormatError
 
 _PREAMBLE = b"MTFM\x02"
 _VERSION_1_PREAMBLE = b"MTFM\x01"
 """A model without training state has this version."""
+_MIGRATED_PREAMBLE = b"MTFM\x03"
+"""The specification follows it, and the training state is optional."""
 
 
 @dataclass(frozen=True)
@@ -32,6 +34,12 @@ class Model:
     The heads are fitted to an encoder that the sites already hold, so the encoder that makes a version's
     predictions is one round behind the one that they train.
     """
+    specification: ModelSpecification | None = None
+    """None until the first migration."""
+
+    def get_layout(self, initial_layout: Layout) -> Layout:
+        """Return the model's layout, given that of version 0."""
+        return initial_layout if self.specification is None else self.specification.layout
 
 
 class _SnapshotHeader(Struct, frozen=True, kw_only=True):
@@ -72,7 +80,10 @@ def create_initial_model(layout: Layout, seed: int) -> Model:
 def iterate_snapshot_parts(model: Model) -> Iterator[Buffer]:
     """Yield the bytes of `serialize_model(model)` without copying the parameters."""
     has_training_state = bool(model.training_heads or model.pending_change)
-    yield _PREAMBLE if has_training_state else _VERSION_1_PREAMBLE
+    if model.specification is None:
+        yield _PREAMBLE if has_training_state else _VERSION_1_PREAMBLE
+    else:
+        yield _MIGRATED_PREAMBLE + encode_header(model.specification)
     yield encode_header(_SnapshotHeader(parameter_count=model.encoder.size, tasks=tuple(sorted(model.heads))))
     yield _get_bytes(model.encoder)
     yield from (_get_bytes(model.heads[task]) for task in sorted(model.heads))
@@ -122,10 +133,12 @@ def hash_model(model: Model) -> Digest:
     return hasher.hexdigest()
 
 
-def parse_model(layout: Layout, data: Buffer) -> Model:
+def parse_model(initial_layout: Layout, data: Buffer) -> Model:
     """Parse a snapshot into arrays that do not refer to `data`, or raise `FormatError`."""
     reader = Reader(data, "snapshot")
-    version = reader.read_preamble(_VERSION_1_PREAMBLE, _PREAMBLE)
+    version = reader.read_preamble(_VERSION_1_PREAMBLE, _PREAMBLE, _MIGRATED_PREAMBLE)
+    specification = reader.read_header(ModelSpecification) if version == 3 else None
+    layout = initial_layout if specification is None else specification.layout
     header = reader.read_header(_SnapshotHeader)
     if header.parameter_count != layout.parameter_count:
         raise FormatError(
@@ -133,8 +146,8 @@ def parse_model(layout: Layout, data: Buffer) -> Model:
         )
     encoder = reader.read_floats(header.parameter_count)
     heads = reader.read_heads(header.tasks, layout.head_size)
-    model = Model(encoder.copy(), heads)
-    if version > 1:
-        return add_training_state(layout, model, reader.read_remainder())
-    reader.check_end()
-    return model
+    model = Model(encoder.copy(), heads, specification=specification)
+    if version == 1:
+        reader.check_end()
+    training_state = reader.read_remainder()
+    return add_training_state(layout, model, training_state) if training_state or version == 2 else model

@@ -1,14 +1,27 @@
 """A step defines a version, bit for bit on any CPU.
 
 It replaces the fresh heads and the parent's pending change, which it applies to the parent's encoder.
+A step that changes the model specification has the format of `codec.migration`.
 """
 
 from collections.abc import Mapping, Sequence
+
+import numpy as np
+from msgspec.structs import replace
 
 from mtfed.codec import kernels
 from mtfed.codec.delta import decode_delta, encode_delta
 from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import CHUNK_SIZE, Vector, check_finite, convert_vector
+from mtfed.codec.migration import (
+    MIGRATION_PREAMBLE,
+    Migration,
+    TensorMapping,
+    copy_mapped_entries,
+    migrate_encoder,
+    migrate_heads,
+    parse_migration,
+)
 from mtfed.codec.parallel import open_thread_pool
 from mtfed.codec.snapshot import Model, get_head, hash_model
 from mtfed.protocol.base import Buffer, Fraction, Name, Struct, hash_bytes
@@ -24,9 +37,11 @@ class _StepHeader(Struct, frozen=True, kw_only=True):
     tasks: tuple[Name, ...]
 
 
-class _ChangeHeader(Struct, frozen=True, kw_only=True):
+class _ChangeHeader(Struct, frozen=True, kw_only=True, omit_defaults=True):
     sign_seed: bytes
     parent_factors: tuple[Fraction, ...]
+    mappings: tuple[TensorMapping, ...] = ()
+    """The migrations since the delta was encoded, oldest first."""
 
 
 class _Version1Header(Struct, frozen=True, kw_only=True):
@@ -64,16 +79,19 @@ def encode_step(
     return b"".join([_PREAMBLE, encode_header(header), *vectors, encode_header(change_header), delta])
 
 
-def apply_step(layout: Layout, parent: Model, step: Buffer, *, thread_count: int = 1) -> Model:
+def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_count: int = 1) -> Model:
     """Return the version that follows `parent`. A head that is absent from `step` is shared with `parent`.
 
     Raises `FormatError` if `step` is malformed or the result has a non-finite value. The step's own pending
     change is parsed only by `compute_training_encoder`.
     """
+    layout = parent.get_layout(initial_layout)
     if parent.encoder.shape != (layout.parameter_count,):
         raise FormatError(
             f"the parent has shape {parent.encoder.shape}, expected ({layout.parameter_count},)"
         )
+    if step[:4] == MIGRATION_PREAMBLE[:4]:
+        return _apply_migration(layout, parent, step)
     reader = Reader(step, "step")
     if reader.read_preamble(_VERSION_1_PREAMBLE, _PREAMBLE) == 1:
         return _apply_version_1_step(layout, parent, reader, thread_count)
@@ -84,7 +102,43 @@ def apply_step(layout: Layout, parent: Model, step: Buffer, *, thread_count: int
         heads={**parent.heads, **heads},
         training_heads={**parent.training_heads, **training_heads},
         pending_change=bytes(reader.read_remainder()),
+        specification=parent.specification,
     )
+
+
+def _apply_migration(layout: Layout, parent: Model, step: Buffer) -> Model:
+    migration, values = parse_migration(step)
+    if migration.mapping.source_layout != layout:
+        raise FormatError("the migration is for another layout than that of the parent")
+    return Model(
+        encoder=migrate_encoder(migration, values, parent.encoder),
+        heads=migrate_heads(migration, parent.heads),
+        training_heads=migrate_heads(migration, parent.training_heads),
+        pending_change=_migrate_pending_change(migration, parent.pending_change),
+        specification=migration.specification,
+    )
+
+
+def _migrate_pending_change(migration: Migration, pending_change: bytes) -> bytes:
+    """Return a change that has the same effect on each copied entry, so that no update is lost."""
+    mapping = migration.mapping
+    if not pending_change or not mapping.runs:
+        return b""
+    reader = Reader(pending_change, "pending change")
+    header = reader.read_header(_ChangeHeader)
+    factors = {
+        tensor.name: factor
+        for tensor, factor in zip(mapping.source_layout.tensors, header.parent_factors, strict=True)
+        if tensor.name in mapping.runs
+    }
+    header = replace(
+        header,
+        parent_factors=tuple(
+            factors.get(tensor.name, 1.0) for tensor in migration.specification.layout.tensors
+        ),
+        mappings=(*header.mappings, mapping),
+    )
+    return encode_header(header) + reader.read_remainder()
 
 
 def compute_training_encoder(layout: Layout, model: Model, *, thread_count: int = 1) -> Vector:
@@ -106,7 +160,11 @@ def _apply_change(
         raise FormatError(
             f"the step has {len(header.parent_factors)} factors, expected {len(layout.tensors)}"
         )
-    encoder = decode_delta(layout, delta, sign_seed=header.sign_seed, thread_count=thread_count)
+    delta_layout, *later_layouts = (*(mapping.source_layout for mapping in header.mappings), layout)
+    encoder = decode_delta(delta_layout, delta, sign_seed=header.sign_seed, thread_count=thread_count)
+    for mapping, later_layout in zip(header.mappings, later_layouts, strict=True):
+        source, encoder = encoder, np.zeros(later_layout.parameter_count, np.float32)
+        copy_mapped_entries(mapping, source, later_layout, encoder)
     parts = [
         (slice(start, min(start + CHUNK_SIZE, indexes.stop)), factor)
         for (_, indexes), factor in zip(layout.iterate_slices(), header.parent_factors, strict=True)
@@ -138,14 +196,14 @@ def _apply_version_1_step(layout: Layout, parent: Model, reader: Reader, thread_
 
 
 def apply_verified_step(
-    layout: Layout, parent: Model, step: Buffer, record: VersionRecord, *, thread_count: int = 1
+    initial_layout: Layout, parent: Model, step: Buffer, record: VersionRecord, *, thread_count: int = 1
 ) -> Model:
     """Like `apply_step`, but raise `VerificationError` unless the step and the result match `record`."""
     if (step_hash := hash_bytes(step)) != record.step_hash:
         raise VerificationError(
             f"the step of version {record.version} has hash {step_hash}, expected {record.step_hash}"
         )
-    model = apply_step(layout, parent, step, thread_count=thread_count)
+    model = apply_step(initial_layout, parent, step, thread_count=thread_count)
     if (model_hash := hash_model(model)) != record.model_hash:
         raise VerificationError(
             f"version {record.version} has model hash {model_hash}, expected {record.model_hash}"

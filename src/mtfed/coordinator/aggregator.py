@@ -17,6 +17,7 @@ from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.history import History
 from mtfed.coordinator.replication import Replicator
 from mtfed.protocol.base import Buffer
+from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError, StorageError, UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, VersionRecord
 from mtfed.protocol.rounds import Receipt, RoundPlan
@@ -62,7 +63,7 @@ class Aggregator:
         """Add the updates of the open round `record` that this replica holds, to shorten its `aggregate`."""
         async with self._lock:
             plan = await self._history.get_plan(record)
-            early_sum = self._take_early_sum(plan)
+            early_sum = self._take_early_sum(await self._history.get_definition(plan.base_version), plan)
             # More threads would contend with the event loop, which is receiving the other updates.
             thread_count = max(1, self._thread_count // 4)
             async with self._repair_on_corruption(receipts):
@@ -93,6 +94,11 @@ class Aggregator:
         if key is not None and version.optimizer_state is not None and not blobs.contains(key):
             await asyncio.to_thread(blobs.put, key, version.optimizer_state)
 
+    async def load_model(self, record: VersionRecord) -> Model:
+        """Return the model of the latest version, `record`."""
+        async with self._lock:
+            return (await self._load_version(record)).model
+
     def create_rebuilder(self, *, thread_count: int) -> Rebuilder:
         return Rebuilder(
             definition=self._history.definition,
@@ -120,7 +126,7 @@ class Aggregator:
         if held_version != record.version - 1:
             optimizer_state = await self._read_optimizer_state(manifest)
         aggregate = None
-        if optimizer_state is None and record.version > 0:
+        if optimizer_state is None and manifest.updates:
             aggregate = await self._recompute(record, manifest)
         if aggregate is not None:
             self._version = _Version(record, manifest, aggregate.model, aggregate.optimizer_state)
@@ -177,10 +183,11 @@ class Aggregator:
                 RefusalReason.UNRECOVERABLE_UPDATE,
                 f"no reachable replica has an intact copy of {lost_keys[0]}",
             )
+        definition = await self._history.get_definition(plan.base_version)
         async with self._repair_on_corruption(receipts):
             return await asyncio.to_thread(
                 aggregate_round,
-                definition=self._history.definition,
+                definition=definition,
                 plan=plan,
                 parent_manifest=parent.manifest,
                 parent_hash=parent.record.manifest_hash,
@@ -188,7 +195,7 @@ class Aggregator:
                 optimizer_state=None if is_optimizer_reset else parent.optimizer_state,
                 receipts=receipts,
                 read_payload=self._read_payload,
-                early_sum=self._take_early_sum(plan),
+                early_sum=self._take_early_sum(definition, plan),
                 thread_count=self._thread_count,
             )
 
@@ -201,12 +208,12 @@ class Aggregator:
             await self._replicator.repair(map(records.get_update_key, receipts))
             raise
 
-    def _take_early_sum(self, plan: RoundPlan) -> UpdateSum:
+    def _take_early_sum(self, definition: Definition, plan: RoundPlan) -> UpdateSum:
         """The caller owns the result, because a failed or cancelled computation leaves it inconsistent."""
         early_sum, self._early_sum = self._early_sum, None
         if early_sum is not None and early_sum.plan == plan:
             return early_sum
-        return UpdateSum(self._history.definition, plan)
+        return UpdateSum(definition, plan)
 
     def _read_payload(self, receipt: Receipt) -> bytes:
         payload = self._replicator.blobs.get(records.get_update_key(receipt))

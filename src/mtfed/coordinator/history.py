@@ -5,11 +5,12 @@ from typing import cast
 
 from async_lru import alru_cache
 
+from mtfed.codec.migration import parse_migration
 from mtfed.coordinator.replication import Replicator
 from mtfed.coordinator.view import ClusterView
 from mtfed.protocol.base import Struct, T, decode
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.definition import Definition
+from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.evolution import decode_response
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
@@ -31,7 +32,7 @@ class _PlanHeader(Struct, frozen=True, kw_only=True):
 
 class History:
     definition: Definition
-    """Set by `load_definition`."""
+    """The definition of version 0, which `load_definition` sets."""
 
     def __init__(self, view: ClusterView, replicator: Replicator) -> None:
         self._view = view
@@ -39,9 +40,14 @@ class History:
         self._decode_cached: Callable[[BlobKey, type], Awaitable[object]] = alru_cache(_CACHE_SIZE)(
             self._decode_blob
         )
+        self.get_specification = alru_cache(2)(self._find_specification)
+        self._read_migration_cached = alru_cache(2)(self._read_migration)
 
     async def load_definition(self) -> None:
         self.definition = await self._read_blob(records.get_definition_key(self._view.federation), Definition)
+
+    async def get_definition(self, version: int) -> Definition:
+        return self.definition.apply_specification(await self.get_specification(version))
 
     async def get_plan(self, record: RoundRecord | RoundResult) -> RoundPlan:
         """Return the round's plan, or raise `OutdatedPlanError`."""
@@ -82,6 +88,14 @@ class History:
             if len(page) < _PAGE_SIZE:
                 return
             first_round = page[-1].round_number + 1
+
+    async def _find_specification(self, version: int) -> ModelSpecification | None:
+        migration_version = (await self.get_manifest(await self.get_version(version))).specification_version
+        return await self._read_migration_cached(migration_version) if migration_version else None
+
+    async def _read_migration(self, version: int) -> ModelSpecification:
+        step = await self._replicator.read_required(records.get_step_key(await self.get_version(version)))
+        return parse_migration(step)[0].specification
 
     async def _list_records(self, prefix: str, first_number: int, count: int, value_type: type[T]) -> list[T]:
         first_key = records.format_history_key(prefix, first_number)

@@ -20,6 +20,7 @@ from mtfed.coordinator.view import ClusterView
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.concurrency import create_shared_task
+from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.failpoints import Step, reach_step
 from mtfed.protocol.rounds import Receipt, RoundPlan, UpdateSummary
@@ -98,7 +99,7 @@ class Ingest:
         if not self._accepts_update(site_id, request.round_number):
             return request.size, await self._resolve_closed_upload(site_id, request)
         plan = await self._history.get_plan(self._view.round)
-        self._check_size(site_id, plan, request)
+        await self._check_size(site_id, plan, request)
         async with self._locks.setdefault(site_id, asyncio.Lock()):
             upload = self._get_upload(site_id, request)
             if request.data and request.offset == upload.offset:
@@ -134,8 +135,9 @@ class Ingest:
             )
         return receipt
 
-    def _check_size(self, site_id: str, plan: RoundPlan, request: UploadRequest) -> None:
-        maximum_size = get_maximum_update_size(self._history.definition, plan, site_id)
+    async def _check_size(self, site_id: str, plan: RoundPlan, request: UploadRequest) -> None:
+        definition = await self._history.get_definition(plan.base_version)
+        maximum_size = get_maximum_update_size(definition, plan, site_id)
         if request.size > maximum_size:
             raise RequestError(
                 ErrorCode.TOO_LARGE, f"size {request.size} exceeds the limit of {maximum_size}"
@@ -194,7 +196,12 @@ class Ingest:
         self, site_id: str, public_key: bytes, request: UploadRequest, plan: RoundPlan, upload: _Upload
     ) -> Receipt:
         summary = await asyncio.get_running_loop().run_in_executor(
-            self._validation_executor, self._validate_upload, site_id, plan, upload
+            self._validation_executor,
+            self._validate_upload,
+            await self._history.get_definition(plan.base_version),
+            site_id,
+            plan,
+            upload,
         )
         reach_step(Step.INGEST_VALIDATED, plan.round_number)
         await asyncio.to_thread(self._store_upload, upload)
@@ -218,13 +225,15 @@ class Ingest:
                 raise UnavailableError("a replica rejoined or the site's record changed during the upload")
         return await self._resolve_closed_upload(site_id, request)
 
-    def _validate_upload(self, site_id: str, plan: RoundPlan, upload: _Upload) -> UpdateSummary:
+    def _validate_upload(
+        self, definition: Definition, site_id: str, plan: RoundPlan, upload: _Upload
+    ) -> UpdateSummary:
         payload = upload.path.read_bytes() if upload.path.exists() else self._blobs.get(upload.key)
         if payload is None or len(payload) != upload.size or hash_bytes(payload) != upload.key.digest:
             raise RequestError(
                 ErrorCode.DIGEST_MISMATCH, f"the {upload.size} bytes do not have digest {upload.key.digest}"
             )
-        return validate_update(self._history.definition, plan, site_id=site_id, payload=payload)
+        return validate_update(definition, plan, site_id=site_id, payload=payload)
 
     def _store_upload(self, upload: _Upload) -> None:
         if upload.path.exists():

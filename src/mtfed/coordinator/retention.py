@@ -69,10 +69,15 @@ async def repair_checkpoints(node: Node) -> None:
 
 
 async def delete_unreferenced_blobs(node: Node) -> None:
-    """Delete the steps, manifests and refusals that a leader stored but did not get to refer to."""
+    """Delete the blobs that a leader stored but did not get to refer to, and the committed migrations."""
     referenced_keys: dict[int, list[BlobKey]] = {}
     async for page in node.history.iterate_result_pages(0):
         referenced_keys |= {result.round_number: records.list_result_blobs(result) for result in page}
+
+    committed_hashes = {key.digest for keys in referenced_keys.values() for key in keys}
+    await asyncio.to_thread(
+        _delete_blobs, node.blobs, (BlobKind.MIGRATION,), lambda key: key.digest in committed_hashes
+    )
 
     def is_unreferenced(key: BlobKey) -> bool:
         return key.round_number in referenced_keys and key not in referenced_keys[key.round_number]

@@ -77,11 +77,16 @@ def create_route(
     handler: Callable[[RequestT], Awaitable[ResponseT]],
     *,
     authorize: Callable[[web.Request], None] | None = None,
+    maximum_size: int | None = None,
 ) -> web.RouteDef:
+    """`maximum_size` replaces the application's limit on the body of an authorized request."""
+
     async def handle_request(request: web.Request) -> web.Response:
         check_protocol_version(request)
         if authorize is not None:
             authorize(request)
+        if maximum_size is not None:
+            request = request.clone(client_max_size=maximum_size)
         return create_response(await handler(decode(await read_body(request), endpoint.request_type)))
 
     return web.post(endpoint.path, handle_request)

@@ -111,7 +111,9 @@ def _inspect_codes(profile: Profile) -> Iterator[_Finding]:
     is_cohort = profile.subjects.height >= _COHORT_SUBJECT_COUNT
     for has_value in (True, False):
         indexes = [
-            index for index, spec in enumerate(profile.features) if (spec.mean is not None) == has_value
+            index
+            for index, spec in enumerate(profile.features)
+            if (spec.mean is not None) == has_value and (index in present_indexes or not spec.is_optional)
         ]
         absent = [profile.features[index].code for index in indexes if index not in present_indexes]
         if not absent:

@@ -1,6 +1,7 @@
 """Creating a federation's definition and version 0."""
 
 from pathlib import Path
+from typing import Literal
 
 import safetensors.torch
 import torch
@@ -11,7 +12,7 @@ from mtfed.model.encoder import Encoder
 from mtfed.model.encoder_checks import check_initial_encoder
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
-from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
+from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition
 from mtfed.protocol.errors import ConfigurationError
 
 MAXIMUM_CONSTANTS_SIZE = 4 * 2**20
@@ -19,12 +20,16 @@ MAXIMUM_CONSTANTS_SIZE = 4 * 2**20
 
 
 def create_definition(
-    configuration: FederationConfiguration, *, federation_id: str, public_key: bytes
+    configuration: FederationConfiguration,
+    *,
+    federation_id: str,
+    public_key: bytes,
+    format_version: Literal[1, 2] = DEFINITION_VERSION,
 ) -> tuple[Definition, Model]:
     """Read the schema, build and validate the encoder, and return the definition with version 0."""
     features = read_new_features(configuration.features)
     name, weights_path = configuration.model.encoder, configuration.model.initial_weights
-    encoder = Encoder(name, len(features), seed=configuration.seed)
+    encoder = Encoder(name, len(features), seed=configuration.seed, definition_version=format_version)
     factory_constants = encoder.serialize_constants()
     if weights_path is not None:
         _load_weights(encoder, weights_path)
@@ -39,6 +44,7 @@ def create_definition(
 
     has_initial_snapshot = weights_path is not None or name not in BUILTIN_ENCODERS
     definition = Definition(
+        format_version=format_version,
         federation_id=federation_id,
         name=configuration.name,
         seed=configuration.seed,

@@ -33,7 +33,7 @@ def check_initial_encoder(definition: Definition, values: Vector) -> None:
         return
     encoder = load_encoder(definition, device="cpu")
     with seed_generators(0, encoder.device):
-        rows, weights = _create_probe_rows(len(definition.features)), torch.tensor(values)
+        rows, weights = create_probe_rows(len(definition.features)), torch.tensor(values)
         _check_finite_outputs(encoder, definition.encoder, weights, rows)
         # A layer that starts at zero would hide what precedes it until it is trained.
         for candidate in (weights, weights + _PERTURBATION_STD * torch.randn_like(weights)):
@@ -46,11 +46,16 @@ def check_trained_encoder(definition: Definition, values: Vector) -> None:
         return
     encoder = load_encoder(definition, device="cpu")
     with seed_generators(0, encoder.device):
-        rows = _create_probe_rows(len(definition.features))[:-1]  # The data may have no row without events.
+        rows = create_probe_rows(len(definition.features))[:-1]  # The data may have no row without events.
         _check_row_independence(encoder, definition.encoder, torch.tensor(values), rows)
 
 
-def _create_probe_rows(code_count: int) -> Tensor:
+def get_tolerance(encoder: Encoder) -> float:
+    """Return the relative difference of two outputs that rounding can explain."""
+    return _BFLOAT16_TOLERANCE if encoder.uses_bfloat16 else _FLOAT32_TOLERANCE
+
+
+def create_probe_rows(code_count: int) -> Tensor:
     """Return random rows that satisfy the invariants of `mtfed.data.features`."""
     rows = (2 * torch.randn(len(_CODE_FRACTIONS), code_count, CHANNEL_COUNT)).clamp(-VALUE_LIMIT, VALUE_LIMIT)
     rows[..., MINIMUM], rows[..., MAXIMUM] = rows[..., : MEAN + 1].aminmax(dim=-1)
@@ -100,7 +105,7 @@ def _check_row_independence(encoder: Encoder, name: str, weights: Tensor, rows: 
                 "different outputs; use nn.Dropout, or pass training=self.training to functional dropout"
             )
         alone = torch.cat([_embed_rows(encoder, name, row[None]) for row in rows])
-        if not matches_expected(alone, _BFLOAT16_TOLERANCE if encoder.uses_bfloat16 else _FLOAT32_TOLERANCE):
+        if not matches_expected(alone, get_tolerance(encoder)):
             raise ConfigurationError(
                 f"the output of encoder {name!r} for a row depends on the other rows of the batch; dimension "
                 "0 is the rows, so set batch_first=True in recurrent and attention layers, and do not "

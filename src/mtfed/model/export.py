@@ -62,7 +62,7 @@ class TaskSummary(Struct, frozen=True, kw_only=True):
 
 class ExportSummary(Struct, frozen=True, kw_only=True):
     format_version: Literal[1, 2] = 1
-    """2 if the export has training state or is recalibrated."""
+    """2 if the export has training state, is recalibrated, or follows a migration."""
     federation: str
     version: Count
     model_hash: Digest
@@ -96,7 +96,9 @@ class Export:
 
 def export_model(output_directory: Path, *, definition: Definition, manifest: Manifest, model: Model) -> None:
     """Write `model` to `output_directory`. The encoder's code need not be installed."""
-    write_export(output_directory, Export(definition, manifest, model))
+    write_export(
+        output_directory, Export(definition.apply_specification(model.specification), manifest, model)
+    )
 
 
 def shift_bias(
@@ -134,7 +136,7 @@ def write_export(output_directory: Path, export: Export) -> None:
     if export.recalibrations:
         documents[_RECALIBRATION_FILE_NAME] = format_json(export.recalibrations)
     summary = ExportSummary(
-        format_version=2 if documents.keys() & _OPTIONAL_FILE_NAMES else 1,
+        format_version=2 if documents.keys() & _OPTIONAL_FILE_NAMES or model.specification else 1,
         federation=definition.name,
         version=manifest.version,
         model_hash=manifest.model_hash,
@@ -175,7 +177,8 @@ def load_export(directory: Path) -> Export:
         raise FormatError(f"{path} lacks the tensor {error}") from error
     except safetensors.SafetensorError as error:
         raise FormatError(f"{path} is not a valid safetensors file: {error}") from error
-    model = Model(encoder, heads)
+    specification = definition.get_specification() if manifest.specification_version else None
+    model = Model(encoder, heads, specification=specification)
     if _TRAINING_STATE_FILE_NAME in summary.file_hashes:
         try:
             training_state = (directory / _TRAINING_STATE_FILE_NAME).read_bytes()

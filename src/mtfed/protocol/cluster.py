@@ -137,6 +137,7 @@ class BlobKind(enum.StrEnum):
     PLAN = "plan"
     UPDATE = "update"
     OPTIMIZER = "optimizer"
+    MIGRATION = "migration"
 
 
 class BlobKey(Struct, frozen=True, kw_only=True):

@@ -1,8 +1,11 @@
-"""The parts of a federation that are fixed at `mtfed init`."""
+"""A federation's identity, which `mtfed init` fixes, and the specification of its model."""
 
 import math
 from collections.abc import Iterator
-from typing import Final, Literal
+from typing import Final, Literal, Self
+
+from msgspec import UNSET, UnsetType
+from msgspec.structs import asdict, replace
 
 from mtfed.protocol.base import Count, Digest, Finite, NonNegative, Positive, PositiveCount, PublicKey, Struct
 
@@ -16,6 +19,8 @@ class FeatureSpec(Struct, frozen=True, kw_only=True):
     code: str
     mean: Finite | None = None
     std: Positive | None = None
+    is_optional: bool | UnsetType = UNSET
+    """It is set for a code that a migration added. A site that lacks such a code still fits the schema."""
 
 
 class TensorSpec(Struct, frozen=True, kw_only=True):
@@ -52,7 +57,21 @@ class Layout(Struct, frozen=True, kw_only=True):
             offset += tensor.size
 
 
+class ModelSpecification(Struct, frozen=True, kw_only=True):
+    """The fields of a `Definition` that a migration replaces. A version's signed model hash covers them."""
+
+    format_version: Literal[1, 2]
+    encoder: str
+    features: tuple[FeatureSpec, ...]
+    layout: Layout
+    is_pretrained: bool
+    constants_hash: Digest | None
+    constants: bytes
+
+
 class Definition(Struct, frozen=True, kw_only=True):
+    """The identity and one model specification. The stored and hashed definition has that of version 0."""
+
     format_version: Literal[1, 2] = DEFINITION_VERSION
     """It selects the architecture of a built-in encoder."""
     federation_id: str
@@ -74,3 +93,12 @@ class Definition(Struct, frozen=True, kw_only=True):
     """The hash of the encoder's buffers and frozen parameters as safetensors. None if it has none."""
     constants: bytes = b""
     """Those tensors. Empty if they are too large, in which case the factory must reproduce them."""
+
+    def get_specification(self) -> ModelSpecification:
+        return ModelSpecification(
+            **{name: getattr(self, name) for name in ModelSpecification.__struct_fields__}
+        )
+
+    def apply_specification(self, specification: ModelSpecification | None) -> Self:
+        """Return the definition of a version that has `specification`. None stands for that of version 0."""
+        return self if specification is None else replace(self, **asdict(specification))

@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
 from mtfed.protocol.base import Count, Digest, Name, NonNegative, PositiveCount, Struct
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.learning import LearningState
@@ -38,8 +40,14 @@ class HeadRecord(Struct, frozen=True, kw_only=True):
     """Release 0.1.0 stored the parent's metrics here, by `ValidationMetrics` field."""
 
 
+class SpecificationReference(Struct, frozen=True, kw_only=True):
+    version: PositiveCount
+    """The version whose step, a migration, contains the `ModelSpecification`."""
+    digest: Digest
+
+
 class Manifest(Struct, frozen=True, kw_only=True):
-    """The contents of one version. Version 0 has no parent, step or updates."""
+    """The contents of one version. Version 0 has no parent, step or updates. A migration has no updates."""
 
     format_version: Literal[1] = 1
     epoch: PositiveCount
@@ -60,6 +68,16 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """Sorted by site."""
     heads: dict[Name, HeadRecord]
     learning_state: LearningState
+    specification: SpecificationReference | UnsetType = UNSET
+    """It is unset while the model has the specification of version 0."""
+
+    @property
+    def specification_version(self) -> int:
+        return 0 if self.specification is UNSET else self.specification.version
+
+    @property
+    def is_migration(self) -> bool:
+        return self.specification_version == self.version > 0
 
     @property
     def receipts(self) -> tuple[Receipt, ...]:
@@ -111,7 +129,7 @@ class RoundResult(Struct, frozen=True, kw_only=True):
     version: VersionRecord | None = None
     refusal_hash: Digest | None = None
     plan_hash: Digest | None = None
-    """The plan is kept as long as the round's update payloads. Round 0 has none."""
+    """The plan is kept as long as the round's update payloads. Round 0 and migrations have none."""
     update_count: Count = 0
     finished_at: float = 0.0
     """Unix time on the leader, for display only."""

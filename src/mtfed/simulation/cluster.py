@@ -128,7 +128,7 @@ class LocalCluster:
         await self._site_launcher.start()
         invitations = [invitation async for invitation in map_concurrently(self.admin.invite, names)]
         sites = [(self.sites[invitation.site_id].arguments, invitation) for invitation in invitations]
-        definition = await self.admin.get_definition()
+        definition = await self.admin.read_definition(await self.admin.get_manifest())
         process_count = min(count_usable_cpus(), math.ceil(len(sites) / _SITES_PER_ENROLLMENT_PROCESS))
 
         async def run_enrollment(index: int) -> None:

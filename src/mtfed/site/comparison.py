@@ -41,10 +41,12 @@ def compare_models(
 ) -> Comparison:
     """Compare the version that has `tag` (default: the site's) on `task_names` (default: all with labels)."""
     state = SiteState(state_directory)
-    definition, configuration = state.read_definition(), state.read_configuration()
+    manifest, model = read_retained_version(state, tag=tag)
+    definition = state.read_definition().apply_specification(model.specification)
+    configuration = state.read_configuration()
     configuration.policy.check_encoder(definition)
     directory, device = configuration.data_directory, configuration.resources.device
-    export = Export(definition, *read_retained_version(state, tag=tag))
+    export = Export(definition, manifest, model)
     predictor = Predictor(export, device=device, report_progress=report_progress)
     requested = predictor.select_tasks(task_names)
     allowed = {name: task for name, task in requested.items() if configuration.policy.allows_task(name)}

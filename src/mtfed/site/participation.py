@@ -96,8 +96,9 @@ class Participation:
     async def _train_and_upload(
         self, assignment: Assignment, trainer: SiteTrainer, get_seconds_remaining: Callable[[], float]
     ) -> None:
-        held, definition = self._store.held, self._store.definition
+        held = self._store.held
         assert held is not None
+        definition = self._store.definition.apply_specification(held.model.specification)
         budget = UploadBudget(definition.layout, assignment, self._client.link)
         if not budget.is_feasible(get_seconds_remaining()):
             self._client.link.reset()  # Otherwise one low measurement would exclude the site permanently.

@@ -148,16 +148,25 @@ class VersionStore:
         for key in self._blobs.list_keys(BlobKind.SNAPSHOT) if versions else ():
             if key.round_number in set(versions.values()) - models.keys() and (data := self._blobs.get(key)):
                 models[key.round_number] = parse_model(self.definition.layout, data)
-        return {task: models[version] for task, version in versions.items() if version in models}
+        specification = self.held.model.specification if self.held else None
+        return {
+            task: models[version]
+            for task, version in versions.items()
+            if version in models and models[version].specification == specification
+        }
 
     def _set_installed(self, installed: InstalledVersion | None) -> None:
         self.installed = installed
         self._egress.known_version = installed.known_version if installed else None
 
     def _select_anchors(self, record: VersionRecord, model: Model) -> dict[str, int]:
+        previous = self.installed.anchor_versions if self.installed else {}
+        if self.held is not None and self.held.model.specification != model.specification:
+            # An anchor needs the model's specification, and a migration marks even the fresh heads stale.
+            return dict.fromkeys(previous.keys() & record.stale_tasks & model.heads.keys(), record.version)
         holds_parent = self.held is not None and self.held.version == record.version - 1
         return select_anchor_versions(
-            self.installed.anchor_versions if self.installed else {},
+            previous,
             model=model,
             stale_tasks=record.stale_tasks,
             candidate_version=record.version - holds_parent,

@@ -199,9 +199,12 @@ def _check_quorums(responses: Sequence[Response], observation: Observation) -> I
             members |= assigned[round_number]
         previous_round = manifest.round_number
         site_counts = Counter(task for tasks in members.values() for task in tasks)
-        if len(manifest.updates) < (manifest.settings.encoder_quorum or math.ceil(len(members) / 2)):
+        encoder_quorum = manifest.settings.encoder_quorum or math.ceil(len(members) / 2)
+        if manifest.updates if manifest.is_migration else len(manifest.updates) < encoder_quorum:
             yield f"version {manifest.version} has {len(manifest.updates)} updates of {len(members)} sites"
         for task, head in manifest.heads.items():
+            if manifest.is_migration and not head.changed_version and not head.is_stale:
+                continue  # A new encoder starts with untrained heads, as version 0 does.
             subject = f"the {task} head of version {manifest.version}"
             default_quorum = max(2, min(math.ceil(2 * site_counts[task] / 3), 30))
             quorum = max(head.quorum, manifest.settings.tasks[task].quorum or default_quorum)

@@ -1,0 +1,62 @@
+"""Users' encoders that index the codes in different ways."""
+
+import torch
+from torch import nn
+
+from mtfed.data.features import LOG_COUNT
+from tests.model.encoders import Plain
+
+
+class ChannelMajor(Plain):
+    def forward(self, features):
+        return super().forward(features.transpose(1, 2))
+
+
+class CodeEmbeddings(nn.Module):
+    """Index 0 of the table is padding, and the indexes are a buffer."""
+
+    def __init__(self, code_count, channel_count):
+        super().__init__()
+        self.table = nn.Embedding(code_count + 1, 8)
+        self.input = nn.Linear(channel_count, 8)
+        self.register_buffer("indexes", torch.arange(1, code_count + 1))
+
+    def forward(self, features):
+        tokens = (self.input(features) + self.table(self.indexes)).tanh()
+        return (tokens * (features[..., LOG_COUNT, None] > 0)).sum(1)
+
+
+class ScaledCodes(Plain):
+    def __init__(self, code_count, channel_count):
+        super().__init__(code_count, channel_count)
+        self.scales = nn.Parameter(torch.ones(code_count, 1))
+
+    def forward(self, features):
+        return super().forward(features * self.scales)
+
+
+class RectifiedCodes(nn.Module):
+    def __init__(self, code_count, channel_count):
+        super().__init__()
+        self.weights = nn.Parameter(torch.randn(code_count, channel_count, 8) / 4)
+
+    def forward(self, features):
+        return torch.einsum("rch,che->rce", features, self.weights).relu().sum(1)
+
+
+class OutputPerCode(nn.Module):
+    def __init__(self, code_count, channel_count):
+        super().__init__()
+        self.input = nn.Linear(channel_count, 3)
+
+    def forward(self, features):
+        return self.input(features).tanh().flatten(1)
+
+
+class CodeSequence(nn.Module):
+    def __init__(self, code_count, channel_count):
+        super().__init__()
+        self.recurrence = nn.GRU(channel_count, 8, batch_first=True)
+
+    def forward(self, features):
+        return self.recurrence(features)[1][0]

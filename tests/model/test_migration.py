@@ -1,0 +1,215 @@
+"""Planning and applying migrations, without a cluster."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+from msgspec.structs import replace
+
+from mtfed import codec
+from mtfed.codec.migration import IndexRun, encode_migration
+from mtfed.model.definition import create_definition
+from mtfed.model.encoder import load_encoder
+from mtfed.model.encoder_checks import create_probe_rows
+from mtfed.model.migration import plan_migration
+from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
+from mtfed.protocol.errors import FormatError
+from mtfed.protocol.learning import TaskSettings
+from tests.model.encoders import Plain
+
+PLAIN, WIDER, ATTENTION, CONSTANTS, LARGE_CONSTANT, IRREGULAR = (
+    f"tests.model.encoders:{name}"
+    for name in ("Plain", "Wider", "Attention", "WithConstants", "WithLargeConstant", "Irregular")
+)
+CHANNEL_MAJOR, EMBEDDINGS, SCALED, RECTIFIED, OUTPUT_PER_CODE, SEQUENCE = (
+    f"tests.model.migrating_encoders:{name}"
+    for name in (
+        "ChannelMajor",
+        "CodeEmbeddings",
+        "ScaledCodes",
+        "RectifiedCodes",
+        "OutputPerCode",
+        "CodeSequence",
+    )
+)
+ALL_CODES = "abcdexy"
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+
+
+class Federation:
+    """A model with a head and a pending change. Each letter of a string of codes is one code."""
+
+    def __init__(self, directory, encoder, *, format_version=2):
+        self._path = directory / "features.csv"
+        self.initial_definition, model = create_definition(
+            self._write_configuration("abcde", encoder),
+            federation_id="test",
+            public_key=bytes(32),
+            format_version=format_version,
+        )
+        layout, generator = self.initial_definition.layout, np.random.default_rng(0)
+        heads = {"sepsis": generator.normal(size=layout.head_size).astype(np.float32)}
+        step = codec.encode_step(
+            layout,
+            encoder_delta=generator.normal(scale=0.01, size=layout.parameter_count).astype(np.float32),
+            parent_factors=[0.9] * len(layout.tensors),
+            heads=heads,
+            training_heads=heads,
+            sign_seed=codec.derive_sign_seed(0, 1, "downlink"),
+            bits=2,
+        )
+        self.model = codec.apply_step(layout, model, step)
+        torch.manual_seed(1)
+        self._rows = create_probe_rows(len(ALL_CODES))
+
+    def get_definition(self):
+        return self.initial_definition.apply_specification(self.model.specification)
+
+    def migrate_model(self, codes, encoder=None, **options):
+        definition, layout = self.get_definition(), self.initial_definition.layout
+        configuration = self._write_configuration(codes, encoder or definition.encoder, **options)
+        planned = plan_migration(configuration, definition, self.model, specification_version=0)
+        model = codec.apply_step(layout, self.model, planned.step)
+        self.model = codec.parse_model(layout, codec.serialize_model(model))
+        assert codec.hash_model(self.model) == codec.hash_model(model)
+        return planned
+
+    def get_rows(self, present_codes=ALL_CODES):
+        codes = [feature.code.lower() for feature in self.get_definition().features]
+        return torch.stack(
+            [self._rows[:, ALL_CODES.index(code)] * (code in present_codes) for code in codes], 1
+        )
+
+    def compute_outputs(self, present_codes=ALL_CODES):
+        """Return the head's outputs on the version's encoder and on its training encoder."""
+        definition, head = self.get_definition(), self.model.heads["sepsis"]
+        encoder, outputs = load_encoder(definition, device="cpu"), []
+        for values in (self.model.encoder, codec.compute_training_encoder(definition.layout, self.model)):
+            with encoder.bind(torch.tensor(values)):
+                outputs.append(encoder.embed(self.get_rows(present_codes)).numpy() @ head[:-1] + head[-1])
+        return np.stack(outputs)
+
+    def take_gradient_step(self):
+        encoder, values = load_encoder(self.get_definition(), device="cpu"), torch.tensor(self.model.encoder)
+        gradients = torch.zeros_like(values)
+        with encoder.bind(values, gradients):
+            encoder.embed(self.get_rows()).sum().backward()
+        self.model = dataclasses.replace(self.model, encoder=(values + 0.01 * gradients.sign()).numpy())
+
+    def _write_configuration(self, codes, encoder, **options):
+        self._path.write_text("code,mean,std\n" + "".join(f"{code},0,1\n" for code in codes))
+        return FederationConfiguration(
+            name="test",
+            features=self._path,
+            tasks={"sepsis": TaskSettings(type="binary")},
+            model=ModelConfiguration(encoder=encoder, **options),
+        )
+
+
+@pytest.mark.parametrize(
+    "encoder",
+    ["small", PLAIN, CONSTANTS, LARGE_CONSTANT, CHANNEL_MAJOR, SCALED, RECTIFIED, OUTPUT_PER_CODE],
+)
+def test_added_reordered_and_removed_codes_preserve_outputs_and_the_pending_change(tmp_path, encoder):
+    federation = Federation(tmp_path, encoder)
+    expected, expected_without_b = federation.compute_outputs(), federation.compute_outputs("acde")
+    assert not np.allclose(*expected, atol=1e-2)
+    for codes in ("abcdex", "yedAxcb"):
+        assert federation.migrate_model(codes).output_error == 0
+        np.testing.assert_allclose(federation.compute_outputs(), expected, atol=1e-3)
+    assert [feature.code for feature in federation.get_definition().features if feature.is_optional] == [
+        "y",
+        "x",
+    ]
+    federation.migrate_model("acdex")
+    np.testing.assert_allclose(np.diff(federation.compute_outputs()), np.diff(expected_without_b), atol=1e-3)
+
+
+@pytest.mark.parametrize("encoder", ["small", PLAIN, SCALED, RECTIFIED])
+def test_an_added_code_receives_a_gradient(tmp_path, encoder):
+    federation = Federation(tmp_path, encoder)
+    federation.migrate_model("abcdex")
+    federation.take_gradient_step()
+    assert not np.allclose(federation.compute_outputs(), federation.compute_outputs("abcde"), atol=1e-2)
+
+
+def test_an_embedding_table_follows_its_codes_and_the_effect_of_a_new_code_is_reported(tmp_path):
+    federation = Federation(tmp_path, EMBEDDINGS)
+    expected = federation.compute_outputs()
+    assert federation.migrate_model("edcba").output_error == 0
+    assert federation.migrate_model("xcabed").output_error > 0.1
+    np.testing.assert_allclose(federation.compute_outputs("abcde"), expected, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("encoder", "codes"), [(SEQUENCE, "edcba"), (IRREGULAR, "xabcde"), (ATTENTION, "abcdex")]
+)
+def test_outputs_that_cannot_be_preserved_are_reported_and_the_heads_remain(tmp_path, encoder, codes):
+    federation = Federation(tmp_path, encoder)
+    assert federation.migrate_model(codes).output_error > 0.01
+    assert federation.model.heads.keys() == {"sepsis"}
+
+
+def test_an_added_code_keeps_the_architecture_of_format_version_1(tmp_path):
+    federation = Federation(tmp_path, "small", format_version=1)
+    expected = federation.compute_outputs()
+    federation.migrate_model("xabcde")
+    assert federation.get_definition().format_version == 1
+    np.testing.assert_allclose(federation.compute_outputs(), expected, atol=1e-4)
+
+
+@pytest.mark.parametrize(("source", "target"), [("small", "40m"), (PLAIN, WIDER)])
+def test_a_larger_encoder_starts_with_the_outputs_of_the_smaller_one(tmp_path, source, target):
+    federation = Federation(tmp_path, source)
+    expected = federation.compute_outputs()
+    planned = federation.migrate_model("abxcde", target)
+    assert (planned.output_error, len(planned.step) < 10_000) == (0, True)
+    np.testing.assert_allclose(federation.compute_outputs(), expected, atol=1e-4)
+
+
+def test_an_unrelated_encoder_starts_from_its_initial_weights_without_heads(tmp_path):
+    federation = Federation(tmp_path, PLAIN)
+    federation.migrate_model("abcde", "small")
+    expected = codec.create_initial_model(federation.get_definition().layout, 0)
+    np.testing.assert_array_equal(federation.model.encoder, expected.encoder)
+    assert (federation.model.heads, federation.model.pending_change) == ({}, b"")
+
+    weights, path = Plain(5, 14).state_dict(), tmp_path / "weights.safetensors"
+    safetensors.torch.save_file(weights, path)
+    federation.migrate_model("abcde", PLAIN, initial_weights=path)
+    np.testing.assert_array_equal(
+        federation.model.encoder, torch.cat([item.flatten() for item in weights.values()])
+    )
+
+
+def test_a_renamed_encoder_keeps_everything_although_the_old_one_is_not_installed(tmp_path):
+    federation = Federation(tmp_path, PLAIN)
+    expected = federation.compute_outputs()
+    federation.initial_definition = replace(federation.initial_definition, encoder="uninstalled:Plain")
+    assert federation.migrate_model("abcde", PLAIN).output_error is None
+    np.testing.assert_array_equal(federation.compute_outputs(), expected)
+
+
+def test_an_inconsistent_migration_is_refused(tmp_path):
+    federation = Federation(tmp_path, PLAIN)
+    layout, parent = federation.initial_definition.layout, federation.model
+    migration = federation.migrate_model("abcdex").migration
+    valid_run = IndexRun(0, 0, 1)
+    invalid_runs = [
+        {"unknown": ((valid_run,),)},
+        {"input.bias": ()},
+        {"input.bias": ((IndexRun(1, 0, 8),),)},
+        {"input.bias": ((valid_run, valid_run),)},
+    ]
+    for invalid in (
+        *(replace(migration, mapping=replace(migration.mapping, runs=runs)) for runs in invalid_runs),
+        replace(migration, head_runs=(IndexRun(0, 0, 10**12),)),
+        replace(migration, fills={"input.weight": "values"}),
+    ):
+        with pytest.raises(FormatError, match="the migration"):
+            codec.apply_step(layout, parent, encode_migration(invalid))
+    with pytest.raises(FormatError, match="another layout"):
+        codec.apply_step(layout, federation.model, encode_migration(migration))
