@@ -1,5 +1,7 @@
 """`python -m benchmarks.quality run | report | local`."""
 
+import fnmatch
+import logging
 import os
 from pathlib import Path
 from typing import Annotated
@@ -8,45 +10,64 @@ import typer
 
 from benchmarks.quality.central import LOCAL_SETTINGS, score_local_training
 from benchmarks.quality.cohort import load_cohort
+from benchmarks.quality.jobs import plan_jobs, run_jobs
 from benchmarks.quality.plots import plot_results
 from benchmarks.quality.report import format_report
-from benchmarks.quality.results import read_results
-from benchmarks.quality.suite import Suite, run_suite
-from mtfed.cli.output import OutputDirectoryOption, print_json
+from benchmarks.quality.results import read_groups
+from benchmarks.quality.suite import SUITE_PATH, read_suite
+from mtfed.cli.output import print_json
 from mtfed.protocol.concurrency import count_usable_cpus
-from mtfed.protocol.configuration import read_toml
-
-SUITE_PATH = Path(__file__).with_name("suite.toml")
 
 app = typer.Typer(no_args_is_help=True, add_completion=False)
 
 
 @app.command("run")
 def run_experiments(
+    patterns: Annotated[list[str], typer.Argument(help="Glob patterns of experiment names.")],
+    *,
     cohorts_directory: Annotated[Path, typer.Option(help="Holds the cohorts, about 400 MB each.")],
-    output_directory: OutputDirectoryOption,
-    names: Annotated[list[str] | None, typer.Argument(help="The experiments to run. Default: all.")] = None,
+    output_directory: Annotated[Path, typer.Option(help="Holds the results, targets and checkpoints.")],
+    physionet_directory: Annotated[Path | None, typer.Option(help="PhysioNet 2019 as MEDS.")] = None,
+    only: Annotated[
+        list[str] | None, typer.Option(help="A glob pattern of COHORT.SEED, such as '*-1.1'. Repeatable.")
+    ] = None,
+    job_count: Annotated[int, typer.Option(help="The number of cores to use.")] = count_usable_cpus(),
     suite: Path = SUITE_PATH,
-    process_count: int = count_usable_cpus(),
 ) -> None:
-    """Run the experiments whose results are missing, each on one core."""
+    """Run the unfinished runs of the matching experiments, with their parents and targets."""
     os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", POLARS_MAX_THREADS="1")
-    experiments = read_toml(suite, Suite).experiments
-    if unknown_names := set(names or ()) - {experiment.name for experiment in experiments}:
-        raise typer.BadParameter(f"{suite} has no experiment named {', '.join(sorted(unknown_names))}")
-    selected = [experiment for experiment in experiments if not names or experiment.name in names]
-    run_suite(selected, cohorts_directory, output_directory, process_count=process_count)
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    experiments, names = read_suite(suite), []
+    for pattern in patterns:
+        if not (matches := fnmatch.filter(experiments, pattern)):
+            raise typer.BadParameter(f"no experiment in {suite} matches {pattern!r}")
+        names += matches
+    jobs = plan_jobs(
+        experiments,
+        names,
+        cohorts_directory=cohorts_directory,
+        output_directory=output_directory,
+        physionet_directory=physionet_directory,
+        is_selected=lambda cohort, seed: any(
+            fnmatch.fnmatch(f"{cohort}.{seed}", item) for item in only or ["*"]
+        ),
+    )
+    if unfinished := run_jobs(jobs, job_count=job_count):
+        typer.echo(
+            f"These jobs or their dependencies failed: {', '.join(sorted(map(str, unfinished)))}", err=True
+        )
+        raise typer.Exit(1)
 
 
 @app.command("report")
 def report_results(
     results_directory: Path, plots_directory: Path | None = None, suite: Path = SUITE_PATH
 ) -> None:
-    """Print the tables of docs/quality.md, and optionally draw its plots."""
-    results = read_results(results_directory)
-    print(format_report(results, read_toml(suite, Suite).experiments))
+    """Print the tables of docs/quality.md, and optionally draw its plots. Partial runs are included."""
+    groups = read_groups(read_suite(suite), results_directory)
+    print(format_report(groups))
     if plots_directory is not None:
-        plot_results(results, plots_directory)
+        plot_results(groups, plots_directory)
 
 
 @app.command("local")

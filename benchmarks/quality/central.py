@@ -33,13 +33,6 @@ class CentralSettings(Struct, frozen=True, kw_only=True):
 LOCAL_SETTINGS = CentralSettings(step_count=300, batch_size=64, learning_rate=3e-3, weight_decay=2)
 
 
-def score_pooled_training(cohort: Cohort, settings: CentralSettings) -> Scores:
-    """Score one model that is trained on the training rows of all sites."""
-    return cohort.score_model(
-        train_centrally(cohort, [site.training for site in cohort.sites.values()], settings)
-    )
-
-
 def score_local_training(cohort: Cohort, settings: CentralSettings) -> Scores:
     """Train one model per site, and return each task's mean test score, weighted by label count."""
     scores: dict[str, list[tuple[float, int]]] = {}

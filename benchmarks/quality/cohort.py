@@ -1,6 +1,5 @@
 """A cohort directory, loaded for experiments."""
 
-import json
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -33,13 +32,6 @@ class Cohort:
     settings: Settings
     sites: Mapping[str, SiteDataset]
     test: Dataset
-
-    def select_training_rows(self) -> dict[str, SiteDataset]:
-        """Return the sites without their validation rows, which cost time and affect no version."""
-        return {
-            site_id: SiteDataset.split_at(site.training, site.training.row_count)
-            for site_id, site in self.sites.items()
-        }
 
     def pool_sites(self) -> tuple[PooledRows, PooledRows]:
         """Return the training rows and the validation rows of all sites."""
@@ -83,10 +75,3 @@ def load_cohort(directory: Path, *, encoder: str | None = None, seed: int | None
         test = SiteDataset.split_at(dataset, 0)
         write_cache(cache_directory / TEST_DIRECTORY, key, test)
     return Cohort(definition, initial_model, settings, sites, test.validation)
-
-
-def read_task_groups(directory: Path) -> dict[str, list[str]]:
-    """Return a synthetic cohort's tasks by group. Any other cohort has one group per task."""
-    if (path := directory / "cohort.json").exists():
-        return dict(json.loads(path.read_text(encoding="utf-8"))["task_groups"])
-    return {task: [task] for task in read_toml(directory / "federation.toml", FederationConfiguration).tasks}

@@ -3,7 +3,10 @@
 import torch
 from torch import Tensor, nn
 
-from mtfed.data.features import BIN_COUNT, BIN_MASKS, BIN_VALUES
+from mtfed.data.features import BIN_COUNT, BIN_MASKS, BIN_VALUES, VALUE_LIMIT
+
+_LEVEL_COUNT = 20
+_WIDTH = 32
 
 
 class MlpEncoder(nn.Sequential):
@@ -38,3 +41,19 @@ class TransformerEncoder(nn.Module):
         bins = self.bin_input(torch.cat([features[..., BIN_VALUES], features[..., BIN_MASKS]], dim=1).mT)
         tokens = torch.cat([summary[:, None], bins], dim=1) + self.positions
         return self.norm(self.layer(tokens)[:, 0])
+
+
+class EmbeddingEncoder(nn.Module):
+    """One token per code, time bin and value level. A site never sees many of the extreme levels."""
+
+    def __init__(self, code_count: int, channel_count: int) -> None:
+        super().__init__()
+        self.table = nn.EmbeddingBag(code_count * BIN_COUNT * _LEVEL_COUNT, _WIDTH, mode="sum")
+        nn.init.normal_(self.table.weight, std=0.02)
+        self.block = nn.Sequential(nn.Linear(_WIDTH, 8 * _WIDTH), nn.SiLU(), nn.Linear(8 * _WIDTH, _WIDTH))
+
+    def forward(self, features: Tensor) -> Tensor:
+        values, masks = features[..., BIN_VALUES].flatten(1), features[..., BIN_MASKS].flatten(1)
+        levels = ((values / VALUE_LIMIT + 1) * (_LEVEL_COUNT / 2)).long().clamp(0, _LEVEL_COUNT - 1)
+        hidden = self.table(levels + _LEVEL_COUNT * torch.arange(values.shape[1]), per_sample_weights=masks)
+        return hidden + self.block(hidden)

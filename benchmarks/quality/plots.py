@@ -1,77 +1,70 @@
-"""The learning curves of docs/quality.md."""
+"""The plots of docs/quality.md: one panel per cohort, one color per experiment and one line per seed."""
 
+import math
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from statistics import fmean
 
 from matplotlib.figure import Figure
 
-from benchmarks.quality.cohort import Scores
-from benchmarks.quality.results import TASK_GROUPS, Results, group_by_variant, measure_shortfall
-from mtfed.data.synthetic.catalog import VARIANTS
+from benchmarks.quality.report import MAXIMUM_DRAWDOWN
+from benchmarks.quality.results import Group, Result, compute_drawdowns
 
-_METHODS = {"product": ("mtfed", "tab:blue"), "fedavg": ("Tuned FedAvg", "tab:orange")}
+_MAXIMUM_COLUMN_COUNT = 3
+
+Measure = Callable[[Result], dict[int, float]]
 
 
-def plot_results(results: Results, output_directory: Path) -> None:
+def plot_results(groups: Sequence[Group], output_directory: Path) -> None:
     output_directory.mkdir(parents=True, exist_ok=True)
-    _plot_learning_curves(results).savefig(output_directory / "learning-curves.png", dpi=90)
-    _plot_long_runs(results).savefig(output_directory / "long-runs.png", dpi=90)
-
-
-def _plot_learning_curves(results: Results) -> Figure:
-    """Draw one column per variant, and one line per method and seed."""
-    (rare_task,) = TASK_GROUPS["rare"]
-
-    def measure_mean_gap(scores: Scores, pooled_scores: Scores) -> float:
-        return fmean(scores.values()) - fmean(pooled_scores.values())
-
-    def measure_rare_gap(scores: Scores, pooled_scores: Scores) -> float:
-        return scores[rare_task] - pooled_scores[rare_task]
-
-    rows = [
-        ("Mean score minus pooled", measure_mean_gap, (-0.06, 0.01), 0),
-        ("Rare task's AUROC minus pooled", measure_rare_gap, (-0.06, 0.02), 0),
-        ("Worst task below pooled,\nin tolerances (target: 1)", measure_shortfall, (5, 0), 1),
-    ]
-    variants = group_by_variant(
-        results["product"].keys() & results["fedavg"].keys() & results["pooled"].keys()
+    margin_axis = (_compute_worst_margins, "Worst task's score minus its target", (-0.1, 0.03), 0.0)
+    drawdown_axis = (
+        _compute_worst_drawdowns,
+        "Worst task's score minus its best",
+        (-0.04, 0.002),
+        -MAXIMUM_DRAWDOWN,
     )
-    columns = [variant for variant in VARIANTS if variant in variants]
-    figure = Figure(figsize=(3.3 * len(columns), 8), layout="constrained")
-    grid = figure.subplots(len(rows), len(columns), sharex=True, sharey="row", squeeze=False)
-    for (label, measure, limits, target), row_axes in zip(rows, grid, strict=True):
-        row_axes[0].set(ylabel=label, ylim=limits)
-        for variant, axes in zip(columns, row_axes, strict=True):
-            axes.axhline(target, color="black", linestyle=":", linewidth=1)
-            for name, (method_label, color) in _METHODS.items():
-                for index, cohort in enumerate(variants[variant]):
-                    curve, pooled_scores = results[name][cohort], results["pooled"][cohort][0].scores
-                    axes.plot(
-                        [item.round_number for item in curve],
-                        [measure(item.scores, pooled_scores) for item in curve],
-                        color=color,
-                        linewidth=1,
-                        label=None if index else method_label,
-                    )
-    for variant, top_axes, bottom_axes in zip(columns, grid[0], grid[-1], strict=True):
-        top_axes.set_title(variant)
-        bottom_axes.set_xlabel("Round")
-    grid[0][0].legend(loc="lower right")
+    for table, file_name, axis in (
+        ("split", "physionet.png", margin_axis),
+        ("speed", "learning-curves.png", margin_axis),
+        ("stability", "long-runs.png", drawdown_axis),
+        ("events", "events.png", margin_axis),
+    ):
+        if selected := [group for group in groups if table in group.experiment.tables]:
+            _draw_figure(selected, *axis).savefig(output_directory / file_name, dpi=90)
+
+
+def _draw_figure(
+    groups: Sequence[Group], measure: Measure, label: str, limits: tuple[float, float], threshold: float
+) -> Figure:
+    cohort_labels = list(dict.fromkeys(group.cohort_label for group in groups))
+    names = list(dict.fromkeys(group.experiment.name for group in groups))
+    column_count = min(len(cohort_labels), _MAXIMUM_COLUMN_COUNT)
+    row_count = math.ceil(len(cohort_labels) / column_count)
+    figure = Figure(figsize=(4.2 * column_count, 3.4 * row_count), layout="constrained")
+    figure.supylabel(label, fontsize="medium")
+    for panel_index, cohort_label in enumerate(cohort_labels, 1):
+        axes = figure.add_subplot(row_count, column_count, panel_index)
+        axes.set(title=cohort_label, xlabel="Round", ylim=limits)
+        axes.axhline(threshold, color="black", linestyle=":", linewidth=1)
+        for group in (group for group in groups if group.cohort_label == cohort_label):
+            name = group.experiment.name
+            for index, values in enumerate(map(measure, group.results)):
+                axes.plot(
+                    list(values),
+                    list(values.values()),
+                    color=f"C{names.index(name)}",
+                    linewidth=1,
+                    label=None if index else name,
+                )
+        axes.legend(loc="lower right", fontsize="small")
     return figure
 
 
-def _plot_long_runs(results: Results) -> Figure:
-    """Draw every task's distance from its own peak, for the first seed of each variant."""
-    curves = results["long-run"]
-    cohorts = [cohorts[0] for cohorts in group_by_variant(curves).values()]
-    figure = Figure(figsize=(4.4 * len(cohorts), 3.4), layout="constrained")
-    row_axes = figure.subplots(1, len(cohorts), sharey=True, squeeze=False)[0]
-    row_axes[0].set(ylabel="Each task's score minus its peak", ylim=(-0.07, 0.002))
-    for cohort, axes in zip(cohorts, row_axes, strict=True):
-        axes.set(title=cohort, xlabel="Round")
-        axes.axhline(-0.005, color="black", linestyle=":", linewidth=1)
-        for task in curves[cohort][-1].scores:
-            scores = [item.scores[task] for item in curves[cohort]]
-            rounds = [item.round_number for item in curves[cohort]]
-            axes.plot(rounds, [score - max(scores) for score in scores], linewidth=0.8)
-    return figure
+def _compute_worst_margins(result: Result) -> dict[int, float]:
+    if result.target is None:
+        return {}
+    return {item.version: min(result.target.compute_margins(item).values()) for item in result.curve}
+
+
+def _compute_worst_drawdowns(result: Result) -> dict[int, float]:
+    return {version: min(scores.values()) for version, scores in compute_drawdowns(result.curve).items()}

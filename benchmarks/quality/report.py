@@ -1,158 +1,148 @@
-"""The tables of docs/quality.md, in Markdown. A task's score is a mean over the seeds of one variant."""
+"""The Markdown tables of docs/quality.md. A list in a cell has one value per seed."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from statistics import fmean
 
 from benchmarks.quality.cohort import Scores
-from benchmarks.quality.results import (
-    TASK_GROUPS,
-    Results,
-    average_scores,
-    find_target_round,
-    group_by_variant,
-)
-from benchmarks.quality.suite import Experiment
+from benchmarks.quality.results import Group, compute_drawdowns
+from benchmarks.quality.runs import Evaluation
+from benchmarks.quality.suite import Table
+from benchmarks.quality.targets import average_results
 
-COMPARISON_ROUND = 100
-LONG_RUN_ROUND_COUNT = 1000
+TARGET_VERSION = 10
+MAXIMUM_DRAWDOWN = 0.005
+_EARLY_ROUND_COUNTS = (1, 3, 10)
 
-Row = Sequence[str]
+Row = dict[str, str]
 
 
-def format_report(results: Results, experiments: Sequence[Experiment]) -> str:
-    groups = [group.capitalize() for group in TASK_GROUPS]
-    tables = [
-        (["Cohort", "mtfed", "FedAvg"], _list_target_rounds(results)),
-        (["Cohort", "Method", "All tasks", *groups], _list_group_scores(results)),
+def format_report(groups: Sequence[Group]) -> str:
+    tables: list[tuple[Table, str, Callable[[Group], Iterator[Row]]]] = [
         (
-            [
-                "Cohort",
-                "Rare: FedAvg, mtfed, pooled",
-                "Worst common task minus FedAvg",
-                "Worst task minus local",
-            ],
-            _list_margins(results),
+            "split",
+            f"Independence of the split: the worst values from round {TARGET_VERSION} on",
+            _list_split_rows,
         ),
-        (
-            [
-                "Cohort",
-                "Mean at round 100",
-                "Mean at the end",
-                "Largest fall from a peak",
-                "Tasks over 0.005",
-            ],
-            _list_falls(results),
-        ),
-        (
-            ["Experiment", "Cohorts", "Round", "Rounds to target", "Mean", "Rare", "Worst task", "Best task"],
-            _list_differences(results, experiments),
-        ),
+        ("speed", "Rounds to target", _list_speed_rows),
+        ("stability", "Decrease from each task's best earlier score", _list_stability_rows),
+        ("events", "Rounds from an event to the new target", _list_speed_rows),
+        ("affinity", "Affinity: the mean score minus the reference's", _list_difference_rows),
+        ("robustness", "Robustness: the mean score minus the reference's", _list_difference_rows),
+        ("tuning", "Tuning of FedAvg", _list_speed_rows),
     ]
-    return "\n\n".join(_format_table(columns, rows) for columns, rows in tables)
+    sections = []
+    for table, title, list_rows in tables:
+        rows = [
+            {"Experiment": group.experiment.name, "Cohort": group.cohort_label} | row
+            for group in groups
+            if table in group.experiment.tables
+            for row in list_rows(group)
+        ]
+        if rows:
+            lines = [list(rows[0]), ["---"] * len(rows[0]), *(list(row.values()) for row in rows)]
+            sections.append(f"## {title}\n\n" + "\n".join(f"| {' | '.join(line)} |" for line in lines))
+    return "\n\n".join(sections)
 
 
-def _list_target_rounds(results: Results) -> Iterator[Row]:
-    for variant, cohorts in _group_cohorts(results, "product", "fedavg", "pooled").items():
-        yield [variant, *(_format_target_rounds(results, name, cohorts) for name in ("product", "fedavg"))]
+def _list_split_rows(group: Group) -> Iterator[Row]:
+    margins, ratios = [], []
+    for curve, target in group.list_targeted_curves():
+        for evaluation in (item for item in curve if item.version >= TARGET_VERSION):
+            margins.append(target.compute_margins(evaluation))
+            for task, result in evaluation.tasks.items():
+                if result.risk_ratio is not None and (pooled_ratio := target.pooled[task].risk_ratio):
+                    ratios.append(result.risk_ratio / pooled_ratio)
+    if margins:
+        yield {
+            "Rounds to target": _format_target_rounds(group),
+            "Rounds run": _format_round_counts(group),
+            "Smallest margin": _format_minimum(margins),
+            "Predicted/observed over pooled": f"{min(ratios):.2f} to {max(ratios):.2f}",
+        }
 
 
-def _list_group_scores(results: Results) -> Iterator[Row]:
-    for variant, cohorts in _group_cohorts(results, "product", "fedavg", "pooled").items():
-        for name, scores in _compare_methods(results, cohorts).items():
-            means = [
-                fmean(scores[task] for task in tasks)
-                for tasks in (scores, *TASK_GROUPS.values())
-                if set(tasks) <= scores.keys()
-            ]
-            yield [variant, name, *(f"{mean:.3f}" for mean in means)]
+def _list_speed_rows(group: Group) -> Iterator[Row]:
+    if pairs := group.list_targeted_curves():
+        gaps = [
+            result.score - target.pooled[task].score
+            for curve, target in pairs
+            for task, result in curve[-1].tasks.items()
+        ]
+        yield {
+            "Rounds to target": _format_target_rounds(group),
+            "Rounds run": _format_round_counts(group),
+            "Final mean minus pooled": f"{fmean(gaps):+.4f}",
+            "Smallest final margin": _format_minimum(
+                target.compute_margins(curve[-1]) for curve, target in pairs
+            ),
+            "Peak rate": ", ".join(f"{max(item.rate for item in curve):.2f}" for curve, _ in pairs),
+        }
 
 
-def _list_margins(results: Results) -> Iterator[Row]:
-    """The margin over local-only training is on the seeds that have that baseline."""
-    (rare_task,) = TASK_GROUPS["rare"]
-    local_cohorts = _group_cohorts(results, "product", "fedavg", "pooled", "local")
-    for variant, cohorts in _group_cohorts(results, "product", "fedavg", "pooled").items():
-        scores = _compare_methods(results, cohorts)
-        if rare_task in scores["product"] and variant in local_cohorts:
-            paired_scores = _compare_methods(results, local_cohorts[variant])
-            yield [
-                variant,
-                ", ".join(f"{scores[name][rare_task]:.3f}" for name in ("fedavg", "product", "pooled")),
-                _format_worst_task(
-                    _subtract_scores(scores["product"], scores["fedavg"]), TASK_GROUPS["common"]
-                ),
-                _format_worst_task(
-                    _subtract_scores(paired_scores["product"], paired_scores["local"]), scores["product"]
-                ),
-            ]
-
-
-def _list_falls(results: Results) -> Iterator[Row]:
-    for name, curves in results.items():
-        for cohort, curve in curves.items():
-            if curve[-1].round_number >= LONG_RUN_ROUND_COUNT:
-                last_scores = curve[-1].scores
-                peaks = {task: max(item.scores[task] for item in curve) for task in last_scores}
-                changes = _subtract_scores(last_scores, peaks)
-                yield [
-                    f"{cohort} ({name})",
-                    f"{fmean(average_scores(curves, [cohort], COMPARISON_ROUND).values()):.3f}",
-                    f"{fmean(last_scores.values()):.3f}",
-                    _format_worst_task(changes, changes),
-                    f"{sum(change < -0.005 for change in changes.values())} of {len(changes)}",
-                ]
-
-
-def _list_differences(results: Results, experiments: Sequence[Experiment]) -> Iterator[Row]:
-    """Compare each experiment with its reference, at the last round that both have."""
-    (rare_task,) = TASK_GROUPS["rare"]
-    for names in dict.fromkeys((item.name, item.reference) for item in experiments if item.reference):
-        for cohorts in _group_cohorts(results, *names, "pooled").values():
-            last_round = min(results[name][cohort][-1].round_number for name in names for cohort in cohorts)
-            differences = _subtract_scores(
-                *(average_scores(results[name], cohorts, last_round) for name in names)
-            )
-            yield [
-                names[0],
-                ", ".join(cohorts),
-                str(last_round),
-                " against ".join(_format_target_rounds(results, name, cohorts) for name in names),
-                f"{fmean(differences.values()):+.4f}",
-                f"{differences[rare_task]:+.3f}" if rare_task in differences else "",
-                _format_worst_task(differences, differences),
-                f"{max(differences.values()):+.3f}",
-            ]
-
-
-def _group_cohorts(results: Results, *names: str) -> dict[str, list[str]]:
-    """Return, by variant, the cohorts that have a result for each of `names`."""
-    return group_by_variant(set.intersection(*(set(results.get(name, ())) for name in names)))
-
-
-def _compare_methods(results: Results, cohorts: Sequence[str]) -> dict[str, Scores]:
-    rounds = {"local": 0, "fedavg": COMPARISON_ROUND, "product": COMPARISON_ROUND, "pooled": 0}
-    return {
-        name: average_scores(results[name], cohorts, round_number)
-        for name, round_number in rounds.items()
-        if set(cohorts) <= set(results.get(name, ()))
+def _list_stability_rows(group: Group) -> Iterator[Row]:
+    runs = [compute_drawdowns(result.curve) for result in group.results]
+    late_runs = [[scores for version, scores in run.items() if version >= TARGET_VERSION] for run in runs]
+    task_counts = [
+        len({task for scores in run for task, value in scores.items() if value < -MAXIMUM_DRAWDOWN})
+        for run in late_runs
+    ]
+    yield {
+        "Rounds run": _format_round_counts(group),
+        "Largest": _format_minimum(scores for run in runs for scores in run.values()),
+        f"From round {TARGET_VERSION}": _format_minimum(scores for run in late_runs for scores in run),
+        f"Tasks over {MAXIMUM_DRAWDOWN} from round {TARGET_VERSION}": ", ".join(map(str, task_counts)),
+        "At the end": _format_minimum(run[max(run)] for run in runs),
     }
 
 
-def _subtract_scores(first: Scores, second: Scores) -> Scores:
-    return {task: first[task] - second[task] for task in first}
+def _list_difference_rows(group: Group) -> Iterator[Row]:
+    """Compare equal versions. If the reference is the parent, compare with its last version."""
+    experiment = group.experiment
+    results = [result for result in group.results if result.reference_curve]
+    pairs: dict[int, list[tuple[Evaluation, Evaluation]]] = {}
+    for result in results:
+        references = {item.version: item for item in result.reference_curve}
+        for item in result.curve:
+            version = group.start_version if experiment.reference == experiment.parent else item.version
+            if version in references:
+                pairs.setdefault(item.version - group.start_version, []).append((item, references[version]))
+    differences = {
+        count: _subtract_means(items) for count, items in pairs.items() if len(items) == len(results)
+    }
+    if not differences:
+        return
+
+    def format_difference(round_count: int) -> str:
+        value = differences.get(round_count, {}).get(experiment.task or "")
+        return "" if value is None else f"{value:+.3f}"
+
+    last_count = max(differences)
+    yield {
+        "Reference": str(experiment.reference),
+        "Seeds": str(len(results)),
+        "Task": experiment.task or "",
+        **{f"Round {count}": format_difference(count) for count in _EARLY_ROUND_COUNTS},
+        "Last round": f"{format_difference(last_count)} ({last_count})",
+        "Worst task then": _format_minimum([differences[last_count]]),
+    }
 
 
-def _format_worst_task(differences: Scores, tasks: Iterable[str]) -> str:
-    task = min(tasks, key=differences.__getitem__)
-    return f"{differences[task]:+.3f} ({task})"
+def _subtract_means(pairs: Sequence[tuple[Evaluation, Evaluation]]) -> Scores:
+    first, second = (average_results([item.tasks for item in items]) for items in zip(*pairs, strict=True))
+    return {task: first[task].score - second[task].score for task in first if task in second}
 
 
-def _format_target_rounds(results: Results, name: str, cohorts: Sequence[str]) -> str:
-    curves = [(results[name][cohort], results["pooled"][cohort][0].scores) for cohort in cohorts]
+def _format_minimum(values: Iterable[Scores]) -> str:
+    items = [(value, task) for scores in values for task, value in scores.items()]
+    return "{:+.4f} ({})".format(*min(items)) if items else ""
+
+
+def _format_round_counts(group: Group) -> str:
+    return ", ".join(str(result.curve[-1].version - group.start_version) for result in group.results)
+
+
+def _format_target_rounds(group: Group) -> str:
+    versions = [target.find_first_version(curve) for curve, target in group.list_targeted_curves()]
     return ", ".join(
-        str(find_target_round(curve, pooled) or f">{curve[-1].round_number}") for curve, pooled in curves
+        "miss" if version is None else str(version - group.start_version) for version in versions
     )
-
-
-def _format_table(columns: Row, rows: Iterable[Row]) -> str:
-    return "\n".join(f"| {' | '.join(row)} |" for row in (columns, ["---"] * len(columns), *rows))

@@ -1,67 +1,65 @@
-"""The result files of a suite, and the measures that the report and the plots share."""
+"""The finished and partial results of a suite, grouped for the report and the plots."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping
+from dataclasses import dataclass
+from itertools import product
 from pathlib import Path
-from statistics import fmean
 
 import msgspec
 
 from benchmarks.quality.cohort import Scores
-from benchmarks.quality.runs import Evaluation
-from mtfed.data.synthetic.catalog import TASKS
-
-AUROC_TOLERANCE = 0.02
-R2_TOLERANCE = 0.03
-
-TASK_GROUPS = {
-    group: [task.name for task in TASKS if task.group == group]
-    for group in dict.fromkeys(task.group for task in TASKS)
-}
-_REGRESSION_TASKS = {task.name for task in TASKS if task.type == "regression"}
-
-Curve = Sequence[Evaluation]
-Results = Mapping[str, Mapping[str, Curve]]
-"""By experiment and cohort. "pooled", "local" and "fedavg" hold the best experiment with that prefix."""
+from benchmarks.quality.jobs import get_start_version
+from benchmarks.quality.runs import Evaluation, read_curve
+from benchmarks.quality.suite import CohortName, Experiment, get_curve_path, get_target_path
+from benchmarks.quality.targets import Target
 
 
-def read_results(directory: Path) -> Results:
-    decoder = msgspec.json.Decoder(Evaluation)
-    results: dict[str, dict[str, Curve]] = {}
-    for path in sorted(directory.glob("*/*.jsonl")):
-        curve, name = decoder.decode_lines(path.read_bytes()), path.parent.name
-        if (prefix := name.split("-")[0]) in ("pooled", "local", "fedavg"):
-            previous = results.get(prefix, {}).get(path.stem, curve)
-            curve, name = max(curve, previous, key=lambda curve: fmean(curve[-1].scores.values())), prefix
-        results.setdefault(name, {})[path.stem] = curve
-    return results
+@dataclass(frozen=True)
+class Result:
+    curve: list[Evaluation]
+    reference_curve: list[Evaluation]
+    target: Target | None
 
 
-def group_by_variant(cohorts: Iterable[str]) -> dict[str, list[str]]:
-    """Group the names `<variant>-<seed>`."""
-    groups: dict[str, list[str]] = {}
-    for cohort in sorted(cohorts):
-        groups.setdefault(cohort.rsplit("-", 1)[0], []).append(cohort)
-    return groups
+@dataclass(frozen=True)
+class Group:
+    """The runs of one experiment that differ only in the seed of the cohort or of the federation."""
+
+    experiment: Experiment
+    cohort_label: str
+    start_version: int
+    results: list[Result]
+
+    def list_targeted_curves(self) -> list[tuple[list[Evaluation], Target]]:
+        return [(result.curve, result.target) for result in self.results if result.target]
 
 
-def average_scores(curves: Mapping[str, Curve], cohorts: Sequence[str], round_number: int) -> Scores:
-    """Return each task's mean over `cohorts` at `round_number`, which is 0 for a central method."""
-    scores = [
-        next(item.scores for item in curves[cohort] if item.round_number == round_number)
-        for cohort in cohorts
-    ]
-    return {task: fmean(item[task] for item in scores) for task in scores[0]}
+def read_groups(suite: Mapping[str, Experiment], directory: Path) -> list[Group]:
+    groups: dict[tuple[str, str], Group] = {}
+    for name, experiment in suite.items():
+        for cohort, seed in product(experiment.cohorts, experiment.seeds):
+            if not (curve := read_curve(get_curve_path(directory, name, cohort, seed))):
+                continue
+            path, reference = get_target_path(directory, experiment, cohort), experiment.reference
+            target = msgspec.json.decode(path.read_bytes(), type=Target) if path.exists() else None
+            reference_curve = (
+                read_curve(get_curve_path(directory, reference, cohort, seed)) if reference else []
+            )
+            cohort_name = CohortName.parse(cohort)
+            label = f"{cohort_name.variant}, {cohort_name.site_count} sites"
+            group = groups.setdefault(
+                (name, label), Group(experiment, label, get_start_version(suite, name), [])
+            )
+            group.results.append(Result(curve, reference_curve, target))
+    return list(groups.values())
 
 
-def measure_shortfall(scores: Scores, pooled_scores: Scores) -> float:
-    """Return the worst task's distance below pooled training, in tolerances. The target is at most 1."""
-    return max(
-        (pooled_score - scores[task]) / (R2_TOLERANCE if task in _REGRESSION_TASKS else AUROC_TOLERANCE)
-        for task, pooled_score in pooled_scores.items()
-    )
-
-
-def find_target_round(curve: Curve, pooled_scores: Scores) -> int | None:
-    return next(
-        (item.round_number for item in curve if measure_shortfall(item.scores, pooled_scores) <= 1), None
-    )
+def compute_drawdowns(curve: list[Evaluation]) -> dict[int, Scores]:
+    """Return, by version, each task's score minus its best score up to that version."""
+    best_scores: Scores = {}
+    drawdowns = {}
+    for evaluation in curve:
+        scores = {task: result.score for task, result in evaluation.tasks.items()}
+        best_scores |= {task: max(score, best_scores.get(task, score)) for task, score in scores.items()}
+        drawdowns[evaluation.version] = {task: score - best_scores[task] for task, score in scores.items()}
+    return drawdowns

@@ -1,80 +1,115 @@
-"""A set of experiments, run in parallel, with one result file per experiment and cohort."""
+"""The experiments of suite.toml, their cohorts, and the paths of their results."""
 
-import multiprocessing
 import re
-from collections.abc import Callable, Sequence
-from concurrent.futures import ProcessPoolExecutor, as_completed
+import tomllib
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any, Literal
 
 import msgspec
+from msgspec.structs import asdict
 
 from benchmarks.quality.cohort import load_cohort
-from benchmarks.quality.runs import Run, execute_run
-from mtfed.cli.output import show_progress
+from benchmarks.quality.federation import Run, merge_tables
+from mtfed.data.partition import partition_dataset
 from mtfed.data.synthetic import synthesize_cohort
-from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.storage.files import write_atomically
 
-_SYNTHETIC_NAME = re.compile(r"(?P<variant>[a-z]+)(?P<site_count>\d*)-(?P<seed>\d+)")
+SUITE_PATH = Path(__file__).with_name("suite.toml")
+
+_PHYSIONET_NAME = re.compile(r"(?P<variant>p19h?)-(?P<site_count>\d+)")
+_SYNTHETIC_NAME = re.compile(r"(?P<variant>[a-z-]+)(?P<site_count>\d*)-(?P<seed>\d+)")
+_UNINHERITED_KEYS = ("tables", "reference", "task")
+
+Table = Literal["split", "speed", "stability", "events", "affinity", "robustness", "tuning"]
 
 
 class Experiment(Run, frozen=True, kw_only=True):
     name: str
     cohorts: tuple[str, ...]
-    """Directory names. A missing `<variant>[<site count>]-<seed>` is synthesized."""
+    seeds: tuple[int, ...] = (1,)
+    parent: str | None = None
+    """The run continues from this experiment's last version, so the keys that it overrides are an event."""
+    tables: tuple[Table, ...] = ()
+    """The tables of the report that list this experiment."""
     reference: str | None = None
-    """The experiment that the report compares this one with."""
+    """The experiment whose scores the affinity and robustness tables subtract."""
+    task: str | None = None
+    """The task whose difference those tables show, besides the worst one."""
+
+    @property
+    def has_target(self) -> bool:
+        return bool({"split", "speed", "events", "tuning"}.intersection(self.tables))
 
 
-class Suite(Struct, frozen=True, kw_only=True):
-    experiments: tuple[Experiment, ...]
+@dataclass(frozen=True)
+class CohortName:
+    """`<variant>[<site count>]-<seed>`, or `p19[h]-<site count>` for PhysioNet. "h" adds the hourly task."""
+
+    variant: str
+    site_count: int
+    seed: int | None
+    """It is None for PhysioNet."""
+
+    @classmethod
+    def parse(cls, name: str) -> "CohortName":
+        if match := _PHYSIONET_NAME.fullmatch(name):
+            return cls(match["variant"], int(match["site_count"]), None)
+        if match := _SYNTHETIC_NAME.fullmatch(name):
+            return cls(match["variant"], int(match["site_count"] or 240), int(match["seed"]))
+        raise ConfigurationError(f"cohort {name!r} is not named like default-1, default24-1 or p19h-6")
+
+    @property
+    def is_physionet(self) -> bool:
+        return self.seed is None
 
 
-def run_suite(
-    experiments: Sequence[Experiment], cohorts_directory: Path, output_directory: Path, *, process_count: int
-) -> None:
-    """Run each experiment on each of its cohorts, unless `output_directory` has that result."""
-    runs = [
-        (experiment, cohorts_directory / cohort, path)
-        for experiment in experiments
-        for cohort in experiment.cohorts
-        if not (path := output_directory / experiment.name / f"{cohort}.jsonl").exists()
+def read_suite(path: Path) -> dict[str, Experiment]:
+    """Read one experiment per table. It inherits from the earlier one that `extends` or `parent` names."""
+    tables: dict[str, dict[str, Any]] = {}
+    for name, table in tomllib.loads(path.read_text(encoding="utf-8")).items():
+        base = {}
+        if "extends" in table:
+            base = tables[table.pop("extends")]
+        elif "parent" in table:
+            base = {
+                key: value for key, value in tables[table["parent"]].items() if key not in _UNINHERITED_KEYS
+            }
+        tables[name] = merge_tables(base, table | {"name": name})
+    return msgspec.convert(tables, dict[str, Experiment])
+
+
+def get_curve_path(results_directory: Path, experiment_name: str, cohort: str, seed: int) -> Path:
+    return results_directory / experiment_name / f"{cohort}.{seed}.jsonl"
+
+
+def get_target_cohort(cohort: str) -> str:
+    """Return the cohort that defines the target. All partitions of PhysioNet pool to the same rows."""
+    name = CohortName.parse(cohort)
+    return f"{name.variant}-6" if name.is_physionet else cohort
+
+
+def get_target_path(results_directory: Path, experiment: Experiment, cohort: str) -> Path:
+    changes = [
+        key if value is True else f"{key}={value}" for key, value in asdict(experiment.data).items() if value
     ]
-    directories = sorted({(directory,) for _, directory, _ in runs})
-    _call_in_parallel("Preparing cohorts", prepare_cohort, directories, process_count)
-    _call_in_parallel("Running experiments", record_run, runs, process_count)
+    return results_directory / "targets" / ".".join([get_target_cohort(cohort), *changes, "json"])
 
 
-def prepare_cohort(directory: Path) -> None:
-    """Synthesize the cohort if it is missing, and fill its feature cache."""
+def prepare_cohort(directory: Path, physionet_directory: Path | None) -> None:
+    """Create the cohort if it is missing, and fill its feature cache."""
+    name = CohortName.parse(directory.name)
     if not directory.exists():
-        match = _SYNTHETIC_NAME.fullmatch(directory.name)
-        if match is None:
-            raise ConfigurationError(
-                f"{directory} is missing, and is not named like default-1 or default24-1"
+        if name.seed is not None:
+            synthesize_cohort(directory, variant=name.variant, seed=name.seed, site_count=name.site_count)
+        elif physionet_directory is None:
+            raise ConfigurationError(f"{directory} is missing; pass --physionet-directory to create it")
+        else:
+            partition_dataset(
+                physionet_directory,
+                directory,
+                site_count=name.site_count,
+                is_uniform=True,
+                omitted_tasks=() if name.variant == "p19h" else ("sepsis_hourly",),
             )
-        site_count = int(match["site_count"] or 240)
-        synthesize_cohort(directory, variant=match["variant"], seed=int(match["seed"]), site_count=site_count)
     load_cohort(directory)
-
-
-def record_run(run: Run, cohort_directory: Path, path: Path) -> None:
-    write_atomically(
-        path, msgspec.json.Encoder().encode_lines(execute_run(run, cohort_directory)), mode=0o644
-    )
-
-
-def _call_in_parallel(
-    description: str, function: Callable[..., None], calls: Sequence[tuple], process_count: int
-) -> None:
-    """Give each call a new process, which reads the thread limits from the environment."""
-    context = multiprocessing.get_context("spawn")
-    with (
-        ProcessPoolExecutor(process_count, context, max_tasks_per_child=1) as executor,
-        show_progress() as report_progress,
-    ):
-        futures = [executor.submit(function, *arguments) for arguments in calls]
-        for index, future in enumerate(as_completed(futures), 1):
-            future.result()
-            report_progress(description, index, len(futures))

@@ -1,46 +1,108 @@
 import shutil
 from statistics import fmean
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from benchmarks.quality.__main__ import SUITE_PATH
-from benchmarks.quality.central import CentralSettings
 from benchmarks.quality.cohort import load_cohort
-from benchmarks.quality.results import TASK_GROUPS, find_target_round
-from benchmarks.quality.runs import Evaluation, Run, execute_run, override_settings
-from benchmarks.quality.suite import Suite
-from mtfed.protocol.configuration import read_toml
+from benchmarks.quality.fedavg import FedAvg
+from benchmarks.quality.federation import BenchmarkFederation, Fault, Run, override_settings
+from benchmarks.quality.jobs import plan_jobs
+from benchmarks.quality.report import format_report
+from benchmarks.quality.results import compute_drawdowns, read_groups
+from benchmarks.quality.runs import Evaluation, read_curve, record_run
+from benchmarks.quality.scoring import TaskResult
+from benchmarks.quality.suite import SUITE_PATH, Experiment, read_suite
+from benchmarks.quality.targets import Target
+from benchmarks.quality.variations import DataVariation, vary_cohort
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+
+RARE_TASK = "pulmonary_embolism"
 
 
 @pytest.fixture(scope="module")
 def cohort_directory(small_cohort, tmp_path_factory):
-    return shutil.copytree(small_cohort, tmp_path_factory.mktemp("quality") / "cohort")
+    return shutil.copytree(small_cohort, tmp_path_factory.mktemp("quality") / "default10-0")
 
 
-@pytest.mark.usefixtures("single_threaded_torch")
-@pytest.mark.parametrize("method", ["product", "fedavg", "pooled", "local"])
-def test_each_method_learns(method, cohort_directory):
-    run = Run(
-        method=method,
-        round_count=4,
-        central=CentralSettings(step_count=100, batch_size=32, learning_rate=0.01),
-    )
-    *_, evaluation = execute_run(run, cohort_directory)
-    binary_tasks = set(TASK_GROUPS["common"]) - {"length_of_stay"}
-    assert fmean(evaluation.scores[task] for task in binary_tasks) > 0.65
-
-
-def test_the_suite_overrides_only_settings_that_exist(cohort_directory):
-    settings = load_cohort(cohort_directory).settings
-    for experiment in read_toml(SUITE_PATH, Suite).experiments:
-        assert (override_settings(settings, experiment.settings) != settings) == bool(experiment.settings)
-
-
-def test_the_target_needs_every_task_within_its_tolerance():
-    pooled_scores = {"mortality": 0.9, "length_of_stay": 0.6}
-    curve = [
-        Evaluation(round_number=index, scores=dict(zip(pooled_scores, scores, strict=True)))
-        for index, scores in enumerate([(0.875, 0.6), (0.9, 0.565), (0.885, 0.575)], 1)
+def create_curve(*scores):
+    return [
+        Evaluation(version=version, rate=1, tasks={"mortality": TaskResult(score=score, risk_ratio=1)})
+        for version, score in enumerate(scores, 1)
     ]
-    assert find_target_round(curve, pooled_scores) == 3
-    assert find_target_round(curve[:2], pooled_scores) is None
+
+
+@pytest.mark.parametrize("fedavg", [None, FedAvg()])
+def test_each_method_learns(fedavg, cohort_directory, tmp_path):
+    record_run(Run(round_count=4, fedavg=fedavg), cohort_directory, tmp_path / "curve")
+    results = read_curve(tmp_path / "curve")[-1].tasks
+    assert fmean(results[task].score for task in ("mortality", "sepsis", "kidney_injury")) > 0.65
+
+
+def test_checkpoints_and_workers_change_no_result(cohort_directory, tmp_path):
+    first, second, path = tmp_path / "first", tmp_path / "second", tmp_path / "curve"
+    record_run(Run(round_count=1), cohort_directory, path, final_checkpoint=first)
+    run = Run(round_count=3, absent_task=RARE_TASK)
+    record_run(run, cohort_directory, path, initial_checkpoint=first)
+    expected = read_curve(path)
+    record_run(
+        replace(run, round_count=1), cohort_directory, path, initial_checkpoint=first, final_checkpoint=second
+    )
+    record_run(
+        replace(run, round_count=2, process_count=2), cohort_directory, path, initial_checkpoint=second
+    )
+    assert read_curve(path) == expected[1:]
+
+
+def test_a_scaling_fault_changes_the_payload_of_one_site(cohort_directory):
+    payloads = []
+    for fault in (None, Fault(task=RARE_TASK, site="largest", delta_factor=1000)):
+        federation = BenchmarkFederation(Run(fault=fault), cohort_directory)
+        plan = federation.open_round()
+        payloads.append(federation.create_payloads(plan, plan.members))
+    assert len(payloads[0].items() - payloads[1].items()) == 1
+
+
+def test_variations_reduce_labels_and_shift_the_test_set(cohort_directory):
+    def count_labels(**keywords):
+        sites = vary_cohort(cohort, DataVariation(**keywords)).sites.values()
+        return sum(site.training.get_label_counts().get("mortality", 0) for site in sites)
+
+    cohort = load_cohort(cohort_directory)
+    assert count_labels(is_halved=True) == pytest.approx(count_labels() / 2, rel=0.05)
+    assert count_labels(scarce_task="mortality") == 100
+    original = cohort.test.features[np.arange(50)]
+    shifted = vary_cohort(cohort, DataVariation(is_shifted=True)).test.features[:50]
+    np.testing.assert_array_equal(shifted[:, [1, 3]], original[:, [1, 0]])
+
+
+def test_a_finished_run_is_reported_and_not_planned_again(cohort_directory, tmp_path):
+    parent = Experiment(name="before", cohorts=(cohort_directory.name,), round_count=1)
+    child = replace(parent, name="after", parent="before", reference="before", tables=("robustness",))
+    suite = {"before": parent, "after": child}
+    directories = {"cohorts_directory": cohort_directory.parent, "output_directory": tmp_path}
+    for job in plan_jobs(suite, ["after"], **directories).values():
+        job.function()
+    assert not plan_jobs(suite, ["after"], **directories)
+    assert "| after | default, 10 sites | before | 1 |" in format_report(read_groups(suite, tmp_path))
+
+
+def test_the_suite_names_only_settings_and_references_that_exist(cohort_directory):
+    settings, suite = load_cohort(cohort_directory).settings, read_suite(SUITE_PATH)
+    for experiment in suite.values():
+        assert (override_settings(settings, experiment.settings) != settings) == bool(experiment.settings)
+        assert experiment.reference in (None, *suite)
+
+
+def test_a_version_reaches_the_target_only_if_all_later_versions_do():
+    target = Target(scores={"mortality": 0.8})
+    assert target.find_first_version(create_curve(0.81, 0.79, 0.8, 0.82)) == 3
+    assert target.find_first_version(create_curve(0.81, 0.79)) is None
+    assert Target(scores={"sepsis": 0.5}).find_first_version(create_curve(0.9)) is None
+
+
+def test_a_drawdown_is_relative_to_the_best_earlier_score():
+    drawdowns = compute_drawdowns(create_curve(0.5, 0.75, 0.625, 0.875))
+    assert [scores["mortality"] for scores in drawdowns.values()] == [0, 0, -0.125, 0]

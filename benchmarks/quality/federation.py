@@ -1,0 +1,154 @@
+"""The description of a run, and the in-process federation that implements it."""
+
+import dataclasses
+import functools
+import pickle
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.quality.cohort import load_cohort
+from benchmarks.quality.fedavg import FedAvg, create_fedavg_optimizer
+from benchmarks.quality.variations import DataVariation, vary_cohort
+from mtfed.aggregation.optimizer import create_optimizer
+from mtfed.aggregation.updates import TrainingResult
+from mtfed.protocol.base import Struct
+from mtfed.protocol.rounds import RoundPlan
+from mtfed.protocol.settings import Settings
+from mtfed.simulation.in_process import InProcessFederation
+from mtfed.site.configuration import Policy
+from mtfed.storage.files import write_atomically
+
+SLOW_SITE_FRACTION = 0.6
+SLOW_KILOBITS = 1000
+FAST_KILOBITS = 100_000
+
+_CHECKPOINT_ATTRIBUTES = ("model", "manifest", "anchors", "_round_number", "_anchor_versions")
+
+
+class Fault(Struct, frozen=True, kw_only=True):
+    """The site with the fewest or the most labels of `task` misreports all its tasks in every round."""
+
+    task: str
+    site: Literal["smallest", "largest"]
+    delta_factor: float = 1.0
+    count_factor: int = 1
+
+
+class Run(Struct, frozen=True, kw_only=True):
+    round_count: int = 30
+    """The number of rounds, in addition to those of the checkpoint that the run starts from."""
+    encoder: str | None = None
+    seed: int = 1
+    """It overrides the seed of federation.toml."""
+    settings: dict[str, dict[str, Any]] = {}
+    """It overrides keys in the tables of federation.toml: tasks, training, aggregation and codec."""
+    policy: Policy = Policy()
+    fedavg: FedAvg | None = None
+    """It replaces the product's aggregation."""
+    data: DataVariation = DataVariation()
+    absent_task: str | None = None
+    """The sites that label this task deliver no update, and the encoder quorum is 1."""
+    fault: Fault | None = None
+    shuffles_affinity: bool = False
+    """The sites get a matrix in which each task has the row and the column of another task."""
+    process_count: int = 1
+    """The number of processes that train the sites. It changes no result."""
+    device: str = "cpu"
+
+
+class BenchmarkFederation(InProcessFederation):
+    """The federation of `run`, with its smallest sites on slow links."""
+
+    def __init__(self, run: Run, cohort_directory: Path) -> None:
+        cohort = vary_cohort(load_cohort(cohort_directory, encoder=run.encoder, seed=run.seed), run.data)
+        settings = override_settings(cohort.settings, run.settings)
+        if run.absent_task:
+            settings = replace(settings, encoder_quorum=1)
+        super().__init__(
+            cohort.definition,
+            cohort.initial_model,
+            settings=run.fedavg.convert_settings(settings) if run.fedavg else settings,
+            datasets=cohort.sites,
+            policy=replace(run.policy, permitted_encoder=cohort.definition.encoder),
+            optimizer_factory=create_fedavg_optimizer if run.fedavg else create_optimizer,
+            device=run.device,
+        )
+        self.run, self.cohort = run, cohort
+        self._site_ids = sorted(cohort.sites, key=lambda site_id: cohort.sites[site_id].training.row_count)
+        for index, site_id in enumerate(self._site_ids):
+            is_slow = index < SLOW_SITE_FRACTION * len(self._site_ids)
+            self.link_kilobits[site_id] = SLOW_KILOBITS if is_slow else FAST_KILOBITS
+        self._result_transforms = {}
+        if fault := run.fault:
+            counts = {site: row[fault.task] for site, row in self.label_counts.items() if fault.task in row}
+            site_id = (min if fault.site == "smallest" else max)(counts, key=counts.__getitem__)
+            for task in self.label_counts[site_id]:
+                self.label_counts[site_id][task] *= fault.count_factor
+            self._result_transforms[site_id] = functools.partial(_scale_deltas, fault.delta_factor)
+
+    def open_round(self) -> RoundPlan:
+        plan = super().open_round()
+        return self.run.fedavg.convert_plan(plan) if self.run.fedavg else plan
+
+    def list_present_sites(self, plan: RoundPlan) -> list[str]:
+        """Return the members that deliver an update, from the smallest to the largest."""
+        return [
+            site_id
+            for site_id in self._site_ids
+            if site_id in plan.members and self.run.absent_task not in plan.members[site_id].label_counts
+        ]
+
+    def create_payloads(self, plan: RoundPlan, site_ids: Iterable[str]) -> dict[str, bytes]:
+        if self.run.shuffles_affinity:
+            plan = _shuffle_affinity(plan, self.run.seed)
+        return {
+            site_id: self.create_payload(plan, site_id, transform_result=self._result_transforms.get(site_id))
+            for site_id in site_ids
+        }
+
+    def save_checkpoint(self, path: Path) -> None:
+        state = {name: getattr(self, name) for name in _CHECKPOINT_ATTRIBUTES}
+        state["_optimizer_state"] = None if self._optimizer_state is None else bytes(self._optimizer_state)
+        write_atomically(path, pickle.dumps(state))
+
+    def load_checkpoint(self, path: Path) -> None:
+        """Continue from the version in `path`, with this federation's own sites and settings."""
+        vars(self).update(pickle.loads(path.read_bytes()))
+
+
+def override_settings(settings: Settings, overrides: Mapping[str, Any]) -> Settings:
+    return msgspec.convert(merge_tables(msgspec.to_builtins(settings), overrides), Settings)
+
+
+def merge_tables(base: Mapping[str, Any], overrides: Mapping[str, Any]) -> dict[str, Any]:
+    return dict(base) | {
+        key: merge_tables(base.get(key, {}), value) if isinstance(value, dict) else value
+        for key, value in overrides.items()
+    }
+
+
+def _shuffle_affinity(plan: RoundPlan, seed: int) -> RoundPlan:
+    # The label counts make the permutation differ between cohorts that run with the same seed.
+    generator = np.random.default_rng([seed, *plan.total_label_counts.values()])
+    order = generator.permutation(sorted(plan.settings.tasks)).tolist()
+    renamed = dict(zip(order, [*order[1:], order[0]], strict=True))
+    affinity = {
+        renamed[task]: {renamed[other]: value for other, value in row.items()}
+        for task, row in plan.learning_state.affinity.items()
+    }
+    return replace(plan, learning_state=replace(plan.learning_state, affinity=affinity))
+
+
+def _scale_deltas(factor: float, _site_id: str, result: TrainingResult) -> TrainingResult:
+    heads = {
+        task: dataclasses.replace(
+            head, delta=factor * head.delta, training_delta=factor * head.training_delta
+        )
+        for task, head in result.heads.items()
+    }
+    return dataclasses.replace(result, encoder_delta=factor * result.encoder_delta, heads=heads)
