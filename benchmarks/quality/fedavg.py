@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from mtfed.aggregation.optimizer import NesterovMomentum, Transform, WeightDecay, compute_weight_decay
+from mtfed.aggregation.optimizer import NesterovMomentum, Transform, WeightDecay
 from mtfed.aggregation.weights import normalize_weights
 from mtfed.protocol.base import Struct
 from mtfed.protocol.rounds import RoundPlan
@@ -15,11 +15,10 @@ from mtfed.protocol.settings import CodecSettings, Settings
 
 
 class FedAvg(Struct, frozen=True, kw_only=True):
-    """The first three fields have the meaning of those of `AggregationSettings`."""
-
     learning_rate: float = 3.0
     momentum: float = 0.9
-    weight_decay: float = 0.005
+    weight_decay: float = 0.02
+    """The fraction of each matrix that a round at the full rate removes."""
     half_rate_round: int = 20
     """The round at which the rate and the decay have annealed to half of their initial values."""
 
@@ -27,30 +26,19 @@ class FedAvg(Struct, frozen=True, kw_only=True):
         """Turn off compression, count caps, clipping, lending and stale protection."""
         return replace(
             settings,
-            aggregation=replace(
-                settings.aggregation,
-                learning_rate=self.learning_rate,
-                momentum=self.momentum,
-                weight_decay=self.weight_decay,
-                count_cap_factor=1e9,
-                clip_factor=1e9,
-            ),
+            aggregation=replace(settings.aggregation, count_cap_factor=1e9, clip_factor=1e9),
             training=replace(settings.training, lending_strength=0, anchor_strength=0),
             codec=CodecSettings(uplink_bits=32, downlink_bits=32),
         )
 
     def convert_plan(self, plan: RoundPlan) -> RoundPlan:
         """Weight every label equally, and replace the product's schedule."""
-        return replace(
-            plan,
-            task_weights=normalize_weights(plan.total_label_counts),
-            rate=1 / (1 + (plan.round_number / self.half_rate_round) ** 4),
-        )
+        rate = 1 / (1 + (plan.round_number / self.half_rate_round) ** 4)
+        task_weights = normalize_weights(plan.total_label_counts)
+        return replace(plan, task_weights=task_weights, rate=rate, weight_decay=self.weight_decay * rate)
 
-
-def create_fedavg_optimizer(plan: RoundPlan) -> Sequence[Transform]:
-    settings = plan.settings.aggregation
-    return [
-        NesterovMomentum(settings.momentum, learning_rate=settings.learning_rate * plan.rate),
-        WeightDecay(compute_weight_decay(plan)),
-    ]
+    def create_optimizer(self, plan: RoundPlan) -> Sequence[Transform]:
+        return [
+            NesterovMomentum(self.momentum, learning_rate=self.learning_rate * plan.rate),
+            WeightDecay(plan.weight_decay),
+        ]

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.quality.cohort import load_cohort
-from benchmarks.quality.fedavg import FedAvg, create_fedavg_optimizer
+from benchmarks.quality.fedavg import FedAvg
 from benchmarks.quality.variations import DataVariation, vary_cohort
 from mtfed.aggregation.optimizer import create_optimizer
 from mtfed.aggregation.updates import TrainingResult
@@ -75,7 +75,7 @@ class BenchmarkFederation(InProcessFederation):
             settings=run.fedavg.convert_settings(settings) if run.fedavg else settings,
             datasets=cohort.sites,
             policy=replace(run.policy, permitted_encoder=cohort.definition.encoder),
-            optimizer_factory=create_fedavg_optimizer if run.fedavg else create_optimizer,
+            optimizer_factory=run.fedavg.create_optimizer if run.fedavg else create_optimizer,
             device=run.device,
         )
         self.run, self.cohort = run, cohort
