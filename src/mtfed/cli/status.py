@@ -13,6 +13,7 @@ from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, run_
 from mtfed.cli.output import JsonOption, print_json, print_line, print_table
 from mtfed.protocol.admin_api import ClusterStatus, SiteStatus, format_names
 from mtfed.protocol.cluster import Service
+from mtfed.protocol.site_api import ExclusionReason
 
 if TYPE_CHECKING:
     from mtfed.admin.client import AdminClient
@@ -113,12 +114,22 @@ def _print_tasks(status: ClusterStatus, quorums: Mapping[str, int]) -> None:
             ]
         )
     print_table(["Task", "Type", "Sites", "Labels", "Updates", "Quorum", "Head"], rows)
+    _print_exclusions(status)
     if blocked_tasks:
         print_line(
             f"Fewer sites than the quorum, so the head cannot change: {', '.join(blocked_tasks)}. "
             "Add sites that label the task, or set its `quorum` and run `mtfed admin apply`.",
             style="yellow",
         )
+
+
+def _print_exclusions(status: ClusterStatus) -> None:
+    site_ids: dict[tuple[str, ExclusionReason], list[str]] = {}
+    for site in status.sites:
+        for task, reason in site.excluded_tasks.items() if site.state == "enrolled" else ():
+            site_ids.setdefault((task, reason), []).append(site.site_id)
+    for (task, reason), names in sorted(site_ids.items()):
+        print_line(f"Left out of {task} by their policy ({reason}): {format_names(names)}.")
 
 
 def _print_replicas(status: ClusterStatus) -> None:
@@ -157,7 +168,12 @@ def _print_sites(sites: Sequence[SiteStatus]) -> None:
             _format_last_seen(site),
             site.installed_version,
             None if (rate := site.uplink_kilobits_per_second) is None else f"{rate / 1000:.2f} Mbit/s",
-            ", ".join(site.label_counts),
+            ", ".join(
+                [
+                    *site.label_counts,
+                    *(f"not {task} ({reason})" for task, reason in site.excluded_tasks.items()),
+                ]
+            ),
         ]
         for site in sites
     ]

@@ -11,7 +11,7 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import create_enrollment_statement, verify_signature
-from mtfed.protocol.site_api import EnrollRequest, ReinstateRequest
+from mtfed.protocol.site_api import EnrollRequest, RegisterTasksRequest, ReinstateRequest
 from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, SettingsRecord, SiteRecord
 
 MAXIMUM_SITE_COUNT = 4096
@@ -32,7 +32,10 @@ async def enroll_site(view: ClusterView, site_id: str, request: EnrollRequest) -
     def register_key(site: SiteRecord) -> SiteRecord:
         if token_hash == site.unused_token_hash:
             return SiteRecord(
-                public_key=request.public_key, label_counts=site.label_counts, used_token_hash=token_hash
+                public_key=request.public_key,
+                label_counts=site.label_counts,
+                excluded_tasks=site.excluded_tasks,
+                used_token_hash=token_hash,
             )
         is_retry = token_hash == site.used_token_hash and request.public_key == site.public_key
         if is_retry and not site.is_revoked:
@@ -73,15 +76,22 @@ async def reinstate_site(
     await _update_site(view, site_id, register_key)
 
 
-async def register_tasks(view: ClusterView, site_id: str, label_counts: dict[str, int]) -> None:
-    """Store the counts of the federation's own tasks, so that a site cannot inflate its record."""
+async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasksRequest) -> None:
+    """Store the entries of the federation's own tasks, so that a site cannot inflate its record.
 
-    def set_label_counts(site: SiteRecord) -> SiteRecord:
-        known_tasks = view.settings.removed_tasks | view.settings.settings.tasks
-        known_counts = {task: count for task, count in label_counts.items() if task in known_tasks}
-        return replace(site, label_counts=known_counts)
-
-    await _update_site(view, site_id, set_label_counts)
+    If the site's policy now excludes a task that it trained, the next round computes its quorums anew.
+    """
+    await view.synchronize()
+    while True:
+        site, settings = view.sites[site_id], view.settings
+        known = settings.removed_tasks | settings.settings.tasks
+        counts = {task: count for task, count in request.label_counts.items() if task in known}
+        reasons = {task: reason for task, reason in request.excluded_tasks.items() if task in known}
+        puts = {SITE_PREFIX + site_id: encode(replace(site, label_counts=counts, excluded_tasks=reasons))}
+        if (site.label_counts.keys() - counts.keys()) & reasons.keys():
+            puts[SETTINGS_KEY] = encode(replace(settings, generation=settings.generation + 1))
+        if await view.transact(conditions=view.get_conditions(*puts), puts=puts):
+            return
 
 
 async def revoke_site(view: ClusterView, site_id: str) -> None:
@@ -96,7 +106,8 @@ async def revoke_site(view: ClusterView, site_id: str) -> None:
 async def exclude_sites(view: ClusterView, site_ids: Iterable[str]) -> None:
     """Withdraw the sites' label counts, and have the next round compute its quorums anew."""
     await view.synchronize()
-    await run_concurrently(register_tasks(view, site_id, {}) for site_id in view.sites.keys() & site_ids)
+    request = RegisterTasksRequest(label_counts={})
+    await run_concurrently(register_tasks(view, site_id, request) for site_id in view.sites.keys() & site_ids)
     await _update_record(
         view, SETTINGS_KEY, lambda: replace(view.settings, generation=view.settings.generation + 1)
     )

@@ -139,6 +139,7 @@ class SiteRoutes:
             definition=self._node.history.definition,
             tasks=self._view.settings.settings.tasks,
             label_counts=self._view.sites[site.site_id].label_counts,
+            excluded_tasks=self._view.sites[site.site_id].excluded_tasks,
             urls=self._node.peers.list_api_urls(),
             unix_time=time.time(),
             trust_chain=self._view.trust,
@@ -148,10 +149,14 @@ class SiteRoutes:
     async def _register_tasks(self, site: AuthenticatedSite, request: site_api.RegisterTasksRequest) -> Empty:
         """A request that changes nothing here is repeated after the site's next poll."""
         # A site that fails must not raise the quorums, least of all after `admin exclude-absent`.
-        is_premature = site.caller.failure_reason and not self._view.sites[site.site_id].label_counts
+        is_premature = (
+            site.caller.failure_reason
+            and request.label_counts
+            and not self._view.sites[site.site_id].label_counts
+        )
         self._monitor.record_request(site, Phase.CONNECTING)
         if not is_premature and not self._monitor.table.is_copy(site.caller, time.monotonic()):
-            await registry.register_tasks(self._view, site.site_id, request.label_counts)
+            await registry.register_tasks(self._view, site.site_id, request)
         return Empty()
 
     async def _list_versions(

@@ -59,6 +59,7 @@ def list_site_statuses(
             site_id=site_id,
             state="revoked" if site.is_revoked else "invited" if site.public_key is None else "enrolled",
             label_counts=site.label_counts,
+            excluded_tasks=site.excluded_tasks,
             outcome=get_outcome(site_id, process, update_round),
             decline_reason=failure_reason or (decline.decline_reason if decline else None),
             declined_round=decline.declined_round if decline else None,

@@ -7,9 +7,8 @@ import torch
 from torch import Tensor
 
 from mtfed.codec import Model
-from mtfed.data.dataset import Features
 from mtfed.model.encoder import Encoder
-from mtfed.model.evaluation import compute_outputs
+from mtfed.model.evaluation import RowFeatures, compute_outputs
 from mtfed.model.sampling import Rows
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.learning import TrainingDirective
@@ -27,7 +26,7 @@ class AnchorLoss:
         directive: TrainingDirective,
         *,
         anchors: Mapping[str, Model],
-        features: Features,
+        features: RowFeatures,
         rows: Rows,
     ) -> None:
         self._rows = np.unique(rows)

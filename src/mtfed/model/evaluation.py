@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Iterable, Iterator, Mapping
+from typing import Protocol
 
 import numpy as np
 import torch
@@ -9,7 +10,7 @@ from numpy.typing import NDArray
 from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, get_head
-from mtfed.data.dataset import Dataset, Features
+from mtfed.data.dataset import Dataset
 from mtfed.model.encoder import Encoder, load_encoder
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.definition import Definition, Layout
@@ -19,6 +20,14 @@ from mtfed.protocol.validation import ValidationMetrics
 
 INFERENCE_BATCH_SIZE = 256
 _PARAMETERS_PER_THREAD = 5_000_000
+
+
+class RowFeatures(Protocol):
+    """A dataset's features, or a view of them."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, rows: NDArray[np.intp], /) -> NDArray[np.float32]: ...
 
 
 def evaluate_model(
@@ -53,7 +62,7 @@ def compute_outputs(
     encoder: Encoder,
     model: Model,
     task_names: Iterable[str],
-    features: Features,
+    features: RowFeatures,
     *,
     rows: NDArray[np.intp] | None = None,
     report_progress: ProgressCallback = ignore_progress,
@@ -72,7 +81,7 @@ def compute_outputs(
 
 
 def iterate_embeddings(
-    encoder: Encoder, model: Model, features: Features, rows: NDArray[np.intp]
+    encoder: Encoder, model: Model, features: RowFeatures, rows: NDArray[np.intp]
 ) -> Iterator[torch.Tensor]:
     """Yield the embeddings of `rows` in batches. `encoder` is bound to `model` until the iterator ends."""
     # A version's arrays may be read-only, which `from_numpy` warns of; `bind` does not write.
@@ -88,7 +97,7 @@ def stack_heads(layout: Layout, model: Model, task_names: Iterable[str]) -> Vect
     return np.array(heads, dtype=np.float32).reshape(-1, layout.head_size)
 
 
-def gather_features(features: Features, rows: NDArray[np.intp], device: torch.device) -> torch.Tensor:
+def gather_features(features: RowFeatures, rows: NDArray[np.intp], device: torch.device) -> torch.Tensor:
     return torch.from_numpy(features[rows]).to(device, torch.float32)
 
 

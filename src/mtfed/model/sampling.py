@@ -1,13 +1,15 @@
 """The weights of a site's labelled rows, and the rows that it draws in a round."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from mtfed.codec import Vector
+from mtfed.data.classes import split_classes
 from mtfed.data.dataset import Dataset
 
 SUBJECT_WEIGHT_FACTOR = 3
@@ -29,6 +31,16 @@ class Sample:
     """`[row_count, task_count]`. `weights[:, t] @ losses` estimates the mean loss of task t at the site."""
 
 
+@dataclass(frozen=True)
+class Batches:
+    sample: Sample
+    """Its weights are those of one step's estimate."""
+    steps: list[Rows]
+    """Each step's consecutive indexes in `sample`."""
+    required_draw_count: int
+    """Training must use this many draws before it stops, to meet the subject minimum."""
+
+
 def compute_row_weights(subject_indexes: Rows) -> NDArray[np.float64]:
     """Return weights that add up to 1, for rows whose subjects are numbered from 0 without a gap."""
     row_counts = np.bincount(subject_indexes)
@@ -38,18 +50,47 @@ def compute_row_weights(subject_indexes: Rows) -> NDArray[np.float64]:
     return weights
 
 
-class RowSampler:
-    """Draws rows of `dataset`. The columns of a sample's weights are in the order of the given tasks."""
+class LabelClass:
+    """The rows of one of `split_classes`, grouped by subject."""
 
-    def __init__(self, dataset: Dataset) -> None:
+    def __init__(self, rows: Rows, subject_ids: NDArray[np.int64]) -> None:
+        self.rows = rows[np.argsort(subject_ids[rows], kind="stable")]
+        _, self._starts, self._row_counts = np.unique(
+            subject_ids[self.rows], return_index=True, return_counts=True
+        )
+        self.subject_count = len(self._starts)
+
+    def draw_subjects(self, count: int, generator: np.random.Generator) -> tuple[Rows, NDArray[np.float64]]:
+        """Return one row each of `count` distinct subjects, and that probability for each of `self.rows`."""
+        subjects = generator.choice(self.subject_count, count, replace=False)
+        rows = self.rows[self._starts[subjects] + generator.integers(self._row_counts[subjects])]
+        return rows, np.repeat(count / self.subject_count / self._row_counts, self._row_counts)
+
+    def reduce_rows(self, function: np.ufunc, values: NDArray[Any]) -> NDArray[Any]:
+        """Reduce `values`, which has an entry for each row of the dataset, to one for each subject."""
+        return function.reduceat(values[self.rows], self._starts)
+
+
+class RowSampler:
+    """Draws rows of `dataset`. The columns of a sample's weights are in the order of the given tasks.
+
+    A sample has `minimum_subject_count` subjects of each class of each task, or all that the class has.
+    """
+
+    def __init__(self, dataset: Dataset, minimum_subject_count: int = 0) -> None:
+        self.dataset = dataset
+        self.minimum_subject_count = minimum_subject_count
         self.subject_counts: dict[str, int] = {}
         """It has the tasks with at least one label."""
-        self._subject_ids = dataset.subject_ids
+        self.classes: dict[str, list[LabelClass]] = {}
         self._weights: dict[str, Vector] = {}
         for task, labels in dataset.labels.items():
             if len(rows := np.flatnonzero(~np.isnan(labels))):
                 subjects, subject_indexes = np.unique(dataset.subject_ids[rows], return_inverse=True)
                 self.subject_counts[task] = len(subjects)
+                self.classes[task] = [
+                    LabelClass(part, dataset.subject_ids) for part in split_classes(labels) if len(part)
+                ]
                 self._weights[task] = np.zeros(dataset.row_count, np.float32)
                 self._weights[task][rows] = compute_row_weights(subject_indexes)
 
@@ -60,9 +101,9 @@ class RowSampler:
             rows = np.flatnonzero(self._weights[task])
             weights = self._weights[task][rows]
             if len(rows) > MAXIMUM_HEAD_ROW_COUNT:
-                draws = _draw_systematically(self._weights[task], MAXIMUM_HEAD_ROW_COUNT, generator)
-                rows, draw_counts = np.unique(draws, return_counts=True)
-                weights = (draw_counts / len(draws)).astype(np.float32)
+                draws = self._draw_sample([task], self._weights[task], MAXIMUM_HEAD_ROW_COUNT, generator)
+                rows, indexes = np.unique(draws.rows, return_inverse=True)
+                weights = np.bincount(indexes, draws.weights[:, 0] / draws.weights.sum()).astype(np.float32)
             selections.append((rows, weights))
         all_rows = np.unique(np.concatenate([rows for rows, _ in selections]))
         sample = Sample(all_rows, np.zeros((len(all_rows), len(tasks)), np.float32))
@@ -77,39 +118,52 @@ class RowSampler:
         *,
         step_count: int,
         minimum_batch_size: int,
-        minimum_subject_count: int,
-    ) -> Iterator[tuple[Sample, bool]]:
-        """Yield each step's batch, and whether training may stop after it.
-
-        Rows are drawn in proportion to their weight in the loss. Training may stop once every task has had
-        `minimum_subject_count` distinct subjects, or all of its subjects. The batches grow until that holds.
-        """
+    ) -> Batches:
+        """Draw the rows of all steps, in proportion to their weight in the loss."""
         total_weight = math.fsum(loss_weights.values()) or 1.0
-        probabilities = np.zeros(len(self._subject_ids), np.float32)
+        probabilities = np.zeros(self.dataset.row_count, np.float32)
         for task, weight in loss_weights.items():
             probabilities += max(weight / total_weight, _MINIMUM_TASK_SHARE) * self._weights[task]
         probabilities /= probabilities.sum()
         effective_row_count = 1 / float(probabilities @ probabilities)
         batch_size = max(round(EPOCH_COUNT * effective_row_count / step_count), minimum_batch_size)
         batch_size = min(batch_size, MAXIMUM_BATCH_FACTOR * minimum_batch_size)
+        sample = self._draw_sample(loss_weights, probabilities, step_count * batch_size, generator)
+        first_draws = np.full(self.dataset.row_count, len(sample.rows))
+        np.minimum.at(first_draws, sample.rows, np.arange(len(sample.rows)))
+        required_draw_counts = [
+            int(np.sort(label_class.reduce_rows(np.minimum, first_draws))[count - 1]) + 1
+            for label_class, count in self._iterate_requirements(loss_weights)
+        ]
+        return Batches(
+            Sample(sample.rows, step_count * sample.weights),
+            steps=np.array_split(np.arange(len(sample.rows)), step_count),
+            required_draw_count=max(required_draw_counts, default=0),
+        )
 
-        def has_enough_subjects(rows: Rows) -> bool:
-            return all(
-                len(np.unique(self._subject_ids[rows[self._weights[task][rows] > 0]]))
-                >= min(minimum_subject_count, self.subject_counts[task])
-                for task in loss_weights
-            )
+    def _draw_sample(
+        self, tasks: Collection[str], probabilities: Vector, draw_count: int, generator: np.random.Generator
+    ) -> Sample:
+        """Draw by `probabilities`, and add subjects of each class that could otherwise have too few.
 
-        while not has_enough_subjects(
-            rows := _draw_systematically(probabilities, step_count * batch_size, generator)
-        ):
-            batch_size *= 2
-        weights = np.stack([self._weights[task][rows] for task in loss_weights], axis=1)
-        weights /= batch_size * probabilities[rows, None]
-        may_stop = False
-        for stop in range(batch_size, len(rows) + 1, batch_size):
-            may_stop = may_stop or has_enough_subjects(rows[:stop])
-            yield Sample(rows[stop - batch_size : stop], weights[stop - batch_size : stop]), may_stop
+        The additions do not depend on the other draws, so dividing by the expected counts leaves no bias.
+        """
+        draws = [_draw_systematically(probabilities, draw_count, generator)]
+        expected_counts = draw_count * probabilities
+        is_certain = expected_counts > 1.001
+        for label_class, count in self._iterate_requirements(tasks):
+            if label_class.reduce_rows(np.logical_or, is_certain).sum() < count:
+                rows, row_probabilities = label_class.draw_subjects(count, generator)
+                draws.append(rows)
+                expected_counts[label_class.rows] += row_probabilities
+        rows = generator.permutation(np.concatenate(draws))
+        weights = np.stack([self._weights[task][rows] for task in tasks], axis=1)
+        return Sample(rows, weights / expected_counts[rows, None])
+
+    def _iterate_requirements(self, tasks: Collection[str]) -> Iterator[tuple[LabelClass, int]]:
+        for task in tasks if self.minimum_subject_count else ():
+            for label_class in self.classes[task]:
+                yield label_class, min(self.minimum_subject_count, label_class.subject_count)
 
 
 def _draw_systematically(weights: Vector, draw_count: int, generator: np.random.Generator) -> Rows:

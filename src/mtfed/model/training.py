@@ -4,6 +4,7 @@ import math
 import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 import torch
@@ -14,18 +15,23 @@ from mtfed.codec import Model, Vector, compute_training_encoder, get_head, get_t
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.anchors import AnchorLoss
 from mtfed.model.architectures import BuiltinEncoder
-from mtfed.model.encoder import load_encoder, seed_generators
-from mtfed.model.evaluation import gather_features, iterate_embeddings
+from mtfed.model.encoder import Encoder, load_encoder, seed_generators
+from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddings
 from mtfed.model.heads import LocalTask, TrainingHeads, fit_head
 from mtfed.model.lending import create_prior
 from mtfed.model.noise import derive_key
 from mtfed.model.optimizer import PROBE_ROW_COUNT, LocalOptimizer
+from mtfed.model.rare_codes import MaskedFeatures
 from mtfed.model.sampling import Rows, RowSampler
+from mtfed.model.targets import compute_targets
 from mtfed.model.task_types import create_task_type
 from mtfed.model.validation import MINIMUM_CELL_COUNT, correlate_heads, validate_model
 from mtfed.protocol.allocator import release_free_memory
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import TaskReport, TrainingDirective
+
+CODE_MINIMUM_FRACTION = 0.25
+"""A code needs this fraction of `minimum_subject_count` subjects. More would cost the rare tasks."""
 
 _LARGE_SAMPLE_SIZE = 500
 """Smaller samples free too little memory to be worth the page faults of the next round."""
@@ -46,12 +52,29 @@ class LocalRound:
     """It is called after every batch."""
 
 
+class _EmbeddingCache:
+    """Runs the base version's encoder at most once on each row."""
+
+    def __init__(self, encoder: Encoder, base: Model, features: RowFeatures) -> None:
+        self._iterate_embeddings = partial(iterate_embeddings, encoder, base, features)
+        self._rows: Rows = np.empty(0, np.intp)
+        self._embeddings = torch.empty(0, encoder.layout.head_size - 1)
+
+    def embed_rows(self, rows: Rows) -> Tensor:
+        new_rows = np.setdiff1d(rows, self._rows)
+        parts = [part.cpu() for part in self._iterate_embeddings(new_rows)]
+        self._rows, self._embeddings = np.r_[self._rows, new_rows], torch.cat([self._embeddings, *parts])
+        order = self._rows.argsort()
+        return self._embeddings[order[self._rows.searchsorted(rows, sorter=order)]]
+
+
 class LocalTrainer:
     """Trains on one site's data. It keeps no state, and no copy of the model, between rounds.
 
     `secret_seed` and the round number determine the rows that it draws, so the coordinator does not know
-    them. Each task trains on at least `minimum_subject_count` subjects, whatever the directive. Without
-    `reports_metrics`, the reports have neither validation sums nor correlations.
+    them. Each class of each task trains on at least `minimum_subject_count` subjects, whatever the
+    directive; a minimum of 0 turns every protection of subjects off. Without `reports_metrics`,
+    the reports have neither validation sums nor correlations.
     """
 
     def __init__(
@@ -66,7 +89,11 @@ class LocalTrainer:
     ) -> None:
         self._encoder = load_encoder(definition, device=device)
         self._dataset = dataset
-        self._sampler = RowSampler(dataset.training)
+        self._sampler = RowSampler(dataset.training, minimum_subject_count)
+        self._features: RowFeatures = dataset.training.features
+        if minimum_subject_count > 1:
+            code_minimum = math.ceil(CODE_MINIMUM_FRACTION * minimum_subject_count)
+            self._features = MaskedFeatures(dataset.training, max(code_minimum, 2))
         self._secret_seed = secret_seed
         self._minimum_subject_count = minimum_subject_count
         self._reports_metrics = reports_metrics
@@ -79,9 +106,9 @@ class LocalTrainer:
         torch_seed = int(generator.integers(2**63))
         with seed_generators(torch_seed, encoder.device), encoder.report_batches(inputs.report_progress):
             sample = self._sampler.draw_head_sample(directive.loss_weights, generator)
-            features = self._dataset.training.features
-            embeddings = torch.cat(list(iterate_embeddings(encoder, base, features, sample.rows))).cpu()
-            targets, weights = self._get_targets(directive, sample.rows), torch.from_numpy(sample.weights)
+            cache = _EmbeddingCache(encoder, base, self._features)
+            embeddings, weights = cache.embed_rows(sample.rows), torch.from_numpy(sample.weights)
+            targets = compute_targets(self._sampler, base, directive, sample, embeddings)
             tasks, fitted_heads, squared_errors = {}, {}, {}
             for index, name in enumerate(directive.loss_weights):
                 rows = weights[:, index] > 0
@@ -95,7 +122,7 @@ class LocalTrainer:
                     subject_count=self._sampler.subject_counts[name],
                 )
             heads = TrainingHeads(list(tasks.values()), learning_rate=directive.training.head_learning_rate)
-            encoder_delta = self._train_encoder(inputs, heads, generator)
+            encoder_delta = self._train_encoder(inputs, heads, generator, cache)
             reports = self._create_reports(inputs, embeddings, squared_errors)
         if len(sample.rows) >= _LARGE_SAMPLE_SIZE:
             release_free_memory()
@@ -112,23 +139,21 @@ class LocalTrainer:
         )
 
     def _train_encoder(
-        self, inputs: LocalRound, heads: TrainingHeads, generator: np.random.Generator
+        self, inputs: LocalRound, heads: TrainingHeads, generator: np.random.Generator, cache: _EmbeddingCache
     ) -> Vector:
         """Train a copy of the encoder together with `heads`, and return the encoder's delta."""
         encoder, base, directive = self._encoder, inputs.base, inputs.directive
-        settings, features = directive.training, self._dataset.training.features
+        settings, features = directive.training, self._features
         if not settings.step_count:
             return np.zeros_like(base.encoder)
-        batches = list(
-            self._sampler.draw_batches(
-                directive.loss_weights,
-                generator,
-                step_count=settings.step_count,
-                minimum_batch_size=settings.batch_size,
-                minimum_subject_count=self._minimum_subject_count,
-            )
+        batches = self._sampler.draw_batches(
+            directive.loss_weights,
+            generator,
+            step_count=settings.step_count,
+            minimum_batch_size=settings.batch_size,
         )
-        rows = np.concatenate([batch.rows for batch, _ in batches])
+        rows, weights = batches.sample.rows, torch.from_numpy(batches.sample.weights)
+        targets = compute_targets(self._sampler, base, directive, batches.sample, cache.embed_rows(rows))
         anchor_loss = AnchorLoss(
             encoder, base, directive, anchors=inputs.anchors, features=features, rows=rows
         )
@@ -141,15 +166,15 @@ class LocalTrainer:
         with encoder.bind(values, torch.zeros_like(values)):
             probe_features = gather_features(features, rows[:PROBE_ROW_COUNT], encoder.device)
             optimizer = LocalOptimizer(encoder, probe_features, learning_rate=settings.learning_rate)
-            for batch, may_stop in batches:
-                outputs = encoder.embed(gather_features(features, batch.rows, encoder.device))
-                embeddings, targets = outputs.detach().cpu(), self._get_targets(directive, batch.rows)
-                gradient = heads.train_batch(embeddings, targets, torch.from_numpy(batch.weights))
-                anchor_loss.add_gradient(gradient, embeddings, batch.rows)
+            for draws in batches.steps:
+                outputs = encoder.embed(gather_features(features, rows[draws], encoder.device))
+                embeddings = outputs.detach().cpu()
+                gradient = heads.train_batch(embeddings, targets[draws], weights[draws])
+                anchor_loss.add_gradient(gradient, embeddings, rows[draws])
                 # A scalar, because passing a gradient to `backward` imports SymPy.
                 torch.autograd.backward((outputs * gradient.to(encoder.device)).sum())
                 optimizer.apply_gradients(heads.get_error_ratio())
-                if may_stop and time.monotonic() >= inputs.deadline:
+                if draws[-1] + 1 >= batches.required_draw_count and time.monotonic() >= inputs.deadline:
                     break
         delta = values.cpu().numpy()
         delta -= training_encoder
@@ -171,15 +196,6 @@ class LocalTrainer:
             loss_weight=directive.loss_weights[name],
             squared_error=directive.squared_errors.get(name, label_variance),
         )
-
-    def _get_targets(self, directive: TrainingDirective, rows: Rows) -> Tensor:
-        """Return `[row_count, task_count]`, with 0 where a row has no label."""
-        labels = self._dataset.training.labels
-        columns = [
-            create_task_type(directive.tasks[name]).scale_labels(torch.from_numpy(labels[name][rows]))
-            for name in directive.loss_weights
-        ]
-        return torch.stack(columns, dim=1).nan_to_num()
 
     def _create_reports(
         self, inputs: LocalRound, embeddings: Tensor, squared_errors: Mapping[str, float]

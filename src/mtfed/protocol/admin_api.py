@@ -13,7 +13,7 @@ from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.rounds import Quorums
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import LIST_VERSIONS as SITE_LIST_VERSIONS
-from mtfed.protocol.site_api import DeclineReason, Phase
+from mtfed.protocol.site_api import DeclineReason, ExcludedTasks, Phase
 
 MAXIMUM_ROUND_COUNT = 1000
 
@@ -96,6 +96,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     """None if no replica has a record of the site running."""
     installed_version: Count | None = None
     last_update_round: Count | None = None
+    excluded_tasks: ExcludedTasks = {}
 
     @property
     def is_available(self) -> bool:

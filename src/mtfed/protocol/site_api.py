@@ -71,6 +71,17 @@ class DeclineReason(enum.StrEnum):
     SYNCHRONIZATION_ERROR = "synchronization_error"
 
 
+class ExclusionReason(enum.StrEnum):
+    """Why a site's policy leaves out a task that the site has labels for."""
+
+    TOO_FEW_SUBJECTS = "too_few_subjects"
+    """The task, or one class of a binary task, has fewer than `minimum_subject_count`."""
+    PRIVACY_BUDGET_SPENT = "privacy_budget_spent"
+
+
+ExcludedTasks = Annotated[dict[Name, ExclusionReason], Meta(max_length=256)]
+
+
 class Caller(Struct, frozen=True, kw_only=True):
     site_id: Name
     known_version: KnownVersion | None
@@ -108,12 +119,14 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     trust_chain: TrustChain
     enrollment_proof: Signature
     """The coordinator's signature of the caller's key and of the invitation that registered it."""
+    excluded_tasks: ExcludedTasks = {}
 
 
 class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
     """Replaces the caller's label counts, from the next round on. Without any, it is not a member."""
 
     label_counts: LabelCounts
+    excluded_tasks: ExcludedTasks = {}
 
 
 class PollRequest(Struct, frozen=True, kw_only=True):
@@ -145,6 +158,12 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     tags: dict[Name, Count] = {}
     """The version of each tag."""
     trust_generation: Count = 0
+    excluded_tasks: ExcludedTasks = {}
+
+
+def get_registration(response: FederationResponse | PollResponse) -> RegisterTasksRequest:
+    """Return what the coordinator has registered for the caller."""
+    return RegisterTasksRequest(label_counts=response.label_counts, excluded_tasks=response.excluded_tasks)
 
 
 class VersionsRequest(Struct, frozen=True, kw_only=True):

@@ -5,6 +5,8 @@ import logging
 import time
 from typing import Literal
 
+from msgspec.structs import replace
+
 from mtfed.protocol.base import Struct, encode
 from mtfed.site.state import SiteState, read_recomputable_file
 
@@ -28,6 +30,8 @@ class Activity(Struct, frozen=True, kw_only=True):
     """Newest first."""
     problem: str | None = None
     """What currently keeps the site from taking part."""
+    excluded_tasks: dict[str, str] = {}
+    """Why the policy excludes each of these tasks."""
 
 
 def read_activity(state: SiteState) -> Activity:
@@ -52,13 +56,19 @@ class ActivityRecorder:
             for other in self._activity.rounds
             if (other.epoch, other.round_number) != (epoch, round_number)
         ]
-        self._write(Activity(rounds=(entry, *earlier)[:_ROUND_COUNT], problem=self._activity.problem))
+        self._write(replace(self._activity, rounds=(entry, *earlier)[:_ROUND_COUNT]))
 
     def set_problem(self, problem: str | None) -> None:
         if problem != self._activity.problem:
             if problem is not None:
                 _logger.error("%s", problem)
-            self._write(Activity(rounds=self._activity.rounds, problem=problem))
+            self._write(replace(self._activity, problem=problem))
+
+    def set_excluded_tasks(self, explanations: dict[str, str]) -> None:
+        if explanations != self._activity.excluded_tasks:
+            for task, explanation in explanations.items():
+                _logger.warning("task %s is left out: %s", task, explanation)
+            self._write(replace(self._activity, excluded_tasks=explanations))
 
     def _write(self, activity: Activity) -> None:
         self._activity = activity

@@ -14,7 +14,7 @@ class Policy(Struct, frozen=True, kw_only=True):
     allowed_tasks: tuple[Name, ...] | None = None
     """None allows every task that has labels."""
     minimum_subject_count: Count = 11
-    """The fewest subjects behind a task's part of an update. A task with fewer is not registered."""
+    """The fewest subjects of a task, and of each class of a binary task, behind any update."""
     reports_metrics: bool = True
     permitted_encoder: str | None = None
     """The only "package.module:factory" that the site imports."""

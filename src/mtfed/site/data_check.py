@@ -20,13 +20,12 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
     if data.label_counts:
         counts = ", ".join(f"{task} ({count} labels)" for task, count in sorted(data.label_counts.items()))
         yield CheckResult("data", "ok", f"trains {counts}")
-    else:
+    elif not data.admission.explanations:
         fix = f"add labels/<task>/ for one of {', '.join(federation.tasks)}, or review [policy] in site.toml"
         yield CheckResult("data", "failed", "the policy and the data admit no task", fix)
-    for task in sorted(data.subject_counts.keys() - data.label_counts.keys()):
-        detail = f"task {task} has {data.subject_counts[task]} training subjects and is left out"
-        fix = f"add labels; minimum_subject_count is {configuration.policy.minimum_subject_count}"
-        yield CheckResult("data", "warning", detail, fix)
+    for task, explanation in data.admission.explanations.items():
+        fix = "none; the policy protects these subjects, and docs/privacy.md describes its settings"
+        yield CheckResult("data", "warning", f"task {task} is left out: {explanation}", fix)
     known_names = {task.casefold() for task in federation.tasks}  # labels/ matches in any letter case.
     unknown_tasks = sorted(
         {task for task in list_tasks(configuration.data_directory) if task.casefold() not in known_names}

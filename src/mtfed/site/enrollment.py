@@ -17,7 +17,6 @@ from mtfed.protocol.site_api import (
     EnrollRequest,
     FederationResponse,
     Invitation,
-    RegisterTasksRequest,
     ReinstateRequest,
 )
 from mtfed.site.client import connect_site
@@ -74,9 +73,9 @@ async def enroll_site(
     data = await asyncio.to_thread(
         load_permitted_data, state, configuration, federation.definition, federation.tasks
     )
-    if registers_tasks and data.label_counts != federation.label_counts:
+    if registers_tasks and data.admission.registration != site_api.get_registration(federation):
         async with connect_site(state) as client:
-            await client.call(site_api.REGISTER_TASKS, RegisterTasksRequest(label_counts=data.label_counts))
+            await client.call(site_api.REGISTER_TASKS, data.admission.registration)
     return data
 
 

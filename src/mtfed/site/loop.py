@@ -67,7 +67,7 @@ class _SiteLoop:
         self._participation = Participation(state, client, self._store, self._recorder, progress)
         self._epoch = 0
         self._handled_round = 0
-        self._registered_counts: dict[str, int] = {}
+        self._registration = RegisterTasksRequest(label_counts={})
         self._announced_urls: tuple[str, ...] = ()
         self._previous_lag = math.inf
         self._failure_count = 0
@@ -127,7 +127,7 @@ class _SiteLoop:
         if federation.epoch != self._epoch:
             await self._store.enter_epoch(federation.epoch)
             self._epoch, self._handled_round = federation.epoch, 0
-        self._registered_counts = federation.label_counts
+        self._registration = site_api.get_registration(federation)
         self._handled_round = max(self._handled_round, await self._participation.resume_upload(self._epoch))
         with contextlib.suppress(DeclineError):
             await self._prepare_trainer(federation)
@@ -143,7 +143,7 @@ class _SiteLoop:
         if max(response.latest.epoch, assignment.epoch if assignment else 0) > self._epoch:
             raise RequestError(ErrorCode.EPOCH_CHANGED, f"the coordinator has left epoch {self._epoch}")
         self._store.verify_record(response.latest)
-        self._registered_counts = response.label_counts
+        self._registration = site_api.get_registration(response)
         self._update_urls(response)
         await self._retainer.set_tags(self._epoch, response.tags)
         if set(response.task_names) != federation.tasks.keys():
@@ -217,10 +217,6 @@ class _SiteLoop:
                 lambda: self._trainers.get_trainer(federation.tasks, retries_failure=is_retry_due)
             )
             self._trainer_failure = None
-            if not self._trainers.label_counts:
-                raise DeclineError(
-                    DeclineReason.POLICY, "the policy and the data admit no task; run `mtfed site check`"
-                )
         except DeclineError as error:
             self._trainer_failure, now = error, time.monotonic()
             self._load_retry_time = max(self._load_retry_time, now + _LOAD_RETRY_FACTOR * (now - start_time))
@@ -232,10 +228,12 @@ class _SiteLoop:
         return trainer
 
     async def _register_label_counts(self) -> None:
-        label_counts = self._trainers.label_counts
-        if label_counts is not None and label_counts != self._registered_counts:
-            await self._client.call(site_api.REGISTER_TASKS, RegisterTasksRequest(label_counts=label_counts))
-            self._registered_counts = label_counts
+        if (admission := self._trainers.admission) is None:
+            return
+        self._recorder.set_excluded_tasks(admission.explanations)
+        if admission.registration != self._registration:
+            await self._client.call(site_api.REGISTER_TASKS, admission.registration)
+            self._registration = admission.registration
 
     def _update_urls(self, response: PollResponse) -> None:
         self._client.set_urls(response.urls)

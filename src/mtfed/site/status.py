@@ -40,6 +40,7 @@ class LocalStatus(Struct, frozen=True, kw_only=True):
     latest_version: int | None
     coordinator_error: str | None
     problem: str | None
+    excluded_tasks: dict[str, str]
     rounds: tuple[RoundExplanation, ...]
     """The last rounds that the site took part in, newest first."""
 
@@ -70,6 +71,7 @@ async def get_site_status(state_directory: Path) -> LocalStatus:
         latest_version=latest_version,
         coordinator_error=coordinator_error,
         problem=activity.problem,
+        excluded_tasks=activity.excluded_tasks,
         rounds=tuple(explain_round(entry, outcomes.get(entry.round_number)) for entry in entries),
     )
 

@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
-import numpy as np
 
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import Model
@@ -18,6 +17,7 @@ from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import DeclineReason
+from mtfed.site.admission import Admission, admit_tasks
 from mtfed.site.configuration import Policy, SiteConfiguration
 from mtfed.site.state import SiteState
 
@@ -53,11 +53,12 @@ def translate_errors(reason: DeclineReason) -> Iterator[None]:
 @dataclass(frozen=True)
 class PermittedData:
     dataset: SiteDataset
-    subject_counts: dict[str, int]
-    """The number of labelled training subjects of each allowed task."""
-    label_counts: dict[str, int]
-    """Those counts, for the tasks that the policy admits. All labels of one subject count as one."""
+    admission: Admission
     secret_seed: bytes = field(repr=False)
+
+    @property
+    def label_counts(self) -> dict[str, int]:
+        return self.admission.label_counts
 
 
 def load_permitted_data(
@@ -77,16 +78,7 @@ def load_permitted_data(
 
 
 def apply_policy(policy: Policy, dataset: SiteDataset, *, secret_seed: bytes) -> PermittedData:
-    training = dataset.training
-    subject_counts = {
-        task: len(np.unique(training.subject_ids[~np.isnan(labels)]))
-        for task, labels in training.labels.items()
-        if policy.allows_task(task)
-    }
-    label_counts = {
-        task: count for task, count in subject_counts.items() if count >= max(policy.minimum_subject_count, 1)
-    }
-    return PermittedData(dataset, subject_counts, label_counts, secret_seed)
+    return PermittedData(dataset, admit_tasks(policy, dataset.training), secret_seed)
 
 
 class SiteTrainer:
@@ -152,7 +144,7 @@ class TrainerCache:
     """Rebuilds the trainer when site.toml, the data files or the federation's tasks change."""
 
     def __init__(self, state: SiteState, definition: Definition) -> None:
-        self.label_counts: dict[str, int] | None = None
+        self.admission: Admission | None = None
         """None while the data cannot be read, in which case the registration stays as it is."""
         self._state = state
         self._definition = definition
@@ -170,15 +162,19 @@ class TrainerCache:
             self._result.__cause__, DataMismatchError
         )
         if inputs != self._inputs or (retries_failure and is_retriable):
-            self._inputs, self._result, self.label_counts = inputs, None, None
+            self._inputs, self._result, self.admission = inputs, None, None
             try:
                 with translate_errors(DeclineReason.DATA_ERROR):
                     data = load_permitted_data(self._state, configuration, self._definition, tasks)
-                self.label_counts = data.label_counts
+                self.admission = data.admission
                 self._result = SiteTrainer(configuration, self._definition, data)
             except DeclineError as error:
                 self._result = error
         if isinstance(self._result, DeclineError):
             raise DeclineError(self._result.reason, str(self._result))
-        assert self._result is not None
+        assert self._result is not None and self.admission is not None
+        if not self.admission.label_counts:
+            raise DeclineError(
+                DeclineReason.POLICY, "the policy and the data admit no task; run `mtfed site check`"
+            )
         return self._result

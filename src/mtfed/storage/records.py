@@ -17,6 +17,7 @@ from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.rounds import Quorums, Receipt
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import sign_version
+from mtfed.protocol.site_api import ExcludedTasks
 
 LIVE_PREFIX = "live/"
 FEDERATION_KEY = "live/federation"
@@ -95,6 +96,7 @@ class LeaderRecord(Struct, frozen=True, kw_only=True):
 class SiteRecord(Struct, frozen=True, kw_only=True):
     public_key: PublicKey | None = None
     label_counts: dict[Name, PositiveCount] = {}
+    excluded_tasks: ExcludedTasks = {}
     is_revoked: bool = False
     unused_token_hash: Digest | None = None
     used_token_hash: Digest | None = None

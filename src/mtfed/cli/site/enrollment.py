@@ -66,6 +66,8 @@ def enroll_site(
         print_table(["Task", "Training labels"], sorted(data.label_counts.items()))
     else:
         print_warning("the policy and the data admit no task; `mtfed site check` says why")
+    for task, explanation in data.admission.explanations.items():
+        print_line(f"Task {task} is left out: {explanation}.")
     print_line(
         f"The policy is in {state.configuration_path}. Next: `mtfed site check`, then `mtfed site run`."
     )

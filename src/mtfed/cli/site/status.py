@@ -21,6 +21,8 @@ def show_status(
     installed = "none" if status.installed_version is None else status.installed_version
     latest = "unknown" if status.latest_version is None else status.latest_version
     print_line(f"Installed version: {installed}. Latest version: {latest}. Epoch: {status.epoch}.")
+    for task, explanation in status.excluded_tasks.items():
+        print_line(f"Task {task} is left out: {explanation}.")
     if status.problem:
         print_line(f"Problem: {status.problem}", style="red")
     if status.coordinator_error:

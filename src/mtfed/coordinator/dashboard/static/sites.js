@@ -46,6 +46,11 @@ function countLabels(site) {
   return Object.values(site.label_counts).reduce((sum, count) => sum + count, 0);
 }
 
+function listTasks(site) {
+  const exclusions = Object.entries(site.excluded_tasks);
+  return [...Object.keys(site.label_counts), ...exclusions.map(([task, reason]) => `not ${task} (${reason.replaceAll("_", " ")})`)];
+}
+
 const SITE_COLUMNS = [
   { heading: "Site", className: "name", getContent: (site) => site.site_id, getSortKey: (site) => site.site_id },
   {
@@ -69,7 +74,7 @@ const SITE_COLUMNS = [
   { heading: "Uplink", className: "number", getContent: formatUplink, getSortKey: (site) => site.uplink_kilobits_per_second },
   { heading: "Bits", className: "number", getContent: (site) => site.uplink_bits?.toFixed(2), getSortKey: (site) => site.uplink_bits },
   { heading: "Labels", className: "number", getContent: (site) => formatCount(countLabels(site)), getSortKey: countLabels },
-  { heading: "Tasks", className: "list", getContent: (site) => Object.keys(site.label_counts).join(", ") },
+  { heading: "Tasks", className: "list", getContent: (site) => listTasks(site).join(", ") },
 ];
 
 export function renderSites({ sites }) {
@@ -85,7 +90,7 @@ export function renderSites({ sites }) {
   );
   const query = getElement("site-filter").value.trim().toLowerCase();
   const isMatch = (site) =>
-    [site.site_id, getOutcome(site), describeDetails(site), ...Object.keys(site.label_counts)].some((text) =>
+    [site.site_id, getOutcome(site), describeDetails(site), ...listTasks(site)].some((text) =>
       text.toLowerCase().includes(query),
     );
   const emptyText = sites.length ? "No site matches." : "No site yet. Run `mtfed admin invite`.";

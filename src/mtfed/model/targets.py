@@ -1,0 +1,53 @@
+"""The targets of a sample: the scaled labels, changed as `mtfed.model.influence` describes."""
+
+import math
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from mtfed.codec import Model
+from mtfed.data.dataset import Dataset
+from mtfed.model.influence import clip_errors, estimate_selection_bias
+from mtfed.model.sampling import Rows, RowSampler, Sample
+from mtfed.model.task_types import create_task_type
+from mtfed.protocol.learning import TrainingDirective
+
+
+def scale_labels(dataset: Dataset, directive: TrainingDirective, rows: Rows) -> Tensor:
+    """Return `[row_count, task_count]`, with 0 where a row has no label."""
+    columns = [
+        create_task_type(directive.tasks[name]).scale_labels(torch.from_numpy(dataset.labels[name][rows]))
+        for name in directive.loss_weights
+    ]
+    return torch.stack(columns, dim=1).nan_to_num()
+
+
+def compute_targets(
+    sampler: RowSampler, base: Model, directive: TrainingDirective, sample: Sample, embeddings: Tensor
+) -> Tensor:
+    """Return the targets of `sample`, whose rows have `embeddings` under `base`."""
+    dataset, minimum = sampler.dataset, sampler.minimum_subject_count
+    all_targets = scale_labels(dataset, directive, sample.rows)
+    for index, name in enumerate(directive.loss_weights if minimum else ()):
+        rows = np.flatnonzero(sample.weights[:, index])
+        targets, weights = all_targets[rows, index], torch.from_numpy(sample.weights[rows, index])
+        weights /= weights.sum()
+        task_type, subject_count = create_task_type(directive.tasks[name]), sampler.subject_counts[name]
+        outputs = torch.full_like(targets, task_type.fit_constant(targets, weights, subject_count)[0])
+        if name in base.heads:
+            head = torch.tensor(base.heads[name])
+            outputs = embeddings[rows] @ head[:-1] + head[-1]
+        means = task_type.compute_means(outputs)
+        errors = clip_errors(targets - means, weights, dataset.subject_ids[sample.rows[rows]], minimum)
+        risk_ratio = float((weights @ means) / (weights @ targets))
+        if directive.tasks[name].type == "binary" and math.isfinite(risk_ratio):
+            bias = estimate_selection_bias(
+                predicted_count=risk_ratio * sampler.classes[name][-1].subject_count,
+                subject_count=subject_count,
+                minimum_subject_count=minimum,
+            )
+            curvatures = task_type.compute_curvatures(outputs) + 1e-6
+            errors -= (bias - 1) * (weights @ means) * curvatures / (weights @ curvatures)
+        all_targets[rows, index] = means + errors
+    return all_targets
