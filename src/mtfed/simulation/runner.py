@@ -146,6 +146,8 @@ class _Run:
         with self._time_phase("enroll_sites", f"Enrolling {len(names)} sites"):
             await cluster.enroll_sites(names)
         await check_membership(cluster, cohort.federation)
+        sites = (await cluster.admin.get_status()).sites
+        injector.set_registered_tasks({site.site_id: site.label_counts for site in sites})
         with self._time_phase("start_sites", f"Starting {len(names)} site processes"):
             await cluster.start_sites(names)
         return injector

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import random
 import time
@@ -79,6 +80,14 @@ class FaultInjector:
         self._sequences = [[(fault, self._choose_sites(fault)) for fault in faults] for faults in sequences]
         self._pending_count = sum(map(len, sequences))
         self._busy |= {cluster.sites[name] for name in self.late_sites}
+
+    def set_registered_tasks(self, site_tasks: Mapping[str, Collection[str]]) -> None:
+        """Choose again for each fault that has drawn a site whose policy excludes the fault's task."""
+        self._site_tasks = {**self._site_tasks, **site_tasks}
+        for fault, names in itertools.chain(*self._sequences):
+            is_drawn = fault.task is not None and not isinstance(fault.sites, tuple)
+            if is_drawn and any(fault.task not in self._site_tasks[name] for name in names):
+                names[:] = self._choose_sites(fault)
 
     def is_done(self, timeout_seconds: float) -> bool:
         """Whether every fault has recovered or is permanent, or none has fired for `timeout_seconds`."""
