@@ -26,7 +26,7 @@ def scale_labels(dataset: Dataset, directive: TrainingDirective, rows: Rows) -> 
 def compute_targets(
     sampler: RowSampler, base: Model, directive: TrainingDirective, sample: Sample, embeddings: Tensor
 ) -> Tensor:
-    """Return the targets of `sample`, whose rows have `embeddings` under `base`."""
+    """Return the targets of `sample`, given the heads of `base` and the rows' `embeddings`."""
     dataset, minimum = sampler.dataset, sampler.minimum_subject_count
     all_targets = scale_labels(dataset, directive, sample.rows)
     for index, name in enumerate(directive.loss_weights if minimum else ()):

@@ -53,10 +53,14 @@ class LocalRound:
 
 
 class _EmbeddingCache:
-    """Runs the base version's encoder at most once on each row."""
+    """Runs the training encoder of `base`, which is the next version's encoder, at most once on each row."""
 
     def __init__(self, encoder: Encoder, base: Model, features: RowFeatures) -> None:
-        self._iterate_embeddings = partial(iterate_embeddings, encoder, base, features)
+        thread_count = torch.get_num_threads()
+        self.training_encoder = compute_training_encoder(encoder.layout, base, thread_count=thread_count)
+        self._iterate_embeddings = partial(
+            iterate_embeddings, encoder, Model(self.training_encoder, {}), features
+        )
         self._rows: Rows = np.empty(0, np.intp)
         self._embeddings = torch.empty(0, encoder.layout.head_size - 1)
 
@@ -159,10 +163,7 @@ class LocalTrainer:
         )
         if isinstance(encoder.module, BuiltinEncoder):
             encoder.module.dropout_rate = settings.dropout_rate
-        training_encoder = compute_training_encoder(
-            encoder.layout, base, thread_count=torch.get_num_threads()
-        )
-        values = torch.tensor(training_encoder, device=encoder.device)
+        values = torch.tensor(cache.training_encoder, device=encoder.device)
         with encoder.bind(values, torch.zeros_like(values)):
             probe_features = gather_features(features, rows[:PROBE_ROW_COUNT], encoder.device)
             optimizer = LocalOptimizer(encoder, probe_features, learning_rate=settings.learning_rate)
@@ -177,7 +178,7 @@ class LocalTrainer:
                 if draws[-1] + 1 >= batches.required_draw_count and time.monotonic() >= inputs.deadline:
                     break
         delta = values.cpu().numpy()
-        delta -= training_encoder
+        delta -= cache.training_encoder
         return delta
 
     def _create_task(self, inputs: LocalRound, name: str, targets: Tensor, weights: Tensor) -> LocalTask:
