@@ -52,6 +52,10 @@ def test_a_transfer_on_a_slow_link_postpones_the_timeout():
     )
     table.record_request(SITE, Phase.DOWNLOADING, create_moment(103))
     assert list_awaited_times(table, 130.9, 131) == [130.9]
+    table.start_timeout("a", 1, 104, is_disconnected=True)  # A heartbeat timed out behind the transfer.
+    assert list_awaited_times(table, 120.9, 121) == [120.9]
+    table.end_transfer("a", 1, 105)
+    assert list_awaited_times(table, 107.9, 108) == [107.9]
 
 
 def test_a_site_that_polls_a_silent_replica_is_awaited_until_it_could_have_failed_over():

@@ -13,6 +13,7 @@ from mtfed.protocol import site_api
 from mtfed.protocol.base import encode
 from mtfed.site import progress
 from mtfed.site.activity import read_activity
+from mtfed.site.loop import run_site
 from mtfed.site.state import SiteState
 from tests.formats.sample import update_site_configuration
 from tests.site.federation import (
@@ -127,6 +128,33 @@ async def test_a_copy_without_labels_raises_an_alert_and_does_not_exclude_the_or
     await federation.wait_for_version(5)
     for version in range(2, 6):
         assert await federation.list_contributors(version) == ["alpha", "beta"]
+
+
+async def test_a_site_abandons_its_training_when_the_round_closes(start_federation, monkeypatch):
+    federation = await start_federation(minimum_site_count=2, encoder_quorum=3)
+    site, other = await federation.enroll(), await federation.enroll("beta")
+    monkeypatch.setattr(progress, "COMPUTATION_TIMEOUT_SECONDS", 1.0)
+    may_continue = threading.Event()
+
+    class BlockingProgress(progress.Progress):
+        def report_progress(self):
+            if threading.current_thread() is not threading.main_thread():
+                may_continue.wait()
+            super().report_progress()
+
+    site_progress = BlockingProgress()
+    federation.site_tasks[site] = asyncio.create_task(run_site(site.directory, progress=site_progress))
+    try:
+        await wait_until(lambda: "a training batch of round 1" in (read_activity(site).problem or ""))
+        await federation.admin.revoke(other.directory.name)
+        await federation.apply(encoder_quorum=1)
+        await wait_until(lambda: site_progress.closed_round == 1)
+    finally:
+        may_continue.set()
+    await wait_for_installation(site, 1)
+    latest, abandoned = read_activity(site).rounds
+    assert (latest.round_number, latest.result) == (2, "acknowledged")
+    assert "round 1 closed during the training" in abandoned.detail
 
 
 async def test_a_blocked_read_is_shown_at_the_site_and_delays_no_round(start_federation, monkeypatch):

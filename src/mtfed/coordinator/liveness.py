@@ -147,6 +147,12 @@ class LivenessTable:
             if changed.expires_at < previous.expires_at:
                 self._change_observation(changed, sequence=next(self._sequences))
 
+    def end_transfer(self, site_id: str, instance_id: int, now: float) -> None:
+        """Record that the connection of the last transfer has closed."""
+        previous = self._sites.get(site_id, {}).get(instance_id)
+        if previous and previous.observer_id == self.observer_id and previous.transfer_ends_at > now:
+            self._change_observation(previous, transfer_ends_at=now, sequence=next(self._sequences))
+
     def record_delivery(self, caller: Caller, round_number: int) -> None:
         if (previous := self._find_instance(caller)) and previous.delivered_round < round_number:
             self._change_observation(previous, delivered_round=round_number)

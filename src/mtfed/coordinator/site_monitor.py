@@ -18,7 +18,7 @@ from mtfed.coordinator.liveness import LivenessTable, Moment
 from mtfed.coordinator.peer_api import LivenessReport, LivenessResponse
 from mtfed.coordinator.peers import Peers
 from mtfed.coordinator.view import ClusterView, Signal
-from mtfed.protocol.base import Struct, decode, encode
+from mtfed.protocol.base import Struct, T, decode, encode
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, StorageError, UnavailableError
 from mtfed.protocol.evolution import list_missing_capabilities
 from mtfed.protocol.rounds import RoundPlan
@@ -62,6 +62,7 @@ class SiteMonitor:
         self._peers = peers
         self._path = data_directory / "liveness.msgpack"
         self._connections: dict[tuple[str, int], web.RequestHandler] = {}
+        self._transfer_connections: dict[tuple[str, int], web.RequestHandler] = {}
         self._unreported_sites: dict[str, set[str]] = {name: set() for name in peers.get_names()}
         self._unreachable_peers: set[str] = set()
         self._checked = Signal()
@@ -98,6 +99,8 @@ class SiteMonitor:
         """Only `mtfed site run` has an instance ID, so no other command makes a round wait."""
         if site.caller.instance_id:
             self._connections[site.site_id, site.caller.instance_id] = site.connection
+            if transfer_size:
+                self._transfer_connections[site.site_id, site.caller.instance_id] = site.connection
             self.table.record_request(
                 site.caller,
                 phase,
@@ -141,8 +144,9 @@ class SiteMonitor:
     async def _check_connections(self) -> NoReturn:
         """The kernel closes the connections of a process that exits, which is noticed before any timeout."""
         while True:
-            for key in [key for key, connection in self._connections.items() if not connection.connected]:
-                del self._connections[key]
+            for key in _remove_closed_connections(self._transfer_connections):
+                self.table.end_transfer(*key, time.monotonic())
+            for key in _remove_closed_connections(self._connections):
                 self.table.start_timeout(*key, time.monotonic(), is_disconnected=True)
             changed_sites = self.table.take_changed_sites()
             for site_ids in self._unreported_sites.values():
@@ -213,3 +217,10 @@ class SiteMonitor:
             return
         age_seconds = max(0.0, time.time() - saved.unix_time)
         self._merge_observations(saved.report, created_at=time.monotonic() - age_seconds)
+
+
+def _remove_closed_connections(connections: dict[T, web.RequestHandler]) -> list[T]:
+    keys = [key for key, connection in connections.items() if not connection.connected]
+    for key in keys:
+        del connections[key]
+    return keys

@@ -71,7 +71,7 @@ class SiteClient:
         self.on_trust_verified: Callable[[SiteTrust], None] = lambda _: None
         self._read_identity = read_identity
         self._retries_forever = retries_forever
-        self._expected_round_time = time.monotonic()
+        self._expected_round_time = self._start_time = time.monotonic()
         self.url = ""
         self.urls: list[str] = []
         """In this site's order of preference."""
@@ -120,6 +120,8 @@ class SiteClient:
         seconds_to_round = self._expected_round_time - time.monotonic()
         wait_seconds = min(
             self.timeout_seconds / 2 + max(seconds_to_round, -seconds_to_round / 4),
+            # A new process polls often at first, so that even a short-lived copy of a site is noticed.
+            (self.timeout_seconds + time.monotonic() - self._start_time) / 2,
             site_api.MAXIMUM_WAIT_SECONDS,
         )
         request = PollRequest(handled_round=handled_round, wait_seconds=wait_seconds)
