@@ -90,7 +90,7 @@ def _compute_data_factor(event_count: float) -> float:
 
 
 def _compute_annealing(age: int, event_count: float) -> float:
-    return 1 / (1 + (age / (HALF_RATE_AGE * _compute_data_factor(event_count))) ** 4)
+    return 1 / (1 + (age / (HALF_RATE_AGE * _compute_data_factor(event_count) ** 1.5)) ** 4)
 
 
 def _track_scores(cycle: Cycle, base: Manifest) -> Cycle:

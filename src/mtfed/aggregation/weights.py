@@ -11,7 +11,7 @@ from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.rounds import Receipt, RoundPlan
 
 MAXIMUM_LABEL_COUNT = 10**8
-HALF_WEIGHT_EVENT_COUNT = 60
+HALF_WEIGHT_EVENT_COUNT = 30
 
 _FULL_CAP_SITE_COUNT = 100
 _MINIMUM_CAP_FRACTION = 0.3
