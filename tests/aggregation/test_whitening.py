@@ -3,7 +3,7 @@ import functools
 import numpy as np
 import pytest
 
-from mtfed.aggregation.whitening import BLOCK_WIDTH, DAMPING, _multiply_matrices, whiten_step
+from mtfed.aggregation.whitening import BLOCK_WIDTH, _multiply_matrices, whiten_step
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.definition import Layout, TensorSpec
 
@@ -22,7 +22,7 @@ def whiten_tensor(values, *, is_quantized=True, **options):
 def test_singular_values_are_equalized_down_to_the_damping(shape, scale):
     left, _, right = np.linalg.svd(np.random.default_rng(0).normal(size=shape), full_matrices=False)
     singular_values = np.geomspace(1, 1e-4, min(shape))
-    whitened = singular_values / np.sqrt(singular_values**2 + DAMPING * np.mean(singular_values**2))
+    whitened = singular_values / np.sqrt(singular_values**2 + 0.1 * np.mean(singular_values**2))
     whitened *= 3 * np.linalg.norm(singular_values) / np.linalg.norm(whitened)
     actual = whiten_tensor(scale * (left * singular_values) @ right)
     np.testing.assert_allclose(actual / scale, (left * whitened) @ right, atol=2e-4)
@@ -60,6 +60,6 @@ def test_the_kernel_rounds_every_operation_in_index_order():
 
 @pytest.mark.parametrize("thread_count", [1, 3])
 def test_the_result_is_the_same_on_any_cpu_and_thread_count(thread_count, monkeypatch):
-    monkeypatch.setattr("mtfed.aggregation.whitening.DAMPING", 0.01)
+    monkeypatch.setattr("mtfed.aggregation.whitening.0.1", 0.01)
     values = (np.arange(300 * 700) ** 2 % 1009 - 504).reshape(300, 700)
     assert hash_bytes(whiten_tensor(values, thread_count=thread_count).tobytes())[:16] == "98062d7d4016d24a"

@@ -48,7 +48,7 @@ def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
     settings = plan.settings.aggregation
     return [
         NesterovMomentum(settings.momentum, learning_rate=settings.learning_rate * plan.rate),
-        Whitening(settings.whitening_gain, fraction=plan.rate * plan.rate),
+        Whitening(settings.whitening_gain, fraction=plan.rate * plan.rate, damping=plan.whitening_damping),
         WeightDecay(plan.weight_decay),
     ]
 
@@ -86,6 +86,7 @@ class Whitening(Transform):
 
     gain: float
     fraction: float
+    damping: float
 
     def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
         if self.fraction >= _MINIMUM_WHITENED_FRACTION:
@@ -94,6 +95,7 @@ class Whitening(Transform):
                 step.delta,
                 gain=self.gain,
                 fraction=self.fraction,
+                damping=self.damping,
                 thread_count=step.thread_count,
             )
 

@@ -8,7 +8,12 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import plan_affinity
 from mtfed.aggregation.rates import allocate_uplink_bits, select_downlink_bits, select_minimum_bits
-from mtfed.aggregation.schedule import compute_rate, compute_weight_decay, plan_cycle
+from mtfed.aggregation.schedule import (
+    compute_rate,
+    compute_weight_decay,
+    compute_whitening_damping,
+    plan_cycle,
+)
 from mtfed.aggregation.weights import (
     cap_label_counts,
     compute_task_shares,
@@ -109,6 +114,7 @@ def plan_round(
         ),
         rate=rate,
         weight_decay=compute_weight_decay(settings.aggregation, rate, event_count),
+        whitening_damping=compute_whitening_damping(event_count),
         untrained_tasks=untrained_tasks,
     )
 

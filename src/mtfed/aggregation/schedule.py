@@ -28,13 +28,14 @@ MINIMUM_HEAD_RATE = 0.05
 
 _DATA_FACTOR_RANGE = (0.4, 1.8)
 _DECAY_GAIN = 13
+_WHITENING_DAMPING = 0.3
 _MAXIMUM_DECAY = 0.5
 _WARMUP_ROUND_COUNT = 3
 _GROWTH_FACTOR = 1.2
 _REFERENCE_ANNEALING = 0.15
-_FALL_RATE_FACTOR = 0.5
+_FALL_RATE_FACTOR = 0.4
 _MINIMUM_FALL = 0.002
-_FALL_STANDARD_ERROR_FRACTION = 0.1
+_FALL_STANDARD_ERROR_FRACTION = 0.25
 _REFERENCE_RATE = 0.1
 _SHIFT_ROUND_COUNT = 2
 _SHIFT_FRACTION = 0.02
@@ -79,6 +80,11 @@ def compute_weight_decay(settings: AggregationSettings, rate: float, event_count
     )
 
 
+def compute_whitening_damping(event_count: float) -> float:
+    """Return the relative eigenvalue below which a step is mostly sampling noise, and is not amplified."""
+    return _WHITENING_DAMPING / _compute_data_factor(event_count) ** 4
+
+
 def compute_head_rate(rate: float) -> float:
     """Return the fraction of its Newton step that a head takes in a round whose encoder has `rate`."""
     return min(MINIMUM_HEAD_RATE + 4 * math.sqrt(rate), 1.0)
@@ -90,11 +96,12 @@ def _compute_data_factor(event_count: float) -> float:
 
 
 def _compute_annealing(age: int, event_count: float) -> float:
-    return 1 / (1 + (age / (HALF_RATE_AGE * _compute_data_factor(event_count) ** 1.5)) ** 4)
+    half_rate_age = HALF_RATE_AGE * math.pow(_compute_data_factor(event_count), 1.5)
+    return 1 / (1 + (age / half_rate_age) ** 4)
 
 
 def _track_scores(cycle: Cycle, base: Manifest) -> Cycle:
-    """Halve the rate if the validation scores in `base` have fallen, on average, since it last was."""
+    """Lower the rate if the validation scores in `base` are, on average, below their best."""
     scores, standard_errors = {}, {}
     for task, head in base.heads.items():
         summary = head.parent_validation

@@ -18,11 +18,9 @@ from mtfed.protocol.definition import Layout
 
 BLOCK_WIDTH = 128
 """A matrix's shorter side is whitened in groups of this size, so the cost is linear in the model size."""
-DAMPING = 0.1
-"""Relative to the mean eigenvalue. Directions below it are amplified no further."""
 
 _ITERATION_COUNT = 14
-"""Enough for the Newton-Schulz iteration to converge from an eigenvalue of `DAMPING / BLOCK_WIDTH`."""
+"""Enough for the Newton-Schulz iteration to converge from an eigenvalue of `0.01 / BLOCK_WIDTH`."""
 _ROW_CHUNK_SIZE = 256
 _MINIMUM_TRACE = 1e-24
 
@@ -52,19 +50,30 @@ def _multiply_matrices(left: Vector, right: Vector) -> Vector:
 
 
 def whiten_step(
-    layout: Layout, step: Vector, *, gain: float, fraction: float = 1.0, thread_count: int = 1
+    layout: Layout,
+    step: Vector,
+    *,
+    gain: float,
+    damping: float = 0.1,
+    fraction: float = 1.0,
+    thread_count: int = 1,
 ) -> None:
     """Whiten each quantized matrix of `step` in place, to `gain` times its norm.
 
-    The result is `fraction` of that, plus the rest of the original.
+    The result is `fraction` of that, plus the rest of the original. Directions whose eigenvalue is below
+    `damping` times the mean are amplified no further.
     """
     with ThreadPoolExecutor(thread_count) as executor:
-        list(executor.map(lambda block: _whiten_block(block, gain, fraction), _iterate_blocks(layout, step)))
+        list(
+            executor.map(
+                lambda block: _whiten_block(block, gain, damping, fraction), _iterate_blocks(layout, step)
+            )
+        )
 
 
 def compile_whitening_kernels() -> None:
     """Compile or load the kernels now, and not between a seal and its commit."""
-    _whiten_block(np.eye(2, dtype=np.float32), 1.0, 1.0)
+    _whiten_block(np.eye(2, dtype=np.float32), 1.0, 1.0, 1.0)
 
 
 def _iterate_blocks(layout: Layout, step: Vector) -> Iterator[Vector]:
@@ -77,7 +86,7 @@ def _iterate_blocks(layout: Layout, step: Vector) -> Iterator[Vector]:
             yield from np.array_split(matrix, math.ceil(matrix.shape[1] / BLOCK_WIDTH), axis=1)
 
 
-def _whiten_block(block: Vector, gain: float, fraction: float) -> None:
+def _whiten_block(block: Vector, gain: float, damping: float, fraction: float) -> None:
     """Multiply `block` by the inverse root of its damped Gram matrix. A zero row stays zero."""
     copy = np.array(block, order="C")
     gram = _compute_gram(copy)
@@ -85,7 +94,7 @@ def _whiten_block(block: Vector, gain: float, fraction: float) -> None:
     if trace < _MINIMUM_TRACE:
         return
     unit_gram = (gram / trace).astype(np.float32)
-    root = _compute_inverse_root(unit_gram)
+    root = _compute_inverse_root(unit_gram, damping)
     squared_norm = math.fsum(
         _multiply_matrices(root, _multiply_matrices(unit_gram, root)).diagonal().tolist()
     )
@@ -115,10 +124,10 @@ def _compute_gram(block: Vector) -> NDArray[np.float64]:
     return gram
 
 
-def _compute_inverse_root(unit_gram: Vector) -> Vector:
+def _compute_inverse_root(unit_gram: Vector, damping: float) -> Vector:
     """Return the inverse square root of the damped `unit_gram`, whose trace is 1."""
     identity = np.eye(len(unit_gram), dtype=np.float32)
-    return _iterate_newton_schulz(unit_gram + np.float32(DAMPING / len(unit_gram)) * identity, identity)
+    return _iterate_newton_schulz(unit_gram + np.float32(damping / len(unit_gram)) * identity, identity)
 
 
 @compile_kernel

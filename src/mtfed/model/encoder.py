@@ -20,7 +20,7 @@ from mtfed.protocol.errors import ConfigurationError
 
 _CPU = torch.device("cpu")
 _PROBE_ROW_COUNT = 5
-_CUSTOM_RATE_FACTOR = 1.2
+_CUSTOM_RATE_FACTOR = 0.7
 
 
 class Encoder:

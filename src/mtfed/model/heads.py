@@ -1,7 +1,8 @@
 """A site's two updates of each task's linear head. The last value of a head is its bias.
 
-The *head* makes a version's predictions. It takes one Newton step per round on the base encoder. That step
-is linear in the site's errors, so the mean over sites is calibrated however the subjects are split.
+The *head* makes a version's predictions. It takes one Newton step per round, on the encoder that the next
+version releases. That step is linear in the site's errors, so the mean over sites is calibrated however the
+subjects are split.
 
 The *training head* only passes gradients to the encoder, and takes small steps together with it. An encoder
 that trains against the Newton head corrects the same error a second time, and oscillates.

@@ -55,6 +55,7 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     """The fraction of the full learning rate."""
     weight_decay: Fraction = 0.0
     """The fraction of each of the encoder's matrices that the round removes."""
+    whitening_damping: NonNegative = 1.0
     untrained_tasks: tuple[Name, ...] = ()
     """Stale heads that have never been fresh. Their labels do not train the encoder."""
     anchor_versions: dict[Name, Count] | UnsetType = UNSET
