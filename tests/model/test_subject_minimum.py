@@ -1,58 +1,112 @@
-"""No directive and no deadline makes an update depend on fewer subjects than the site's minimum."""
+"""What `minimum_subject_count` does to an update, whatever the directive."""
 
 import dataclasses
 
 import numpy as np
 import pytest
+import torch
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.model import training
-from mtfed.model.evaluation import gather_features
-from tests.model.training_setup import (
-    create_dataset,
-    create_directive,
-    create_site_dataset,
-    define_federation,
-)
+from mtfed.model.influence import SHARE_FACTOR, clip_errors, estimate_selection_bias
+from mtfed.model.sampling import MAXIMUM_HEAD_ROW_COUNT, RowSampler
+from mtfed.site.admission import admit_tasks
+from mtfed.site.configuration import Policy
+from tests.model.training_setup import create_dataset, create_trainer, define_federation, train_round
 
 
-@pytest.mark.parametrize("time_limit_seconds", [None, 0])
-@pytest.mark.parametrize(("step_count", "batch_size"), [(1, 1), (3, 1), (200, 1), (10, 32)])
-@pytest.mark.parametrize("minimum", [11, 30])
-def test_every_task_trains_on_the_minimum(
-    tmp_path, monkeypatch, minimum, step_count, batch_size, time_limit_seconds
-):
-    # Subject 0 has 95% of the rows, and "days" is labelled at only 30 subjects.
-    dataset = create_dataset(2000)
-    dataset = dataclasses.replace(dataset, subject_ids=np.maximum(dataset.subject_ids - 1900, 0))
+def create_skewed_dataset():
+    """Subject 0 has 300 positive rows, and 11 others have one each."""
+    dataset = create_dataset(3 * MAXIMUM_HEAD_ROW_COUNT)
+    dataset = dataclasses.replace(dataset, subject_ids=np.maximum(dataset.subject_ids - 299, 0))
+    dataset.labels["level"][:] = dataset.subject_ids < 12
     dataset.labels["days"][dataset.subject_ids >= 30] = np.nan
-    definition, model = define_federation(tmp_path)
-    trainer = training.LocalTrainer(definition, SiteDataset(dataset, create_dataset(0)))
-    batches = []
+    return dataset
 
-    def record_batch(features, rows, device):
-        batches.append(rows)
-        return gather_features(features, rows, device)
 
-    monkeypatch.setattr(training, "gather_features", record_batch)
-    for seed in range(3):
-        batches.clear()
-        settings = {"step_count": step_count, "batch_size": batch_size}
-        result = trainer.train(
-            model,
-            create_directive(("level", "days"), seed=seed, training=settings),
-            time_limit_seconds=time_limit_seconds,
-            minimum_subject_count=minimum,
+def count_smallest_class(dataset, rows):
+    labels = dataset.labels
+    masks = (labels["level"][rows] == 0, labels["level"][rows] == 1, ~np.isnan(labels["days"][rows]))
+    return min(len(set(dataset.subject_ids[rows[mask]])) for mask in masks)
+
+
+def train_with_minimum(directory, dataset, minimum, encoder="small"):
+    definition, model = define_federation(directory, encoder)
+    site = SiteDataset.split_at(dataset, dataset.row_count)
+    return definition, train_round(create_trainer(definition, site, minimum_subject_count=minimum), model)
+
+
+@pytest.mark.parametrize(("step_count", "batch_size"), [(1, 1), (3, 1), (200, 1), (10, 32)])
+def test_every_sample_has_the_minimum_of_each_class_before_it_may_stop(step_count, batch_size):
+    dataset, tasks = create_skewed_dataset(), {"level": 0.0, "days": 1.0}
+    sampler = RowSampler(dataset, 11)
+    for generator in np.random.default_rng(0).spawn(10):
+        batches = sampler.draw_batches(tasks, generator, step_count=step_count, minimum_batch_size=batch_size)
+        assert len(batches.steps) == step_count
+        assert count_smallest_class(dataset, batches.sample.rows[: batches.required_draw_count]) == 11
+        assert count_smallest_class(dataset, sampler.draw_head_sample(tasks, generator).rows) >= 11
+
+
+def test_the_added_positives_do_not_bias_the_prevalence():
+    dataset = create_skewed_dataset()
+    sampler = RowSampler(dataset, 11)
+    samples = [sampler.draw_head_sample({"level": 1}, item) for item in np.random.default_rng(0).spawn(100)]
+    mean = np.mean([sample.weights[:, 0] @ dataset.labels["level"][sample.rows] for sample in samples])
+    assert mean == pytest.approx((11 + 3) / (sampler.subject_counts["level"] + 2), rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("positive_count", "is_admitted"), [(0, False), (10, False), (11, True), (61, True), (62, False)]
+)
+def test_a_binary_task_needs_the_minimum_in_both_classes(positive_count, is_admitted):
+    dataset = create_dataset(72 * 5)
+    dataset = dataclasses.replace(dataset, subject_ids=dataset.subject_ids // 5)
+    dataset.labels["level"][:] = dataset.subject_ids < positive_count
+    admission = admit_tasks(Policy(), dataset)
+    assert ("level" in admission.label_counts) == is_admitted != ("level" in admission.explanations)
+    assert admission.label_counts["days"] == 72
+    assert "level" in admit_tasks(Policy(minimum_subject_count=0), dataset).label_counts
+
+
+def test_clipping_bounds_the_share_of_a_subject_with_many_rows_and_changes_no_other():
+    subject_ids = np.maximum(np.arange(400) - 299, 0)
+    errors = torch.from_numpy(np.random.default_rng(0).uniform(size=400)).float()
+    clipped = clip_errors(errors, torch.full((400,), 1 / 400), subject_ids, 11)
+    squares = np.bincount(subject_ids, clipped.numpy()) ** 2
+    assert squares[0] / squares.sum() == pytest.approx(SHARE_FACTOR / 11, rel=1e-4)
+    assert torch.equal(clipped[300:], errors[300:])
+
+
+def test_a_regression_outlier_dominates_neither_the_head_nor_the_report(tmp_path):
+    regular, with_outlier = create_dataset(72), create_dataset(72)
+    with_outlier.labels["days"][0] = 240
+
+    def measure_changes(minimum):
+        first, second = (
+            train_with_minimum(tmp_path, data, minimum)[1].heads["days"] for data in (regular, with_outlier)
         )
-        rows = np.concatenate(batches)
-        assert len(batches) <= step_count and sorted(result.head_deltas) == ["days", "level"]
-        for task in result.head_deltas:
-            assert len(set(dataset.subject_ids[rows[~np.isnan(dataset.labels[task][rows])]])) >= minimum
+        change = np.linalg.norm(second.delta - first.delta)
+        return change, second.report.squared_error / first.report.squared_error
+
+    (unclipped_change, unclipped_ratio), (change, ratio) = measure_changes(0), measure_changes(11)
+    assert change < unclipped_change / 3 and ratio < 1.5 and unclipped_ratio > 5
 
 
-def test_the_default_minimum_does_not_change_an_update_of_the_default_settings(tmp_path):
-    definition, model = define_federation(tmp_path)
-    trainer = training.LocalTrainer(definition, create_site_dataset())
-    directive = create_directive(training={"batch_size": 16})
-    expected, actual = (trainer.train(model, directive, minimum_subject_count=count) for count in (1, 11))
-    assert expected.encoder_delta.any() and np.array_equal(actual.encoder_delta, expected.encoder_delta)
+@pytest.mark.parametrize(
+    ("carrier_count", "minimum", "is_trained"), [(1, 11, False), (11, 11, True), (1, 0, True)]
+)
+def test_the_weights_of_a_rare_code_do_not_change(tmp_path, carrier_count, minimum, is_trained):
+    dataset = create_dataset(200)
+    dataset = dataclasses.replace(dataset, subject_ids=np.maximum(dataset.subject_ids - 50, 0))
+    dataset.features[dataset.subject_ids >= carrier_count, 2] = 0
+    definition, result = train_with_minimum(tmp_path, dataset, minimum)
+    slices = {spec.name: indexes for spec, indexes in definition.layout.iterate_slices()}
+    by_code = result.encoder_delta[slices["input_weight"]].reshape(len(definition.features), -1)
+    assert by_code.any(axis=1).tolist() == [True, True, is_trained, True]
+
+
+def test_the_selection_bias_is_that_of_the_sites_that_pass_the_minimum():
+    counts = np.random.default_rng(0).binomial(400, 0.02, size=200_000)
+    bias = estimate_selection_bias(predicted_count=8, subject_count=400, minimum_subject_count=11)
+    assert bias == pytest.approx(counts[counts >= 11].mean() / 8, rel=0.01)
+    unselected = estimate_selection_bias(predicted_count=80, subject_count=400, minimum_subject_count=11)
+    assert unselected == pytest.approx(1)

@@ -55,6 +55,8 @@ class BuiltinEncoder(nn.Module):
     def __init__(self, code_count: int, *, width: int, filters: _Filters) -> None:
         super().__init__()
         self.dropout_rate = 0.0
+        self.frozen_codes: Tensor | None = None
+        """`[row_count, code_count]`. Where it is true, the row adds no gradient to the code's weights."""
         self.specs: dict[str, TensorSpec] = {}
         self.step_scales: dict[str, float] = {}
         """Each tensor's local step is proportional to its entry."""
@@ -74,7 +76,17 @@ class BuiltinEncoder(nn.Module):
         self.input_bias = self._add_tensor("input_bias", (width,), step_scale=0.04)
 
     def _embed_codes(self, features: Tensor) -> Tensor:
-        """Apply the filter, to the codes that have events, and then the input layer."""
+        inputs = self.filter_codes(features)
+        bias: Tensor = self.input_bias
+        if self.frozen_codes is not None:
+            frozen = (
+                inputs.detach().view(*self.frozen_codes.shape, -1) * self.frozen_codes[..., None]
+            ).flatten(1)
+            inputs, bias = inputs - frozen, torch.addmm(bias, frozen, self.input_weight.detach())
+        return torch.addmm(bias, inputs, self.input_weight)
+
+    def filter_codes(self, features: Tensor) -> Tensor:
+        """Return the inputs of the input layer. Only the codes that have events pass through the filter."""
         all_channels = features.reshape(-1, CHANNEL_COUNT)
         indexes = all_channels[:, LOG_COUNT].nonzero()[:, 0]
         channels = all_channels.index_select(0, indexes)
@@ -83,7 +95,7 @@ class BuiltinEncoder(nn.Module):
         if self.training and self.dropout_rate:
             filtered = filtered * torch.rand_like(filtered).ge_(self.dropout_rate).div_(1 - self.dropout_rate)
         inputs = filtered.new_zeros(len(all_channels), filtered.shape[1]).index_copy_(0, indexes, filtered)
-        return torch.addmm(self.input_bias, inputs.view(len(features), -1), self.input_weight)
+        return inputs.view(len(features), -1)
 
     def _add_matrix(
         self, name: str, input_size: int, output_size: int, *, gain: float = 1.0, rate_factor: float = 1.0

@@ -1,25 +1,44 @@
-"""Hides the codes that few subjects have. See journal/subject-exposure.md.
+"""Keeps the codes that few subjects have out of a delta. See journal/subject-exposure.md.
 
 The gradient of a code's weights is a sum over the subjects that have the code, and an observer can separate
-it by task. So a row keeps a code only if enough subjects have it in each task that the row is labelled for.
+it by task. So a row trains a code only if enough subjects have it in each task that the row is labelled for.
 """
 
+import contextlib
+import math
+from collections.abc import Iterator
+
 import numpy as np
+import torch
 from numpy.typing import NDArray
 
 from mtfed.data.dataset import Dataset
 from mtfed.data.features import LOG_COUNT
+from mtfed.model.architectures import BuiltinEncoder
+from mtfed.model.encoder import Encoder
+
+CODE_MINIMUM_FRACTION = 0.25
+"""A code needs this fraction of `minimum_subject_count` subjects, and at least two."""
 
 _BLOCK_ROW_COUNT = 256
 
 
-class MaskedFeatures:
-    """The features of `dataset`, in which a code of under `minimum_subject_count` subjects has no events."""
+class TrainingFeatures:
+    """The features of `dataset` as `encoder` trains on them.
 
-    def __init__(self, dataset: Dataset, minimum_subject_count: int) -> None:
+    A built-in encoder reads a rare code, but does not train its weights. Which weights of a custom encoder
+    belong to a code is unknown, so it gets no events of a rare code.
+    """
+
+    def __init__(self, encoder: Encoder, dataset: Dataset, minimum_subject_count: int) -> None:
+        self._encoder = encoder
         self._dataset = dataset
+        code_minimum = max(math.ceil(CODE_MINIMUM_FRACTION * minimum_subject_count), 2)
+        subject_counts = _count_subjects(dataset) if minimum_subject_count > 1 else {}
         self._rare_codes = {
-            task: counts < minimum_subject_count for task, counts in _count_subjects(dataset).items()
+            task: is_rare
+            for task, counts in subject_counts.items()
+            if (is_rare := (counts > 0) & (counts < code_minimum)).any()
         }
 
     def __len__(self) -> int:
@@ -27,11 +46,28 @@ class MaskedFeatures:
 
     def __getitem__(self, rows: NDArray[np.intp]) -> NDArray[np.float32]:
         features = self._dataset.features[rows]
-        is_masked = np.zeros(features.shape[:2], bool)
-        for task, is_rare in self._rare_codes.items():
-            is_masked[~np.isnan(self._dataset.labels[task][rows])] |= is_rare
-        features[is_masked & (features[..., LOG_COUNT] != 0)] = 0
+        if self._rare_codes and not isinstance(self._encoder.module, BuiltinEncoder):
+            features[self._find_rare_codes(rows)] = 0
         return features
+
+    @contextlib.contextmanager
+    def freeze_rare_codes(self, rows: NDArray[np.intp]) -> Iterator[None]:
+        """Enclose each forward pass on `rows` whose inputs or gradients affect the encoder's delta."""
+        module = self._encoder.module
+        if not self._rare_codes or not isinstance(module, BuiltinEncoder):
+            yield
+            return
+        module.frozen_codes = torch.from_numpy(self._find_rare_codes(rows)).to(self._encoder.device)
+        try:
+            yield
+        finally:
+            module.frozen_codes = None
+
+    def _find_rare_codes(self, rows: NDArray[np.intp]) -> NDArray[np.bool_]:
+        result = np.zeros((len(rows), self._dataset.features.shape[1]), bool)
+        for task, is_rare in self._rare_codes.items():
+            result[~np.isnan(self._dataset.labels[task][rows])] |= is_rare
+        return result
 
 
 def _count_subjects(dataset: Dataset) -> dict[str, NDArray[np.intp]]:

@@ -21,7 +21,7 @@ from mtfed.model.heads import LocalTask, TrainingHeads, fit_head
 from mtfed.model.lending import create_prior
 from mtfed.model.noise import derive_key
 from mtfed.model.optimizer import PROBE_ROW_COUNT, LocalOptimizer
-from mtfed.model.rare_codes import MaskedFeatures
+from mtfed.model.rare_codes import TrainingFeatures
 from mtfed.model.sampling import Rows, RowSampler
 from mtfed.model.targets import compute_targets
 from mtfed.model.task_types import create_task_type
@@ -29,9 +29,6 @@ from mtfed.model.validation import MINIMUM_CELL_COUNT, correlate_heads, validate
 from mtfed.protocol.allocator import release_free_memory
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import TaskReport, TrainingDirective
-
-CODE_MINIMUM_FRACTION = 0.25
-"""A code needs this fraction of `minimum_subject_count` subjects. More would cost the rare tasks."""
 
 _LARGE_SAMPLE_SIZE = 500
 """Smaller samples free too little memory to be worth the page faults of the next round."""
@@ -94,10 +91,7 @@ class LocalTrainer:
         self._encoder = load_encoder(definition, device=device)
         self._dataset = dataset
         self._sampler = RowSampler(dataset.training, minimum_subject_count)
-        self._features: RowFeatures = dataset.training.features
-        if minimum_subject_count > 1:
-            code_minimum = math.ceil(CODE_MINIMUM_FRACTION * minimum_subject_count)
-            self._features = MaskedFeatures(dataset.training, max(code_minimum, 2))
+        self._features = TrainingFeatures(self._encoder, dataset.training, minimum_subject_count)
         self._secret_seed = secret_seed
         self._minimum_subject_count = minimum_subject_count
         self._reports_metrics = reports_metrics
@@ -166,9 +160,11 @@ class LocalTrainer:
         values = torch.tensor(cache.training_encoder, device=encoder.device)
         with encoder.bind(values, torch.zeros_like(values)):
             probe_features = gather_features(features, rows[:PROBE_ROW_COUNT], encoder.device)
-            optimizer = LocalOptimizer(encoder, probe_features, learning_rate=settings.learning_rate)
+            with features.freeze_rare_codes(rows[:PROBE_ROW_COUNT]):
+                optimizer = LocalOptimizer(encoder, probe_features, learning_rate=settings.learning_rate)
             for draws in batches.steps:
-                outputs = encoder.embed(gather_features(features, rows[draws], encoder.device))
+                with features.freeze_rare_codes(rows[draws]):
+                    outputs = encoder.embed(gather_features(features, rows[draws], encoder.device))
                 embeddings = outputs.detach().cpu()
                 gradient = heads.train_batch(embeddings, targets[draws], weights[draws])
                 anchor_loss.add_gradient(gradient, embeddings, rows[draws])
