@@ -74,7 +74,7 @@ async def test_refused_commands_change_nothing(cluster, tmp_path):
     (tmp_path / "features.csv").write_text("code,mean,std\nheart_rate,0,1\nlactate,0,1\ncreatinine,0,1\n")
     with pytest.raises(ConfigurationError) as error:
         await run_command("admin", "apply", path)
-    for key in ("name", "model.encoder", "features (code 2)", "tasks.sepsis.type", "tasks.sepsis.std"):
+    for key in ("name", "tasks.sepsis.type", "tasks.sepsis.std"):
         assert f"\n  {key} is " in str(error.value)
     with pytest.raises(RequestError, match="site alhpa was never invited"):
         await run_command("admin", "revoke", "alhpa")

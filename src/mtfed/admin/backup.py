@@ -29,7 +29,7 @@ from mtfed.storage.files import lock_directory, write_atomically
 METADATA_FILE_NAME = "metadata.msgpack"
 BLOB_DIRECTORY_NAME = "blobs"
 _DIGEST_LENGTH = 64
-_TEMPORARY_KINDS = (BlobKind.SNAPSHOT, BlobKind.OPTIMIZER, BlobKind.PLAN, BlobKind.UPDATE)
+_TEMPORARY_KINDS = (BlobKind.SNAPSHOT, BlobKind.OPTIMIZER, BlobKind.PLAN, BlobKind.UPDATE, BlobKind.MIGRATION)
 
 
 class BackupSummary(Struct, frozen=True, kw_only=True):
@@ -180,7 +180,7 @@ def _check_destination(directory: Path, dump: MetadataDump) -> None:
 async def list_temporary_blobs(
     archive: Archive, dump: MetadataDump, *, includes_audit_inputs: bool = False
 ) -> list[BlobKey]:
-    """Return the optimizer state, the two newest snapshots and the checkpoints.
+    """Return the optimizer state, a pending migration, the two newest snapshots and the checkpoints.
 
     `includes_audit_inputs` adds what is needed to recompute the latest version.
     """
@@ -188,7 +188,8 @@ async def list_temporary_blobs(
     versions = [result.version for result in results if result.version is not None]
     manifest = await archive.read_manifest(versions[-1])
     keys = [records.get_optimizer_key(manifest)]
-    if includes_audit_inputs and manifest.version > 0:
+    keys += records.list_settings_blobs(decode(dump.entries[records.SETTINGS_KEY], records.SettingsRecord))
+    if includes_audit_inputs and manifest.updates:
         keys.append(records.get_optimizer_key(await archive.read_manifest(versions[-2])))
         keys.append(records.get_plan_key(results[-1]))
         keys += map(records.get_update_key, manifest.receipts)

@@ -1,6 +1,5 @@
 """Comparing federation.toml with a running federation, for `mtfed admin apply`."""
 
-import itertools
 from collections.abc import Iterator
 
 import msgspec
@@ -41,20 +40,28 @@ def _flatten_table(value: object, path: tuple[str, ...] = ()) -> Iterator[tuple[
         yield path, value
 
 
+def has_model_change(federation: FederationConfiguration, definition: Definition) -> bool:
+    """Return whether `federation` has other features or another encoder than `definition`."""
+    features = tuple(msgspec.structs.replace(item, is_optional=msgspec.UNSET) for item in definition.features)
+    return (read_features(federation.features), federation.model.encoder) != (features, definition.encoder)
+
+
 def check_fixed_keys(federation: FederationConfiguration, definition: Definition, settings: Settings) -> None:
     """Raise a `ConfigurationError` that names each key that `federation` changes although it is fixed."""
     comparisons: list[tuple[str, object, object]] = [
         ("name", definition.name, federation.name),
         ("seed", definition.seed, federation.seed),
-        ("model.encoder", definition.encoder, federation.model.encoder),
     ]
-    if not definition.has_initial_snapshot and federation.model.initial_weights is not None:
+    # A definition of release 0.1.0 does not record `is_pretrained`.
+    may_be_pretrained = definition.is_pretrained or (
+        definition.format_version == 1 and definition.has_initial_snapshot
+    )
+    if (
+        federation.model.initial_weights
+        and federation.model.encoder == definition.encoder
+        and not may_be_pretrained
+    ):
         comparisons.append(("model.initial_weights", None, str(federation.model.initial_weights)))
-    feature_pairs = itertools.zip_longest(definition.features, read_features(federation.features))
-    for index, (old_feature, new_feature) in enumerate(feature_pairs, start=1):
-        if old_feature != new_feature:
-            comparisons.append((f"features (code {index})", old_feature, new_feature))
-            break
     for task in sorted(settings.tasks.keys() & federation.tasks.keys()):
         comparisons += [
             (f"tasks.{task}.{key}", getattr(settings.tasks[task], key), getattr(federation.tasks[task], key))

@@ -33,6 +33,7 @@ from mtfed.storage.records import get_update_key
 _MAXIMUM_RESPONSE_SIZE = 16 * 1024**3
 _RETRY_INTERVAL_SECONDS = 0.25
 _REQUEST_TIMEOUT_SECONDS = 10.0
+_MINIMUM_BYTES_PER_SECOND = 100_000
 _TRANSFER_TIMEOUT_SECONDS = 60.0
 """A replica may have to fetch a blob from a peer before its response begins."""
 
@@ -100,6 +101,16 @@ class AdminClient(Archive):
 
     async def apply_settings(self, settings: Settings) -> None:
         await self.call(admin_api.APPLY, admin_api.ApplyRequest(settings=settings))
+
+    async def apply_model(
+        self, settings: Settings, migration: bytes, *, base_specification_version: int
+    ) -> None:
+        """Apply `settings`, and schedule the step `migration`. An empty one cancels a pending migration."""
+        request = admin_api.ApplyModelRequest(
+            settings=settings, base_specification_version=base_specification_version, migration=migration
+        )
+        timeout_seconds = _REQUEST_TIMEOUT_SECONDS + len(migration) / _MINIMUM_BYTES_PER_SECOND
+        await self.call(admin_api.APPLY_MODEL, request, timeout_seconds=timeout_seconds)
 
     async def exclude_absent_sites(self) -> tuple[str, ...]:
         """Recompute the quorums without the members that cannot take part, and return those."""

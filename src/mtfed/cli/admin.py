@@ -12,7 +12,9 @@ from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, Repl
 from mtfed.cli.output import OutputDirectoryOption, print_line, print_table, print_warning, show_progress
 from mtfed.protocol.cluster import ReplicaAddress, Service
 from mtfed.protocol.configuration import FederationConfiguration, read_toml
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.manifest import Manifest
 
 if TYPE_CHECKING:
     from mtfed.admin.client import AdminClient
@@ -154,15 +156,17 @@ def apply_settings(
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show the changes.")] = False,
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
-    """Put an edited federation.toml in force from the next round, and recompute the quorums."""
-    from mtfed.admin.changes import check_fixed_keys, list_changes
+    """Put an edited federation.toml and features.csv in force from the next round, with new quorums."""
+    from mtfed.admin.changes import check_fixed_keys, has_model_change, list_changes
 
     federation = read_toml(federation_path, FederationConfiguration)
     settings = federation.get_settings()
 
     async def compare_and_apply(client: "AdminClient") -> None:
         status = await client.get_status()
-        check_fixed_keys(federation, await client.get_definition(), status.settings)
+        manifest = await client.get_manifest(status.latest.version)
+        definition = await client.read_definition(manifest)
+        check_fixed_keys(federation, definition, status.settings)
         for site_id in sorted(settings.sites.keys() - {site.site_id for site in status.sites}):
             print_warning(f"sites.{site_id} has no effect yet: no site with that ID was invited")
         for task in sorted(status.settings.tasks.keys() - settings.tasks.keys()):
@@ -175,10 +179,37 @@ def apply_settings(
             print_table(["Key", "In force", "New"], rows)
         else:
             print_line("No setting changes.")
+        migration = b""
+        if has_model_change(federation, definition):
+            migration = await _plan_migration(client, federation, definition, manifest)
+        if status.has_pending_migration:
+            print_line(f"This {'replaces' if migration else 'cancels'} the pending change of the model.")
         if is_dry_run:
             print_line("Nothing was applied, because of --dry-run.")
         else:
-            await client.apply_settings(settings)
+            await client.apply_model(
+                settings, migration, base_specification_version=manifest.specification_version
+            )
             print_line("Applied. The next round uses these settings, and its quorums are computed anew.")
+            if migration:
+                print_line("The model changes in a version of its own, as soon as no round is open.")
 
     run_with_client(admin_directory, compare_and_apply)
+
+
+async def _plan_migration(
+    client: "AdminClient", federation: FederationConfiguration, definition: Definition, manifest: Manifest
+) -> bytes:
+    """Print how the model changes, and return the step that changes it."""
+    from mtfed.admin.migrations import plan_model_change  # Imports PyTorch.
+
+    change = await plan_model_change(client, federation, definition, manifest)
+    for description in change.descriptions:
+        print_line(description)
+    for warning in change.warnings:
+        print_warning(warning)
+    if (encoder := federation.model.encoder) not in (*BUILTIN_ENCODERS, definition.encoder):
+        print_warning(
+            f"a site declines every round until it has {encoder} installed and as permitted_encoder"
+        )
+    return change.step

@@ -46,6 +46,8 @@ def show_status(
         return
     print_line(f"{status.name}: version {status.latest.version}, epoch {status.epoch}", style="bold")
     print_line(_describe_activity(status))
+    if status.has_pending_migration:
+        print_line("A change of the model is pending. It is committed before the next round.")
     _print_tasks(status, quorums)
     _print_replicas(status)
     outcome_counts = Counter(_get_site_outcome(site) for site in status.sites)

@@ -8,6 +8,7 @@ from mtfed.coordinator import registry, serving
 from mtfed.coordinator.authentication import authorize_admin
 from mtfed.coordinator.dashboard.views import Highlights
 from mtfed.coordinator.listing_routes import create_listing_routes
+from mtfed.coordinator.migrations import schedule_migration
 from mtfed.coordinator.node import Node
 from mtfed.coordinator.status import get_cluster_status
 from mtfed.protocol import admin_api
@@ -65,6 +66,12 @@ class AdminRoutes:
             serving.create_route(admin_api.REVOKE, self._revoke, authorize=authorize),
             serving.create_route(admin_api.PAUSE, self._pause, authorize=authorize),
             serving.create_route(admin_api.APPLY, self._apply, authorize=authorize),
+            serving.create_route(
+                admin_api.APPLY_MODEL,
+                self._apply_model,
+                authorize=authorize,
+                maximum_size=admin_api.MAXIMUM_MIGRATION_SIZE,
+            ),
             serving.create_route(admin_api.EXCLUDE_ABSENT, self._exclude_absent, authorize=authorize),
             serving.create_route(admin_api.GET_STATUS, self._get_status, authorize=authorize),
             serving.create_route(admin_api.LIST_ROUNDS, self._list_rounds, authorize=authorize),
@@ -90,6 +97,10 @@ class AdminRoutes:
 
     async def _apply(self, request: admin_api.ApplyRequest) -> Empty:
         await registry.apply_settings(self._view, request.settings)
+        return Empty()
+
+    async def _apply_model(self, request: admin_api.ApplyModelRequest) -> Empty:
+        await schedule_migration(self._node, request)
         return Empty()
 
     async def _exclude_absent(self, _: Empty) -> admin_api.ExcludeResponse:

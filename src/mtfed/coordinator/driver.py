@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from mtfed.codec import measure_snapshot_size
 from mtfed.coordinator import round_logic
 from mtfed.coordinator.aggregator import OptimizerStateLostError
 from mtfed.coordinator.history import OutdatedPlanError
+from mtfed.coordinator.migrations import commit_migration
 from mtfed.coordinator.node import Node
 from mtfed.coordinator.view import RETRY_SECONDS
 from mtfed.protocol.base import encode, hash_bytes
@@ -80,6 +81,8 @@ class RoundDriver:
         record = self._view.round
         conditions = self._view.get_conditions(ROUND_KEY)
         match record.state:
+            case RoundState.FINISHED if self._view.settings.migration_hash:
+                await commit_migration(self._node)
             case RoundState.FINISHED:
                 await self._open_round(record, conditions | self._view.get_conditions(SETTINGS_KEY))
             case RoundState.OPEN:
@@ -95,7 +98,7 @@ class RoundDriver:
             return
         label_counts = view.get_label_counts()
         member_count = len(select_label_counts(settings.settings, label_counts))
-        if member_count < (settings.settings.minimum_site_count if previous.round_number == 0 else 1):
+        if member_count < (settings.settings.minimum_site_count if previous.quorums is None else 1):
             return
         base = await history.get_manifest(previous.latest)
         for receipt in base.receipts:
@@ -103,7 +106,7 @@ class RoundDriver:
                 self._link_kilobits[receipt.site_id] = receipt.uplink_kilobits_per_second
         has_same_settings = previous.settings_generation == settings.generation
         plan = plan_round(
-            definition=history.definition,
+            definition=await history.get_definition(base.version),
             epoch=view.federation.epoch,
             round_number=previous.round_number + 1,
             base=base,
@@ -121,7 +124,9 @@ class RoundDriver:
             quorums=plan.quorums,
             settings_generation=settings.generation,
         )
-        conditions |= await self._store_durably({records.get_plan_key(record): encoded_plan})
+        conditions |= await self._node.replicator.store_blobs_durably(
+            {records.get_plan_key(record): encoded_plan}
+        )
         reach_step(Step.OPEN_PLAN_DURABLE, record.round_number)
         if await view.transact(conditions=conditions, puts={ROUND_KEY: encode(record)}):
             reach_step(Step.OPEN_WRITTEN, record.round_number)
@@ -176,6 +181,8 @@ class RoundDriver:
 
     def _has_outdated_quorums(self, record: RoundRecord, plan: RoundPlan) -> bool:
         settings = self._view.settings
+        if settings.migration_hash:
+            return True  # The sites may be unable to train the model that it replaces.
         if record.settings_generation == settings.generation:
             return False
         members = select_label_counts(settings.settings, self._view.get_label_counts())
@@ -208,7 +215,7 @@ class RoundDriver:
             return
         reach_step(Step.COMMIT_AGGREGATED, record.round_number)
         aggregated_at = time.monotonic()
-        conditions |= await self._store_durably(blobs)
+        conditions |= await self._node.replicator.store_blobs_durably(blobs)
         reach_step(Step.COMMIT_DURABLE, record.round_number)
         result = replace(result, finished_at=time.time(), seal_to_finish_seconds=time.monotonic() - sealed_at)
         finished = replace(record, state=RoundState.FINISHED, latest=result.version or record.latest)
@@ -260,15 +267,3 @@ class RoundDriver:
         )
         result = replace(result, refusal_hash=hash_bytes(encode(refusal)))
         return result, {records.get_refusal_key(result): encode(refusal)}
-
-    async def _store_durably(self, blobs: Mapping[BlobKey, bytes]) -> dict[str, int]:
-        """Return the conditions of the transaction that refers to `blobs`."""
-        replicator = self._node.replicator
-        conditions: dict[str, int] = {}
-        for blob_conditions in await asyncio.gather(
-            *(replicator.store_durably(*item) for item in blobs.items())
-        ):
-            # If a replica rejoined between two acknowledgements, the older one must fail the transaction.
-            for key, incarnation in blob_conditions.items():
-                conditions[key] = min(incarnation, conditions.get(key, incarnation))
-        return conditions

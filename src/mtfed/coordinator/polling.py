@@ -107,20 +107,19 @@ class Polling:
     async def _find_assignment(self, site: AuthenticatedSite, handled_round: int) -> Assignment | None:
         if (plan := await self._find_plan(site, handled_round)) is None:
             return None
+        definition = await self._history.get_definition(plan.base_version)
         seconds_remaining = round_logic.get_seconds_remaining(
             plan,
             age_seconds=self._view.round_age_seconds,
             minimum_extension_seconds=self._minimum_extension_seconds,
         )
-        return create_assignment(
-            self._history.definition, plan, site.site_id, seconds_remaining=seconds_remaining
-        )
+        return create_assignment(definition, plan, site.site_id, seconds_remaining=seconds_remaining)
 
     def _get_expected_idle_seconds(self) -> float | None:
         view = self._view
         if view.round.state is not RoundState.FINISHED:
             return 0.0
-        if view.round.round_number == 0:  # The first round waits for its sites.
+        if view.round.quorums is None:  # The first round waits for its sites.
             return None
         return round_logic.get_seconds_to_next_round(
             view.round, view.settings, age_seconds=view.round_age_seconds

@@ -118,16 +118,16 @@ async def set_paused(view: ClusterView, *, is_paused: bool) -> None:
 
 
 async def apply_settings(view: ClusterView, settings: Settings) -> None:
-    def create_record() -> SettingsRecord:
-        old = view.settings
-        known_tasks = old.removed_tasks | old.settings.tasks
-        for name, old_task in known_tasks.items():
-            if replace(settings.tasks.get(name, old_task), quorum=old_task.quorum) != old_task:
-                raise RequestError(ErrorCode.CONFLICT, f"the type and scaling of task {name} cannot change")
-        removed_tasks = {name: task for name, task in known_tasks.items() if name not in settings.tasks}
-        return replace(old, settings=settings, generation=old.generation + 1, removed_tasks=removed_tasks)
+    await _update_record(view, SETTINGS_KEY, lambda: create_settings_record(view.settings, settings))
 
-    await _update_record(view, SETTINGS_KEY, create_record)
+
+def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsRecord:
+    known_tasks = old.removed_tasks | old.settings.tasks
+    for name, old_task in known_tasks.items():
+        if replace(settings.tasks.get(name, old_task), quorum=old_task.quorum) != old_task:
+            raise RequestError(ErrorCode.CONFLICT, f"the type and scaling of task {name} cannot change")
+    removed_tasks = {name: task for name, task in known_tasks.items() if name not in settings.tasks}
+    return replace(old, settings=settings, generation=old.generation + 1, removed_tasks=removed_tasks)
 
 
 async def _update_site(view: ClusterView, site_id: str, change: Callable[[SiteRecord], SiteRecord]) -> None:

@@ -71,6 +71,7 @@ async def repair_history(node: Node, *, first_verified_round: int) -> None:
             if not (blobs.contains(key) if key.round_number < first_verified_round else blobs.verify(key))
         ]
 
+    await node.replicator.repair(records.list_settings_blobs(node.view.settings))
     lost_keys = await node.replicator.repair(records.list_federation_blobs(node.view.federation))
     async for page in node.history.iterate_result_pages(0):
         keys = [key for result in page for key in records.list_result_blobs(result)]

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from mtfed.coordinator.peer_api import Acknowledgement, StoreBlobRequest, StoreBlobResponse
 from mtfed.coordinator.peers import Peers
@@ -45,6 +45,15 @@ class Replicator:
         """Store `data` locally and `replicate` it."""
         await asyncio.to_thread(self.blobs.put, key, data)
         return await self.replicate(self.create_transfer(key, owner=str(key)))
+
+    async def store_blobs_durably(self, blobs: Mapping[BlobKey, bytes]) -> dict[str, int]:
+        """Return the conditions of the transaction that refers to `blobs`."""
+        conditions: dict[str, int] = {}
+        for blob_conditions in await asyncio.gather(*(self.store_durably(*item) for item in blobs.items())):
+            # If a replica rejoined between two acknowledgements, the older one must fail the transaction.
+            for key, incarnation in blob_conditions.items():
+                conditions[key] = min(incarnation, conditions.get(key, incarnation))
+        return conditions
 
     async def replicate(self, transfer: OutgoingTransfer) -> dict[str, int]:
         """Push a locally durable blob to every peer, and return once a majority has it.

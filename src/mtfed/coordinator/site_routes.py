@@ -134,9 +134,11 @@ class SiteRoutes:
 
     async def _get_federation(self, site: AuthenticatedSite, _: Empty) -> site_api.FederationResponse:
         await self._synchronize(site)
+        specification = await self._node.history.get_specification(self._view.round.latest.version)
         return site_api.FederationResponse(
             epoch=self._view.federation.epoch,
             definition=self._node.history.definition,
+            specification=specification,
             tasks=self._view.settings.settings.tasks,
             label_counts=self._view.sites[site.site_id].label_counts,
             excluded_tasks=self._view.sites[site.site_id].excluded_tasks,

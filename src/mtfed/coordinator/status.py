@@ -65,6 +65,7 @@ async def get_cluster_status(node: Node) -> ClusterStatus:
         seconds_to_next_round=seconds_to_next_round,
         refused_round_count=refused_round_count,
         refusal_reason=refusal_reason,
+        has_pending_migration=bool(view.settings.migration_hash),
         is_stalled=stall is not None,
         alerts=(
             *([stall] if stall else []),

@@ -16,6 +16,7 @@ from mtfed.protocol.site_api import LIST_VERSIONS as SITE_LIST_VERSIONS
 from mtfed.protocol.site_api import DeclineReason, ExcludedTasks, Phase
 
 MAXIMUM_ROUND_COUNT = 1000
+MAXIMUM_MIGRATION_SIZE = 2 * 1024**3
 
 SiteOutcome = Literal[
     "absent", "outdated", "uploaded", "declined", "stalled", "behind", "late", "included", "active"
@@ -49,6 +50,15 @@ class ApplyRequest(Struct, frozen=True, kw_only=True):
     """Takes effect at the next round, whose quorums are computed anew."""
 
     settings: Settings
+
+
+class ApplyModelRequest(ApplyRequest, frozen=True, kw_only=True):
+    """It also sets the migration that follows the current round."""
+
+    base_specification_version: Count
+    """The request is refused unless the latest version has this `Manifest.specification_version`."""
+    migration: bytes
+    """The step. If it is empty, the model keeps its specification."""
 
 
 class ExcludeResponse(Struct, frozen=True, kw_only=True):
@@ -139,6 +149,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     """Whether too few sites are able to meet the encoder quorum, or several rounds in a row were refused."""
     alerts: tuple[str, ...] = ()
     """Conditions of the sites and rounds. Each replica has its own alerts besides."""
+    has_pending_migration: bool = False
 
 
 def format_names(names: Sequence[str], *, maximum_count: int = 8) -> str:
@@ -151,6 +162,7 @@ INVITE = Endpoint("/v1/admin/invite", InviteRequest, RegistryResponse)
 REVOKE = Endpoint("/v1/admin/revoke", RevokeRequest, RegistryResponse)
 PAUSE = Endpoint("/v1/admin/pause", PauseRequest, Empty)
 APPLY = Endpoint("/v1/admin/apply", ApplyRequest, Empty)
+APPLY_MODEL = Endpoint("/v1/admin/apply-model", ApplyModelRequest, Empty)
 EXCLUDE_ABSENT = Endpoint("/v1/admin/exclude-absent", Empty, ExcludeResponse)
 GET_STATUS = Endpoint("/v1/admin/status", Empty, ClusterStatus)
 LIST_ROUNDS = Endpoint("/v1/admin/rounds", RoundsRequest, RoundsResponse)

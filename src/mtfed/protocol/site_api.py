@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 from msgspec import Meta
 
 from mtfed.protocol.base import Count, Digest, Name, NonNegative, PositiveCount, PublicKey, Signature, Struct
-from mtfed.protocol.definition import Definition
+from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.endpoint import Empty, Endpoint
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.evolution import CapabilityBits
@@ -119,6 +119,12 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     trust_chain: TrustChain
     enrollment_proof: Signature
     """The coordinator's signature of the caller's key and of the invitation that registered it."""
+    specification: ModelSpecification | None = None
+    """That of the latest version, if a migration has replaced the one in `definition`."""
+
+    def get_latest_definition(self) -> Definition:
+        return self.definition.apply_specification(self.specification)
+
     excluded_tasks: ExcludedTasks = {}
 
 

@@ -183,7 +183,8 @@ class _Run:
         from mtfed.model.evaluation import evaluate_model
         from mtfed.model.export import export_model
 
-        definition, manifest = observation.definition, observation.versions[-1].manifest
+        definition = observation.definition.apply_specification(observation.model.specification)
+        manifest = observation.versions[-1].manifest
         export_model(
             self._workspace.model_directory, definition=definition, manifest=manifest, model=observation.model
         )

@@ -69,7 +69,7 @@ async def check_site(state_directory: Path) -> AsyncIterator[CheckResult]:
         yield versions
         yield await _check_link(client)
     if versions.status == "ok":
-        yield _check_disk(state, federation.definition)
+        yield _check_disk(state, federation.get_latest_definition())
         for result in await asyncio.to_thread(list, check_data(state, federation)):
             yield result
         for result in await asyncio.to_thread(list, _check_device(state)):

@@ -16,17 +16,19 @@ class Policy(Struct, frozen=True, kw_only=True):
     minimum_subject_count: Count = 11
     """The fewest subjects of a task, and of each class of a binary task, behind any update."""
     reports_metrics: bool = True
-    permitted_encoder: str | None = None
-    """The only "package.module:factory" that the site imports."""
+    permitted_encoder: str | tuple[str, ...] | None = None
+    """The only "package.module:factory" that the site imports. A list prepares for a change of encoder."""
 
     def allows_task(self, task: str) -> bool:
         return self.allowed_tasks is None or task in self.allowed_tasks
 
     def check_encoder(self, definition: Definition) -> None:
-        if definition.encoder not in (*BUILTIN_ENCODERS, self.permitted_encoder):
+        permitted = self.permitted_encoder or ()
+        names = (permitted,) if isinstance(permitted, str) else permitted
+        if definition.encoder not in (*BUILTIN_ENCODERS, *names):
             raise ConfigurationError(
                 f"the federation uses the custom encoder {definition.encoder!r}, but the site permits "
-                f"{self.permitted_encoder or 'none'}. Review and install that module, then enroll with "
+                f"{', '.join(names) or 'none'}. Review and install that module, then enroll with "
                 "--permit-encoder or set permitted_encoder under [policy] in site.toml"
             )
 

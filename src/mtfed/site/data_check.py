@@ -11,7 +11,7 @@ from mtfed.site.training import DeclineError, SiteTrainer, load_permitted_data
 
 
 def check_data(state: SiteState, federation: FederationResponse) -> Iterator[CheckResult]:
-    configuration, definition = state.read_configuration(), federation.definition
+    configuration, definition = state.read_configuration(), federation.get_latest_definition()
     try:
         data = load_permitted_data(state, configuration, definition, federation.tasks)
     except (MtfedError, OSError) as error:

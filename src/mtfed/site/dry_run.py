@@ -8,7 +8,7 @@ from mtfed.aggregation.updates import encode_update
 from mtfed.codec import Model, create_initial_model, hash_model
 from mtfed.protocol import site_api
 from mtfed.protocol.base import Struct, decode
-from mtfed.protocol.definition import Definition
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.learning import TaskReport, TaskSettings, TrainingDirective, TrainingSettings
 from mtfed.protocol.rounds import Assignment, Update
@@ -38,15 +38,19 @@ async def perform_dry_run(state_directory: Path) -> tuple[DryRun, bytes]:
     state = SiteState(state_directory)
     async with connect_site(state) as client:
         federation = await client.call(site_api.GET_FEDERATION, Empty())
-    return await asyncio.to_thread(_create_update, state, federation.tasks)
+    return await asyncio.to_thread(
+        _create_update, state, federation.get_latest_definition(), federation.tasks
+    )
 
 
-def _create_update(state: SiteState, tasks: dict[str, TaskSettings]) -> tuple[DryRun, bytes]:
+def _create_update(
+    state: SiteState, definition: Definition, tasks: dict[str, TaskSettings]
+) -> tuple[DryRun, bytes]:
     """Train a new model with the default settings, through the code of a real round.
 
     The update is that of the second round, because untrained heads have no correlations to report.
     """
-    configuration, definition = state.read_configuration(), state.read_definition()
+    configuration = state.read_configuration()
     site_id = state.read_identity().site_id
     data = load_permitted_data(state, configuration, definition, tasks)
     trainer = SiteTrainer(configuration, definition, data)
@@ -86,7 +90,7 @@ def _create_update(state: SiteState, tasks: dict[str, TaskSettings]) -> tuple[Dr
 
 def _create_model(definition: Definition) -> Model:
     """Return initial parameters without a download. The policy must have admitted the encoder."""
-    if not definition.has_initial_snapshot:
+    if definition.encoder in BUILTIN_ENCODERS:
         return create_initial_model(definition.layout, definition.seed)
     from mtfed.model.definition import create_initial_snapshot  # Imports PyTorch.
     from mtfed.model.encoder import Encoder

@@ -69,10 +69,9 @@ async def enroll_site(
         sections = {"policy": policy, "network": network, "resources": resources}
         configuration = _write_configuration(state, data_directory, sections)
         federation = await _register_key(state, invitation, identity)
-    configuration.policy.check_encoder(federation.definition)
-    data = await asyncio.to_thread(
-        load_permitted_data, state, configuration, federation.definition, federation.tasks
-    )
+    definition = federation.get_latest_definition()
+    configuration.policy.check_encoder(definition)
+    data = await asyncio.to_thread(load_permitted_data, state, configuration, definition, federation.tasks)
     if registers_tasks and data.admission.registration != site_api.get_registration(federation):
         async with connect_site(state) as client:
             await client.call(site_api.REGISTER_TASKS, data.admission.registration)

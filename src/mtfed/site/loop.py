@@ -62,7 +62,7 @@ class _SiteLoop:
         self._store = VersionStore(state, definition, client.egress)
         self._catch_up = CatchUp(client, self._store, state.download_directory, thread_count=thread_count)
         self._retainer = VersionRetainer(state, client, self._store)
-        self._trainers = TrainerCache(state, definition)
+        self._trainers = TrainerCache(state)
         self._recorder = ActivityRecorder(state)
         self._participation = Participation(state, client, self._store, self._recorder, progress)
         self._epoch = 0
@@ -119,7 +119,7 @@ class _SiteLoop:
         self._recorder.set_problem(stall or (str(failure) if failure else None))
 
     async def _synchronize_federation(self) -> FederationResponse:
-        """Synchronize with the coordinator: at the start, after a failure and when its tasks change."""
+        """Fetch the federation: at the start, after a failure and when its tasks or model change."""
         self._progress.enter_phase(Phase.CONNECTING, "the coordinator")
         federation = await self._client.call(site_api.GET_FEDERATION, Empty())
         verify_definition(self._client.egress.identity, federation.definition)
@@ -156,6 +156,9 @@ class _SiteLoop:
                 return True
         else:
             self._previous_lag = math.inf
+        assert self._store.held is not None
+        if self._store.held.model.specification != federation.specification:
+            return False  # The site trains only with the specification that the version's signature covers.
         self._failure = None
         if assignment is None:
             with contextlib.suppress(DeclineError):
@@ -214,7 +217,9 @@ class _SiteLoop:
         is_retry_due = start_time >= self._load_retry_time
         try:
             trainer = await run_computation(
-                lambda: self._trainers.get_trainer(federation.tasks, retries_failure=is_retry_due)
+                lambda: self._trainers.get_trainer(
+                    federation.get_latest_definition(), federation.tasks, retries_failure=is_retry_due
+                )
             )
             self._trainer_failure = None
         except DeclineError as error:

@@ -141,22 +141,23 @@ class SiteTrainer:
 
 
 class TrainerCache:
-    """Rebuilds the trainer when site.toml, the data files or the federation's tasks change."""
+    """Rebuilds the trainer when site.toml, the data files, the federation's tasks or its model change."""
 
-    def __init__(self, state: SiteState, definition: Definition) -> None:
+    def __init__(self, state: SiteState) -> None:
         self.admission: Admission | None = None
         """None while the data cannot be read, in which case the registration stays as it is."""
         self._state = state
-        self._definition = definition
         self._inputs: object = None
         self._result: SiteTrainer | DeclineError | None = None
 
-    def get_trainer(self, tasks: Mapping[str, TaskSettings], *, retries_failure: bool) -> SiteTrainer:
+    def get_trainer(
+        self, definition: Definition, tasks: Mapping[str, TaskSettings], *, retries_failure: bool
+    ) -> SiteTrainer:
         """Return the current trainer, or raise `DeclineError`. Blocks."""
         with translate_errors(DeclineReason.POLICY):
             configuration = self._state.read_configuration()
         with translate_errors(DeclineReason.DATA_ERROR):
-            inputs = (configuration, compute_fingerprint(configuration.data_directory), tasks)
+            inputs = (configuration, compute_fingerprint(configuration.data_directory), definition, tasks)
         # A mismatch persists until the inputs change, and finding it again would read every event.
         is_retriable = isinstance(self._result, DeclineError) and not isinstance(
             self._result.__cause__, DataMismatchError
@@ -165,9 +166,9 @@ class TrainerCache:
             self._inputs, self._result, self.admission = inputs, None, None
             try:
                 with translate_errors(DeclineReason.DATA_ERROR):
-                    data = load_permitted_data(self._state, configuration, self._definition, tasks)
+                    data = load_permitted_data(self._state, configuration, definition, tasks)
                 self.admission = data.admission
-                self._result = SiteTrainer(configuration, self._definition, data)
+                self._result = SiteTrainer(configuration, definition, data)
             except DeclineError as error:
                 self._result = error
         if isinstance(self._result, DeclineError):

@@ -8,6 +8,7 @@ import enum
 from typing import Literal, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from mtfed.protocol.base import Count, Digest, Name, PositiveCount, PublicKey, Struct, encode, hash_bytes
@@ -38,6 +39,9 @@ HISTORY_PREFIX = "history/"
 RESULT_PREFIX = "history/rounds/"
 VERSION_PREFIX = "history/versions/"
 
+_PENDING_ROUND_NUMBER = 10**12 - 1
+"""It is above every round's number, so the end of a round discards no blob or transfer that has it."""
+
 
 class FederationRecord(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
@@ -54,6 +58,8 @@ class SettingsRecord(Struct, frozen=True, kw_only=True):
     is_paused: bool = False
     removed_tasks: dict[Name, TaskSettings] = {}
     """Their heads stay in the model, so they can return only with the same type and scaling."""
+    migration_hash: Digest | UnsetType = UNSET
+    """The migration that the leader commits before it opens another round."""
 
 
 class RoundState(enum.StrEnum):
@@ -179,6 +185,14 @@ def get_optimizer_key(manifest: Manifest) -> BlobKey | None:
 
 def get_definition_key(federation: FederationRecord) -> BlobKey:
     return BlobKey(kind=BlobKind.DEFINITION, round_number=0, digest=federation.definition_hash)
+
+
+def get_migration_key(migration_hash: Digest) -> BlobKey:
+    return BlobKey(kind=BlobKind.MIGRATION, round_number=_PENDING_ROUND_NUMBER, digest=migration_hash)
+
+
+def list_settings_blobs(record: SettingsRecord) -> list[BlobKey]:
+    return [] if record.migration_hash is UNSET else [get_migration_key(record.migration_hash)]
 
 
 def list_federation_blobs(federation: FederationRecord) -> list[BlobKey]:

@@ -58,10 +58,7 @@ def enroll_site(
             "then enroll again with the same invitation."
         ) from error
     state = SiteState(state_directory)
-    definition = state.read_definition()
-    print_line(
-        f"Enrolled {state.read_identity().site_id} in {definition.name} (encoder: {definition.encoder})."
-    )
+    print_line(f"Enrolled {state.read_identity().site_id} in {state.read_definition().name}.")
     if data.label_counts:
         print_table(["Task", "Training labels"], sorted(data.label_counts.items()))
     else:

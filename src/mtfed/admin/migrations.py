@@ -1,0 +1,76 @@
+"""The part of `mtfed admin apply` that changes the features or the encoder."""
+
+import asyncio
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from mtfed.admin.archive import Archive
+from mtfed.model.migration import PlannedMigration, plan_migration
+from mtfed.model.tensor_mappings import pair_codes
+from mtfed.protocol.admin_api import format_names
+from mtfed.protocol.configuration import FederationConfiguration
+from mtfed.protocol.definition import Definition
+from mtfed.protocol.manifest import Manifest
+
+
+@dataclass(frozen=True, kw_only=True)
+class ModelChange:
+    step: bytes
+    descriptions: list[str]
+    warnings: list[str]
+    """The reasons why predictions change."""
+
+
+async def plan_model_change(
+    archive: Archive, federation: FederationConfiguration, definition: Definition, manifest: Manifest
+) -> ModelChange:
+    """Plan the migration from the version of `manifest`, which has `definition`, to `federation`."""
+    model = await archive.fetch_model(manifest.version)
+    planned = await asyncio.to_thread(
+        plan_migration, federation, definition, model, specification_version=manifest.specification_version
+    )
+    migration, target = planned.migration, planned.migration.specification
+    target_indexes = pair_codes(definition.features, target.features).target_indexes
+    pairs = {definition.features[old]: target.features[new] for old, new in target_indexes.items()}
+    retained = set(pairs.values())
+    added = [feature.code for feature in target.features if feature not in retained]
+    removed = [feature.code for feature in definition.features if feature not in pairs]
+    rescaled = [new.code for old, new in pairs.items() if (old.mean, old.std) != (new.mean, new.std)]
+    descriptions = [
+        f"{verb} codes: {format_names(codes)}."
+        for verb, codes in {"Added": added, "Removed": removed, "Rescaled": rescaled}.items()
+        if codes
+    ]
+    if list(target_indexes.values()) != sorted(target_indexes.values()):
+        descriptions.append("The order of the codes changes.")
+    if target.encoder != definition.encoder:
+        descriptions.append(
+            f"The encoder changes from {definition.encoder} to {target.encoder}, "
+            f"which has {target.layout.parameter_count:,} parameters."
+        )
+    descriptions.append(
+        f"{len(migration.mapping.runs)} of {len(target.layout.tensors)} tensors and "
+        f"{'all' if migration.head_runs else 'no'} heads carry over. "
+        f"Each site downloads {len(planned.step):,} bytes."
+    )
+    warnings = list(_list_warnings(planned, removed, rescaled)) if model.heads else []
+    if model.heads and not warnings:
+        descriptions.append("Predictions are preserved.")
+    return ModelChange(step=planned.step, descriptions=descriptions, warnings=warnings)
+
+
+def _list_warnings(planned: PlannedMigration, removed: list[str], rescaled: list[str]) -> Iterator[str]:
+    if planned.output_error is None:
+        yield "the encoder in force is not installed here, so the two encoders' outputs were not compared"
+    if not planned.migration.head_runs:
+        yield "the heads do not fit the new encoder, so every task starts untrained; earlier versions remain"
+        return
+    if planned.output_error:
+        yield (
+            f"predictions are not preserved: the encoder's outputs for random rows change by "
+            f"{100 * planned.output_error:.3g}% of their standard deviation, so scores may fall"
+        )
+    if removed:
+        yield "predictions change for rows that have a removed code"
+    if rescaled:
+        yield "predictions change for rows that have a rescaled code, unless the sites' unit changes to match"

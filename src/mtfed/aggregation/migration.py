@@ -1,0 +1,80 @@
+"""The version that a migration makes, as a pure function of its parent and its step."""
+
+from msgspec.structs import replace
+
+from mtfed.aggregation.schedule import RESTART_PEAK_RATE
+from mtfed.codec import Model, apply_step, hash_model
+from mtfed.codec.migration import parse_migration
+from mtfed.protocol.base import Digest, encode, hash_bytes
+from mtfed.protocol.definition import Definition, ModelSpecification
+from mtfed.protocol.errors import FormatError
+from mtfed.protocol.learning import Cycle
+from mtfed.protocol.manifest import HeadRecord, Manifest, SpecificationReference
+
+
+def migrate_version(
+    step: bytes,
+    *,
+    definition: Definition,
+    epoch: int,
+    round_number: int,
+    parent_manifest: Manifest,
+    parent_hash: Digest,
+    parent: Model,
+) -> tuple[Manifest, Model]:
+    """Return the version that `step` makes of `parent`, or raise `FormatError` if it does not apply.
+
+    The version has no updates, so each head that it keeps is stale. The optimizer state starts from zeros.
+    """
+    migration, _ = parse_migration(step)
+    if migration.base_specification_version != parent_manifest.specification_version:
+        raise FormatError(
+            f"the migration is for the specification of version {migration.base_specification_version}, "
+            f"but that of version {parent_manifest.specification_version} is in force"
+        )
+    model, version = apply_step(definition.layout, parent, step), parent_manifest.version + 1
+    cycle = _start_cycle(migration.specification, parent_manifest, has_heads=bool(model.heads))
+    learning_state = replace(parent_manifest.learning_state, cycle=cycle)
+    if not migration.head_runs:
+        learning_state = replace(learning_state, squared_errors={}, removed_heads={})
+    manifest = replace(
+        parent_manifest,
+        epoch=epoch,
+        version=version,
+        round_number=round_number,
+        parent_hash=parent_hash,
+        specification=SpecificationReference(
+            version=version, digest=hash_bytes(encode(migration.specification))
+        ),
+        model_hash=hash_model(model),
+        step_hash=hash_bytes(step),
+        optimizer_state_hash=None,
+        is_optimizer_reset=False,
+        updates=(),
+        heads={
+            task: _create_head_record(head, is_kept=task in model.heads)
+            for task, head in parent_manifest.heads.items()
+        },
+        learning_state=learning_state,
+    )
+    return manifest, model
+
+
+def _start_cycle(specification: ModelSpecification, parent: Manifest, *, has_heads: bool) -> Cycle | None:
+    """Return a restart of the learning rate or, for a model without heads, a first cycle."""
+    if specification.is_pretrained and not has_heads:
+        return None  # The next plan starts a fine-tuning cycle.
+    previous = parent.learning_state.cycle
+    return Cycle(
+        base_version=parent.version + 1,
+        peak_rate=RESTART_PEAK_RATE if has_heads else 1.0,
+        label_counts=previous.label_counts if previous else {},
+    )
+
+
+def _create_head_record(parent: HeadRecord, *, is_kept: bool) -> HeadRecord:
+    """A head that is reset has the record of version 0. One that never had its quorum stays stale."""
+    if is_kept:
+        return HeadRecord(quorum=parent.quorum, is_stale=True, changed_version=parent.changed_version)
+    is_stale = parent.is_stale and not parent.changed_version
+    return HeadRecord(quorum=parent.quorum, is_stale=is_stale, changed_version=0)

@@ -1,0 +1,205 @@
+"""Changing the features and the encoder of a running federation with `mtfed admin apply`."""
+
+import asyncio
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from mtfed.admin.audit import audit_federation
+from mtfed.admin.backup import create_backup, open_backup
+from mtfed.admin.client import AdminClient
+from mtfed.admin.export import export_version
+from mtfed.admin.restore import restore_cluster
+from mtfed.aggregation.schedule import RESTART_PEAK_RATE
+from mtfed.coordinator.replica import run_replica
+from mtfed.data.dataset import load_dataset
+from mtfed.data.schema import read_features, write_features
+from mtfed.model.encoder import load_encoder
+from mtfed.model.evaluation import compute_outputs
+from mtfed.model.export import load_export
+from mtfed.protocol.cluster import ReplicaAddress
+from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, format_toml, read_toml
+from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import RequestError
+from mtfed.protocol.failpoints import Step
+from mtfed.simulation.ports import HOST, reserve_ports
+from mtfed.site.audit import audit_site
+from mtfed.site.export import export_site_version
+from mtfed.site.retained import RetainedFiles
+from mtfed.storage.files import write_atomically
+from mtfed.storage.records import get_step_key
+from tests.formats.sample import run_in_background
+from tests.site.federation import get_site_status, list_installations, wait_for_installation, wait_until
+from tests.support.commands import invoke_successfully
+
+CUSTOM_ENCODER = "tests.model.encoders:Plain"
+
+
+async def apply_changes(cluster, *arguments, features=None, **changes):
+    """Edit the cluster's federation.toml and features.csv, apply them, and return the command's output."""
+    path = cluster.directory / "federation.toml"
+    if features is not None:
+        changes["features"] = cluster.directory / "features.csv"
+        write_features(changes["features"], features)
+    path.write_bytes(format_toml(replace(read_toml(path, FederationConfiguration), **changes)))
+    arguments = ("admin", "apply", path, *arguments, "--admin-directory", cluster.admin_directory)
+    return " ".join((await asyncio.to_thread(invoke_successfully, *arguments)).output.split())
+
+
+async def compute_exported_outputs(archive, version, directory, cohort):
+    await export_version(archive, version, output_directory=directory / "export")
+    export = load_export(directory / "export")
+    tasks = export.manifest.settings.tasks
+    dataset = load_dataset(cohort / "test", features=export.definition.features, tasks=tasks)
+    encoder = load_encoder(export.definition, device="cpu")
+    return compute_outputs(encoder, export.model, sorted(export.model.heads), dataset.features)
+
+
+async def assert_valid_history(archive, *, migration_versions):
+    assert (await audit_federation(archive)).violations == ()
+    records = await archive.get_versions(0, (await archive.get_latest()).version)
+    manifests = [await archive.read_manifest(record) for record in records]
+    assert [manifest.version for manifest in manifests if manifest.is_migration] == migration_versions
+
+
+def create_absent_features(count):
+    return tuple(FeatureSpec(code=f"LAB//ABSENT_{index}", mean=0.0, std=1.0) for index in range(count))
+
+
+@pytest.fixture
+def features(small_cohort):
+    return read_features(small_cohort / "features.csv")
+
+
+async def test_added_codes_preserve_predictions_and_reach_offline_and_new_sites(
+    start_cluster, small_cohort, features, tmp_path
+):
+    write_features(tmp_path / "features.csv", features[8:])
+    cluster = await start_cluster(site_count=4, last_version=3, features=tmp_path / "features.csv")
+    await cluster.wait_for_version(3)
+    await cluster.admin.set_tag("clinical", 2)
+    offline = cluster.sites["site-000"]
+    await offline.kill()
+
+    assert "Predictions are preserved." in await apply_changes(cluster, "--dry-run", features=features)
+    assert (await cluster.admin.get_latest()).version == 3
+    await apply_changes(cluster, last_version=6)
+    await cluster.wait_for_version(6)
+    before = await compute_exported_outputs(cluster.admin, 3, tmp_path, small_cohort)
+    after = await compute_exported_outputs(cluster.admin, 4, tmp_path, small_cohort)
+    assert before.std(axis=0).min() > 0
+    np.testing.assert_allclose(after, before, atol=1e-4)
+    cycle = (await cluster.admin.get_manifest(5)).learning_state.cycle
+    assert (cycle.base_version, cycle.peak_rate >= RESTART_PEAK_RATE) == (4, True)
+
+    await apply_changes(cluster, features=(*features[::-1], *create_absent_features(300)), last_version=7)
+    await cluster.wait_for_version(7)
+    await cluster.start_sites([offline.name])
+    await cluster.add_sites({"new": small_cohort / "sites" / "site-009"})
+    for site in cluster.sites.values():
+        await wait_for_installation(site.state, 7)
+    assert "carry over" not in await apply_changes(cluster, last_version=8)
+    await cluster.wait_for_version(8)
+    assert len((await cluster.admin.get_manifest(8)).updates) == 5
+    assert "snapshot" not in {record.source for record in list_installations(offline.state)}
+    await assert_valid_history(cluster.admin, migration_versions=[4, 7])
+    for state in (offline.state, cluster.sites["new"].state):
+        await wait_until(RetainedFiles(state).installed.get_version(1, 8).read_record)
+        await wait_until(RetainedFiles(state).tagged.get_version(1, 2).read_record)
+        for tag, code_count in (("clinical", len(features) - 8), (None, len(features) + 300)):
+            export_site_version(state.directory, tmp_path / "site-export", tag=tag)
+            assert len(load_export(tmp_path / "site-export").definition.features) == code_count
+        assert (await audit_site(state.directory)).discrepancies == ()
+
+
+async def test_a_leader_that_fails_at_any_step_of_a_migration_commits_it_once(start_cluster, features):
+    cluster = await start_cluster(replica_count=3, site_count=3, last_version=1)
+    await cluster.wait_for_version(1)
+    for index, step in enumerate((Step.COMMIT_AGGREGATED, Step.COMMIT_DURABLE, Step.COMMIT_WRITTEN), start=1):
+        version = 3 * index
+        with cluster.breakpoints.arm(
+            step, lambda arrival, number=version: arrival.round_number == number
+        ) as commit:
+            with cluster.breakpoints.arm(Step.SITE_TRAINED, lambda _: True) as training:
+                await apply_changes(cluster, last_version=version + 1)
+                await cluster.supervise(training, "an open round")
+                await apply_changes(cluster, features=(*create_absent_features(index), *features))
+                assert (await cluster.admin.get_status()).has_pending_migration
+            leader = cluster.replicas[(await cluster.supervise(commit, step)).arrival.name]
+            await leader.kill()
+        await cluster.wait_for_version(version + 1)
+        await leader.start()
+        await cluster.wait_until_ready()
+
+    assert [result.update_count for result in cluster.rounds[1:]] == [3, *[3, 0, 3] * 3]
+    for replica in cluster.replicas.values():
+        await assert_valid_history(replica.admin, migration_versions=[3, 6, 9])
+    assert [replica.alerts for replica in (await cluster.admin.get_status()).replicas] == [()] * 3
+
+
+async def test_a_site_declines_a_new_encoder_until_its_policy_permits_it(start_cluster):
+    def permit_encoder(site):
+        configuration = site.state.read_configuration()
+        policy = replace(configuration.policy, permitted_encoder=("alliance:other", CUSTOM_ENCODER))
+        write_atomically(site.state.configuration_path, format_toml(replace(configuration, policy=policy)))
+
+    cluster = await start_cluster(site_count=3, last_version=2)
+    await cluster.wait_for_version(2)
+    unprepared, *prepared = cluster.sites.values()
+    for site in prepared:
+        permit_encoder(site)
+    output = await apply_changes(cluster, model=ModelConfiguration(encoder=CUSTOM_ENCODER), last_version=17)
+    assert "every task starts untrained" in output
+    await cluster.wait_for_version(17)
+    assert (await get_site_status(cluster.admin, unprepared.name)).decline_reason == "policy"
+    manifest = await cluster.admin.get_manifest(4)
+    assert (len(manifest.updates), manifest.learning_state.cycle.peak_rate) == (2, 1.0)
+
+    permit_encoder(unprepared)
+    await unprepared.kill()
+    await cluster.replicas["replica-1"].kill()
+    await cluster.replicas["replica-1"].start()
+    await cluster.start_sites([unprepared.name])
+    await apply_changes(cluster, last_version=18, encoder_quorum=3)
+    await cluster.wait_for_version(18)
+    await assert_valid_history(cluster.admin, migration_versions=[3])
+
+
+async def test_a_pending_migration_can_be_cancelled_and_survives_a_restore(start_cluster, features, tmp_path):
+    cluster = await start_cluster(site_count=3, last_version=1)
+    await cluster.wait_for_version(1)
+    rescaled = next(feature for feature in features[1:] if feature.std)
+    changed = [replace(item, std=1.1 * item.std) if item is rescaled else item for item in features[1:]]
+    output = await apply_changes(cluster, features=changed)
+    assert "have a removed code" in output and "have a rescaled code" in output
+    await cluster.wait_for_version(2)
+    settings = (await cluster.admin.get_status()).settings
+    step = await cluster.admin.get_blob(get_step_key(await cluster.admin.get_version(2)))
+    await cluster.admin.apply_model(settings, step, base_specification_version=0)  # A retry has no effect.
+    with pytest.raises(RequestError, match="version 2 has just changed the model"):
+        await cluster.admin.apply_model(settings, b"", base_specification_version=0)
+
+    with cluster.breakpoints.arm(Step.SITE_TRAINED, lambda _: True) as training:
+        await apply_changes(cluster, last_version=3)
+        await cluster.supervise(training, "an open round")
+        await apply_changes(cluster, features=features)
+        assert "cancels the pending change" in await apply_changes(cluster, features=changed)
+        assert not (await cluster.admin.get_status()).has_pending_migration
+        await apply_changes(cluster, features=features)
+        await create_backup(cluster.admin, tmp_path / "backup")
+    await assert_valid_history(open_backup(tmp_path / "backup"), migration_versions=[2])
+
+    with reserve_ports() as port:
+        await restore_cluster(
+            open_backup(tmp_path / "backup"),
+            admin_directory=cluster.admin_directory,
+            output_directory=tmp_path / "restored",
+            addresses=[ReplicaAddress(name="replica", host=HOST, port=port)],
+        )
+        async with (
+            run_in_background(run_replica(tmp_path / "restored" / "replica")),
+            AdminClient(cluster.admin_directory, timeout_seconds=120) as admin,
+        ):
+            await wait_until(lambda: admin.list_versions(3, 1))
+            await assert_valid_history(admin, migration_versions=[2, 3])
