@@ -59,7 +59,9 @@ def test_the_kernel_rounds_every_operation_in_index_order():
 
 
 @pytest.mark.parametrize("thread_count", [1, 3])
-def test_the_result_is_the_same_on_any_cpu_and_thread_count(thread_count, monkeypatch):
-    monkeypatch.setattr("mtfed.aggregation.whitening.0.1", 0.01)
+def test_the_result_is_the_same_on_any_cpu_and_thread_count(thread_count):
     values = (np.arange(300 * 700) ** 2 % 1009 - 504).reshape(300, 700)
-    assert hash_bytes(whiten_tensor(values, thread_count=thread_count).tobytes())[:16] == "98062d7d4016d24a"
+    assert (
+        hash_bytes(whiten_tensor(values, damping=0.01, thread_count=thread_count).tobytes())[:16]
+        == "98062d7d4016d24a"
+    )
