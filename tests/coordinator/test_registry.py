@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mtfed.protocol import site_api
 from mtfed.protocol.endpoint import Empty
@@ -40,3 +41,11 @@ async def test_label_counts_of_unknown_tasks_are_not_stored(start_cluster):
     async with connect_site(site.state) as client:
         await client.call(site_api.REGISTER_TASKS, site_api.RegisterTasksRequest(label_counts=label_counts))
         assert (await client.call(site_api.GET_FEDERATION, Empty())).label_counts == {"mortality": 50}
+
+
+async def test_a_relation_can_be_declared_for_an_existing_task(start_cluster):
+    cluster = await start_cluster()
+    tasks = (await cluster.admin.get_status()).settings.tasks
+    tasks["mortality"] = replace(tasks["mortality"], related={max(tasks): 0.7})
+    await apply_settings(cluster, tasks=tasks)
+    assert (await cluster.admin.get_status()).settings.tasks == tasks

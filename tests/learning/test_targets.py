@@ -37,11 +37,9 @@ def test_scores_and_calibration_do_not_depend_on_the_split(tmp_path, holdout):
             for task in ("common", "rare", "hourly"):
                 observed = np.nanmean(np.concatenate([site.training.labels[task] for site in sites.values()]))
                 predicted = np.mean(1 / (1 + np.exp(-outputs[task])))
-                print(site_count, task, predicted / observed)
-                assert predicted == pytest.approx(observed, rel=0.25), (site_count, task)
+                assert predicted == pytest.approx(observed, rel=0.15), (site_count, task)
     assert sum(not np.nansum(site.training.labels["rare"]) for site in sites.values()) >= 10
-    print(np.array(scores), holdout.compute_scores(holdout.true_outputs))
-    np.testing.assert_array_less(holdout.compute_scores(holdout.true_outputs) - scores, 0.05)
+    np.testing.assert_array_less(holdout.compute_scores(holdout.true_outputs) - scores, 0.04)
     np.testing.assert_array_less(np.ptp(scores, axis=0), 0.03)
 
 
@@ -50,9 +48,8 @@ def test_no_task_gets_worse_on_data_that_the_encoder_could_memorize(tmp_path, ho
     for _ in range(16):
         run_rounds(federation, 5)
         scores.append(score_version(federation, holdout))
-    print(np.array(scores), federation.manifest.learning_state.cycle)
-    np.testing.assert_array_less(np.maximum.accumulate(scores) - scores, 0.015)
-    np.testing.assert_array_less(holdout.compute_scores(holdout.true_outputs) - scores[-1], 0.06)
+    np.testing.assert_array_less(np.maximum.accumulate(scores) - scores, 0.01)
+    np.testing.assert_array_less(holdout.compute_scores(holdout.true_outputs) - scores[-1], 0.04)
 
 
 def test_a_stale_head_keeps_its_score_beside_four_untrained_tasks(tmp_path, holdout):
@@ -67,5 +64,23 @@ def test_a_stale_head_keeps_its_score_beside_four_untrained_tasks(tmp_path, hold
     federation.apply_settings(Settings(tasks=tasks | {"rare": replace(TASKS["rare"], quorum=4)}))
     run_rounds(federation, 15)
     assert list(federation.anchors) == ["rare"] and federation.anchors["rare"] is fresh_model
-    print(fresh_scores, score_version(federation, holdout))
-    np.testing.assert_array_less(fresh_scores - score_version(federation, holdout), 0.02)
+    np.testing.assert_array_less(fresh_scores - score_version(federation, holdout), 0.01)
+
+
+def test_a_converged_federation_learns_shifted_labels_and_a_new_task(tmp_path, holdout):
+    cohort = Cohort(2500, seed=4)
+    earlier_sites = cohort.split_sites(3)
+    for site in earlier_sites.values():
+        for dataset in (site.training, site.validation):
+            dataset.labels["days"][:] *= -1
+    earlier_tasks = {name: task for name, task in TASKS.items() if name != "hourly"}
+    federation = create_federation(tmp_path, earlier_sites, tasks=earlier_tasks)
+    run_rounds(federation, 25)
+    for site_id, site in cohort.split_sites(3).items():
+        federation.set_dataset(site_id, site)
+    run_rounds(federation, 10)
+    assert federation.manifest.learning_state.cycle.base_version > 25
+    federation.apply_settings(Settings(tasks=TASKS))
+    run_rounds(federation, 10)
+    expected = holdout.compute_scores(holdout.true_outputs)
+    np.testing.assert_array_less(expected - score_version(federation, holdout), 0.05)

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from mtfed.coordinator.site_routes import SiteRoutes
+from mtfed.coordinator.polling import Polling
 from mtfed.protocol.cluster import BlobKind
 from mtfed.storage.blobs import BlobStore
 from tests.cluster.broken_builds.patching import wrap
@@ -17,9 +17,9 @@ def prepare_fork():
         if (key.kind, key.round_number) == (BlobKind.STEP, 4):
             store.delete(store.list_keys(BlobKind.STEP)[0])
 
-    @wrap(SiteRoutes, "_poll")
-    async def poll(original, routes, site, request):
-        response = await original(routes, site, request)
+    @wrap(Polling, "answer_poll")
+    async def poll(original, polling, site, request):
+        response = await original(polling, site, request)
         if response.latest.version == 2 and not announced_versions:
             announced_versions.append(replace(response.latest, manifest_hash="0" * 64))
             return replace(response, latest=announced_versions[0])
