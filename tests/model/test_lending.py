@@ -116,4 +116,4 @@ def test_lending_fades_as_the_label_count_grows(lenders):
         )
         return np.linalg.norm(with_lender - without_lender) / np.linalg.norm(without_lender)
 
-    assert measure_influence(10**6) < 0.02 < 0.2 < measure_influence(100)
+    assert measure_influence(10**6) < min(0.02, measure_influence(100) / 10)

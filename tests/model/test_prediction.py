@@ -22,6 +22,7 @@ from mtfed.protocol.configuration import FederationConfiguration, ModelConfigura
 from mtfed.protocol.errors import ConfigurationError, DataError, FormatError, VerificationError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.simulation.in_process import InProcessFederation, define_federation, load_sites
+from mtfed.site.configuration import Policy
 from tests.support.commands import invoke_successfully
 
 STALE_TASK = "pulmonary_embolism"
@@ -38,7 +39,9 @@ def export_directory(small_cohort, configuration, tmp_path_factory):
     definition, model = define_federation(configuration)
     settings = replace(configuration.get_settings(), encoder_quorum=1)
     datasets = load_sites(small_cohort / "sites", definition, settings)
-    federation = InProcessFederation(definition, model, settings=settings, datasets=datasets)
+    federation = InProcessFederation(
+        definition, model, settings=settings, datasets=datasets, policy=Policy(minimum_subject_count=0)
+    )
     for _ in range(5):
         federation.run_round()
     tasks = settings.tasks | {STALE_TASK: TaskSettings(type="binary", quorum=99)}

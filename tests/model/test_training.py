@@ -230,7 +230,9 @@ def test_a_site_trains_256_tasks(trained):
     dataset = create_dataset(60)
     dataset = dataclasses.replace(dataset, labels=dict.fromkeys(tasks, dataset.labels["level"]))
     trainer = create_trainer(definition, SiteDataset.split_at(dataset, 50), minimum_subject_count=11)
-    result = train_round(trainer, model, names=tasks, tasks=tasks)
+    result = train_round(
+        trainer, model, names=tasks, tasks=tasks, total_label_counts=dict.fromkeys(tasks, 50)
+    )
     check_result(result)
     assert result.heads.keys() == tasks.keys()
 

@@ -124,7 +124,8 @@ async def apply_settings(view: ClusterView, settings: Settings) -> None:
 def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsRecord:
     known_tasks = old.removed_tasks | old.settings.tasks
     for name, old_task in known_tasks.items():
-        if replace(settings.tasks.get(name, old_task), quorum=old_task.quorum) != old_task:
+        new_task = settings.tasks.get(name, old_task)
+        if replace(new_task, quorum=old_task.quorum, related=old_task.related) != old_task:
             raise RequestError(ErrorCode.CONFLICT, f"the type and scaling of task {name} cannot change")
     removed_tasks = {name: task for name, task in known_tasks.items() if name not in settings.tasks}
     return replace(old, settings=settings, generation=old.generation + 1, removed_tasks=removed_tasks)
