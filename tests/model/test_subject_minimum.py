@@ -7,7 +7,7 @@ import pytest
 import torch
 
 from mtfed.data.dataset import SiteDataset
-from mtfed.model.influence import SHARE_FACTOR, clip_errors, estimate_selection_bias
+from mtfed.model.influence import clip_errors, estimate_selection_bias
 from mtfed.model.sampling import MAXIMUM_HEAD_ROW_COUNT, RowSampler
 from mtfed.site.admission import admit_tasks
 from mtfed.site.configuration import Policy
@@ -72,7 +72,7 @@ def test_clipping_bounds_the_share_of_a_subject_with_many_rows_and_changes_no_ot
     errors = torch.from_numpy(np.random.default_rng(0).uniform(size=400)).float()
     clipped = clip_errors(errors, torch.full((400,), 1 / 400), subject_ids, 11)
     squares = np.bincount(subject_ids, clipped.numpy()) ** 2
-    assert squares[0] / squares.sum() == pytest.approx(SHARE_FACTOR / 11, rel=1e-4)
+    assert squares[0] / squares.sum() == pytest.approx(1 / 11, rel=1e-4)
     assert torch.equal(clipped[300:], errors[300:])
 
 

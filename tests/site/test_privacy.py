@@ -6,7 +6,6 @@ import sys
 from pathlib import Path
 
 import msgspec
-import numpy as np
 import pytest
 
 from mtfed.protocol import admin_api, site_api
@@ -14,7 +13,7 @@ from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.errors import ConfigurationError, FormatError
 from mtfed.protocol.rounds import Update
-from mtfed.protocol.site_api import Caller, DeclineReason, DeclineRequest
+from mtfed.protocol.site_api import Caller, DeclineReason, DeclineRequest, ExclusionReason
 from mtfed.site.activity import read_activity
 from mtfed.site.audit import audit_site
 from mtfed.site.client import connect_site
@@ -68,7 +67,7 @@ def test_the_privacy_page_lists_exactly_the_fields_that_leave_a_site():
     page = (Path(__file__).parents[2] / "docs" / "privacy.md").read_text()
     documented = set(re.findall(r"^\| `([A-Z]\w+\.[^`]+)` \|", page, flags=re.MULTILINE))
     assert documented == {path for path, _ in list_outbound_fields()}
-    assert all(f"`{reason}`" in page for reason in DeclineReason)
+    assert all(f"`{reason}`" in page for reason in (*DeclineReason, *ExclusionReason))
 
 
 def test_no_outbound_field_is_free_text():
@@ -146,16 +145,26 @@ async def test_the_policy_holds_when_the_coordinator_asks_for_more(start_federat
     assert list((await federation.admin.get_status()).sites[0].label_counts) == ["sepsis"]
 
 
-async def test_one_step_on_one_row_does_not_give_the_coordinator_that_row(start_federation):
-    federation = await start_federation(training={"step_count": 1, "batch_size": 1})
-    site = await federation.enroll(tasks=("sepsis",))
-    federation.start_site(site)
+async def test_a_task_with_few_positives_is_left_out_with_a_reason_and_leaves_the_quorum(start_federation):
+    tasks = {task: {"type": "binary"} for task in ("mortality", "sepsis")}
+    federation = await start_federation(tasks=tasks, minimum_site_count=4, last_version=10**6)
+    sites = [await federation.enroll(name) for name in ("alpha", "beta", "gamma", "delta")]
+    for site in sites:
+        federation.start_site(site)
     await federation.wait_for_version(1)
+    await federation.stop_site(sites[0])
+    write_labels(sites[0].read_configuration().data_directory, "sepsis", 20)
+    federation.start_site(sites[0])
 
-    # The zero head predicts 0.5, so its bias moves by 0.25 * (mean label - 0.5): +-0.125 for one row.
-    (update,) = list_sent_updates(federation)
-    positive_count = 11 * (0.5 + 4 * float(np.frombuffer(update.heads["sepsis"].delta, "<f4")[-1]))
-    assert positive_count == pytest.approx(round(positive_count), abs=1e-3) and 0.5 < positive_count < 10.5
+    async def get_excluded_tasks():
+        return (await federation.admin.get_status()).sites[0].excluded_tasks
+
+    assert await wait_until(get_excluded_tasks) == {"sepsis": ExclusionReason.TOO_FEW_SUBJECTS}
+    assert "8 are in its smaller class" in read_activity(sites[0]).excluded_tasks["sepsis"]
+    later = (await federation.admin.get_latest()).version + 2
+    await federation.wait_for_version(later)
+    heads = [(await federation.admin.get_manifest(version)).heads["sepsis"] for version in (1, later)]
+    assert [(head.quorum, "alpha" in head.site_weights) for head in heads] == [(3, True), (2, False)]
 
 
 async def test_a_running_site_follows_changes_of_its_data_its_policy_and_the_tasks(start_federation):
@@ -256,7 +265,7 @@ async def test_a_dry_run_shows_a_value_for_every_reported_field(start_federation
     federation = await start_federation(encoder=encoder)
     preview, _ = await perform_dry_run((await federation.enroll(registers_tasks=False)).directory)
     report = preview.heads["sepsis"].report
-    assert report.squared_gradient_norm > 0 and list(report.correlations) == ["mortality"]
+    assert report.squared_error > 0 and list(report.correlations) == ["mortality"]
     assert report.validation.is_perturbed and report.validation.label_sum % 1 != 0
 
 

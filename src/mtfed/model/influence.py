@@ -8,26 +8,32 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-SHARE_FACTOR = 2.0
-"""A subject's share of the squared errors is at most this over `minimum_subject_count`."""
 MAXIMUM_SELECTION_RATIO = 2.0
 """Without a limit, a task whose sites all have just the minimum would be estimated to have no positives."""
 
 
 def clip_errors(
-    errors: Tensor, weights: Tensor, subject_ids: NDArray[np.int64], minimum_subject_count: int
+    errors: Tensor,
+    weights: Tensor,
+    subject_ids: NDArray[np.int64],
+    minimum_subject_count: int,
+    *,
+    top_codes: bool = False,
 ) -> Tensor:
     """Scale down the errors of the subjects that would stand out of the weighted sum.
 
     A subject's influence is the weighted sum of its absolute errors. The limit is the largest at which no
-    subject has more than its share of the squared influences, so a large site clips only extreme outliers.
+    subject has over `1 / minimum_subject_count` of the squared influences, so a large site seldom clips.
+    With `top_codes`, the `minimum_subject_count` largest influences also become equal, so an outlier is
+    one of many. That would bias a binary task, whose largest errors all have one sign.
     """
     subject_indexes = np.unique(subject_ids, return_inverse=True)[1]
     squares = np.bincount(subject_indexes, (weights * errors.abs()).numpy()) ** 2
-    share_count = minimum_subject_count / SHARE_FACTOR
-    clipped_counts = np.arange(min(int(np.ceil(share_count)), len(squares)))
+    clipped_counts = np.arange(min(minimum_subject_count, len(squares)))
     unclipped_sums = np.sort(squares).cumsum()[::-1][clipped_counts]
-    limit = (unclipped_sums / (share_count - clipped_counts)).min()
+    limit = (unclipped_sums / (minimum_subject_count - clipped_counts)).min()
+    if top_codes:
+        limit = min(limit, np.sort(squares)[-min(minimum_subject_count, (len(squares) + 1) // 2)])
     factors = np.sqrt(np.divide(limit, squares, out=np.ones_like(squares), where=squares > limit))
     return errors * torch.from_numpy(factors[subject_indexes]).float()
 

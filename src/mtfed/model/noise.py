@@ -15,6 +15,13 @@ def derive_key(secret_seed: bytes, *context: str | bytes) -> bytes:
     return blake3.blake3(encode([secret_seed, *context]), derive_key_context="mtfed noise 1").digest()
 
 
+def draw_normal_vector(key: bytes, size: int) -> NDArray[np.float64]:
+    """Return standard normal numbers from a cryptographic stream, so that none predicts another."""
+    integers = np.frombuffer(blake3.blake3(key=key).digest(8 * size), "<u8") >> np.uint64(12)
+    values: NDArray[np.float64] = torch.special.ndtri(torch.from_numpy((integers + 0.5) / 2**52)).numpy()
+    return values
+
+
 @dataclass(frozen=True)
 class KeyedNoise:
     """Gives one number for each of `identifiers`, which depends only on `key` and on that identifier."""

@@ -39,9 +39,13 @@ def compute_targets(
             head = torch.tensor(base.heads[name])
             outputs = embeddings[rows] @ head[:-1] + head[-1]
         means = task_type.compute_means(outputs)
-        errors = clip_errors(targets - means, weights, dataset.subject_ids[sample.rows[rows]], minimum)
+        is_binary, subject_ids = (
+            directive.tasks[name].type == "binary",
+            dataset.subject_ids[sample.rows[rows]],
+        )
+        errors = clip_errors(targets - means, weights, subject_ids, minimum, top_codes=not is_binary)
         risk_ratio = float((weights @ means) / (weights @ targets))
-        if directive.tasks[name].type == "binary" and math.isfinite(risk_ratio):
+        if is_binary and math.isfinite(risk_ratio):
             bias = estimate_selection_bias(
                 predicted_count=risk_ratio * sampler.classes[name][-1].subject_count,
                 subject_count=subject_count,

@@ -7,6 +7,8 @@ model hashes. It has no network, storage or signatures.
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from mtfed.aggregation.aggregate import aggregate_round, create_genesis_manifest
 from mtfed.aggregation.optimizer import Transform, create_optimizer
 from mtfed.aggregation.planning import create_assignment, plan_round
@@ -100,11 +102,12 @@ class InProcessFederation:
         for site_id, dataset in datasets.items():
             self.set_dataset(site_id, dataset)
 
-    def set_dataset(self, site_id: str, dataset: SiteDataset) -> None:
-        """Add a site or replace its data, from the next round on."""
+    def set_dataset(self, site_id: str, dataset: SiteDataset, policy: Policy | None = None) -> None:
+        """Add a site or replace its data, from the next round on. `policy` overrides the common one."""
+        configuration = replace(self._site_configuration, policy=policy or self._site_configuration.policy)
         secret_seed = derive_site_seed(self.definition.seed, site_id)
-        data = apply_policy(self._site_configuration.policy, dataset, secret_seed=secret_seed)
-        self._trainers[site_id] = SiteTrainer(self._site_configuration, self.definition, data)
+        data = apply_policy(configuration.policy, dataset, secret_seed=secret_seed)
+        self._trainers[site_id] = SiteTrainer(configuration, self.definition, data)
         self.label_counts[site_id] = dict(data.label_counts)
 
     def apply_settings(self, settings: Settings) -> None:

@@ -1,6 +1,7 @@
 """Which tasks a site's policy admits, and why it excludes the others."""
 
-from dataclasses import dataclass
+import math
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -8,6 +9,10 @@ from mtfed.data.classes import split_classes
 from mtfed.data.dataset import Dataset
 from mtfed.protocol.site_api import ExclusionReason, RegisterTasksRequest
 from mtfed.site.configuration import Policy
+from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger
+
+_NOISE_SUBJECT_COUNT = 10
+"""Noise of variance 1 in a gradient sum is about the sampling noise of this many subjects."""
 
 
 @dataclass(frozen=True)
@@ -17,6 +22,8 @@ class Admission:
     explanations: dict[str, str]
     """Why each other task is excluded. They hold small counts, and must stay at the site."""
     reason: ExclusionReason = ExclusionReason.TOO_FEW_SUBJECTS
+    noisy_counts: dict[str, float] = field(default_factory=dict)
+    """Under a privacy budget, the divisor of each task's gradient. It is at least its own standard error."""
 
     @property
     def registration(self) -> RegisterTasksRequest:
@@ -28,10 +35,8 @@ class Admission:
 def admit_tasks(policy: Policy, training: Dataset) -> Admission:
     """Admit each allowed task that has `minimum_subject_count` subjects in each of its classes."""
     admission = Admission({}, {})
-    for task in filter(policy.allows_task, sorted(training.labels)):
-        labels = training.labels[task]
-        counts = [len(np.unique(training.subject_ids[rows])) for rows in split_classes(labels)]
-        subject_count = len(np.unique(training.subject_ids[~np.isnan(labels)]))
+    for task, subject_count in _count_subjects(policy, training).items():
+        counts = [len(np.unique(training.subject_ids[rows])) for rows in split_classes(training.labels[task])]
         if subject_count and min(counts) >= policy.minimum_subject_count:
             admission.label_counts[task] = subject_count
         else:
@@ -41,3 +46,34 @@ def admit_tasks(policy: Policy, training: Dataset) -> Admission:
                 f"and minimum_subject_count is {policy.minimum_subject_count}"
             )
     return admission
+
+
+def admit_tasks_privately(policy: Policy, training: Dataset, ledger: PrivacyLedger) -> Admission:
+    """Decide by noisy subject counts alone, because an exact test of the classes would reveal a subject.
+
+    A task registers the count of a site without noise whose update is as precise. That is its right weight.
+    """
+    subject_counts = _count_subjects(policy, training)
+    try:
+        noisy_counts = ledger.release_counts(subject_counts)
+    except BudgetSpentError as error:
+        return Admission({}, dict.fromkeys(subject_counts, str(error)), ExclusionReason.PRIVACY_BUDGET_SPENT)
+    admission = Admission({}, {})
+    for task, count in noisy_counts.items():
+        if count >= max(policy.minimum_subject_count, 1):
+            noise_count = _NOISE_SUBJECT_COUNT / ledger.budget.round_cost
+            admission.label_counts[task] = math.ceil(count * count / (count + noise_count))
+            admission.noisy_counts[task] = max(count, math.sqrt(len(noisy_counts) / ledger.budget.count_cost))
+        else:
+            admission.explanations[task] = (
+                f"its count of training subjects is {count:.0f} with noise, "
+                f"and minimum_subject_count is {policy.minimum_subject_count}"
+            )
+    return admission
+
+
+def _count_subjects(policy: Policy, training: Dataset) -> dict[str, int]:
+    return {
+        task: len(np.unique(training.subject_ids[~np.isnan(training.labels[task])]))
+        for task in filter(policy.allows_task, sorted(training.labels))
+    }

@@ -8,6 +8,7 @@ from msgspec import Meta
 from mtfed.protocol.base import Count, Name, PositiveCount, Struct
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.site.privacy_budget import PrivacyBudget
 
 
 class Policy(Struct, frozen=True, kw_only=True):
@@ -18,6 +19,9 @@ class Policy(Struct, frozen=True, kw_only=True):
     reports_metrics: bool = True
     permitted_encoder: str | tuple[str, ...] | None = None
     """The only "package.module:factory" that the site imports. A list prepares for a change of encoder."""
+    privacy_budget: PrivacyBudget | None = None
+    """It gives a provable bound on what leaves the site. It is off by default, because it costs accuracy and
+    ends the site's training (journal/differential-privacy.md). Set it if the coordinator is not trusted."""
 
     def allows_task(self, task: str) -> bool:
         return self.allowed_tasks is None or task in self.allowed_tasks

@@ -72,6 +72,10 @@ def _create_update(
         ),
     )
     heads = {task: head.delta for task, head in trainer.run_round(base, assignment).heads.items()}
+    if data.ledger is not None and not data.ledger.count_remaining_rounds():
+        trainer = SiteTrainer(
+            configuration, definition, load_permitted_data(state, configuration, definition, tasks)
+        )
     result = trainer.run_round(Model(base.encoder, heads), assignment)
     payload = encode_update(definition, assignment, result, site_id=site_id)
     update = decode(payload, Update)

@@ -21,6 +21,7 @@ from mtfed.protocol.site_api import (
 )
 from mtfed.site.client import connect_site
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings, SiteConfiguration
+from mtfed.site.privacy_ledger import LedgerRecord
 from mtfed.site.state import (
     AcceptedEpoch,
     Credential,
@@ -71,7 +72,14 @@ async def enroll_site(
         federation = await _register_key(state, invitation, identity)
     definition = federation.get_latest_definition()
     configuration.policy.check_encoder(definition)
-    data = await asyncio.to_thread(load_permitted_data, state, configuration, definition, federation.tasks)
+    data = await asyncio.to_thread(
+        load_permitted_data,
+        state,
+        configuration,
+        definition,
+        federation.tasks,
+        is_preview=not registers_tasks,
+    )
     if registers_tasks and data.admission.registration != site_api.get_registration(federation):
         async with connect_site(state) as client:
             await client.call(site_api.REGISTER_TASKS, data.admission.registration)
@@ -163,6 +171,8 @@ async def _register_key(state: SiteState, invitation: Invitation, identity: Iden
     state.write_trust(SiteTrust(record=client.egress.trust, enrollment_proof=federation.enrollment_proof))
     write_atomically(state.identity_path, encode(identity))
     if not state.epoch_path.exists():
+        if (federation.label_counts or federation.excluded_tasks) and not state.ledger_path.exists():
+            write_atomically(state.ledger_path, encode(LedgerRecord(is_incomplete=True)))
         write_atomically(state.epoch_path, encode(AcceptedEpoch(epoch=federation.epoch)))
     write_atomically(state.definition_path, encode(federation.definition))
     return federation

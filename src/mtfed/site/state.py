@@ -131,6 +131,10 @@ class SiteState:
         return self.directory / "identity" / "seed.msgpack"
 
     @property
+    def ledger_path(self) -> Path:
+        return self.directory / "privacy" / "ledger.msgpack"
+
+    @property
     def trust_path(self) -> Path:
         return self.directory / "identity" / "trust.msgpack"
 

@@ -1,5 +1,6 @@
 """`mtfed site status`: whether the site's last updates counted, and if not, why."""
 
+import contextlib
 from pathlib import Path
 from typing import Literal
 
@@ -9,6 +10,7 @@ from mtfed.protocol.errors import ConfigurationError, MtfedError, RefusalReason
 from mtfed.protocol.site_api import OutcomeRequest, OutcomeResponse
 from mtfed.site.activity import RoundActivity, read_activity
 from mtfed.site.client import connect_site
+from mtfed.site.privacy_ledger import BudgetStatus, open_ledger
 from mtfed.site.state import SiteState
 from mtfed.site.versions import read_installed_version
 from mtfed.storage.files import lock_directory
@@ -41,6 +43,7 @@ class LocalStatus(Struct, frozen=True, kw_only=True):
     coordinator_error: str | None
     problem: str | None
     excluded_tasks: dict[str, str]
+    privacy_budget: BudgetStatus | None
     rounds: tuple[RoundExplanation, ...]
     """The last rounds that the site took part in, newest first."""
 
@@ -63,6 +66,9 @@ async def get_site_status(state_directory: Path) -> LocalStatus:
                     outcomes[entry.round_number] = await client.call(site_api.GET_OUTCOME, request)
         except MtfedError as error:
             coordinator_error = str(error)
+    ledger = None
+    with contextlib.suppress(ConfigurationError):  # `problem` describes an invalid site.toml.
+        ledger = open_ledger(state, state.read_configuration().policy.privacy_budget, is_preview=True)
     return LocalStatus(
         site_id=client.egress.identity.site_id,
         epoch=epoch,
@@ -72,6 +78,7 @@ async def get_site_status(state_directory: Path) -> LocalStatus:
         coordinator_error=coordinator_error,
         problem=activity.problem,
         excluded_tasks=activity.excluded_tasks,
+        privacy_budget=ledger.get_status() if ledger else None,
         rounds=tuple(explain_round(entry, outcomes.get(entry.round_number)) for entry in entries),
     )
 

@@ -17,8 +17,9 @@ from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import DeclineReason
-from mtfed.site.admission import Admission, admit_tasks
+from mtfed.site.admission import Admission, admit_tasks, admit_tasks_privately
 from mtfed.site.configuration import Policy, SiteConfiguration
+from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger, open_ledger
 from mtfed.site.state import SiteState
 
 _logger = logging.getLogger(__name__)
@@ -41,6 +42,8 @@ def translate_errors(reason: DeclineReason) -> Iterator[None]:
         raise
     except DataMismatchError as error:
         raise DeclineError(DeclineReason(error.reason), str(error)) from error
+    except BudgetSpentError as error:
+        raise DeclineError(DeclineReason.POLICY, str(error)) from error
     except StorageError as error:
         raise DeclineError(DeclineReason.DISK_FULL, str(error)) from error
     except (MtfedError, OSError) as error:
@@ -55,6 +58,7 @@ class PermittedData:
     dataset: SiteDataset
     admission: Admission
     secret_seed: bytes = field(repr=False)
+    ledger: PrivacyLedger | None = None
 
     @property
     def label_counts(self) -> dict[str, int]:
@@ -66,19 +70,32 @@ def load_permitted_data(
     configuration: SiteConfiguration,
     definition: Definition,
     tasks: Mapping[str, TaskSettings],
+    *,
+    is_preview: bool = True,
 ) -> PermittedData:
-    """Load the features through the state directory's cache. Labels of other tasks are never read."""
+    """Load the features through the state directory's cache. Labels of other tasks are never read.
+
+    A preview spends no privacy budget, so nothing that derives from it may be sent.
+    """
     dataset = load_site_dataset(
         configuration.data_directory,
         features=definition.features,
         tasks={name: task for name, task in tasks.items() if configuration.policy.allows_task(name)},
         cache_directory=state.cache_directory,
     )
-    return apply_policy(configuration.policy, dataset, secret_seed=state.load_secret_seed())
+    ledger = open_ledger(state, configuration.policy.privacy_budget, is_preview=is_preview)
+    return apply_policy(configuration.policy, dataset, secret_seed=state.load_secret_seed(), ledger=ledger)
 
 
-def apply_policy(policy: Policy, dataset: SiteDataset, *, secret_seed: bytes) -> PermittedData:
-    return PermittedData(dataset, admit_tasks(policy, dataset.training), secret_seed)
+def apply_policy(
+    policy: Policy, dataset: SiteDataset, *, secret_seed: bytes, ledger: PrivacyLedger | None = None
+) -> PermittedData:
+    if policy.privacy_budget is None:
+        return PermittedData(dataset, admit_tasks(policy, dataset.training), secret_seed)
+    ledger = ledger or PrivacyLedger(policy.privacy_budget, secret_seed=secret_seed)
+    return PermittedData(
+        dataset, admit_tasks_privately(policy, dataset.training, ledger), secret_seed, ledger
+    )
 
 
 class SiteTrainer:
@@ -93,8 +110,19 @@ class SiteTrainer:
         with translate_errors(DeclineReason.POLICY):
             configuration.policy.check_encoder(definition)
         with translate_errors(DeclineReason.MODEL_MISMATCH):
-            from mtfed.model.training import LocalTrainer  # Imports PyTorch.
+            from mtfed.model.private_training import PrivateTrainer  # Imports PyTorch.
+            from mtfed.model.training import LocalTrainer
 
+            if data.ledger is not None:
+                self._trainer: LocalTrainer | PrivateTrainer = PrivateTrainer(
+                    definition,
+                    data.dataset.training,
+                    secret_seed=data.secret_seed,
+                    subject_counts=data.admission.noisy_counts,
+                    release_sums=data.ledger.release_sums,
+                    device=configuration.resources.device,
+                )
+                return
             self._trainer = LocalTrainer(
                 definition,
                 data.dataset,
@@ -156,8 +184,16 @@ class TrainerCache:
         """Return the current trainer, or raise `DeclineError`. Blocks."""
         with translate_errors(DeclineReason.POLICY):
             configuration = self._state.read_configuration()
+            ledger = open_ledger(self._state, configuration.policy.privacy_budget, is_preview=True)
+            has_budget = ledger is None or ledger.count_remaining_rounds() > 0
         with translate_errors(DeclineReason.DATA_ERROR):
-            inputs = (configuration, compute_fingerprint(configuration.data_directory), definition, tasks)
+            inputs = (
+                configuration,
+                has_budget,
+                compute_fingerprint(configuration.data_directory),
+                definition,
+                tasks,
+            )
         # A mismatch persists until the inputs change, and finding it again would read every event.
         is_retriable = isinstance(self._result, DeclineError) and not isinstance(
             self._result.__cause__, DataMismatchError
@@ -166,7 +202,9 @@ class TrainerCache:
             self._inputs, self._result, self.admission = inputs, None, None
             try:
                 with translate_errors(DeclineReason.DATA_ERROR):
-                    data = load_permitted_data(self._state, configuration, definition, tasks)
+                    data = load_permitted_data(
+                        self._state, configuration, definition, tasks, is_preview=False
+                    )
                 self.admission = data.admission
                 self._result = SiteTrainer(configuration, definition, data)
             except DeclineError as error:

@@ -21,6 +21,11 @@ def show_status(
     installed = "none" if status.installed_version is None else status.installed_version
     latest = "unknown" if status.latest_version is None else status.latest_version
     print_line(f"Installed version: {installed}. Latest version: {latest}. Epoch: {status.epoch}.")
+    if budget := status.privacy_budget:
+        print_line(
+            f"Privacy budget: epsilon {budget.spent_epsilon:.2f} of {budget.epsilon:g} is spent "
+            f"(delta {budget.delta:g}). Updates left: {budget.remaining_round_count}."
+        )
     for task, explanation in status.excluded_tasks.items():
         print_line(f"Task {task} is left out: {explanation}.")
     if status.problem:

@@ -1,0 +1,97 @@
+"""Differential privacy: the bound, the ledger, and a running site."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from benchmarks.exposure.audit import audit_budget
+from mtfed.protocol.errors import FormatError, StorageError
+from mtfed.protocol.learning import TaskReport
+from mtfed.protocol.settings import Settings
+from mtfed.protocol.site_api import ExclusionReason
+from mtfed.site.configuration import Policy
+from mtfed.site.dry_run import perform_dry_run
+from mtfed.site.privacy_budget import PrivacyBudget
+from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger
+from mtfed.site.status import get_site_status
+from tests.model import training_setup
+from tests.site.federation import TASKS, wait_until
+from tests.site.test_privacy import list_sent_updates
+
+BUDGET = PrivacyBudget(epsilon=8, round_count=2)
+SPENT_TASKS = dict.fromkeys(TASKS, ExclusionReason.PRIVACY_BUDGET_SPENT)
+
+
+def create_ledger(path, budget=BUDGET):
+    return PrivacyLedger(budget, secret_seed=bytes(32), path=path)
+
+
+@pytest.mark.usefixtures("single_threaded_torch")
+@pytest.mark.parametrize("encoder", ["small", "Plain"])
+def test_an_extreme_subject_reaches_but_does_not_exceed_the_bound(tmp_path, encoder):
+    definition, model = training_setup.define_federation(tmp_path, encoder)
+    budget, dataset = PrivacyBudget(epsilon=50, round_count=1), training_setup.create_dataset(400)
+    result = audit_budget(definition, model, Settings(tasks=training_setup.TASKS), dataset, budget, 2000)
+    assert 0.8 < result.separation / budget.round_cost**0.5 < 1.04  # The standard error is 0.012.
+
+
+def test_a_reopened_ledger_spends_exactly_the_budget(tmp_path):
+    path = tmp_path / "ledger"
+    counts = create_ledger(path).release_counts({"sepsis": 100})
+    assert counts["sepsis"] != 100 and create_ledger(path).release_counts({"sepsis": 101}) == counts
+    first, second = (create_ledger(path).release_sums(np.zeros(3)) for _ in range(2))
+    assert (first != second).all()
+    with pytest.raises(BudgetSpentError):
+        create_ledger(path).release_sums(np.zeros(3))
+    status = create_ledger(path).get_status()
+    assert status.remaining_round_count == 0 and 7.999 < status.spent_epsilon <= 8
+    assert 0 < create_ledger(path, PrivacyBudget(epsilon=12)).count_remaining_rounds() < 10
+
+
+def test_a_rolled_back_ledger_does_not_repeat_its_noise_for_other_values():
+    first, second = (create_ledger(None).release_sums(np.full(1000, value)) for value in (0.0, 1e-9))
+    assert abs(np.corrcoef(first, second)[0, 1]) < 0.1
+
+
+def test_nothing_is_released_without_a_durable_record(tmp_path):
+    (tmp_path / "ledger").write_text("corrupt")
+    with pytest.raises(FormatError):
+        create_ledger(tmp_path / "ledger")
+    ledger = create_ledger(tmp_path / "blocked" / "ledger")
+    (tmp_path / "blocked").touch()
+    with pytest.raises(StorageError):
+        ledger.release_sums(np.zeros(3))
+
+
+async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federation):
+    federation = await start_federation(minimum_site_count=2)
+    site = await federation.enroll(policy=Policy(privacy_budget=BUDGET), registers_tasks=False)
+    await perform_dry_run(site.directory)
+    assert (await get_site_status(site.directory)).privacy_budget.spent_epsilon == 0
+    federation.start_site(site)
+    federation.start_site(await federation.enroll("beta"))
+    await federation.wait_for_version(1)
+    await federation.stop_site(site)
+    assert (await get_site_status(site.directory)).privacy_budget.remaining_round_count == 1
+
+    async def is_excluded():
+        return (await federation.admin.get_status()).sites[0].excluded_tasks == SPENT_TASKS
+
+    federation.start_site(await federation.enroll())
+    await federation.apply(last_version=None)
+    await wait_until(is_excluded)
+    version = (await federation.admin.get_latest()).version + 2
+    await federation.wait_for_version(version)
+    assert await federation.list_contributors(version) == ["beta"]
+    updates = [update for update in list_sent_updates(federation) if update.site_id == "alpha"]
+    assert [head.report for update in updates for head in update.heads.values()] == [TaskReport()] * 4
+
+
+async def test_a_new_state_directory_does_not_renew_the_budget(start_federation):
+    federation = await start_federation(minimum_site_count=2)
+    site = await federation.enroll(policy=Policy(privacy_budget=BUDGET))
+    assert 300 not in (await federation.admin.get_status()).sites[0].label_counts.values()
+    shutil.rmtree(site.directory)
+    await federation.enroll(policy=Policy(privacy_budget=BUDGET))
+    assert (await federation.admin.get_status()).sites[0].excluded_tasks == SPENT_TASKS
