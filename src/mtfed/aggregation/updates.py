@@ -7,9 +7,16 @@ from dataclasses import dataclass
 import numpy as np
 
 from mtfed.aggregation.planning import get_member
-from mtfed.codec import Vector, derive_sign_seed, encode_delta, get_maximum_delta_size, measure_delta_norm
+from mtfed.codec import (
+    Vector,
+    derive_sign_seed,
+    encode_delta,
+    encode_low_rank_delta,
+    get_maximum_delta_size,
+    measure_delta_norm,
+)
 from mtfed.protocol.base import Buffer, decode, encode
-from mtfed.protocol.definition import Definition, Layout
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition, Layout
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
 from mtfed.protocol.learning import TaskReport
 from mtfed.protocol.rounds import Assignment, HeadUpdate, RoundPlan, Update, UpdateSummary
@@ -46,7 +53,10 @@ def encode_update(
     thread_count: int = 1,
 ) -> bytes:
     """Encode the result of local training at `bits`, which defaults to the assigned rate."""
-    encoded_delta = encode_delta(
+    # Factors cost a replica several times the CPU time, and the built-in encoders keep most of a delta's
+    # energy in small matrices, which need none (journal/codec-low-rank.md).
+    encode_values = encode_delta if definition.encoder in BUILTIN_ENCODERS else encode_low_rank_delta
+    encoded_delta = encode_values(
         definition.layout,
         result.encoder_delta,
         sign_seed=derive_sign_seed(definition.seed, assignment.round_number, "uplink"),

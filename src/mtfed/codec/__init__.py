@@ -1,8 +1,9 @@
 """Rotation, rate allocation, quantization and step application. Pure; docs/codec.md has the formats."""
 
-from mtfed.codec.delta import decode_delta, encode_delta, measure_delta_norm
+from mtfed.codec.delta import encode_delta
 from mtfed.codec.geometry import Vector
 from mtfed.codec.hash_stream import derive_sign_seed
+from mtfed.codec.low_rank import decode_delta, encode_low_rank_delta, measure_delta_norm
 from mtfed.codec.sizes import get_maximum_delta_size, select_bits
 from mtfed.codec.snapshot import (
     Model,
@@ -30,6 +31,7 @@ __all__ = [
     "decode_delta",
     "derive_sign_seed",
     "encode_delta",
+    "encode_low_rank_delta",
     "encode_step",
     "get_head",
     "get_maximum_delta_size",

@@ -2,9 +2,9 @@
 
 import math
 import struct
-import sys
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,8 +34,6 @@ _SCALE_FIELD_MASK = 2**_SCALE_FIELD_BITS - 1
 _SCALE_SHIFT = 17
 """The low bits of a float32 scale that are zero. Six bits of the mantissa remain."""
 _INFINITE_SCALE = 0x7F800000 >> _SCALE_SHIFT
-_ROW_MASK_DIVISOR = 8
-"""The row masks take at most the block budget divided by this."""
 
 
 @dataclass(frozen=True)
@@ -52,8 +50,23 @@ class RotatedDelta:
     codes: Bytes
 
 
+class Allocation(NamedTuple):
+    """How a delta that is a part of a larger payload uses its budget."""
+
+    reserved_size: int = 0
+    block_weights: NDArray[np.float64] | None = None
+    """The weight of each block's squared error. The default is that of `weigh_tensors`."""
+
+
 def encode_delta(
-    layout: Layout, delta: Vector, *, sign_seed: bytes, bits: float, site_id: str = "", thread_count: int = 1
+    layout: Layout,
+    delta: Vector,
+    *,
+    sign_seed: bytes,
+    bits: float,
+    site_id: str = "",
+    allocation: Allocation | None = None,
+    thread_count: int = 1,
 ) -> bytes:
     """Encode `delta` without bias in at most `bits` per quantized parameter, or exactly if `bits` is 32.
 
@@ -70,7 +83,7 @@ def encode_delta(
         return b"".join([_encode_header(geometry, _PLAIN_MODE), delta.data])
     budget, width = get_block_budget(geometry, bits), select_value_width(geometry, bits)
     energies, unquantized = (
-        _measure_energies(geometry, delta, thread_count),
+        measure_energies(geometry, delta, thread_count),
         geometry.unquantized.gather(delta),
     )
     if not math.isfinite(total_energy := energies.sum() + kernels.sum_squares(unquantized)):
@@ -78,12 +91,14 @@ def encode_delta(
     if total_energy == 0:
         return _encode_header(geometry, _ZERO_MODE)
 
-    row_masks = encode_row_masks(geometry, delta, maximum_size=budget // _ROW_MASK_DIVISOR)
+    reserved_size, weights = allocation or Allocation()
+    if weights is None:
+        weights = weigh_tensors(sum_by_tensor(geometry, energies))[geometry.block_matrices]
+    budget -= reserved_size
+    row_masks = encode_row_masks(geometry, delta, budget=budget)
     budget -= len(row_masks) - get_bitmap_size(len(geometry.matrices))
     is_nonzero = energies > 0
-    levels = allocate_levels(
-        _weigh_energies(geometry, energies), budget - _DESCRIPTOR_SIZE * int(is_nonzero.sum())
-    )
+    levels = allocate_levels(energies * weights, budget - _DESCRIPTOR_SIZE * int(is_nonzero.sum()))
     site_seed = read_hash_stream(sign_seed + b"/site/" + site_id.encode(), 0, 8)
     site_signs, offsets = generate_site_signs(site_seed), _compute_code_offsets(levels)
     codes, scales = np.empty(offsets[-1], np.uint8), np.zeros(geometry.block_count, np.float32)
@@ -131,8 +146,14 @@ def measure_delta_norm(layout: Layout, payload: Buffer) -> float:
 
 def decode_delta(layout: Layout, payload: Buffer, *, sign_seed: bytes, thread_count: int = 1) -> Vector:
     """Return the values of a delta of format 2 or 3, bit for bit on any CPU, or raise `FormatError`."""
-    if memoryview(payload)[: len(_PREAMBLE)] == delta_version_2.PREAMBLE:
-        return delta_version_2.decode_delta(layout, payload, sign_seed=sign_seed, thread_count=thread_count)
+    is_version_2 = memoryview(payload)[: len(_PREAMBLE)] == delta_version_2.PREAMBLE
+    decode = delta_version_2.decode_delta if is_version_2 else decode_current_delta
+    return decode(layout, payload, sign_seed=sign_seed, thread_count=thread_count)
+
+
+def decode_current_delta(
+    layout: Layout, payload: Buffer, *, sign_seed: bytes, thread_count: int = 1
+) -> Vector:
     geometry = get_geometry(layout)
     delta = parse_delta(geometry, payload)
     if not isinstance(delta, RotatedDelta):
@@ -216,8 +237,8 @@ def _encode_header(geometry: Geometry, mode: int) -> bytes:
     return _PREAMBLE + struct.pack(_HEADER_FORMAT, mode, geometry.parameter_count)
 
 
-def _measure_energies(geometry: Geometry, delta: Vector, thread_count: int) -> NDArray[np.float64]:
-    energies = np.empty(geometry.block_count)
+def measure_energies(geometry: Geometry, delta: Vector, thread_count: int) -> NDArray[np.float64]:
+    energies, delta = np.empty(geometry.block_count), kernels.get_read_only_view(delta)
     run_tasks(
         lambda chunk: block_kernels.measure_block_energies(delta[chunk.values], energies[chunk.blocks]),
         geometry.chunks,
@@ -226,16 +247,17 @@ def _measure_energies(geometry: Geometry, delta: Vector, thread_count: int) -> N
     return energies
 
 
-def _weigh_energies(geometry: Geometry, energies: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Weigh each block by its fraction of the delta's energy, and by its fraction of its tensor's energy.
+def sum_by_tensor(geometry: Geometry, energies: NDArray[np.float64]) -> NDArray[np.float64]:
+    return np.bincount(geometry.block_matrices, energies).astype(np.float64)
+
+
+def weigh_tensors(energies: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the weights that give the delta's relative squared error plus the mean of its tensors'.
 
     The second term protects a tensor whose values are small only because of its parameterization.
     """
-    block_counts = [matrix.block_count for matrix in geometry.matrices]
-    tensor_indexes = np.repeat(np.arange(len(block_counts)), block_counts)
-    totals = np.maximum(np.bincount(tensor_indexes, energies, minlength=1), sys.float_info.min)
-    weighted: NDArray[np.float64] = energies / (totals.size * totals[tensor_indexes])
-    return energies / math.fsum(totals) + weighted
+    energies = np.maximum(energies, 1e-100)  # Below the square of any nonzero float32.
+    return 1 / (math.fsum(energies) or 1) + np.reciprocal(energies.size * energies)
 
 
 def _compute_code_offsets(levels: Bytes) -> NDArray[np.int64]:

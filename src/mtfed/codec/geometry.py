@@ -67,10 +67,13 @@ class Matrix:
 
     values: slice
     row_count: int
-    block_count: int
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self.row_count, (self.values.stop - self.values.start) // self.row_count
 
     def get_rows(self, vector: Vector) -> Vector:
-        return vector[self.values].reshape(self.row_count, -1)
+        return vector[self.values].reshape(self.shape)
 
 
 @dataclass(frozen=True)
@@ -83,6 +86,12 @@ class Geometry:
     group_sizes: NDArray[np.int64]
     """The division of `unquantized` into groups that share a bound. A group does not span tensors."""
 
+    @functools.cached_property
+    def block_matrices(self) -> NDArray[np.int64]:
+        """The index in `matrices` of each block."""
+        counts = np.array([Selection((matrix.values,)).block_count for matrix in self.matrices], np.int64)
+        return np.repeat(np.arange(counts.size), counts)
+
 
 @functools.lru_cache(maxsize=16)
 def get_geometry(layout: Layout) -> Geometry:
@@ -91,7 +100,7 @@ def get_geometry(layout: Layout) -> Geometry:
     for tensor, part in layout.iterate_slices():
         if tensor.is_quantized:
             row_count = tensor.shape[0] if len(tensor.shape) > 1 else 1
-            matrices.append(Matrix(part, row_count, -(-tensor.size // BLOCK_SIZE)))
+            matrices.append(Matrix(part, row_count))
             for start in range(part.start, part.stop, CHUNK_SIZE):
                 chunks.append(Chunk((slice(start, min(start + CHUNK_SIZE, part.stop)),), block_count))
                 block_count += chunks[-1].block_count

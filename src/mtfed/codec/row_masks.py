@@ -10,15 +10,16 @@ from numpy.typing import NDArray
 
 from mtfed.codec.framing import Reader, encode_bitmap, get_bitmap_size
 from mtfed.codec.geometry import Geometry, Vector
+from mtfed.codec.kernels import get_read_only_view
 from mtfed.protocol.compilation import compile_kernel
 
 RowMasks = Mapping[int, NDArray[np.bool_]]
 """Whether each row is zero, by index in `Geometry.matrices`."""
 
 
-def encode_row_masks(geometry: Geometry, delta: Vector, *, maximum_size: int) -> bytes:
-    """Encode the masks that have a zero row, smallest first, while their total is at most `maximum_size`."""
-    masks = {}
+def encode_row_masks(geometry: Geometry, delta: Vector, *, budget: int) -> bytes:
+    """Encode the masks that have a zero row, smallest first, within an eighth of `budget` bytes."""
+    masks, maximum_size, delta = {}, budget // 8, get_read_only_view(delta)
     for index, matrix in sorted(enumerate(geometry.matrices), key=lambda item: item[1].row_count):
         size = get_bitmap_size(matrix.row_count)
         if size <= maximum_size and (mask := _find_zero_rows(matrix.get_rows(delta))).any():

@@ -22,9 +22,10 @@ from mtfed.codec.delta import (
     measure_delta_norm,
     parse_delta,
 )
-from mtfed.codec.geometry import BLOCK_SIZE, Chunk, Vector, get_geometry
+from mtfed.codec.geometry import BLOCK_SIZE, CHUNK_SIZE, Chunk, Vector, get_geometry
 from mtfed.codec.levels import CODE_TABLES
-from mtfed.codec.parallel import open_thread_pool
+from mtfed.codec.low_rank import Product, split_delta
+from mtfed.codec.parallel import open_thread_pool, run_tasks
 from mtfed.codec.row_masks import clear_masked_rows
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Layout, TensorSpec
@@ -51,6 +52,7 @@ class DeltaSum:
 
     def __init__(self, layout: Layout, *, exponent: int) -> None:
         self.exponent = exponent
+        self._layout = layout
         self._geometry = geometry = get_geometry(layout)
         self._unit = math.ldexp(1, exponent - _INTEGER_BITS)
         buffer = np.zeros(8 * geometry.block_count * BLOCK_SIZE + kernels.CACHE_LINE_SIZE, np.uint8)
@@ -70,7 +72,8 @@ class DeltaSum:
         chunks = self._geometry.chunks
         with open_thread_pool(thread_count, len(chunks)) as map_tasks:
             pending: Iterable[None] = ()
-            for batch in _create_batches(self._add_unrotated_values(weighted_payloads)):
+            residuals = self._add_products(weighted_payloads, thread_count)
+            for batch in _create_batches(self._add_unrotated_values(residuals)):
                 list(pending)  # The threads added the previous batch while this one was being read.
                 pending = map_tasks(self._prepare_batch(batch), chunks)
             list(pending)
@@ -89,9 +92,42 @@ class DeltaSum:
         masks = {index: counts == self._rotated_count for index, counts in enumerate(self._zero_counts)}
         clear_masked_rows(self._geometry, masks, mean)
         if self._plain is not None:
-            # Adding +0 would turn -0 into +0, so a removed plain delta would affect the result.
-            np.add(mean, (self._plain * factor).astype(np.float32), out=mean, where=self._plain != 0)
+            for start in range(0, mean.size, CHUNK_SIZE):
+                part, sums = mean[start : start + CHUNK_SIZE], self._plain[start : start + CHUNK_SIZE]
+                # Adding +0 would turn -0 into +0, so a removed delta would affect the result.
+                np.add(part, (sums * factor).astype(np.float32), out=part, where=sums != 0)
         return mean
+
+    def _get_plain_sum(self) -> _Integers:
+        if self._plain is None:
+            self._plain = np.zeros(self._geometry.parameter_count)
+        return self._plain
+
+    def _add_products(
+        self, weighted_payloads: Iterable[tuple[float, Buffer]], thread_count: int
+    ) -> Iterator[tuple[float, Buffer]]:
+        """Add the low-rank parts of the deltas, and yield their residuals."""
+        pending: dict[int, list[tuple[float, Product]]] = {}
+        for count, (weight, payload) in enumerate(weighted_payloads, 1):
+            products, residual = split_delta(self._layout, payload)
+            for index, product in products.items():
+                self._get_plain_sum()  # It must exist before the threads use it.
+                pending.setdefault(index, []).append((weight, product))
+            if count % BATCH_LENGTH == 0:
+                run_tasks(self._add_to_matrix, list(pending.items()), thread_count=thread_count)
+                pending.clear()
+            yield weight, residual
+        run_tasks(self._add_to_matrix, list(pending.items()), thread_count=thread_count)
+
+    def _add_to_matrix(self, item: tuple[int, Sequence[tuple[float, Product]]]) -> None:
+        """Add the weighted products of the matrix at an index, as one product of their stacked factors."""
+        matrix, terms = self._geometry.matrices[item[0]], item[1]
+        left = np.concatenate([product.scale_left(weight / self._unit) for weight, product in terms])
+        right = np.concatenate([product.right for _, product in terms], dtype=np.float64)
+        sums = self._get_plain_sum()[matrix.values].reshape(matrix.shape)
+        row_count = -(-4 * CHUNK_SIZE // matrix.shape[1])
+        for start in range(0, len(sums), row_count):
+            sums[start : start + row_count] += left[:, start : start + row_count].T @ right
 
     def _add_unrotated_values(
         self, weighted_payloads: Iterable[tuple[float, Buffer]]
@@ -107,8 +143,7 @@ class DeltaSum:
                     self._zero_counts[index] += sign * mask
                 yield weight, delta
             elif delta is not None:
-                self._plain = np.zeros(delta.size) if self._plain is None else self._plain
-                kernels.add_rounded(self._plain, weight / self._unit, delta)
+                kernels.add_rounded(self._get_plain_sum(), weight / self._unit, delta)
 
     def _prepare_batch(self, batch: _Batch) -> Callable[[Chunk], None]:
         """Return a function that adds `batch` to a chunk."""
