@@ -92,7 +92,7 @@ def test_a_product_at_the_bound_of_the_sum_equals_its_integer_product():
 
 def test_a_step_cannot_hold_factors():
     delta = create_low_rank_delta()
-    step = encode_step(LAYOUT, delta)
+    step = encode_step(LAYOUT, delta, parent_factors=[1] * len(LAYOUT.tensors))
     step = step[: step.index(b"MTFD")] + encode_factors(delta)
     with pytest.raises(FormatError, match="starts with b'MTFL'"):
         codec.compute_training_encoder(LAYOUT, codec.apply_step(LAYOUT, codec.Model(delta, {}), step))
