@@ -8,6 +8,7 @@ from mtfed.simulation.demo import RARE_TASK
 from mtfed.simulation.faults.specification import Fault, FaultKind
 from mtfed.simulation.runner import RunOptions, run_simulation
 from mtfed.simulation.scenario import Scenario
+from mtfed.site.configuration import Policy
 
 BROKEN_BUILDS = "tests.cluster.broken_builds"
 
@@ -17,7 +18,14 @@ async def list_violations(directory, *, replica_module=None, site_module=None, f
         replica_modules=[f"{BROKEN_BUILDS}.{replica_module}"] if replica_module else [],
         site_modules=[f"{BROKEN_BUILDS}.{site_module}"] if site_module else [],
     )
-    scenario = Scenario(site_count=8, replica_count=1, round_count=4, round_seconds=600, faults=faults)
+    scenario = Scenario(
+        site_count=8,
+        replica_count=1,
+        round_count=4,
+        round_seconds=600,
+        faults=faults,
+        policy=Policy(minimum_subject_count=1),
+    )
     report = await run_simulation(scenario, directory, RunOptions(cluster=options))
     return [f"{violation.promise}: {violation.description}" for violation in report.violations]
 
