@@ -12,6 +12,7 @@ from mtfed.admin.client import AdminClient
 from mtfed.admin.export import export_version
 from mtfed.admin.restore import restore_cluster
 from mtfed.aggregation.schedule import RESTART_PEAK_RATE
+from mtfed.codec import apply_verified_step
 from mtfed.coordinator.replica import run_replica
 from mtfed.data.dataset import load_dataset
 from mtfed.data.schema import read_features, write_features
@@ -21,10 +22,12 @@ from mtfed.model.export import load_export
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, format_toml, read_toml
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import RequestError
+from mtfed.protocol.errors import RequestError, VerificationError
 from mtfed.protocol.failpoints import Step
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.audit import audit_site
+from mtfed.site.check import check_site
+from mtfed.site.dry_run import perform_dry_run
 from mtfed.site.export import export_site_version
 from mtfed.site.retained import RetainedFiles
 from mtfed.storage.files import write_atomically
@@ -203,3 +206,28 @@ async def test_a_pending_migration_can_be_cancelled_and_survives_a_restore(start
         ):
             await wait_until(lambda: admin.list_versions(3, 1))
             await assert_valid_history(admin, migration_versions=[2, 3])
+
+
+async def test_a_migration_before_the_first_round_serves_every_command(start_cluster, small_cohort, features):
+    cluster = await start_cluster(last_version=3)
+    await apply_changes(cluster, features=features[2:], model=ModelConfiguration(encoder=CUSTOM_ENCODER))
+    await cluster.wait_for_version(1)
+    for arguments in (["versions"], ["versions", 1]):
+        arguments += ["--admin-directory", cluster.admin_directory]
+        assert "migration" in (await asyncio.to_thread(invoke_successfully, *arguments)).output
+    await cluster.add_sites({path.name: path for path in sorted((small_cohort / "sites").iterdir())[:3]})
+    await cluster.wait_for_version(3)
+    assert (await cluster.admin.get_manifest(2)).learning_state.cycle.peak_rate == pytest.approx(1, abs=0.01)
+    state = cluster.sites["site-000"].state
+    await wait_for_installation(state, 3)
+    await cluster.sites["site-000"].stop()
+    assert (await perform_dry_run(state.directory))[0].update_size > 0
+    results = [result async for result in check_site(state.directory)]
+    assert any(CUSTOM_ENCODER in result.detail for result in results)
+    assert "failed" not in {result.status for result in results}
+
+    # A restore can leave a site with a model of another specification. It discards one that fails this way.
+    record, layout = await cluster.admin.get_version(1), (await cluster.admin.get_definition()).layout
+    step = await cluster.admin.get_blob(get_step_key(record))
+    with pytest.raises(VerificationError, match="another layout"):
+        apply_verified_step(layout, await cluster.admin.fetch_model(3), step, record)

@@ -101,6 +101,10 @@ async def _print_listing(archive: "Archive", *, task: str | None, limit: int | N
     if versions[0].version > 0:
         print_line(f"Versions below {versions[0].version} are omitted; raise --limit to list them.")
     print_line(f"The sites score version {latest.version} in the next round.")
+    if migration_version := (await archive.read_manifest(latest)).specification_version:
+        print_line(
+            f"The features or the encoder last changed in the migration of version {migration_version}."
+        )
     _print_best_versions(best_versions)
     for tag, version in (await archive.get_tags()).items():
         print_line(f"Tag {tag}: version {version}")
@@ -209,7 +213,10 @@ def _print_contributions(contributions: Sequence[SiteContribution]) -> None:
 
 
 def _print_manifest(manifest: Manifest) -> None:
-    print_line(f"{len(manifest.updates)} updates; the encoder quorum was {manifest.encoder_quorum}.")
+    if manifest.is_migration:
+        print_line("It is a migration: it changes the features or the encoder, and has no updates.")
+    else:
+        print_line(f"{len(manifest.updates)} updates; the encoder quorum was {manifest.encoder_quorum}.")
     if manifest.is_optimizer_reset:
         print_line("The optimizer state was lost, so this round started with zero momentum.")
     head_rows = [

@@ -203,7 +203,10 @@ def apply_verified_step(
         raise VerificationError(
             f"the step of version {record.version} has hash {step_hash}, expected {record.step_hash}"
         )
-    model = apply_step(initial_layout, parent, step, thread_count=thread_count)
+    try:
+        model = apply_step(initial_layout, parent, step, thread_count=thread_count)
+    except FormatError as error:  # After a restore, a site's model may have another specification.
+        raise VerificationError(f"the step of version {record.version} does not apply: {error}") from error
     if (model_hash := hash_model(model)) != record.model_hash:
         raise VerificationError(
             f"version {record.version} has model hash {model_hash}, expected {record.model_hash}"

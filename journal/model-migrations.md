@@ -1,0 +1,60 @@
+# Changing the model of a running federation
+
+## Problem
+
+The hash of the definition, which lists the features and the tensor layout, was the federation's identity. One
+more code meant a new federation, 240 enrollments, and training from zero.
+
+## Where the specification lives
+
+| Option | Verdict |
+|---|---|
+| A blob of its own, named by a new signed field of `VersionRecord` | Not built. Every reader of a snapshot (catch-up, anchors, retained versions, `import-snapshot`, rebuilds, backups) would need a second fetch, a cache and a retention rule |
+| Inside the snapshot and the migration step, with a reference in each manifest | Chosen. The model hash already signs it, and a snapshot describes itself. Catch-up, tags and rebuilds needed no change |
+
+The definition keeps its stored bytes, so old invitations and site directories stay valid. `ModelSpecification`
+repeats seven of its fields: inheritance would reorder them and change the hash.
+
+## When it applies
+
+A round is almost always open, so the request stores the step and records its hash with the settings. The leader
+commits it as a round without updates, in the transaction that clears the hash. The step names index runs and not
+values, so it applies to whichever version is the latest by then. Uploading migrated weights instead would need a
+pause, and 160 MB for each site; the step of an added code at 40M parameters has 6,747 bytes.
+
+The parent's pending change could be dropped (the parent would list updates that never reach the encoder) or applied
+(the heads would be a round behind, so predictions would change). It is carried over instead: its header gains the
+mapping, and its delta is decoded in the layout in which it was encoded.
+
+## Finding the mapping
+
+Asking a custom encoder to declare its code axes would exclude those of running federations. The planner builds the
+encoder for one more code, tries four arrangements of each axis that grew, and compares outputs on 28 random rows.
+
+Zeros for every new entry preserve outputs, but can leave a code without a gradient for good: with a scale for each
+code before a linear layer both factors are zero, and a ReLU has no gradient at zero. So each tensor returns to its
+initial values if that leaves the outputs unchanged, and zeros without a gradient become 1e-5 of their initial
+values. The same rule makes `small` to `40m`, and a wider layer, preserve outputs with no special case.
+
+A rescaled code keeps its weights. The filter is nonlinear and clips, so no exact correction exists, and if the
+sites' unit changed too, none is needed.
+
+## Measurements
+
+One run each, with real sites on a synthetic cohort. The score is the mean test AUROC of the trained binary tasks.
+`small`, 10 sites, 12,000 subjects; version 21 goes from 16 to 32 codes:
+
+| Version | 15 | 20 | 21 | 22 | 23 | 24 | 26 | 31 | 41 |
+|---|---|---|---|---|---|---|---|---|---|
+| AUROC | 0.7587 | 0.7589 | 0.7589 | 0.7589 | 0.7681 | 0.7826 | 0.7937 | 0.7969 | 0.7981 |
+
+With 2 small sites, `small` to `40m` kept 0.58633, and a code added to `40m` kept 0.58194. Two versions after that
+change of encoder, the mean magnitude of `branch_output` was only 2e-6, against 4e-3 in a new model. Whether the
+branch reaches the quality of a new `40m` federation was not measured.
+
+## Mistakes
+
+- The audit's recomputation and the leader's plan kept using the definition of version 0. The cluster tests found
+  the first. The second affected only the rates, and a search for the remaining uses found it.
+- A test encoder that reads `features[:, 0]` was expected to survive a reordering. The comparison reported a change
+  of 29%, correctly.
