@@ -169,7 +169,10 @@ async def test_a_site_declines_a_new_encoder_until_its_policy_permits_it(start_c
     await assert_valid_history(cluster.admin, migration_versions=[3])
 
 
-async def test_a_pending_migration_can_be_cancelled_and_survives_a_restore(start_cluster, features, tmp_path):
+@pytest.mark.parametrize("is_step_corrupt", [False, True])
+async def test_a_pending_migration_can_be_cancelled_and_is_restored_if_intact(
+    start_cluster, features, tmp_path, is_step_corrupt
+):
     cluster = await start_cluster(site_count=3, last_version=1)
     await cluster.wait_for_version(1)
     rescaled = next(feature for feature in features[1:] if feature.std)
@@ -192,6 +195,11 @@ async def test_a_pending_migration_can_be_cancelled_and_survives_a_restore(start
         await apply_changes(cluster, features=features)
         await create_backup(cluster.admin, tmp_path / "backup")
     await assert_valid_history(open_backup(tmp_path / "backup"), migration_versions=[2])
+    if is_step_corrupt:
+        (path,) = (tmp_path / "backup").rglob("migration/*")
+        path.write_bytes(path.read_bytes()[:-1])
+        (violation,) = (await audit_federation(open_backup(tmp_path / "backup"))).violations
+        assert violation.startswith("blob migration/")
 
     with reserve_ports() as port:
         await restore_cluster(
@@ -204,8 +212,12 @@ async def test_a_pending_migration_can_be_cancelled_and_survives_a_restore(start
             run_in_background(run_replica(tmp_path / "restored" / "replica")),
             AdminClient(cluster.admin_directory, timeout_seconds=120) as admin,
         ):
-            await wait_until(lambda: admin.list_versions(3, 1))
-            await assert_valid_history(admin, migration_versions=[2, 3])
+
+            async def has_no_pending_migration():
+                return not (await admin.get_status()).has_pending_migration
+
+            await wait_until(has_no_pending_migration)
+            await assert_valid_history(admin, migration_versions=[2] if is_step_corrupt else [2, 3])
 
 
 async def test_a_migration_before_the_first_round_serves_every_command(start_cluster, small_cohort, features):
