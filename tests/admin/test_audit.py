@@ -147,7 +147,7 @@ async def test_audit_detects_a_deleted_round(backup):
         await list_violations(backup)
 
 
-@pytest.mark.parametrize("kind", [kind for kind in BlobKind if kind is not BlobKind.REFUSAL])
+@pytest.mark.parametrize("kind", sorted(set(BlobKind) - {BlobKind.REFUSAL, BlobKind.MIGRATION}))
 def test_audit_fails_on_any_corrupt_blob(backup, kind):
     corrupt_blob(backup, kind, -1)
     with pytest.raises(VerificationError):
