@@ -43,7 +43,7 @@ def audit_budget(
     budget: PrivacyBudget,
     trial_count: int,
 ) -> AuditResult:
-    """Release each site's sums `trial_count` times. The first rows of `dataset` become one extreme subject."""
+    """Release each site's sums `trial_count` times. The first rows become one extreme subject."""
     is_canary = np.arange(dataset.row_count) < _CANARY_ROW_COUNT
     extremes = {name: 1 if task.type == "binary" else 1e9 for name, task in settings.tasks.items()}
     dataset = dataclasses.replace(
