@@ -159,7 +159,7 @@ async def test_check_names_each_failure_and_its_fix(start_federation):
     problems = await list_problems(site)
     assert all(result.fix for result in problems)
     details = " ".join(result.detail for result in problems)
-    assert "admit no task" in details and "task sepsis has" in details
+    assert "task sepsis is left out" in details and "minimum_subject_count is 10000" in details
     assert "names Mortality" in details
     write_dataset(site.read_configuration().data_directory, scale=1000)
     (result,) = await list_problems(site)
