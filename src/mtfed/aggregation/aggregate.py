@@ -90,8 +90,11 @@ def aggregate_round(
     updates = _weigh_updates(plan, receipts)
     update_sum = early_sum or UpdateSum(definition, plan)
     mean_delta, head_updates = update_sum.finish(receipts, read_payload, thread_count=thread_count)
+    clip_factors = update_sum.compute_clip_factors(receipts)
     fresh_heads = {
-        task: aggregate_head(layout, plan, task, site_updates, parent)
+        task: aggregate_head(
+            layout, plan, task, updates=site_updates, clip_factors=clip_factors, parent=parent
+        )
         for task, site_updates in head_updates.items()
         if len(site_updates) >= plan.quorums.heads[task]
     }

@@ -27,15 +27,33 @@ class FreshHead:
 
 
 def aggregate_head(
-    layout: Layout, plan: RoundPlan, task: str, updates: Mapping[str, HeadUpdate], parent: Model
+    layout: Layout,
+    plan: RoundPlan,
+    task: str,
+    *,
+    updates: Mapping[str, HeadUpdate],
+    clip_factors: Mapping[str, float],
+    parent: Model,
 ) -> FreshHead:
-    """Return the next state of a head that has its quorum, from `updates` by site."""
-    site_weights, newton_step = _average_deltas(
-        layout, plan, task, {site_id: update.delta for site_id, update in updates.items()}
-    )
-    _, training_delta = _average_deltas(
-        layout, plan, task, {site_id: update.training_delta for site_id, update in updates.items()}
-    )
+    """Return the next state of a head that has its quorum.
+
+    `updates` and `clip_factors` are by site. A site's head deltas are scaled like its encoder delta.
+    """
+
+    def parse_deltas(field_name: str) -> dict[str, Vector]:
+        return {
+            site_id: np.float32(clip_factors[site_id])
+            * parse_head_delta(layout, getattr(updates[site_id], field_name))
+            for site_id in sorted(updates)
+        }
+
+    newton_steps = parse_deltas("delta")
+    label_counts = {site_id: plan.members[site_id].label_counts[task] for site_id in newton_steps}
+    clip_factor = plan.settings.aggregation.clip_factor
+    site_weights = _weigh_sites(label_counts, newton_steps, clip_factor)
+    newton_step = _add_deltas(newton_steps, site_weights)
+    training_deltas = parse_deltas("training_delta")
+    training_delta = _add_deltas(training_deltas, _weigh_sites(label_counts, training_deltas, clip_factor))
     training_head = get_training_head(layout, parent, task) + training_delta
     # Without a decay the training head grows as the encoder shrinks, which cancels the regularization.
     decay = plan.settings.aggregation.unquantized_decay_ratio * plan.weight_decay
@@ -58,29 +76,32 @@ def aggregate_head(
     )
 
 
-def _average_deltas(
-    layout: Layout, plan: RoundPlan, task: str, encoded_deltas: Mapping[str, bytes]
-) -> tuple[dict[str, float], Vector]:
-    """Return the weight of each site, and the weighted mean of the deltas.
+def _weigh_sites(
+    counts: Mapping[str, int], deltas: Mapping[str, Vector], clip_factor: float
+) -> dict[str, float]:
+    """Return weights in proportion to `counts`, except where a delta is too noisy for its count.
 
-    A delta is mostly sampling noise, so its norm times the root of the site's count is similar at all sites.
-    An outlier has scaled its delta or overstated its count. Its weight is the count that its norm implies.
+    A delta is mostly sampling noise, so its norm times the root of the count is similar at all sites. An
+    outlier gets the count that its norm implies. The limit is tighter for the largest count, which an
+    overstating site has, and looser for the others, whose norms vary with their few positives.
     """
-    deltas = {
-        site_id: parse_head_delta(layout, encoded_deltas[site_id]) for site_id in sorted(encoded_deltas)
+    norms = {
+        site_id: measure_head_norm(delta) * math.sqrt(counts[site_id]) for site_id, delta in deltas.items()
     }
-    counts = {site_id: plan.members[site_id].label_counts[task] for site_id in deltas}
-    factors = compute_clip_factors(
-        {site_id: measure_head_norm(delta) * math.sqrt(counts[site_id]) for site_id, delta in deltas.items()},
-        plan.settings.aggregation.clip_factor,
-    )
-    weights = normalize_weights(
+    factors = compute_clip_factors(norms, clip_factor)
+    tight_factors = compute_clip_factors(norms, math.sqrt(math.sqrt(clip_factor)))
+    largest_count = max(counts.values())
+    factors |= {
+        site_id: tight_factors[site_id] for site_id, count in counts.items() if count == largest_count
+    }
+    return normalize_weights(
         {site_id: counts[site_id] * factor * factor for site_id, factor in factors.items()}
     )
-    mean = np.zeros(layout.head_size)
-    for site_id, delta in deltas.items():
-        mean += weights[site_id] * delta.astype(np.float64)
-    return weights, mean.astype(np.float32)
+
+
+def _add_deltas(deltas: Mapping[str, Vector], weights: Mapping[str, float]) -> Vector:
+    terms = (weights[site_id] * delta.astype(np.float64) for site_id, delta in deltas.items())
+    return np.asarray(sum(terms), np.float32)
 
 
 def _average_squared_errors(

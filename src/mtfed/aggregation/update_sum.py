@@ -41,7 +41,7 @@ class UpdateSum:
         self, receipts: Sequence[Receipt], read_payload: ReadPayload, *, thread_count: int = 1
     ) -> None:
         """Add the updates so far, except outliers, whose weights change with the median of each set."""
-        factors = self._compute_clip_factors(receipts)
+        factors = self.compute_clip_factors(receipts)
         regular_receipts = [receipt for receipt in receipts if factors[receipt.site_id] == 1]
         self._replace_terms(regular_receipts, factors, read_payload, thread_count)
 
@@ -49,9 +49,7 @@ class UpdateSum:
         self, receipts: Sequence[Receipt], read_payload: ReadPayload, *, thread_count: int = 1
     ) -> tuple[Vector, HeadUpdates]:
         """Return the mean of the encoder deltas of the sealed set, and its head updates. Free the sum."""
-        total = self._replace_terms(
-            receipts, self._compute_clip_factors(receipts), read_payload, thread_count
-        )
+        total = self._replace_terms(receipts, self.compute_clip_factors(receipts), read_payload, thread_count)
         head_updates: HeadUpdates = {}
         for site_id in sorted(self._terms):
             for task, head in self._heads[site_id].items():
@@ -64,7 +62,8 @@ class UpdateSum:
         )
         return mean, head_updates
 
-    def _compute_clip_factors(self, receipts: Sequence[Receipt]) -> dict[str, float]:
+    def compute_clip_factors(self, receipts: Sequence[Receipt]) -> dict[str, float]:
+        """Return the factor that scales each site's update, which is 1 unless the update is an outlier."""
         norms = {receipt.site_id: receipt.summary.encoder_norm for receipt in receipts}
         return compute_clip_factors(norms, self.plan.settings.aggregation.clip_factor)
 

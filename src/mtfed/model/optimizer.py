@@ -19,7 +19,7 @@ _RELATIVE_RATE_FACTOR = 6.0
 """A step's RMS is the learning rate times this factor times the tensor's step scale."""
 _FREQUENCY_FLOOR = 0.01
 _FREQUENCY_EXPONENT = 0.6
-_WHITENING_DAMPING = 0.02
+_WHITENING_DAMPING = 0.03
 """It is relative to the trace of the inputs' second moment."""
 
 
