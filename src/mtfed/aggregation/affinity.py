@@ -13,6 +13,8 @@ MINIMUM_LENDING_AFFINITY = 0.3
 MINIMUM_LENDER_COUNT_RATIO = 2
 DECLARATION_LABEL_COUNT = 1000
 """A declared relation has the weight of a measurement on tasks with this many labels."""
+UNDECLARED_LABEL_COUNT = 200
+"""The weight of the prior 0 of any other pair. A head with few labels correlates with others by chance."""
 
 Affinity = Mapping[str, Mapping[str, float]]
 
@@ -34,8 +36,8 @@ def update_affinity(
 ) -> dict[str, dict[str, float]]:
     """Move each pair toward the median of its output correlations in `reports`, by task and site.
 
-    A pair keeps its value in a round without a report. A declared pair stays near its declared value while
-    one of its tasks has few labels.
+    A pair keeps its value in a round without a report. It stays near its prior while one of its tasks
+    has few labels.
     """
     affinity = {task: dict(row) for task, row in plan.learning_state.affinity.items()}
     for first, second in itertools.combinations(affinity, 2):
@@ -47,10 +49,10 @@ def update_affinity(
         ]
         if not correlations:
             continue
-        target = median(correlations)
-        if (declared := get_declared_affinity(plan.settings.tasks, first, second)) is not None:
-            label_count = min(plan.total_label_counts[first], plan.total_label_counts[second])
-            target = fmean([target, declared], weights=[label_count, DECLARATION_LABEL_COUNT])
+        declared = get_declared_affinity(plan.settings.tasks, first, second)
+        label_count = min(plan.total_label_counts[first], plan.total_label_counts[second])
+        prior_count = UNDECLARED_LABEL_COUNT if declared is None else DECLARATION_LABEL_COUNT
+        target = fmean([median(correlations), declared or 0.0], weights=[label_count, prior_count])
         value = affinity[first][second]
         affinity[first][second] = affinity[second][first] = value + AFFINITY_RATE * (target - value)
     return affinity

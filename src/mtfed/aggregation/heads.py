@@ -16,6 +16,7 @@ from mtfed.protocol.manifest import HeadRecord
 from mtfed.protocol.rounds import HeadUpdate, RoundPlan
 
 _MINIMUM_SQUARED_ERROR = 1e-4
+_MINIMUM_COMPARABLE_SITE_COUNT = 4
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -88,15 +89,16 @@ def _weigh_sites(
     norms = {
         site_id: measure_head_norm(delta) * math.sqrt(counts[site_id]) for site_id, delta in deltas.items()
     }
-    factors = compute_clip_factors(norms, clip_factor)
-    tight_factors = compute_clip_factors(norms, math.sqrt(math.sqrt(clip_factor)))
-    largest_count = max(counts.values())
-    factors |= {
-        site_id: tight_factors[site_id] for site_id, count in counts.items() if count == largest_count
-    }
-    return normalize_weights(
-        {site_id: counts[site_id] * factor * factor for site_id, factor in factors.items()}
-    )
+    # With few sites, the head moves toward the favored one, whose norm then falls and favors it further.
+    is_comparable = len(counts) >= _MINIMUM_COMPARABLE_SITE_COUNT
+    factors = compute_clip_factors(norms, clip_factor if is_comparable else clip_factor * clip_factor)
+    weights = {site_id: counts[site_id] * factor * factor for site_id, factor in factors.items()}
+    if is_comparable:
+        smallest_count, largest_count = min(counts.values()), max(counts.values())
+        for site_id, factor in compute_clip_factors(norms, math.sqrt(math.sqrt(clip_factor))).items():
+            if counts[site_id] == largest_count:
+                weights[site_id] = min(weights[site_id], max(largest_count * factor * factor, smallest_count))
+    return normalize_weights(weights)
 
 
 def _add_deltas(deltas: Mapping[str, Vector], weights: Mapping[str, float]) -> Vector:
