@@ -30,11 +30,21 @@ def test_affinity_converges_to_the_median_report_despite_one_false_report():
         "b": create_reports({"a": 0.7}),
     }
     tasks = dict.fromkeys(["a", "b", "negative", "untrained"], TASKS["common"])
-    affinity = converge_affinity(Federation(Settings(tasks=tasks)).plan_round(), reports)
+    plan = Federation(Settings(tasks=tasks)).plan_round()
+    affinity = converge_affinity(replace(plan, total_label_counts=dict.fromkeys(tasks, 10**6)), reports)
     assert affinity["a"] == pytest.approx({"a": 1, "b": 0.7, "negative": -0.5, "untrained": 0}, abs=1e-3)
     assert all(
         value == affinity[other][task] for task, row in affinity.items() for other, value in row.items()
     )
+
+
+def test_a_correlation_from_few_labels_selects_no_lender():
+    plan = Federation().plan_round()
+    counts = plan.total_label_counts | {"rare": 100, "common": 10_000}
+    reports = {"rare": create_reports({"common": 0.7})}
+    affinity = converge_affinity(replace(plan, total_label_counts=counts), reports)
+    assert affinity["rare"]["common"] > 0
+    assert select_lending_tasks("rare", affinity, counts) == ()
 
 
 def test_affinity_is_unchanged_without_reports():

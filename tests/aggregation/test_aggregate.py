@@ -72,8 +72,24 @@ def test_the_optimizer_receives_the_weighted_mean_delta_and_its_previous_state()
         np.testing.assert_allclose(compute_training_encoder(LAYOUT, model), expected, atol=1e-6)
 
 
+@pytest.mark.parametrize("count_factor", [1, 1000])
+def test_a_count_that_is_too_large_for_the_noise_of_its_delta_is_reduced(count_factor):
+    federation = Federation()
+    for site_id in RARE_SITE_IDS:
+        federation.label_counts[site_id]["rare"] = 100
+    federation.label_counts[RARE_SITE_IDS[0]]["rare"] *= count_factor
+    plan = federation.plan_round()
+    payloads = {}
+    for site_id in plan.members:
+        deltas = federation.create_result(plan, site_id)["head_deltas"]
+        unit_deltas = {task: delta / np.linalg.norm(delta) for task, delta in deltas.items()}
+        payloads[site_id] = federation.create_payload(plan, site_id, head_deltas=unit_deltas)
+    weights = federation.commit_payloads(plan, payloads).manifest.heads["rare"].site_weights
+    assert weights[RARE_SITE_IDS[0]] == pytest.approx(1 / len(RARE_SITE_IDS), rel=1e-3)
+
+
 def test_a_head_follows_the_count_weighted_mean_of_its_own_deltas():
-    federation = create_federation(unquantized_decay_ratio=0)
+    federation = create_federation(unquantized_decay_ratio=0, clip_factor=1e9)
     counts = [federation.label_counts[site_id]["rare"] for site_id in RARE_SITE_IDS]
     head = training_head = 0
     for head_rate in (1, compute_head_rate(0)):  # The first step of a head is a full step at any rate.
