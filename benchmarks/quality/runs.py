@@ -14,7 +14,7 @@ class Evaluation(Struct, frozen=True, kw_only=True):
     """The test results of one version, which are one line of a result file."""
 
     version: int
-    rate: float
+    rate: float | None = None
     """The fraction of the full learning rate in the round that made the version."""
     tasks: dict[str, TaskResult]
 

@@ -7,7 +7,7 @@ import os
 import subprocess
 import sys
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -34,12 +34,7 @@ async def run_benchmark_cluster(
     """
     synthesize_cohort(directory / "cohort", site_count=8, subject_count=4000)
     path = directory / "cohort" / "federation.toml"
-    federation = read_toml(path, FederationConfiguration)
-    path.write_bytes(
-        format_toml(
-            msgspec.structs.replace(federation, model=ModelConfiguration(encoder=encoder), **settings)
-        )
-    )
+    update_federation(path, encoder=encoder, **settings)
     replica_cpus = []
     if replica_cpu_count:
         cpus = sorted(os.sched_getaffinity(0))
@@ -52,6 +47,11 @@ async def run_benchmark_cluster(
     options = ClusterOptions(replica_cpus=replica_cpus)
     async with run_cluster(path, directory, replica_count=replica_count, options=options) as cluster:
         yield cluster
+
+
+def update_federation(path: Path, *, encoder: str, **settings: Any) -> None:
+    federation, model = read_toml(path, FederationConfiguration), ModelConfiguration(encoder=encoder)
+    path.write_bytes(format_toml(msgspec.structs.replace(federation, model=model, **settings)))
 
 
 def enter_network_namespace() -> None:
@@ -85,8 +85,8 @@ def limit_replica_bandwidth(replicas: Iterable[Replica], megabits_per_second: in
 class ResourceMonitor:
     """The CPU time and the peak resident memory of each replica, with its etcd member."""
 
-    def __init__(self, cluster: LocalCluster) -> None:
-        self._cluster = cluster
+    def __init__(self, process_listers: Mapping[str, Callable[[], list[psutil.Process]]]) -> None:
+        self._process_listers = process_listers
         self._cpu_seconds: dict[str, dict[int, float]] = defaultdict(dict)
         self.peak_resident_bytes: dict[str, int] = defaultdict(int)
 
@@ -95,7 +95,7 @@ class ResourceMonitor:
 
     async def run(self) -> None:
         while True:
-            processes = {name: replica.list_processes() for name, replica in self._cluster.replicas.items()}
+            processes = {name: list_processes() for name, list_processes in self._process_listers.items()}
             for _ in range(40):  # Listing a process's children is slow.
                 for name, members in processes.items():
                     with contextlib.suppress(psutil.NoSuchProcess):

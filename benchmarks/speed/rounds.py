@@ -112,7 +112,7 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
     ) as cluster:
         if arguments.replica_megabits:
             limit_replica_bandwidth(cluster.replicas.values(), arguments.replica_megabits)
-        monitor = ResourceMonitor(cluster)
+        monitor = ResourceMonitor({name: item.list_processes for name, item in cluster.replicas.items()})
         cpu_samples: list[dict[str, float]] = []
 
         def report_round(result: RoundResult) -> None:

@@ -13,7 +13,7 @@ from mtfed.data.site_sizes import draw_site_sizes
 from mtfed.data.synthetic import synthesize_cohort
 from mtfed.data.synthetic.allocation import allocate_labels
 from mtfed.data.synthetic.catalog import TASKS, VARIANTS
-from mtfed.data.synthetic.cohort import _Cohort
+from mtfed.data.synthetic.cohort import SyntheticCohort
 from mtfed.data.synthetic.outcomes import OutcomeModel
 from mtfed.data.synthetic.population import Population
 from mtfed.protocol.configuration import FederationConfiguration, read_toml
@@ -111,7 +111,7 @@ def test_invalid_options_are_refused(tmp_path, options):
 
 def test_an_interrupt_cancels_the_sites_that_are_not_yet_written(tmp_path, monkeypatch):
     written_indexes = []
-    write_site = _Cohort.write_site
+    write_site = SyntheticCohort.write_site
 
     def record_site(self, directory, index):
         written_indexes.append(index)
@@ -120,8 +120,8 @@ def test_an_interrupt_cancels_the_sites_that_are_not_yet_written(tmp_path, monke
     def interrupt(*_):
         raise KeyboardInterrupt
 
-    monkeypatch.setattr(_Cohort, "write_site", record_site)
-    monkeypatch.setattr(_Cohort, "write_description", interrupt)
+    monkeypatch.setattr(SyntheticCohort, "write_site", record_site)
+    monkeypatch.setattr(SyntheticCohort, "write_description", interrupt)
     with pytest.raises(KeyboardInterrupt):
         synthesize_cohort(tmp_path / "cohort", site_count=1000, subject_count=80_000)
     assert len(written_indexes) < 1000

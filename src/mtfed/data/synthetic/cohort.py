@@ -61,12 +61,12 @@ def synthesize_cohort(
     if variant not in VARIANTS:
         raise ConfigurationError(f"variant is {variant!r}; it must be one of {', '.join(VARIANTS)}")
     if subject_count is None:
-        subject_count = round(120_000 * math.sqrt(site_count / 240))
+        subject_count = compute_default_subject_count(site_count)
     if subject_count < (minimum := MINIMUM_SITE_SIZE * site_count):
         raise ConfigurationError(
             f"subject_count is {subject_count}; {site_count} sites need at least {minimum}"
         )
-    cohort = _Cohort(variant, seed, site_count, subject_count)
+    cohort = SyntheticCohort(variant, seed, site_count, subject_count)
     with stage_output(output_directory) as directory, ThreadPoolExecutor(_THREAD_COUNT) as executor:
         jobs = [executor.submit(cohort.write_test_set, directory / TEST_DIRECTORY)]
         jobs += [
@@ -82,7 +82,13 @@ def synthesize_cohort(
             executor.shutdown(cancel_futures=True)  # After an error or Ctrl-C, no further site is written.
 
 
-class _Cohort:
+def compute_default_subject_count(site_count: int) -> int:
+    return round(120_000 * math.sqrt(site_count / 240))
+
+
+class SyntheticCohort:
+    """Each part has its own random stream, so it can be written without the others."""
+
     def __init__(self, variant_name: str, seed: int, site_count: int, subject_count: int) -> None:
         self._variant_name, self._seed = variant_name, seed
         self._variant = variant = VARIANTS[variant_name]

@@ -101,7 +101,7 @@ async def generate_load(
             all_arguments.append(arguments)
             processes.append(process)
         results = await _wait_for_rounds(admin, processes, workload.last_round, report_round)
-        rounds = [await _describe_round(admin, result) for result in results]
+        rounds = [await describe_round(admin, result) for result in results]
     events = tuple(event for arguments in all_arguments for event in arguments.read_events())
     run = LoadRun(
         deadline_seconds=settings.deadline_seconds, sites=tuple(sites), rounds=tuple(rounds), events=events
@@ -156,6 +156,6 @@ async def _wait_for_rounds(
     return results
 
 
-async def _describe_round(admin: AdminClient, result: RoundResult) -> FinishedRound:
+async def describe_round(admin: AdminClient, result: RoundResult) -> FinishedRound:
     receipts = (await admin.get_manifest(result.version.version)).receipts if result.version else ()
     return FinishedRound(result=result, update_sizes={receipt.site_id: receipt.size for receipt in receipts})

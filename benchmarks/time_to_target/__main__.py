@@ -1,0 +1,96 @@
+"""`python -m benchmarks.time_to_target run | report`."""
+
+import asyncio
+import shutil
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from benchmarks.time_to_target.machines import Machine
+from benchmarks.time_to_target.plan import Plan
+from benchmarks.time_to_target.records import TARGET_FILE_NAME, read_records
+from benchmarks.time_to_target.timing import Timing
+from mtfed.admin.addresses import parse_addresses
+from mtfed.cli.load import print_load_report
+from mtfed.protocol.configuration import read_toml
+from mtfed.simulation.load_generator.records import LoadRun
+from mtfed.simulation.load_generator.report import summarize_runs
+from mtfed.simulation.load_generator.workload import Workload
+
+app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+
+@app.command("run")
+def run_machine(
+    replicas: Annotated[str, typer.Option(help="HOST:PORT of each replica, separated by commas.")],
+    index: Annotated[int, typer.Option(min=0, help="This machine's index. The replicas come first.")],
+    output_directory: Annotated[Path, typer.Option(help="A new directory on this machine.")],
+    site_count: Annotated[int, typer.Option(min=2, help="The number of machines after the replicas.")] = 240,
+    variant: str = "holdout",
+    seed: int = 1,
+    subject_count: int | None = None,
+    encoder: str = "40m",
+    round_count: Annotated[int, typer.Option(min=2)] = 25,
+    crash_round_count: Annotated[
+        int | None, typer.Option(help="A site crashes in each of this many first rounds. Default: all.")
+    ] = None,
+    leader_crash_round: Annotated[int, typer.Option(help="0 keeps the leader.")] = 4,
+    restart_seconds: float = 10.0,
+    target: Annotated[
+        Path | None, typer.Option(help="The target.json of an earlier run on this cohort, on machine 0.")
+    ] = None,
+    scores_versions: Annotated[bool, typer.Option("--scores/--no-scores")] = True,
+    workload: Annotated[
+        Path | None, typer.Option(help="Run the load generator's emulated sites on the site machines.")
+    ] = None,
+) -> None:
+    """Start this on every machine, with the same options except --index. Machine 0 prints the report."""
+    plan = Plan(
+        replicas=parse_addresses(replicas.split(",")),
+        site_count=site_count,
+        variant=variant,
+        seed=seed,
+        subject_count=subject_count,
+        encoder=encoder,
+        round_count=round_count,
+        crash_round_count=round_count if crash_round_count is None else crash_round_count,
+        leader_crash_round=leader_crash_round,
+        restart_seconds=restart_seconds,
+        workload=workload and read_toml(workload, Workload),
+    )
+    if index >= (machine_count := len(plan.replicas) + site_count):
+        raise typer.BadParameter(f"--index is {index}; it must be below {machine_count}")
+    scores_versions = scores_versions and not workload
+    machine = Machine(plan, index, output_directory.absolute())
+    asyncio.run(machine.run_benchmark(scores_versions=scores_versions))
+    if index > 0:
+        return
+    target_path = machine.results_directory / TARGET_FILE_NAME
+    if scores_versions and target:
+        shutil.copy(target, target_path)
+    elif scores_versions:
+        from benchmarks.time_to_target.scoring import write_target  # Imports PyTorch.
+
+        write_target(plan, output_directory / "pooled-cohort", target_path)
+    print_report(machine.results_directory)
+
+
+@app.command("report")
+def print_report(results_directory: Path) -> None:
+    """Print the report again from the results directory of machine 0."""
+    timing = Timing(results_directory)
+    if runs := read_records(results_directory, "shard-*.json", LoadRun):
+        print_load_report(summarize_runs(runs, first_round=2))
+    else:
+        timing.print_rounds()
+        timing.print_link_classes()
+    timing.print_replicas()
+    if (results_directory / TARGET_FILE_NAME).exists():
+        from benchmarks.time_to_target.scoring import print_scores  # Imports PyTorch.
+
+        print_scores(results_directory, timing.compute_commit_seconds())
+
+
+if __name__ == "__main__":
+    app()

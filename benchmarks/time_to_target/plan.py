@@ -1,0 +1,57 @@
+"""The parameters of a run, from which every machine derives its own data, link and crashes."""
+
+import random
+from dataclasses import dataclass
+
+from mtfed.data.synthetic.cohort import SyntheticCohort, compute_default_subject_count
+from mtfed.protocol.cluster import PORT_COUNT, ReplicaAddress
+from mtfed.protocol.failpoints import Step
+from mtfed.simulation.load_generator.workload import Workload
+from mtfed.simulation.network.link import Link
+
+CrashPoint = tuple[Step, int]
+"""A step and a round number."""
+
+_SITE_CRASH_STEPS = (Step.SITE_ASSIGNED, Step.SITE_TRAINED, Step.SITE_UPDATE_STORED)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Plan:
+    replicas: tuple[ReplicaAddress, ...]
+    site_count: int
+    variant: str
+    seed: int
+    subject_count: int | None
+    encoder: str
+    round_count: int
+    crash_round_count: int
+    """A site crashes in each of this many first rounds."""
+    leader_crash_round: int
+    restart_seconds: float
+    workload: Workload | None
+    """If set, each site machine runs one shard of the load generator in place of a site."""
+
+    @property
+    def exchange_port(self) -> int:
+        return self.replicas[0].port + PORT_COUNT
+
+    def create_cohort(self) -> SyntheticCohort:
+        return SyntheticCohort(self.variant, self.seed, self.site_count, self.get_subject_count())
+
+    def get_subject_count(self) -> int:
+        return self.subject_count or compute_default_subject_count(self.site_count)
+
+    def select_link(self, site_index: int) -> Link:
+        """The link classes are the load generator's defaults, and are independent of the sites' sizes."""
+        return Workload(site_count=self.site_count, seed=self.seed).create_sites()[site_index].link
+
+    def list_site_crashes(self, site_index: int) -> list[CrashPoint]:
+        """The sites crash in a random cyclic order, before their training, after it or before the upload."""
+        generator = random.Random(f"crashes {self.seed}")
+        order = generator.sample(range(self.site_count), self.site_count)
+        steps = generator.choices(_SITE_CRASH_STEPS, k=self.crash_round_count)
+        return [
+            (step, round_number)
+            for round_number, step in enumerate(steps, start=1)
+            if order[round_number % self.site_count] == site_index
+        ]

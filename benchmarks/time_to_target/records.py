@@ -1,0 +1,34 @@
+"""What each machine records. Times are Unix times, so the machines' clocks must agree."""
+
+from pathlib import Path
+
+import msgspec
+
+from mtfed.protocol.base import Struct, T
+from mtfed.simulation.load_generator.records import Event
+from mtfed.simulation.network.link import ByteCounts, Link
+
+LABEL_COUNTS_FILE_NAME = "label-counts.json"
+ROUNDS_FILE_NAME = "rounds.json"
+TARGET_FILE_NAME = "target.json"
+
+
+class MemberRecord(Struct, frozen=True, kw_only=True):
+    name: str
+    events: list[Event]
+    crashes: list[Event]
+    """The events at which the process was killed."""
+    cpu_samples: list[tuple[float, float]]
+    """The time, and the CPU seconds so far of the process and its children."""
+    peak_resident_bytes: int
+
+
+class SiteRecord(Struct, frozen=True, kw_only=True):
+    member: MemberRecord
+    link: Link
+    byte_samples: list[tuple[float, ByteCounts]]
+
+
+def read_records(directory: Path, pattern: str, record_type: type[T]) -> list[T]:
+    paths = sorted(directory.glob(pattern))
+    return [msgspec.json.decode(path.read_bytes(), type=record_type) for path in paths]

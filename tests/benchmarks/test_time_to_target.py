@@ -1,0 +1,79 @@
+import asyncio
+import contextlib
+import signal
+import sys
+from pathlib import Path
+
+from benchmarks.quality.runs import Evaluation
+from benchmarks.quality.scoring import TaskResult
+from benchmarks.quality.targets import Target
+from benchmarks.time_to_target.records import MemberRecord, SiteRecord, read_records
+from benchmarks.time_to_target.scoring import find_target_version
+from benchmarks.time_to_target.timing import Timing, is_eligible
+from mtfed.protocol.base import format_json
+from mtfed.protocol.failpoints import Step
+from mtfed.simulation.load_generator.records import Event
+from mtfed.simulation.ports import HOST, reserve_ports
+
+
+def create_curve(scores):
+    return [
+        Evaluation(version=version, tasks={"task": TaskResult(score=score, risk_ratio=None)})
+        for version, score in enumerate(scores, start=1)
+    ]
+
+
+def test_target_version_needs_ten_confirming_versions():
+    target = Target(scores={"task": 0.8})
+    scores = [0.7, 0.8, 0.79] + 10 * [0.8]
+    assert find_target_version(create_curve(scores), target) is None
+    assert find_target_version(create_curve([*scores, 0.8, 0.7]), target) == 4
+
+
+def test_only_a_crash_makes_a_site_ineligible():
+    events = [Event(site_id="a", step=Step.SITE_ASSIGNED, round_number=number, time=0) for number in (2, 5)]
+    site = MemberRecord(name="a", events=events, crashes=events[:1], cpu_samples=[], peak_resident_bytes=0)
+    assert [number for number in range(1, 8) if is_eligible(site, number)] == [1, 5, 6, 7]
+
+
+async def run_machine(*options):
+    command = [sys.executable, "-m", "benchmarks.time_to_target", "run", *map(str, options)]
+    process = await asyncio.create_subprocess_exec(
+        *command, stdout=asyncio.subprocess.PIPE, cwd=Path(__file__).parents[2]
+    )
+    try:
+        output, _ = await process.communicate()
+    finally:
+        if process.returncode is None:
+            process.send_signal(signal.SIGINT)
+            await process.wait()
+    assert process.returncode == 0
+    return output.decode()
+
+
+async def test_machines_crash_as_planned_and_score_every_version(tmp_path):
+    target_path = tmp_path / "target.json"
+    target_path.write_bytes(format_json(Target(scores={"mortality": 0.1})))
+    with contextlib.ExitStack() as stack:
+        replicas = ",".join(f"{HOST}:{stack.enter_context(reserve_ports())}" for _ in range(3))
+        options = ["--replicas", replicas, "--site-count", 3, "--subject-count", 900, "--encoder", "small"]
+        options += ["--round-count", 3, "--crash-round-count", 1, "--leader-crash-round", 2]
+        options += ["--restart-seconds", 0, "--variant", "default", "--target", target_path]
+        async with asyncio.TaskGroup() as group:
+            tasks = [
+                group.create_task(
+                    run_machine(*options, "--index", index, "--output-directory", tmp_path / str(index))
+                )
+                for index in range(6)
+            ]
+    directory = tmp_path / "0" / "results"
+    sites = [site.member for site in read_records(directory, "site-*.json", SiteRecord)]
+    assert [crash.round_number for site in sites for crash in site.crashes] == [1]
+    replicas = read_records(directory, "replica-*.json", MemberRecord)
+    assert [crash.round_number for replica in replicas for crash in replica.crashes] == [2]
+    commit_seconds = Timing(directory).compute_commit_seconds()
+    assert 0 < commit_seconds[1] < commit_seconds[2] < commit_seconds[3]
+    parts = read_records(directory, "scores-*.json", list[Evaluation])
+    assert [evaluation.version for part in parts for evaluation in part] == [1, 2, 3]
+    assert len({evaluation.tasks["mortality"].score for part in parts for evaluation in part}) > 1
+    assert "not reached" in tasks[0].result()
