@@ -94,7 +94,7 @@ class Timing:
         print_table(
             ["Link", "Included", "Sync seconds: median / p99 / maximum", "MB up", "MB down", "Peak GB"],
             [[name, *self._describe_sites(sites)] for name, sites in groups.items()],
-            title=f"{len(self._sites)} sites with a task (MB per round with TLS and HTTP, as median / maximum)",
+            title=f"{len(self._sites)} sites with a task (MB of TCP payload per round: median / maximum)",
         )
 
     def print_replicas(self) -> None:
