@@ -9,7 +9,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from mtfed.data.directory import HELD_OUT_SPLIT, TRAIN_SPLIT, TUNING_SPLIT
+from mtfed.data.directory import HELD_OUT_SPLIT, MAPPING_FILE, TRAIN_SPLIT, TUNING_SPLIT
 from mtfed.data.meds_writer import write_events, write_labels, write_metadata
 from mtfed.data.output import (
     SITES_DIRECTORY,
@@ -104,6 +104,10 @@ class SyntheticCohort:
         self._population = Population(variant, site_count, generator)
         self._reference = self._draw_pooled_subjects(generator, _REFERENCE_SUBJECT_COUNT)
         self._outcomes = OutcomeModel(variant, site_count, generator, self._reference)
+        generator = self._create_generator(2)
+        events = self._population.draw_events(generator, self._draw_pooled_subjects(generator, 2000))
+        self._features = _derive_features(events, variant.list_codes())
+        self._reference_labels = self._outcomes.draw_labels(generator, self._reference, is_noisy=False)
 
     def write_site(self, sites_directory: Path, site_index: int) -> None:
         generator = self._create_generator(3 + site_index)
@@ -130,21 +134,18 @@ class SyntheticCohort:
 
     def write_description(self, directory: Path) -> None:
         """Write the configuration, scaled on subjects that belong to no site, and cohort.json."""
-        generator = self._create_generator(2)
-        events = self._population.draw_events(generator, self._draw_pooled_subjects(generator, 2000))
-        labels = self._outcomes.draw_labels(generator, self._reference, is_noisy=False)
         tasks = {
             task.name: TaskSettings(
                 type=task.type, mean=float(f"{values.mean():.3g}"), std=float(f"{values.std():.3g}")
             )
-            for task, values in zip(self._variant.tasks, labels.T, strict=True)
+            for task, values in zip(self._variant.tasks, self._reference_labels.T, strict=True)
         }
         name = f"synthetic-{self._variant_name}"
         write_federation_files(
             directory,
             name=name,
             seed=self._seed,
-            features=_derive_features(events, self._variant.list_codes()),
+            features=self._features,
             tasks=tasks,
         )
         description = json.dumps(self._describe_cohort(), indent=2)
@@ -191,7 +192,8 @@ class SyntheticCohort:
         labels: NDArray[np.float64],
         splits: NDArray[np.str_],
     ) -> None:
-        write_events(directory, self._population.draw_events(generator, subjects))
+        events = self._population.draw_events(generator, subjects)
+        write_events(directory, events)
         rows = pl.DataFrame(
             {"subject_id": subjects.subject_ids, "prediction_time": subjects.prediction_times}
         )
@@ -206,6 +208,19 @@ class SyntheticCohort:
             codes=pl.Series(self._variant.list_codes()),
             splits=pl.DataFrame({"subject_id": subjects.subject_ids, "split": splits}),
         )
+        self._verify_shifted_codes(directory, events)
+
+    def _verify_shifted_codes(self, directory: Path, events: pl.DataFrame) -> None:
+        """Mark the codes as verified that the site's case mix shifts as far as another unit would."""
+        means = dict(events.group_by("code").agg(pl.col("numeric_value").mean()).iter_rows())
+        codes = [
+            spec.code
+            for spec in self._features
+            if spec.mean and (mean := means.get(spec.code)) and not 0.5 < mean / spec.mean < 2
+        ]
+        if codes:
+            mapping = pl.DataFrame({"local_code": codes, "code": codes, "verified": "yes"})
+            (directory / MAPPING_FILE).write_text(mapping.write_csv(), encoding="utf-8")
 
 
 def _derive_features(events: pl.DataFrame, codes: list[str]) -> list[FeatureSpec]:
