@@ -53,7 +53,7 @@ async def run_machine(*options):
 
 async def test_machines_crash_as_planned_and_score_every_version(tmp_path):
     target_path = tmp_path / "target.json"
-    target_path.write_bytes(format_json(Target(scores={"mortality": 0.1})))
+    target_path.write_bytes(format_json(Target(scores={"length_of_stay": 0.1})))
     with contextlib.ExitStack() as stack:
         replicas = ",".join(f"{HOST}:{stack.enter_context(reserve_ports())}" for _ in range(3))
         options = ["--replicas", replicas, "--site-count", 3, "--subject-count", 900, "--encoder", "small"]
@@ -75,5 +75,5 @@ async def test_machines_crash_as_planned_and_score_every_version(tmp_path):
     assert 0 < commit_seconds[1] < commit_seconds[2] < commit_seconds[3]
     parts = read_records(directory, "scores-*.json", list[Evaluation])
     assert [evaluation.version for part in parts for evaluation in part] == [1, 2, 3]
-    assert len({evaluation.tasks["mortality"].score for part in parts for evaluation in part}) > 1
+    assert len({evaluation.tasks["length_of_stay"].score for part in parts for evaluation in part}) > 1
     assert "not reached" in tasks[0].result()

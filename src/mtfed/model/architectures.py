@@ -155,6 +155,8 @@ class LargeEncoder(SmallEncoder):
 
     def __init__(self, code_count: int) -> None:
         super().__init__(code_count)
+        self.uses_bfloat16_blocks = False
+        """Only training sets it, where bfloat16 is faster. See journal/time-to-target.md."""
         add_matrix = partial(self._add_matrix, rate_factor=_BRANCH_RATE_FACTOR)
         self.branch_input = self._add_matrix("branch_input", EMBEDDING_SIZE, 512, rate_factor=0.1)
         self._blocks = [
@@ -168,9 +170,10 @@ class LargeEncoder(SmallEncoder):
 
     def forward(self, features: Tensor) -> Tensor:
         hidden = super().forward(features)
-        return torch.addmm(
-            hidden, _apply_blocks(hidden @ self.branch_input, self._blocks), self.branch_output
-        )
+        branch = hidden @ self.branch_input
+        with torch.autocast(features.device.type, torch.bfloat16, enabled=self.uses_bfloat16_blocks):
+            branch = _apply_blocks(branch, self._blocks)
+        return torch.addmm(hidden, branch.float(), self.branch_output)
 
 
 class Version1Encoder(BuiltinEncoder):

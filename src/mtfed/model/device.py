@@ -39,3 +39,8 @@ def _probe_device(name: str) -> torch.device:
             f"device {name!r} is not available to PyTorch {torch.__version__}: {summary}"
         ) from error
     return matrix.device
+
+
+def has_bfloat16_instructions(device: torch.device) -> bool:
+    """Return whether `device` is a CPU with AVX-512 BF16. Without it, bfloat16 is slower than float32."""
+    return device.type == "cpu" and torch.cpu._is_avx512_bf16_supported()

@@ -14,7 +14,8 @@ from mtfed.aggregation.updates import HeadResult, TrainingResult
 from mtfed.codec import Model, Vector, compute_training_encoder, get_head, get_training_head
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.anchors import AnchorLoss
-from mtfed.model.architectures import BuiltinEncoder
+from mtfed.model.architectures import BuiltinEncoder, LargeEncoder
+from mtfed.model.device import has_bfloat16_instructions
 from mtfed.model.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddings
 from mtfed.model.heads import LocalTask, TrainingHeads, fit_head
@@ -89,6 +90,8 @@ class LocalTrainer:
         device: str = "auto",
     ) -> None:
         self._encoder = load_encoder(definition, device=device)
+        if isinstance(self._encoder.module, LargeEncoder):
+            self._encoder.module.uses_bfloat16_blocks = has_bfloat16_instructions(self._encoder.device)
         self._dataset = dataset
         self._sampler = RowSampler(dataset.training, minimum_subject_count)
         self._features = TrainingFeatures(self._encoder, dataset.training, minimum_subject_count)

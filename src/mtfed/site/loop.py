@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 from typing import NoReturn
 
+from mtfed.codec import compile_kernels
 from mtfed.protocol import site_api
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, StorageError
@@ -47,6 +48,7 @@ async def run_site(state_directory: Path, *, progress: Progress | None = None) -
     state, progress = SiteState(state_directory), progress or Progress()
     state.read_definition()
     with lock_directory(state_directory):
+        await run_computation(compile_kernels)  # Otherwise a round would wait 10 s for the compiler.
         async with connect_site(state, retries_forever=True) as client, progress.announce_site(client):
             await _SiteLoop(state, client, progress).run()
 
