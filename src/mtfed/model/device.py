@@ -43,4 +43,5 @@ def _probe_device(name: str) -> torch.device:
 
 def has_bfloat16_instructions(device: torch.device) -> bool:
     """Return whether `device` is a CPU with AVX-512 BF16. Without it, bfloat16 is slower than float32."""
-    return device.type == "cpu" and torch.cpu._is_avx512_bf16_supported()
+    # PyTorch 2.5 has no public query.
+    return device.type == "cpu" and torch.cpu._is_avx512_bf16_supported()  # noqa: SLF001
