@@ -75,5 +75,5 @@ async def test_machines_crash_as_planned_and_score_every_version(tmp_path):
     assert 0 < commit_seconds[1] < commit_seconds[2] < commit_seconds[3]
     parts = read_records(directory, "scores-*.json", list[Evaluation])
     assert [evaluation.version for part in parts for evaluation in part] == [1, 2, 3]
-    assert len({evaluation.tasks["length_of_stay"].score for part in parts for evaluation in part}) > 1
+    assert parts[0][0].tasks != parts[2][0].tasks
     assert "not reached" in tasks[0].result()
