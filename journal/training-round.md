@@ -11,7 +11,7 @@ with time, and sparse diagnosis codes were hardly learned.
 **Method.** Tuning used seed 0 of `default`, `nonlinear`, `sparse` and `hospital`, and PhysioNet's training subjects, of
 which 30% served as the test set. The reported PhysioNet test set scored only baselines during tuning. Every cell below is
 one run. It is the mean score minus the pooled model's, ×1,000, at round 10; after a slash follows the worst task, scaled
-so that -20 is the target. Differences under 3 are noise, and under 15 for PhysioNet's worst task. About 350 runs were made.
+so that -20 is the target. Differences under 3 are noise, and under 15 for PhysioNet's worst task. There were several hundred.
 A planned search on a GPU did not take place, because none was available.
 
 ## What failed
@@ -30,7 +30,7 @@ Throw-away implementations, without the codec.
 | Releasing the newest encoder with heads fitted to the previous one | Equal once the rate has decayed, but -30/-150 against -16/-42 at round 8, and predicted over observed .71 against .86 | The encoder's mean output moves in every round |
 
 The first product code had that last fault by mistake: it fitted the heads to the released encoder. An independent review
-found it, after three sweeps had been run on it.
+found it, after several sweeps had been run on it.
 
 ## What was chosen
 

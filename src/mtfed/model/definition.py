@@ -18,6 +18,9 @@ from mtfed.protocol.errors import ConfigurationError
 MAXIMUM_CONSTANTS_SIZE = 4 * 2**20
 """Buffers and frozen parameters travel in the definition up to this many bytes in total."""
 
+_VERSION_1_TENSOR_NAME = "block_0_expansion"
+"""Initial weights with this tensor select the built-in architectures of definition version 1."""
+
 
 def create_definition(
     configuration: FederationConfiguration,
@@ -29,10 +32,13 @@ def create_definition(
     """Read the schema, build and validate the encoder, and return the definition with version 0."""
     features = read_new_features(configuration.features)
     name, weights_path = configuration.model.encoder, configuration.model.initial_weights
+    weights = {} if weights_path is None else _read_weights(weights_path)
+    if name in BUILTIN_ENCODERS and any(key.endswith(_VERSION_1_TENSOR_NAME) for key in weights):
+        format_version = 1
     encoder = Encoder(name, len(features), seed=configuration.seed, definition_version=format_version)
     factory_constants = encoder.serialize_constants()
     if weights_path is not None:
-        _load_weights(encoder, weights_path)
+        _load_weights(encoder, weights, weights_path)
 
     constants = encoder.serialize_constants()
     is_embedded = len(constants) <= MAXIMUM_CONSTANTS_SIZE
@@ -73,12 +79,15 @@ def create_initial_snapshot(encoder: Encoder) -> Model:
     return Model(encoder=values.numpy(), heads={})
 
 
-def _load_weights(encoder: Encoder, path: Path) -> None:
-    """Load a state dictionary. It needs every trainable tensor, under one name if the tensor is tied."""
+def _read_weights(path: Path) -> dict[str, torch.Tensor]:
     try:
-        weights = safetensors.torch.load_file(path)
+        return safetensors.torch.load_file(path)
     except (OSError, safetensors.SafetensorError) as error:
         raise ConfigurationError(f"cannot read initial_weights {path} as safetensors: {error}") from error
+
+
+def _load_weights(encoder: Encoder, weights: dict[str, torch.Tensor], path: Path) -> None:
+    """Load the state dictionary from `path`. It needs every trainable tensor, once if the tensor is tied."""
     if all(f"encoder.{key}" in weights for key in encoder.parameters):  # The file of an export.
         weights = {
             key.removeprefix("encoder."): value
