@@ -1,0 +1,63 @@
+# 1,000 sites with 0.4 MB updates
+
+This continues [replica-cpu.md](replica-cpu.md). The targets were a p99 sync time of 15 s, also with a replica that loses a
+quarter of its CPU, and for each replica 0.05 CPU-seconds per site and round, 2% of a core when idle, and 2 GB.
+
+Every run below is a single run of `benchmarks.speed.rounds`, with emulated sites, "40m" and 3 replicas. They shared 18
+cores with unrelated jobs, at a load average of 15 to 75. The times mostly follow that load, so no change below has a gain
+that was measured alone. CPU time and memory include etcd.
+
+## Results
+
+| Run | Included | Maximum sync time by round | CPU-seconds per site and round | Peak memory |
+|---|---|---|---|---|
+| 1,000 sites, 5 to 25 s of training. The load fell from 70 to 32 after round 2 | 4,000 of 4,000 | 170, 89, 14.2, 10.5 s | 0.045 | 1.78 GB |
+| 240 sites, 3 to 15 s of training | 1,440 of 1,440 | 10.2 to 12.2 s | 0.072 | 1.44 GB |
+| 240 sites, 1 to 25 s of training, 10% at 0.25 Mbps, 6 silent site-rounds, the leader suspended for a quarter of the time | 1,434 of 1,434 | 23.5 to 31.4 s; 17.4 s at 1 Mbps after round 1 | 0.074 | 1.38 GB |
+
+The 0.045 is optimistic. The overload in rounds 1 and 2 lowered the sites' link estimates, so rounds 2 to 4 carried 135 to
+205 MB in place of at least 400 MB. A site cannot tell time in a replica's event loop from time on its link.
+
+With 1,000 sites and the suspended leader, at a load of 46 to 64 throughout, rounds stayed open for 53 to 117 s. That
+says nothing about the target, which needs separate machines.
+
+## Overload sustains itself through TLS handshakes
+
+In the first run, round 1 stayed open for 202 s, and handshakes were 57% of the event loop's samples. A request that times
+out closes its connection, and its retry costs a handshake. One took 3 to 4.4 ms here, against 0.8 ms with X25519, because of
+the key exchange group that the system's OpenSSL configuration selects. I left that choice to the host's policy, and opened
+fewer connections:
+
+- An upload probes its replica on a third connection only if no heartbeat has been answered.
+- A site reuses a connection for 20 s of idleness in place of 5, and doubles its timeout after each timeout.
+- A new upload no longer starts with a status request, which also cost a read from etcd.
+
+The collector was about 10% of the loop's samples, so its threshold is higher. The GIL's switch interval is 0.5 ms, on
+reasoning alone.
+
+## Stalled downloads
+
+Each download hashed the step, flushed its directory and read it in the thread pool, just when a round's expired updates are
+deleted. The latest step now comes from memory. No request timed out in the two rounds of 1,000 sites that had enough CPU
+(2,000 downloads), or in the throttled run of 240. Under overload hundreds did. I could not reproduce a stall without
+overload, so the cause of the earlier 1 in 200 on separate machines is not proven.
+
+A site now knows when the next round is due, and polls for 2 s during a round. It leaves a silent replica after 6 s while
+polling and about 8 s while uploading (calculated from the timeouts).
+
+## Idle
+
+Waiting polls now share one linearizable read, and no longer wake every 2 s. The leader's heartbeat and the etcd health
+check are slower. The target is missed: 8.2 to 8.5% of a core with 1,000 sites and "small", at a load of up to 58.
+
+Without any site, in percent of a core:
+
+| Variant | Python | etcd |
+|---|---|---|
+| Before the timers were changed | 1.3 to 1.9 | 4.4 to 5.1 |
+| A leader heartbeat every 2 s, a health check every 3 s, a peer check every 10 s | 0.4 to 0.5 | 3.2 to 3.6 |
+| Also a Raft heartbeat of 200 ms | 0.4 to 0.5 | 2.7 to 3.1 |
+| Also `GOMAXPROCS=1` and a backend batch interval of 2 s | 0.4 to 0.5 | 1.7 to 2.0 |
+
+62% of etcd's time is in the kernel, mostly for waking threads in this virtual machine. Even the last variant misses 2% before
+the first site connects, and it changes etcd's failure detection and throughput, so I changed none of etcd's settings.
