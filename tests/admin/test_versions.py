@@ -1,7 +1,6 @@
 """`mtfed versions`, tags and task alerts, as an administrator uses them."""
 
 import asyncio
-import json
 import math
 
 import polars as pl
@@ -102,12 +101,6 @@ async def test_metrics_are_listed_and_exported_under_the_version_that_they_measu
         assert f"AUROC {best_score:.3f} ±" in await run_command("versions", *selection, *source)
     with pytest.raises(ConfigurationError, match="the tasks are mortality, sepsis"):
         await run_command("versions", "--task", "death", *source)
-
-    path = tmp_path / "model" / "validation.json"
-    await run_command("export", "--version", 5, "--output-directory", path.parent, *source)
-    assert json.loads(path.read_bytes()) == {"version": 5, "tasks": scored[5]["validation"]}
-    await run_command("export", "--output-directory", path.parent, *source)
-    assert not path.exists()
 
 
 async def test_only_the_miscalibrated_task_raises_an_alert_and_a_restart_keeps_it(tmp_path):

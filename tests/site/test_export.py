@@ -22,7 +22,6 @@ async def check_export(federation, state, *, tag=None):
     actual, expected = federation.directory / "actual", federation.directory / "expected"
     version = await asyncio.to_thread(mtfed.export_site_version, state.directory, actual, tag=tag)
     await export_version(federation.admin, version, output_directory=expected)
-    (expected / "validation.json").unlink(missing_ok=True)  # It comes from a later version's manifest.
     assert {path.name: path.read_bytes() for path in actual.iterdir()} == {
         path.name: path.read_bytes() for path in expected.iterdir()
     }

@@ -4,7 +4,6 @@ from pathlib import Path
 
 from mtfed import codec
 from mtfed.admin.archive import Archive
-from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.progress import ProgressCallback, ignore_progress
@@ -22,7 +21,7 @@ async def export_version(
 ) -> VersionRecord:
     """Rebuild and verify `version`, that of `tag` or the latest, and write it to each given destination.
 
-    `output_directory` receives safetensors with the manifest, the schema and the validation metrics.
+    `output_directory` receives safetensors with the manifest and the schema.
     `snapshot_path` receives the snapshot that a site can import.
     """
     if snapshot_path is not None and snapshot_path.exists():
@@ -32,12 +31,10 @@ async def export_version(
     record = await archive.get_version(version if tag is None else await archive.get_tagged_version(tag))
     model = await archive.fetch_model(record.version, report_progress=report_progress)
     if output_directory is not None:
-        from mtfed.model.export import VALIDATION_FILE_NAME, export_model  # Imports PyTorch.
+        from mtfed.model.export import export_model  # Imports PyTorch.
 
         definition, manifest = await archive.get_definition(), await archive.read_manifest(record)
         export_model(output_directory, definition=definition, manifest=manifest, model=model)
-        for validation in await archive.list_validation(record.version, 1):
-            write_atomically(output_directory / VALIDATION_FILE_NAME, format_json(validation), mode=0o644)
     if snapshot_path is not None:
         write_atomically(snapshot_path, codec.iterate_snapshot_parts(model), mode=0o644)
     return record

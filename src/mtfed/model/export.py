@@ -7,7 +7,6 @@
 | `export.json` | `ExportSummary`: the version, and each task's type, label scaling and stale mark |
 | `manifest.json` | The version's manifest |
 | `definition.json` | The encoder's name, its layout and the feature schema |
-| `validation.json` | Only from `mtfed export`: the version's metrics, once the sites have scored it |
 | `recalibration.json` | Only in format 2: the `Recalibration` of each head whose bias a hospital shifted |
 """
 
@@ -43,7 +42,6 @@ from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.storage.files import create_directory, replace_durably, write_atomically
 
-VALIDATION_FILE_NAME = "validation.json"
 _TENSORS_FILE_NAME = "model.safetensors"
 _TRAINING_STATE_FILE_NAME = "training_state.bin"
 _SUMMARY_FILE_NAME = "export.json"
@@ -155,7 +153,6 @@ def write_export(output_directory: Path, export: Export) -> None:
     _write_tensors(output_directory / _TENSORS_FILE_NAME, tensors)
     for file_name, text in (documents | {_SUMMARY_FILE_NAME: format_json(summary)}).items():
         write_atomically(output_directory / file_name, text, mode=0o644)
-    (output_directory / VALIDATION_FILE_NAME).unlink(missing_ok=True)  # It describes an earlier export.
     for file_name in _OPTIONAL_FILE_NAMES - documents.keys():
         (output_directory / file_name).unlink(missing_ok=True)
 
