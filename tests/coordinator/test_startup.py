@@ -1,9 +1,11 @@
-"""How a replica starts with corrupt local files, a port in use, or a low limit on open files."""
+"""How a replica starts with corrupt local files, a port in use, a low limit on open files or no kernels."""
 
+import asyncio
 import contextlib
 import resource
 import socket
 import ssl
+import sys
 
 import pytest
 import uvloop
@@ -15,7 +17,23 @@ from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.simulation.ports import HOST, reserve_ports
-from tests.admin.commands import are_replicas_ready, run_replicas, wait_for_status
+from tests.admin.commands import are_replicas_ready, run_command, run_replicas, wait_for_status
+
+REPLICA_WITH_BLOCKED_COMPILER = """
+import pathlib, sys, threading
+from numba.core.compiler_lock import global_compiler_lock
+from mtfed.coordinator.replica import serve_replica
+
+def block_compiler():
+    with global_compiler_lock:
+        is_blocked.set()
+        threading.Event().wait()
+
+is_blocked = threading.Event()
+threading.Thread(target=block_compiler).start()
+is_blocked.wait()
+serve_replica(pathlib.Path(sys.argv[1]))
+"""
 
 
 @pytest.fixture
@@ -61,6 +79,19 @@ async def test_the_replica_accepts_more_connections_than_its_inherited_soft_limi
             connection = socket.create_connection((address.host, address.port))
             stack.enter_context(context.wrap_socket(connection, server_hostname=address.host))
         assert (await wait_for_status(tmp_path / "admin", are_replicas_ready)).latest.version == 0
+
+
+async def test_a_site_can_be_invited_before_the_replica_has_compiled_its_kernels(paths, tmp_path):
+    command = (sys.executable, "-c", REPLICA_WITH_BLOCKED_COMPILER, paths.root)
+    process = await asyncio.create_subprocess_exec(*command)
+    admin_directory, path = tmp_path / "admin", tmp_path / "invitation.json"
+    try:
+        await wait_for_status(admin_directory, are_replicas_ready)
+        await run_command("admin", "invite", "alpha", "--output", path, "--admin-directory", admin_directory)
+    finally:
+        process.kill()
+        await process.wait()
+    assert path.exists()
 
 
 async def list_listening_addresses(host, port):

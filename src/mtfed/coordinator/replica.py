@@ -12,6 +12,7 @@ import signal
 import socket
 import ssl
 import sys
+import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -54,6 +55,8 @@ _COLLECTION_THRESHOLD = 50_000
 _SWITCH_INTERVAL_SECONDS = 0.0005
 """The event loop releases the GIL for each TLS record, and a busy thread keeps it for this long."""
 _IDLE_CONNECTION_SECONDS = 120.0
+_KERNEL_LOAD_TIMEOUT_SECONDS = 3.0
+"""Cached kernels load within this time. Compiling them outlasts an administration command's retries."""
 
 _logger = logging.getLogger(__name__)
 
@@ -68,10 +71,15 @@ def serve_replica(directory: Path) -> None:
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
+    def prepare_kernels() -> None:
+        compile_kernels()
+        gc.freeze()  # A full collection stops the event loop, and Numba alone adds 50,000 objects to it.
+
     raise_open_file_limit()
     reuse_large_buffers()
-    compile_kernels()
-    gc.freeze()  # A full collection stops the event loop, and Numba alone adds 50,000 objects to it.
+    kernel_thread = threading.Thread(target=prepare_kernels)
+    kernel_thread.start()
+    kernel_thread.join(_KERNEL_LOAD_TIMEOUT_SECONDS)
     gc.set_threshold(_COLLECTION_THRESHOLD)
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     uvloop.run(run_until_signal())

@@ -60,7 +60,7 @@ def enroll_site(
     state = SiteState(state_directory)
     print_line(f"Enrolled {state.read_identity().site_id} in {state.read_definition().name}.")
     if data.label_counts:
-        print_table(["Task", "Training labels"], sorted(data.label_counts.items()))
+        print_table(["Task", "Training subjects"], sorted(data.label_counts.items()))
     else:
         print_warning("the policy and the data admit no task; `mtfed site check` says why")
     for task, explanation in data.admission.explanations.items():
