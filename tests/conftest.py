@@ -8,8 +8,8 @@ import pytest
 import torch
 
 from mtfed.data.synthetic import synthesize_cohort
-from mtfed.protocol.concurrency import count_usable_cpus
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
+from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.simulation.cluster import run_cluster
 
 

@@ -16,7 +16,7 @@ from benchmarks.quality.report import format_report
 from benchmarks.quality.results import read_groups
 from benchmarks.quality.suite import SUITE_PATH, read_suite
 from mtfed.cli.output import print_json
-from mtfed.protocol.concurrency import count_usable_cpus
+from mtfed.runtime.concurrency import count_usable_cpus
 
 app = typer.Typer(no_args_is_help=True, add_completion=False)
 

@@ -11,11 +11,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from benchmarks.speed.cluster import run_benchmark_cluster
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import LocalCluster
 
 FAULTS = ("none", "crash", "shutdown", "silence")
-STEPS = (Step.SITE_ASSIGNED, Step.SITE_TRAINED, Step.SITE_UPDATE_STORED)
+STEPS = (Failpoint.SITE_ASSIGNED, Failpoint.SITE_TRAINED, Failpoint.SITE_UPDATE_STORED)
 
 
 async def wait_for_sites(cluster: LocalCluster) -> None:
@@ -29,7 +29,7 @@ async def wait_for_sites(cluster: LocalCluster) -> None:
         await asyncio.sleep(0.2)
 
 
-async def time_round(cluster: LocalCluster, site_id: str, fault: str, step: Step) -> float:
+async def time_round(cluster: LocalCluster, site_id: str, fault: str, step: Failpoint) -> float:
     """Run one round, and return the time from the fault to the seal."""
     site, version = cluster.sites[site_id], cluster.latest_version + 1
     await wait_for_sites(cluster)

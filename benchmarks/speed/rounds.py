@@ -18,11 +18,11 @@ from benchmarks.speed.cluster import (
     run_benchmark_cluster,
 )
 from mtfed.cli.load import print_load_report
-from mtfed.protocol.concurrency import cancel_tasks
 from mtfed.protocol.configuration import read_toml
-from mtfed.protocol.failpoints import Step
 from mtfed.protocol.manifest import RoundResult
 from mtfed.protocol.settings import CodecSettings
+from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import LocalCluster
 from mtfed.simulation.load_generator.generator import generate_load
 from mtfed.simulation.load_generator.report import summarize_runs
@@ -56,7 +56,7 @@ def parse_arguments() -> argparse.Namespace:
 async def kill_leader(cluster: LocalCluster, round_number: int) -> float:
     """Return the time of the kill. The replica restarts after the round's commit."""
     with cluster.breakpoints.arm(
-        Step.SEAL_WRITTEN, lambda arrival: arrival.round_number == round_number
+        Failpoint.SEAL_WRITTEN, lambda arrival: arrival.round_number == round_number
     ) as hold:
         leader = cluster.replicas[(await hold).arrival.name]
         killed_at = time.time()

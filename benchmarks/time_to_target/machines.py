@@ -25,7 +25,7 @@ from mtfed.admin.client import AdminClient
 from mtfed.admin.provisioning import initialize_cluster
 from mtfed.data.output import format_site_name
 from mtfed.protocol.base import format_json
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.errors import SimulationError
 from mtfed.simulation.load_generator.generator import Shard, describe_round, generate_load
 from mtfed.simulation.network.link import ByteCounts
@@ -87,7 +87,7 @@ class Machine:
             name,
             ["coordinator", "run", self._cluster_directory / name],
             directory=self._directory,
-            crash_points=[(Step.SEAL_WRITTEN, plan.leader_crash_round)],  # Only the leader reaches it.
+            crash_points=[(Failpoint.SEAL_WRITTEN, plan.leader_crash_round)],  # Only the leader reaches it.
             restart_seconds=plan.restart_seconds,
         )
         async with member.run_process(), self._create_admin_client() as admin:

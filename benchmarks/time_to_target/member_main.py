@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from mtfed.cli.main import main
-from mtfed.protocol.failpoints import Step, install_hook
+from mtfed.runtime.failpoints import Failpoint, install_hook
 from mtfed.simulation.load_generator.records import Event
 
 
@@ -21,8 +21,8 @@ def run_member() -> None:
     name, events_path, crash_points = sys.argv[1:4]
     del sys.argv[1:4]
 
-    def handle_step(step: Step, round_number: int) -> None:
-        if not step.startswith("ingest.") and step is not Step.SITE_PIECE_SENT:
+    def handle_step(step: Failpoint, round_number: int) -> None:
+        if not step.startswith("ingest.") and step is not Failpoint.SITE_PIECE_SENT:
             event = Event(site_id=name, step=step, round_number=round_number, time=time.time())
             file.write(msgspec.json.encode(event) + b"\n")
             if [step, round_number] in json.loads(crash_points):

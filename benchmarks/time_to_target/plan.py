@@ -5,14 +5,14 @@ from dataclasses import dataclass
 
 from mtfed.data.synthetic.cohort import SyntheticCohort, compute_default_subject_count
 from mtfed.protocol.cluster import PORT_COUNT, ReplicaAddress
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.load_generator.workload import Workload
 from mtfed.simulation.network.link import Link
 
-CrashPoint = tuple[Step, int]
+CrashPoint = tuple[Failpoint, int]
 """A step and a round number."""
 
-_SITE_CRASH_STEPS = (Step.SITE_ASSIGNED, Step.SITE_TRAINED, Step.SITE_UPDATE_STORED)
+_SITE_CRASH_STEPS = (Failpoint.SITE_ASSIGNED, Failpoint.SITE_TRAINED, Failpoint.SITE_UPDATE_STORED)
 
 
 @dataclass(frozen=True, kw_only=True)

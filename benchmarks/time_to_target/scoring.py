@@ -19,7 +19,7 @@ from mtfed.cli.output import print_line, print_table
 from mtfed.codec import Model
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
 from mtfed.data.synthetic import synthesize_cohort
-from mtfed.protocol.concurrency import count_usable_cpus
+from mtfed.runtime.concurrency import count_usable_cpus
 
 CONFIRMING_VERSION_COUNT = 10
 

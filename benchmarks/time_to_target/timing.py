@@ -16,16 +16,16 @@ from benchmarks.time_to_target.records import (
 )
 from mtfed.cli.output import print_table
 from mtfed.protocol.base import T
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.load_generator.records import FinishedRound
 from mtfed.simulation.measures import compute_quantile
 
 _SITE_PHASES = {
-    "Train": (Step.SITE_ASSIGNED, Step.SITE_TRAINED),
-    "Encode": (Step.SITE_TRAINED, Step.SITE_UPDATE_STORED),
-    "Upload": (Step.SITE_UPDATE_STORED, Step.SITE_RECEIPT_RECEIVED),
-    "Download": (Step.COMMIT_WRITTEN, Step.SITE_STEP_DOWNLOADED),
-    "Apply": (Step.SITE_STEP_DOWNLOADED, Step.SITE_VERSION_STORED),
+    "Train": (Failpoint.SITE_ASSIGNED, Failpoint.SITE_TRAINED),
+    "Encode": (Failpoint.SITE_TRAINED, Failpoint.SITE_UPDATE_STORED),
+    "Upload": (Failpoint.SITE_UPDATE_STORED, Failpoint.SITE_RECEIPT_RECEIVED),
+    "Download": (Failpoint.COMMIT_WRITTEN, Failpoint.SITE_STEP_DOWNLOADED),
+    "Apply": (Failpoint.SITE_STEP_DOWNLOADED, Failpoint.SITE_VERSION_STORED),
 }
 
 
@@ -37,21 +37,26 @@ class Timing:
         sites = read_records(directory, "site-*.json", SiteRecord)
         self._sites = [site for site in sites if label_counts[site.member.name]]
         self._members = [*self._replicas, *(site.member for site in sites)]
-        self._times: dict[tuple[Step, int], dict[str, float]] = defaultdict(dict)
+        self._times: dict[tuple[Failpoint, int], dict[str, float]] = defaultdict(dict)
         for event in (event for member in self._members for event in member.events):
             self._times[event.step, event.round_number].setdefault(event.site_id, event.time)
 
     def compute_commit_seconds(self) -> dict[int, float]:
         """Return each version's time since the first round opened."""
-        start = self._get_last_time(Step.OPEN_WRITTEN, 1)
+        start = self._get_last_time(Failpoint.OPEN_WRITTEN, 1)
         return {
-            record.version: self._get_last_time(Step.COMMIT_WRITTEN, record.round_number) - start
+            record.version: self._get_last_time(Failpoint.COMMIT_WRITTEN, record.round_number) - start
             for finished in self._rounds
             if (record := finished.result.version)
         }
 
     def print_rounds(self) -> None:
-        steps = (Step.OPEN_WRITTEN, Step.SITE_RECEIPT_RECEIVED, Step.SEAL_WRITTEN, Step.COMMIT_WRITTEN)
+        steps = (
+            Failpoint.OPEN_WRITTEN,
+            Failpoint.SITE_RECEIPT_RECEIVED,
+            Failpoint.SEAL_WRITTEN,
+            Failpoint.COMMIT_WRITTEN,
+        )
         rows = []
         for finished in self._rounds:
             number = finished.result.round_number
@@ -110,11 +115,11 @@ class Timing:
         included_count, sync_seconds = 0, []
         for finished in self._rounds:
             number = finished.result.round_number
-            training_end = self._get_last_time(Step.SITE_TRAINED, number, finished.update_sizes)
+            training_end = self._get_last_time(Failpoint.SITE_TRAINED, number, finished.update_sizes)
             for name in (site.member.name for site in sites if is_eligible(site.member, number)):
                 included_count += name in finished.update_sizes
                 sync_seconds.append(
-                    self._times[Step.SITE_VERSION_STORED, number].get(name, math.inf) - training_end
+                    self._times[Failpoint.SITE_VERSION_STORED, number].get(name, math.inf) - training_end
                 )
         samples = [self._select_samples(site.byte_samples) for site in sites]
         divisor = 1e6 * (len(self._rounds) - 1)
@@ -127,11 +132,11 @@ class Timing:
             f"{max(site.member.peak_resident_bytes for site in sites) / 1e9:.2f}",
         ]
 
-    def _get_last_time(self, step: Step, round_number: int, names: Iterable[str] | None = None) -> float:
+    def _get_last_time(self, step: Failpoint, round_number: int, names: Iterable[str] | None = None) -> float:
         times = self._times[step, round_number]
         return max((times[name] for name in (times if names is None else names)), default=math.nan)
 
-    def _list_durations(self, round_number: int, first_step: Step, last_step: Step) -> list[float]:
+    def _list_durations(self, round_number: int, first_step: Failpoint, last_step: Failpoint) -> list[float]:
         """A `first_step` of the leader applies to every site."""
         starts, leader_start = (
             self._times[first_step, round_number],
@@ -143,13 +148,13 @@ class Timing:
 
     def _select_samples(self, samples: Sequence[tuple[float, T]]) -> list[T]:
         """Return the values at the first and the last seal, when no transfer is in progress."""
-        times = [self._get_last_time(Step.SEAL_WRITTEN, number) for number in (1, len(self._rounds))]
+        times = [self._get_last_time(Failpoint.SEAL_WRITTEN, number) for number in (1, len(self._rounds))]
         return [samples[bisect.bisect(samples, time, key=lambda sample: sample[0]) - 1][1] for time in times]
 
 
 def is_eligible(site: MemberRecord, round_number: int) -> bool:
     """A site is not eligible from the round of a crash until that of its next assignment."""
-    assigned_rounds = [event.round_number for event in site.events if event.step is Step.SITE_ASSIGNED]
+    assigned_rounds = [event.round_number for event in site.events if event.step is Failpoint.SITE_ASSIGNED]
     return all(
         round_number < crash.round_number
         or any(crash.round_number < number <= round_number for number in assigned_rounds)

@@ -11,7 +11,7 @@ from benchmarks.time_to_target.records import MemberRecord, SiteRecord, read_rec
 from benchmarks.time_to_target.scoring import find_target_version
 from benchmarks.time_to_target.timing import Timing, is_eligible
 from mtfed.protocol.base import format_json
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.load_generator.records import Event
 from mtfed.simulation.ports import HOST, reserve_ports
 
@@ -31,7 +31,9 @@ def test_target_version_needs_ten_confirming_versions():
 
 
 def test_only_a_crash_makes_a_site_ineligible():
-    events = [Event(site_id="a", step=Step.SITE_ASSIGNED, round_number=number, time=0) for number in (2, 5)]
+    events = [
+        Event(site_id="a", step=Failpoint.SITE_ASSIGNED, round_number=number, time=0) for number in (2, 5)
+    ]
     site = MemberRecord(name="a", events=events, crashes=events[:1], cpu_samples=[], peak_resident_bytes=0)
     assert [number for number in range(1, 8) if is_eligible(site, number)] == [1, 5, 6, 7]
 

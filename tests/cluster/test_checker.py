@@ -2,7 +2,7 @@
 
 import pytest
 
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import ClusterOptions
 from mtfed.simulation.demo import RARE_TASK
 from mtfed.simulation.faults.specification import Fault, FaultKind
@@ -62,7 +62,7 @@ async def test_a_head_that_changes_below_its_quorum_is_caught(module, fragment, 
 
 
 async def test_a_site_that_goes_back_between_two_uploads_is_caught(tmp_path):
-    faults = (Fault(kind=FaultKind.KILL, sites=("site-000",), round=3, step=Step.SITE_ASSIGNED),)
+    faults = (Fault(kind=FaultKind.KILL, sites=("site-000",), round=3, step=Failpoint.SITE_ASSIGNED),)
     violations = await list_violations(tmp_path, site_module="forgetting_its_version", faults=faults)
     assert_reported(violations, "P3", "site-000 went back from version")
 

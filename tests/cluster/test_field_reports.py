@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from mtfed.protocol.errors import ErrorCode, RequestError
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.egress import create_unlogged_egress
 from mtfed.simulation.faults.specification import Fault, FaultKind, RandomFaults
 from mtfed.simulation.history.events import Response, read_history
@@ -59,7 +59,9 @@ async def test_the_run_continues_unchanged_after_every_replica_restarts_mid_roun
 async def test_an_old_result_gets_its_receipt_or_is_refused_under_a_new_leader(start_cluster):
     cluster = await start_cluster(replica_count=3, site_count=2, last_version=1_000)
     site = cluster.sites["site-000"]
-    with cluster.breakpoints.arm(Step.SITE_UPDATE_STORED, lambda arrival: arrival.name == site.name) as hold:
+    with cluster.breakpoints.arm(
+        Failpoint.SITE_UPDATE_STORED, lambda arrival: arrival.name == site.name
+    ) as hold:
         await cluster.supervise(asyncio.shield(hold), "an update")
         pending = read_file(site.state.pending_update_path, PendingUpdate)
     await cluster.wait_for_version(pending.round_number)
@@ -100,7 +102,13 @@ async def test_another_arrival_order_and_leader_give_the_same_versions(tmp_path)
         round_seconds=600,
         sites=tuple(SiteClass(names=(f"site-00{index}",), training_seconds=3 - index) for index in range(3)),
         faults=(
-            Fault(kind=FaultKind.KILL, replicas="leader", round=2, step=Step.SEAL_WRITTEN, duration_rounds=2),
+            Fault(
+                kind=FaultKind.KILL,
+                replicas="leader",
+                round=2,
+                step=Failpoint.SEAL_WRITTEN,
+                duration_rounds=2,
+            ),
         ),
     )
     await assert_same_versions_as_without_faults(scenario, tmp_path)

@@ -23,7 +23,7 @@ from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, format_toml, read_toml
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import RequestError, VerificationError
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.audit import audit_site
 from mtfed.site.check import check_site
@@ -119,12 +119,14 @@ async def test_added_codes_preserve_predictions_and_reach_offline_and_new_sites(
 async def test_a_leader_that_fails_at_any_step_of_a_migration_commits_it_once(start_cluster, features):
     cluster = await start_cluster(replica_count=3, site_count=3, last_version=1)
     await cluster.wait_for_version(1)
-    for index, step in enumerate((Step.COMMIT_AGGREGATED, Step.COMMIT_DURABLE, Step.COMMIT_WRITTEN), start=1):
+    for index, step in enumerate(
+        (Failpoint.COMMIT_AGGREGATED, Failpoint.COMMIT_DURABLE, Failpoint.COMMIT_WRITTEN), start=1
+    ):
         version = 3 * index
         with cluster.breakpoints.arm(
             step, lambda arrival, number=version: arrival.round_number == number
         ) as commit:
-            with cluster.breakpoints.arm(Step.SITE_TRAINED, lambda _: True) as training:
+            with cluster.breakpoints.arm(Failpoint.SITE_TRAINED, lambda _: True) as training:
                 await apply_changes(cluster, last_version=version + 1)
                 await cluster.supervise(training, "an open round")
                 await apply_changes(cluster, features=(*create_absent_features(index), *features))
@@ -186,7 +188,7 @@ async def test_a_pending_migration_can_be_cancelled_and_is_restored_if_intact(
     with pytest.raises(RequestError, match="version 2 has just changed the model"):
         await cluster.admin.apply_model(settings, b"", base_specification_version=0)
 
-    with cluster.breakpoints.arm(Step.SITE_TRAINED, lambda _: True) as training:
+    with cluster.breakpoints.arm(Failpoint.SITE_TRAINED, lambda _: True) as training:
         await apply_changes(cluster, last_version=3)
         await cluster.supervise(training, "an open round")
         await apply_changes(cluster, features=features)

@@ -3,7 +3,7 @@
 import json
 
 from mtfed.protocol.base import decode
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import ClusterOptions
 from mtfed.simulation.demo import RARE_TASK
 from mtfed.simulation.faults.specification import Fault, FaultKind
@@ -79,10 +79,10 @@ async def test_p3_a_fetch_returns_one_whole_version_and_never_goes_backwards(tmp
     """Sites ask a replica that is cut off, rolled back or wiped, and one starts again from nothing."""
     faults = (
         Fault(kind=FaultKind.PARTITION, replicas="leader", sites="any", count=2, round=2, duration_seconds=8),
-        Fault(kind=FaultKind.ROLL_BACK_DISK, replicas="any", step=Step.COMMIT_WRITTEN),
-        Fault(kind=FaultKind.KILL, sites="any", step=Step.SITE_STEP_DOWNLOADED),
+        Fault(kind=FaultKind.ROLL_BACK_DISK, replicas="any", step=Failpoint.COMMIT_WRITTEN),
+        Fault(kind=FaultKind.KILL, sites="any", step=Failpoint.SITE_STEP_DOWNLOADED),
         Fault(kind=FaultKind.LOSE_STATE, sites=("site-000",), round=36),
-        Fault(kind=FaultKind.WIPE_DISK, replicas="any", step=Step.SITE_STEP_DOWNLOADED),
+        Fault(kind=FaultKind.WIPE_DISK, replicas="any", step=Failpoint.SITE_STEP_DOWNLOADED),
     )
     scenario = Scenario(
         site_count=6,

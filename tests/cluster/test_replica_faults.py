@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.faults.specification import Fault, FaultKind, is_site_step
 from mtfed.simulation.scenario import Scenario
 from tests.cluster.scenarios import (
@@ -14,7 +14,7 @@ from tests.cluster.scenarios import (
 @pytest.mark.parametrize("name", ["leader_killed", "leader_paused"])
 async def test_a_leader_that_fails_at_any_step_changes_no_version(name, tmp_path):
     report = await assert_same_versions_as_without_faults(read_scenario(name), tmp_path)
-    assert [fault.step for fault in report.faults] == [step for step in Step if not is_site_step(step)]
+    assert [fault.step for fault in report.faults] == [step for step in Failpoint if not is_site_step(step)]
 
 
 async def test_partitions_violate_no_promise(tmp_path):
@@ -31,7 +31,7 @@ async def test_a_fault_at_an_ingest_step_fires_on_a_replica_that_no_site_prefers
         Fault(
             kind=FaultKind.PAUSE,
             replicas=(f"replica-{number}",),
-            step=Step.INGEST_DURABLE,
+            step=Failpoint.INGEST_DURABLE,
             duration_seconds=0,
         )
         for number in range(1, 6)

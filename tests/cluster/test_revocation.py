@@ -8,7 +8,7 @@ import pytest
 from mtfed.protocol import site_api
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.egress import create_unlogged_egress
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
@@ -53,7 +53,9 @@ async def test_every_replica_refuses_a_site_that_is_revoked_mid_round(start_clus
     cluster = await start_cluster(replica_count=3, site_count=3, last_version=1, round_seconds=30)
     await cluster.wait_for_version(1)
     site = cluster.sites["site-000"]
-    with cluster.breakpoints.arm(Step.SITE_UPDATE_STORED, lambda arrival: arrival.name == site.name) as hold:
+    with cluster.breakpoints.arm(
+        Failpoint.SITE_UPDATE_STORED, lambda arrival: arrival.name == site.name
+    ) as hold:
         training = asyncio.create_task(train_until(cluster, 2))
         await cluster.supervise(asyncio.shield(hold), "an update")
         pending = read_file(site.state.pending_update_path, PendingUpdate)

@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from mtfed.coordinator.aggregator import Aggregator
-from mtfed.coordinator.election import Election
+from mtfed.coordinator.cluster.election import Election
+from mtfed.coordinator.rounds.aggregator import Aggregator
 from tests.cluster.broken_builds.patching import wrap
 
 

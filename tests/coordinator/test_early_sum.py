@@ -11,7 +11,7 @@ import pytest
 from mtfed.admin.audit import audit_federation
 from mtfed.codec.summation import BATCH_LENGTH
 from mtfed.protocol.cluster import BlobKind
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from tests.coordinator.clusters import apply_settings, list_blob_paths
 from tests.support.system import corrupt_file
 
@@ -53,8 +53,8 @@ async def check_first_version(cluster):
 
 async def test_early_sums_give_the_audited_version_although_one_update_is_corrupt(cluster):
     with (
-        cluster.breakpoints.arm(Step.SITE_TRAINED, lambda _: True),  # One site keeps the round open.
-        cluster.breakpoints.arm(Step.SITE_RECEIPT_RECEIVED, lambda _: True) as first_receipt,
+        cluster.breakpoints.arm(Failpoint.SITE_TRAINED, lambda _: True),  # One site keeps the round open.
+        cluster.breakpoints.arm(Failpoint.SITE_RECEIPT_RECEIVED, lambda _: True) as first_receipt,
     ):
         await apply_settings(cluster, minimum_site_count=SITE_COUNT)
         await cluster.supervise(first_receipt, "the first receipt")
@@ -66,7 +66,7 @@ async def test_early_sums_give_the_audited_version_although_one_update_is_corrup
 
 
 async def test_replicas_that_rejoin_in_an_open_round_add_its_updates_again(cluster):
-    with cluster.breakpoints.arm(Step.SITE_TRAINED, lambda _: True):  # One site keeps the round open.
+    with cluster.breakpoints.arm(Failpoint.SITE_TRAINED, lambda _: True):  # One site keeps the round open.
         await apply_settings(cluster, minimum_site_count=SITE_COUNT)
         await cluster.supervise(wait_for_early_sums(cluster), "the early sums")
         # Every replica restarts, so the version comes from a rebuilt sum whichever of them leads.

@@ -9,7 +9,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from mtfed.admin.directory import AdminDirectory
-from mtfed.coordinator.authentication import RateLimiter
+from mtfed.coordinator.api.authentication import RateLimiter
 from mtfed.protocol import admin_api, site_api
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.endpoint import PROTOCOL_HEADER, Empty, ErrorResponse

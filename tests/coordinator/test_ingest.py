@@ -7,7 +7,7 @@ from mtfed.protocol import site_api
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import BlobKind
 from mtfed.protocol.errors import ErrorCode, RequestError
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.egress import create_unlogged_egress
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.participation import PendingUpdate
@@ -18,7 +18,7 @@ from tests.coordinator.clusters import apply_settings, list_blob_paths
 async def test_an_update_with_a_wrong_signature_gets_no_receipt_and_does_not_block_the_site(start_cluster):
     cluster = await start_cluster(site_count=2, minimum_site_count=3, last_version=1)
     replica = cluster.replicas["replica-1"]
-    with cluster.breakpoints.arm(Step.SITE_UPDATE_STORED, lambda _: True) as arrival:
+    with cluster.breakpoints.arm(Failpoint.SITE_UPDATE_STORED, lambda _: True) as arrival:
         await apply_settings(cluster, minimum_site_count=2)
         state = cluster.sites[(await cluster.supervise(arrival, "a stored update")).arrival.name].state
         payload = read_file(state.pending_update_path, PendingUpdate).payload

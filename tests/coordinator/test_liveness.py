@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from mtfed.coordinator.liveness import LivenessTable, Moment
+from mtfed.coordinator.rounds.liveness import LivenessTable, Moment
 from mtfed.protocol.site_api import Caller, DeclineReason, Phase, PollRequest
 
 SITE = Caller(site_id="a", known_version=None, instance_id=1)

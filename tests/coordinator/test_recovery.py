@@ -3,7 +3,7 @@
 from mtfed.admin.audit import audit_federation
 from mtfed.protocol.cluster import BlobKind
 from mtfed.protocol.errors import RefusalReason
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import ClusterOptions
 from mtfed.storage import records
 from tests.admin.commands import wait_for_status
@@ -50,7 +50,7 @@ async def test_lost_optimizer_state_is_recomputed_or_else_reset_on_record(start_
 async def test_a_round_whose_update_is_lost_everywhere_is_refused_with_its_receipts(start_cluster):
     cluster = await start_cluster(site_count=3, last_version=1)
     await cluster.wait_for_version(1)
-    with cluster.breakpoints.arm(Step.SEAL_DECIDED, lambda _: True) as arrival:
+    with cluster.breakpoints.arm(Failpoint.SEAL_DECIDED, lambda _: True) as arrival:
         await apply_settings(cluster, last_version=2)
         await cluster.supervise(arrival, "the seal")
         corrupt_file(list_blob_paths(cluster.replicas["replica-1"], BlobKind.UPDATE)[-1])
@@ -66,7 +66,7 @@ async def test_a_round_whose_update_is_lost_everywhere_is_refused_with_its_recei
 async def test_a_leader_whose_updates_are_all_corrupt_needs_one_retry(start_cluster):
     cluster = await start_cluster(replica_count=3, site_count=10, last_version=1)
     await cluster.wait_for_version(1)
-    with cluster.breakpoints.arm(Step.SEAL_DECIDED, lambda _: True) as hold:
+    with cluster.breakpoints.arm(Failpoint.SEAL_DECIDED, lambda _: True) as hold:
         await apply_settings(cluster, last_version=2)
         leader = cluster.replicas[(await cluster.supervise(hold, "the seal")).arrival.name]
         for path in list_blob_paths(leader, BlobKind.UPDATE):
@@ -132,7 +132,7 @@ async def test_revoking_sites_never_lowers_a_quorum_but_apply_does(start_cluster
     first = await cluster.admin.get_manifest(1)
     await cluster.admin.pause()
     await apply_settings(cluster, last_version=None)
-    with cluster.breakpoints.arm(Step.OPEN_WRITTEN, lambda _: True) as arrival:
+    with cluster.breakpoints.arm(Failpoint.OPEN_WRITTEN, lambda _: True) as arrival:
         await cluster.admin.resume()
         await cluster.supervise(arrival, "round 2")
         for name in list(cluster.sites)[:2]:

@@ -1,7 +1,7 @@
 from mtfed.admin import backup
-from mtfed.coordinator import retention
+from mtfed.coordinator.blobs import retention
+from mtfed.coordinator.blobs.retention import list_retained_snapshots
 from mtfed.coordinator.replica import run_replica
-from mtfed.coordinator.retention import list_retained_snapshots
 from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL
 from mtfed.storage.blobs import get_blob_path
 from mtfed.storage.records import get_snapshot_key

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from mtfed.coordinator import round_logic
+from mtfed.coordinator.rounds import round_logic
 from mtfed.protocol.learning import LearningState, TaskSettings
 from mtfed.protocol.rounds import Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings

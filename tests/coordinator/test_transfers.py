@@ -5,8 +5,8 @@ import os
 import pytest
 
 from mtfed.admin.audit import audit_federation
-from mtfed.coordinator.peer_api import StoreBlobRequest
-from mtfed.coordinator.transfers import MINIMUM_FORWARDED_SIZE, Receiver
+from mtfed.coordinator.blobs.transfers import MINIMUM_FORWARDED_SIZE, Receiver
+from mtfed.coordinator.cluster.peer_api import StoreBlobRequest
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.errors import VerificationError

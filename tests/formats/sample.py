@@ -23,8 +23,8 @@ from mtfed.admin.provisioning import initialize_cluster
 from mtfed.coordinator.replica import run_replica
 from mtfed.protocol.base import format_json
 from mtfed.protocol.cluster import ReplicaAddress
-from mtfed.protocol.concurrency import cancel_tasks
 from mtfed.protocol.configuration import format_toml
+from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings
 from mtfed.site.enrollment import enroll_site

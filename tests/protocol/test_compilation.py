@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 MODULE = """
-from mtfed.protocol.compilation import compile_kernel
+from mtfed.runtime.compilation import compile_kernel
 
 @compile_kernel
 def double_value(value):

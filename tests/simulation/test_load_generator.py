@@ -11,8 +11,8 @@ from mtfed.admin.audit import audit_federation
 from mtfed.data.synthetic import synthesize_cohort
 from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.failpoints import Step
 from mtfed.protocol.manifest import RoundResult
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import run_cluster
 from mtfed.simulation.load_generator.generator import generate_load
 from mtfed.simulation.load_generator.records import Event, FinishedRound, LoadRun
@@ -74,7 +74,11 @@ def test_report_takes_eligibility_from_the_workload_and_a_missing_version_as_inf
         replace(late, training_seconds=41),
         replace(crashed, crash_round=1),
     )
-    steps = {Step.OPEN_WRITTEN: 1000, Step.SITE_RECEIPT_RECEIVED: 1035, Step.SITE_VERSION_STORED: 1125}
+    steps = {
+        Failpoint.OPEN_WRITTEN: 1000,
+        Failpoint.SITE_RECEIPT_RECEIVED: 1035,
+        Failpoint.SITE_VERSION_STORED: 1125,
+    }
     result = RoundResult(round_number=1, plan_hash=None, finished_at=1102, seal_to_finish_seconds=2)
     run = LoadRun(
         deadline_seconds=100,

@@ -7,8 +7,8 @@ import tomli_w
 from mtfed.admin.client import AdminClient
 from mtfed.admin.provisioning import initialize_cluster
 from mtfed.coordinator.replica import run_replica
-from mtfed.protocol import failpoints
 from mtfed.protocol.cluster import ReplicaAddress, Service
+from mtfed.runtime import failpoints
 from mtfed.simulation.ports import HOST, reserve_ports
 from tests.site.federation import CODES, TASKS, Federation, cancel_task
 from tests.site.inspecting_proxy import InspectingProxy

@@ -11,7 +11,7 @@ from aiohttp import web
 
 from mtfed.admin.certificates import CertificateAuthority
 from mtfed.protocol.cluster import ReplicaAddress
-from mtfed.protocol.concurrency import cancel_tasks
+from mtfed.runtime.concurrency import cancel_tasks
 
 AUTHORITY_NAME = "Example Hospital Proxy"
 MAXIMUM_BODY_SIZE = 1024**2

@@ -38,11 +38,11 @@ from tests.site.inspecting_proxy import AUTHORITY_NAME
 SITE_WITH_WRONG_CLOCK = """
 import time
 from mtfed.cli.main import main
-from mtfed.protocol.failpoints import Step, install_hook
+from mtfed.runtime.failpoints import Failpoint, install_hook
 
 offsets, get_time = [600], time.time
 time.time = lambda: get_time() + sum(offsets)
-install_hook(lambda step, _: offsets.append(-3600) if step == Step.SITE_TRAINED else None)
+install_hook(lambda step, _: offsets.append(-3600) if step == Failpoint.SITE_TRAINED else None)
 main()
 """
 

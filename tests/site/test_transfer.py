@@ -11,8 +11,8 @@ from mtfed.protocol import site_api
 from mtfed.protocol.base import encode
 from mtfed.protocol.endpoint import CONTENT_TYPE, ErrorResponse
 from mtfed.protocol.errors import ErrorCode
-from mtfed.protocol.failpoints import Step
 from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.site import client as client_module
 from mtfed.site.activity import read_activity
 from mtfed.site.configuration import NetworkSettings
@@ -60,7 +60,7 @@ async def test_an_update_counts_once_after_a_proxy_drops_idle_connections(start_
     federation = await start_federation()
     site = await federation.enroll()
     federation.proxy.idle_timeout_seconds = 1
-    install_hook(lambda step, _: time.sleep(1.2) if step == Step.SITE_UPDATE_STORED else None)
+    install_hook(lambda step, _: time.sleep(1.2) if step == Failpoint.SITE_UPDATE_STORED else None)
     federation.start_site(site)
     await federation.wait_for_version(1)
 
@@ -258,7 +258,7 @@ async def test_a_site_lowers_its_rate_when_the_link_degrades_during_the_upload(
     site = await federation.enroll()
 
     def degrade_link(step, _):
-        if step == Step.SITE_UPDATE_STORED and not federation.list_pieces():
+        if step == Failpoint.SITE_UPDATE_STORED and not federation.list_pieces():
             federation.proxy.uplink_bytes_per_second = 60_000
 
     async def restore_link(exchange, forward):

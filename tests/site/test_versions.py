@@ -15,7 +15,7 @@ from mtfed.protocol.base import decode, encode
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.endpoint import ErrorResponse
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, VerificationError
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.site.activity import read_activity
 from mtfed.site.audit import audit_site
 from mtfed.site.catch_up import choose_snapshot
@@ -33,11 +33,11 @@ from tests.site.inspecting_proxy import TruncatedResponse
 from tests.support.records import create_version_record
 
 DIRECT = NetworkSettings(proxy="")
-SITE_STEPS = [step for step in Step if step.startswith("site.")]
+SITE_STEPS = [step for step in Failpoint if step.startswith("site.")]
 CRASHING_SITE = """
 import asyncio, os, pathlib, signal, sys
 import mtfed.model.training
-from mtfed.protocol.failpoints import install_hook
+from mtfed.runtime.failpoints import install_hook
 from mtfed.site.loop import run_site
 
 for crash_round, crash_step in enumerate(sys.argv[2:], start=1):
@@ -240,7 +240,9 @@ async def test_an_update_that_cannot_be_stored_is_not_sent(start_federation, ins
     federation = await start_federation()
     site = await federation.enroll()
     install_hook(
-        lambda step, _: site.pending_update_path.mkdir(exist_ok=True) if step == Step.SITE_TRAINED else None
+        lambda step, _: (
+            site.pending_update_path.mkdir(exist_ok=True) if step == Failpoint.SITE_TRAINED else None
+        )
     )
     federation.start_site(site)
     declines = await wait_until(lambda: federation.proxy.select_exchanges(site_api.DECLINE.path))

@@ -13,8 +13,8 @@ import signal
 import tempfile
 from pathlib import Path
 
-from mtfed.protocol.concurrency import cancel_tasks
 from mtfed.protocol.errors import UnavailableError
+from mtfed.runtime.concurrency import cancel_tasks
 from tests.storage.cluster import create_cluster
 from tests.storage.corruption import DETECTABLE_CORRUPTIONS
 from tests.storage.replica_process import STEPS

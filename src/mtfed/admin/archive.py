@@ -12,11 +12,11 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError, VerificationError
 from mtfed.protocol.listings import SiteContribution
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.protocol.trust import TrustRecord
 from mtfed.protocol.validation import BestVersion, VersionValidation
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage.rebuilding import Rebuilder
 from mtfed.storage.records import get_manifest_key, get_step_key
 

@@ -8,14 +8,14 @@ from mtfed.admin.archive import Archive
 from mtfed.admin.recomputation import recompute_version
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.errors import (
     ConfigurationError,
     FormatError,
     VerificationError,
 )
 from mtfed.protocol.manifest import Refusal, RoundResult, SpecificationReference, VersionRecord
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.runtime.concurrency import map_concurrently
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage import records
 from mtfed.storage.rebuilding import RebuiltVersion
 

@@ -15,13 +15,13 @@ from mtfed.admin.client import AdminClient
 from mtfed.aggregation.ranking import VersionRanking
 from mtfed.protocol.base import Struct, decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind, MetadataDump
-from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.errors import ConfigurationError, FormatError, VerificationError
 from mtfed.protocol.listings import SiteContribution, extract_contribution, extract_validation
 from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL, RoundResult, VersionRecord
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.trust import TrustRecord
 from mtfed.protocol.validation import BestVersion, VersionValidation
+from mtfed.runtime.concurrency import map_concurrently
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore, get_blob_path, list_blob_keys
 from mtfed.storage.files import lock_directory, write_atomically

@@ -26,8 +26,8 @@ from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, U
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import Invitation, VersionsRequest
-from mtfed.protocol.text import has_control_character
 from mtfed.protocol.validation import BestVersion, VersionValidation
+from mtfed.runtime.text import has_control_character
 from mtfed.storage.records import get_update_key
 
 _MAXIMUM_RESPONSE_SIZE = 16 * 1024**3

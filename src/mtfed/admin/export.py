@@ -6,7 +6,7 @@ from mtfed import codec
 from mtfed.admin.archive import Archive
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.manifest import VersionRecord
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage.files import write_atomically
 
 

@@ -7,10 +7,10 @@ import msgspec
 
 from mtfed.admin.client import AdminClient, validate_new_name
 from mtfed.protocol.base import format_json
-from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.progress import ProgressCallback
 from mtfed.protocol.site_api import Invitation
+from mtfed.runtime.concurrency import map_concurrently
+from mtfed.runtime.progress import ProgressCallback
 from mtfed.storage.files import create_directory, write_atomically
 
 _COLUMN_SEPARATORS = frozenset(',;\t"')

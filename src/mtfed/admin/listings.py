@@ -7,13 +7,13 @@ from msgspec.structs import asdict
 
 from mtfed.admin.archive import Archive
 from mtfed.protocol.base import T
-from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.listings import SiteContribution
 from mtfed.protocol.manifest import VersionRecord
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.protocol.validation import BestVersion, ValidationSummary
+from mtfed.runtime.concurrency import map_concurrently
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 
 class ListedVersion(VersionRecord, frozen=True, kw_only=True):

@@ -17,8 +17,8 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RequestError, RoundRefusedError, VerificationError
 from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
-from mtfed.protocol.progress import ProgressCallback
 from mtfed.protocol.rounds import PLAN_VERSION, Receipt, RoundPlan
+from mtfed.runtime.progress import ProgressCallback
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.records import get_optimizer_key, get_plan_key, get_update_key
 

@@ -21,11 +21,11 @@ from mtfed.protocol.cluster import (
     ReplicaConfiguration,
     ReplicaPaths,
 )
-from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.errors import ConfigurationError, VerificationError
 from mtfed.protocol.manifest import RoundResult
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.runtime.concurrency import map_concurrently
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.dump import dump_stopped_member

@@ -21,8 +21,8 @@ from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, Service
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, UnavailableError
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.trust import TrustChain, TrustRecord
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage.files import lock_directory, replace_durably, write_atomically
 
 _RESTART_TIMEOUT_SECONDS = 600.0

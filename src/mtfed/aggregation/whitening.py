@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mtfed.codec import Vector
-from mtfed.protocol.compilation import compile_kernel
 from mtfed.protocol.definition import Layout
+from mtfed.runtime.compilation import compile_kernel
 
 BLOCK_WIDTH = 128
 """A matrix's shorter side is whitened in groups of this size, so the cost is linear in the model size."""

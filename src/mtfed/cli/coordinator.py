@@ -8,7 +8,7 @@ import typer
 from mtfed.cli import maintenance, rotation
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.logs import configure_logging
+from mtfed.runtime.logs import configure_logging
 
 app = typer.Typer(help="Run and maintain the coordinator's replicas.", no_args_is_help=True)
 app.add_typer(maintenance.app)

@@ -19,8 +19,8 @@ from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
-from mtfed.protocol.progress import ProgressCallback
-from mtfed.protocol.text import escape_control_characters
+from mtfed.runtime.progress import ProgressCallback
+from mtfed.runtime.text import escape_control_characters
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON instead of text.")]
 OutputDirectoryOption = Annotated[Path, typer.Option(help="The directory to create.", show_default=False)]

@@ -28,7 +28,7 @@ from mtfed.codec.levels import (
     ZERO_LEVEL,
     CodeTables,
 )
-from mtfed.protocol.compilation import compile_kernel
+from mtfed.runtime.compilation import compile_kernel
 
 Doubles = NDArray[np.float64]
 

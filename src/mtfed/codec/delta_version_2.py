@@ -12,9 +12,9 @@ from mtfed.codec.intrinsics import copy_bytes
 from mtfed.codec.kernels import Bytes, Symbols, invert_rotation
 from mtfed.codec.parallel import run_tasks
 from mtfed.protocol.base import Buffer
-from mtfed.protocol.compilation import compile_kernel
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
+from mtfed.runtime.compilation import compile_kernel
 
 PREAMBLE = b"MTFD\x02"
 

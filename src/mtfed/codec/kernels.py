@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mtfed.codec.geometry import BLOCK_SIZE, Vector
-from mtfed.protocol.compilation import compile_kernel
+from mtfed.runtime.compilation import compile_kernel
 
 Bytes = NDArray[np.uint8]
 Symbols = NDArray[np.int8]

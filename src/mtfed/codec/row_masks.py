@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from mtfed.codec.framing import Reader, encode_bitmap, get_bitmap_size
 from mtfed.codec.geometry import Geometry, Vector
 from mtfed.codec.kernels import get_read_only_view
-from mtfed.protocol.compilation import compile_kernel
+from mtfed.runtime.compilation import compile_kernel
 
 RowMasks = Mapping[int, NDArray[np.bool_]]
 """Whether each row is zero, by index in `Geometry.matrices`."""

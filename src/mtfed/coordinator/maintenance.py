@@ -10,10 +10,10 @@ from typing import NoReturn
 import tenacity
 
 from mtfed.codec.summation import BATCH_LENGTH
-from mtfed.coordinator import repair, retention
 from mtfed.coordinator.alerts import AlertKind
-from mtfed.coordinator.ingest import Ingest
+from mtfed.coordinator.blobs import repair, retention
 from mtfed.coordinator.node import Node
+from mtfed.coordinator.rounds.ingest import Ingest
 from mtfed.protocol.errors import RoundRefusedError, StorageError, UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL
 from mtfed.protocol.rounds import Receipt

@@ -6,21 +6,21 @@ from datetime import timedelta
 import aiohttp
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from mtfed.coordinator.aggregator import Aggregator
 from mtfed.coordinator.alerts import Alerts
-from mtfed.coordinator.credentials import Credentials, get_remaining_validity
-from mtfed.coordinator.election import Election
-from mtfed.coordinator.history import History
-from mtfed.coordinator.listings import Listings
+from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.blobs.listings import Listings
+from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.cluster.credentials import Credentials, get_remaining_validity
+from mtfed.coordinator.cluster.election import Election
+from mtfed.coordinator.cluster.peers import Peers
+from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
-from mtfed.coordinator.peers import Peers
-from mtfed.coordinator.replication import Replicator
-from mtfed.coordinator.site_monitor import SiteMonitor
-from mtfed.coordinator.view import ClusterView
+from mtfed.coordinator.rounds.aggregator import Aggregator
+from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.admin_api import ReplicaStatus
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths
-from mtfed.protocol.concurrency import count_usable_cpus
 from mtfed.protocol.errors import UnavailableError
+from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.storage.blobs import BlobStore
 
 

@@ -23,24 +23,25 @@ from aiohttp import web
 
 from mtfed import codec
 from mtfed.aggregation.whitening import compile_whitening_kernels
-from mtfed.coordinator import peer_api, serving
-from mtfed.coordinator.admin_routes import AdminReads, AdminRoutes
+from mtfed.coordinator.api import serving
+from mtfed.coordinator.api.admin_routes import AdminReads, AdminRoutes
+from mtfed.coordinator.api.health_routes import create_health_routes
+from mtfed.coordinator.api.peer_routes import create_peer_routes
+from mtfed.coordinator.api.site_routes import SiteRoutes
+from mtfed.coordinator.api.status import monitor_site_alerts
+from mtfed.coordinator.api.trust_routes import create_trust_routes
+from mtfed.coordinator.blobs.repair import catch_up
+from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.dashboard.routes import create_dashboard_routes
-from mtfed.coordinator.driver import RoundDriver
-from mtfed.coordinator.health_routes import create_health_routes
-from mtfed.coordinator.ingest import Ingest
 from mtfed.coordinator.maintenance import Maintenance, monitor_host, monitor_supervisor
 from mtfed.coordinator.node import Node
-from mtfed.coordinator.peer_routes import create_peer_routes
-from mtfed.coordinator.repair import catch_up
-from mtfed.coordinator.site_routes import SiteRoutes
-from mtfed.coordinator.status import monitor_site_alerts
-from mtfed.coordinator.trust_routes import create_trust_routes
-from mtfed.protocol.allocator import reuse_large_buffers
+from mtfed.coordinator.rounds.driver import RoundDriver
+from mtfed.coordinator.rounds.ingest import Ingest
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths, Service
-from mtfed.protocol.concurrency import count_usable_cpus
 from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.errors import ConfigurationError, MtfedError
+from mtfed.runtime.allocator import reuse_large_buffers
+from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.storage import sqlite, tls
 from mtfed.storage.files import lock_directory, raise_open_file_limit
 from mtfed.storage.metadata import MetadataStore

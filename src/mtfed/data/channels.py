@@ -25,7 +25,7 @@ from mtfed.data.features import (
     SUMMARY_CHANNEL_COUNT,
     VALUE_LIMIT,
 )
-from mtfed.protocol.compilation import compile_kernel
+from mtfed.runtime.compilation import compile_kernel
 
 STATIC_TIME = np.iinfo(np.int64).min
 CHECKPOINT_INTERVAL = 16

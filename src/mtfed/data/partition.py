@@ -24,7 +24,7 @@ from mtfed.data.schema import DEFAULT_CODE_COUNT
 from mtfed.data.site_sizes import draw_site_sizes
 from mtfed.protocol.errors import ConfigurationError, DataError
 from mtfed.protocol.learning import TaskSettings
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 _TEST_FRACTION = 0.2
 _TEST_INDEX = -1

@@ -12,7 +12,7 @@ from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, open_table
 from mtfed.data.features import BIRTH_CODE
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
-from mtfed.protocol.text import has_control_character
+from mtfed.runtime.text import has_control_character
 from mtfed.storage.files import write_atomically
 
 COLUMNS = ("code", "mean", "std")

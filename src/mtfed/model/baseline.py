@@ -22,7 +22,7 @@ from mtfed.model.task_types import create_task_type
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 _BATCH_SIZE = 128
 _AVERAGING_FRACTION = 0.25

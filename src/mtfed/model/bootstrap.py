@@ -9,7 +9,7 @@ from mtfed.model.metrics import Values
 from mtfed.model.recalibration import count_minority_subjects
 from mtfed.model.task_types import TaskType
 from mtfed.protocol.base import Struct
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 RESAMPLE_COUNT = 1000
 MINIMUM_SUBJECT_COUNT = 10

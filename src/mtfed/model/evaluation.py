@@ -15,8 +15,8 @@ from mtfed.model.encoder import Encoder, load_encoder
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.learning import TaskSettings
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.validation import ValidationMetrics
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 INFERENCE_BATCH_SIZE = 256
 _PARAMETERS_PER_THREAD = 5_000_000

@@ -22,8 +22,8 @@ from mtfed.model.recalibration import MINIMUM_SUBJECT_COUNT, count_minority_subj
 from mtfed.model.task_types import BinaryTask, create_task_type
 from mtfed.protocol.errors import ConfigurationError, DataError, StaleHeadWarning
 from mtfed.protocol.learning import TaskSettings
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.validation import ValidationMetrics
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 PREDICTIONS_FILE_NAME = "predictions.parquet"
 MEDS_EVALUATION_DIRECTORY_NAME = "meds_evaluation"

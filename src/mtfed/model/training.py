@@ -27,9 +27,9 @@ from mtfed.model.sampling import Rows, RowSampler
 from mtfed.model.targets import compute_targets
 from mtfed.model.task_types import create_task_type
 from mtfed.model.validation import MINIMUM_CELL_COUNT, correlate_heads, validate_model
-from mtfed.protocol.allocator import release_free_memory
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import TaskReport, TrainingDirective
+from mtfed.runtime.allocator import release_free_memory
 
 _LARGE_SAMPLE_SIZE = 500
 """Smaller samples free too little memory to be worth the page faults of the next round."""

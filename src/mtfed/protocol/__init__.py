@@ -1,1 +1,1 @@
-"""Messages, stored records, configuration, errors, and the utilities that all packages share."""
+"""Messages, stored records, configuration, errors and the HTTP client."""

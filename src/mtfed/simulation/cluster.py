@@ -21,10 +21,10 @@ from mtfed.admin.directory import ADMIN_DIRECTORY_NAME
 from mtfed.admin.provisioning import initialize_cluster
 from mtfed.protocol.base import T
 from mtfed.protocol.cluster import PORT_COUNT, ReplicaAddress, ReplicaConfiguration, Service
-from mtfed.protocol.concurrency import cancel_tasks, count_usable_cpus, map_concurrently, run_concurrently
 from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.manifest import RoundResult
+from mtfed.runtime.concurrency import cancel_tasks, count_usable_cpus, map_concurrently, run_concurrently
 from mtfed.simulation.errors import SimulationError
 from mtfed.simulation.faults.partition import ReplicaNetwork
 from mtfed.simulation.members import REPLICA_MODULE, SITE_MODULE, Replica, Site, SiteOptions, list_api_ports

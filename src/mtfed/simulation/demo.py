@@ -4,7 +4,7 @@ import msgspec
 
 from mtfed.data.synthetic.catalog import TASKS
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.faults.specification import Fault, FaultKind
 from mtfed.simulation.scenario import Scenario
 from mtfed.site.configuration import Policy
@@ -19,7 +19,12 @@ _POLICY = Policy(minimum_subject_count=1)
 def create_demo_scenario(*, site_count: int, round_count: int, replica_count: int) -> Scenario:
     """Kill the leader in one round, and 3 of the 7 rare-task sites in a later one."""
     faults = [
-        Fault(kind=FaultKind.KILL, replicas="leader", round=max(1, round_count // 3), step=Step.SEAL_WRITTEN)
+        Fault(
+            kind=FaultKind.KILL,
+            replicas="leader",
+            round=max(1, round_count // 3),
+            step=Failpoint.SEAL_WRITTEN,
+        )
     ]
     if site_count >= _RARE_SITE_COUNT:
         crash = Fault(
@@ -27,7 +32,7 @@ def create_demo_scenario(*, site_count: int, round_count: int, replica_count: in
             task=RARE_TASK,
             count=_CRASHED_SITE_COUNT,
             round=max(1, 2 * round_count // 3),
-            step=Step.SITE_TRAINED,
+            step=Failpoint.SITE_TRAINED,
             duration_seconds=0,
             duration_rounds=1,
         )

@@ -3,11 +3,11 @@
 import asyncio
 import math
 
-from mtfed.protocol.concurrency import cancel_tasks
 from mtfed.protocol.errors import UnavailableError
-from mtfed.protocol.progress import ProgressCallback
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import DeclineReason
+from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.runtime.progress import ProgressCallback
 from mtfed.simulation.cluster import TIMEOUT_SECONDS, LocalCluster
 from mtfed.simulation.errors import SimulationError
 from mtfed.simulation.faults.injector import FaultInjector

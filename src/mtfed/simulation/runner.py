@@ -11,8 +11,8 @@ from pathlib import Path
 from mtfed.admin.client import AdminClient
 from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.validation import ValidationMetrics
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.simulation.cluster import TIMEOUT_SECONDS, ClusterOptions, LocalCluster, run_cluster
 from mtfed.simulation.faults.injection import SIMULATOR_HISTORY_NAME, Injection
 from mtfed.simulation.faults.injector import FaultInjector

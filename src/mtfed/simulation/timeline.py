@@ -7,8 +7,8 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from mtfed.protocol.failpoints import Step
 from mtfed.protocol.validation import ValidationMetrics
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.faults.injection import Injection
 from mtfed.simulation.history.events import Event, Request, Response, StepReached
 from mtfed.simulation.history.observer import Observation
@@ -48,10 +48,11 @@ class Timeline:
                     self._site_tasks[event.client] = event.assignment.tasks
             elif isinstance(event, StepReached):
                 self._step_times[event.step, event.round_number].setdefault(event.client, event.time)
-                if event.step == Step.SITE_VERSION_STORED:
+                if event.step == Failpoint.SITE_VERSION_STORED:
                     self._stored_rounds[event.client].append((event.round_number, event.time))
                 elif (
-                    event.step == Step.SITE_TRAINED and event.time <= deadlines[event.client] - margin_seconds
+                    event.step == Failpoint.SITE_TRAINED
+                    and event.time <= deadlines[event.client] - margin_seconds
                 ):
                     self._eligible[event.round_number][event.client] = event.time
         self._included = {
@@ -79,9 +80,9 @@ class Timeline:
         }
 
     def summarize_rounds(self) -> list[RoundSummary]:
-        def measure_interval(first_step: Step, round_number: int) -> float | None:
+        def measure_interval(first_step: Failpoint, round_number: int) -> float | None:
             starts, ends = (
-                self._step_times[step, round_number] for step in (first_step, Step.COMMIT_WRITTEN)
+                self._step_times[step, round_number] for step in (first_step, Failpoint.COMMIT_WRITTEN)
             )
             return round(min(ends.values()) - min(starts.values()), 3) if starts and ends else None
 
@@ -94,8 +95,8 @@ class Timeline:
                 refusal_reason=reasons.get(result.round_number),
                 update_count=result.update_count,
                 stale_tasks=result.version.stale_tasks if result.version else (),
-                open_to_commit_seconds=measure_interval(Step.OPEN_WRITTEN, result.round_number),
-                seal_to_commit_seconds=measure_interval(Step.SEAL_WRITTEN, result.round_number),
+                open_to_commit_seconds=measure_interval(Failpoint.OPEN_WRITTEN, result.round_number),
+                seal_to_commit_seconds=measure_interval(Failpoint.SEAL_WRITTEN, result.round_number),
             )
             for result in self._observation.rounds[1:]
         ]

@@ -11,10 +11,10 @@ import msgspec
 
 from mtfed.data.directory import list_tasks, select_labelled_tasks
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
-from mtfed.protocol.concurrency import count_usable_cpus
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.progress import ProgressCallback
+from mtfed.runtime.concurrency import count_usable_cpus
+from mtfed.runtime.progress import ProgressCallback
 from mtfed.simulation.scenario import Scenario
 from mtfed.storage.files import lock_directory, remove_path
 

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.manifest import Manifest, VersionRecord
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.egress_log import read_records
 from mtfed.site.records import InstallRecord, Record, RequestRecord, ResponseRecord, UpdateRecord

@@ -9,9 +9,9 @@ from typing import Protocol
 from mtfed.codec import Model, parse_model
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError, VerificationError
-from mtfed.protocol.failpoints import Step, reach_step
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
+from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
 from mtfed.site.records import Source
@@ -172,7 +172,7 @@ class CatchUp:
         await self._client.download(
             record.version, "step", path, digest=record.step_hash, size=record.step_size
         )
-        reach_step(Step.SITE_STEP_DOWNLOADED, record.round_number)
+        reach_failpoint(Failpoint.SITE_STEP_DOWNLOADED, record.round_number)
 
         try:
             model = await run_computation(

@@ -16,7 +16,7 @@ from mtfed.model.prediction import Predictor
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import DataError
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.site.retained import read_retained_version
 from mtfed.site.state import SiteState
 

@@ -10,9 +10,9 @@ from mtfed.aggregation.updates import TrainingResult, encode_update
 from mtfed.protocol import site_api
 from mtfed.protocol.base import PositiveCount, Struct, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError
-from mtfed.protocol.failpoints import Step, reach_step
 from mtfed.protocol.rounds import Assignment, Update
 from mtfed.protocol.site_api import DeclineReason, DeclineRequest, Phase
+from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
@@ -77,7 +77,7 @@ class Participation:
     ) -> None:
         """Answer `assignment`, whose base version the store holds. `deadline` is a monotonic time."""
         self._progress.closed_round = assignment.round_number - 1
-        reach_step(Step.SITE_ASSIGNED, assignment.round_number)
+        reach_failpoint(Failpoint.SITE_ASSIGNED, assignment.round_number)
         try:
             await self._train_and_upload(assignment, trainer, lambda: deadline - time.monotonic())
         except DeclineError as error:
@@ -115,7 +115,7 @@ class Participation:
                 time_limit_seconds=budget.get_training_seconds(get_seconds_remaining()),
                 report_progress=functools.partial(self._report_batch, assignment.round_number),
             )
-            reach_step(Step.SITE_TRAINED, assignment.round_number)
+            reach_failpoint(Failpoint.SITE_TRAINED, assignment.round_number)
             return result
 
         self._progress.enter_phase(Phase.TRAINING, f"a training batch of round {assignment.round_number}")
@@ -146,7 +146,7 @@ class Participation:
         bits = budget.choose_bits(get_seconds_remaining())
         while True:
             pending = await run_computation(functools.partial(store_update, bits))
-            reach_step(Step.SITE_UPDATE_STORED, assignment.round_number)
+            reach_failpoint(Failpoint.SITE_UPDATE_STORED, assignment.round_number)
             if await self._upload(pending, should_abandon, is_resumed=False):
                 return
             bits = max(budget.minimum_bits, min(0.75 * bits, budget.choose_bits(get_seconds_remaining())))
@@ -217,7 +217,7 @@ class Participation:
         else:
             if receipt is None:
                 return False
-            reach_step(Step.SITE_RECEIPT_RECEIVED, round_number)
+            reach_failpoint(Failpoint.SITE_RECEIPT_RECEIVED, round_number)
             self._recorder.record_round(epoch, round_number, "acknowledged", f"{receipt.size} bytes")
         if len(pending.payload) >= RELIABLE_SAMPLE_SIZE:
             self._rounds_until_probe = _MAXIMUM_PROBE_INTERVAL  # The upload measured the link.

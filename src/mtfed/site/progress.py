@@ -10,9 +10,9 @@ from collections.abc import AsyncIterator
 from typing import NoReturn
 
 from mtfed.protocol import site_api
-from mtfed.protocol.concurrency import cancel_tasks
 from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.site_api import HEARTBEAT_SECONDS, HeartbeatRequest, Phase
+from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.site.client import SiteClient
 
 COMPUTATION_TIMEOUT_SECONDS = 10.0

@@ -9,10 +9,10 @@ from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
 
 from mtfed.codec import Model, iterate_snapshot_parts
 from mtfed.protocol.base import T, encode
-from mtfed.protocol.concurrency import cancel_tasks
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import MtfedError, StorageError
 from mtfed.protocol.manifest import VersionRecord
+from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.site.catch_up import CatchUp
 from mtfed.site.client import SiteClient
 from mtfed.site.records import Source

@@ -7,11 +7,11 @@ from collections.abc import Callable
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import hash_bytes
-from mtfed.protocol.concurrency import cancel_tasks
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError, VerificationError
-from mtfed.protocol.failpoints import Step, reach_step
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.site_api import ProbeRequest, UploadRequest, UploadResponse
+from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.client import SiteClient, is_timeout
 
 _SLOWEST_BYTES_PER_SECOND = 12_500
@@ -116,7 +116,7 @@ class _Upload:
             self._holder_url = url
             self._has_sent_last_piece |= len(piece) >= unsent_size
             response = await self._send_piece(url, offset, piece)
-            reach_step(Step.SITE_PIECE_SENT, self._round_number)
+            reach_failpoint(Failpoint.SITE_PIECE_SENT, self._round_number)
             if response.receipt is None and response.offset <= offset:
                 raise UnavailableError(f"{url} did not advance the upload beyond offset {offset}")
             if response.offset > self._highest_offsets[url]:

@@ -10,10 +10,10 @@ from mtfed.protocol.base import Count, Digest, Name, PositiveCount, Struct, hash
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import StorageError, VerificationError
-from mtfed.protocol.failpoints import Step, reach_step
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import KnownVersion
+from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.anchors import select_anchor_versions
 from mtfed.site.egress import Egress
 from mtfed.site.records import InstallRecord, Source
@@ -127,7 +127,7 @@ class VersionStore:
         self._is_held_installed = not is_recovering
         await self.wait_until_saved()
         self._save_task = asyncio.create_task(asyncio.to_thread(self._save_model, self.held, self.installed))
-        reach_step(Step.SITE_VERSION_STORED, record.round_number)
+        reach_failpoint(Failpoint.SITE_VERSION_STORED, record.round_number)
 
     async def discard_model(self) -> None:
         """Drop a model that turned out not to be the version that it was taken for."""

@@ -8,12 +8,12 @@ from typing import NamedTuple
 from mtfed import codec
 from mtfed.codec import Model
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
+from mtfed.runtime.concurrency import map_concurrently
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage.records import get_snapshot_key, get_step_key
 
 

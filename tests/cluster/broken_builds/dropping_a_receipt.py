@@ -1,6 +1,6 @@
 """A replica that leaves an acknowledged update out of the sealed set."""
 
-from mtfed.coordinator.view import ClusterView
+from mtfed.coordinator.cluster.view import ClusterView
 from tests.cluster.broken_builds.patching import wrap
 
 

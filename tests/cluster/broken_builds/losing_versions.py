@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from mtfed.coordinator.polling import Polling
+from mtfed.coordinator.api.polling import Polling
 from mtfed.protocol.cluster import BlobKind
 from mtfed.storage.blobs import BlobStore
 from tests.cluster.broken_builds.patching import wrap

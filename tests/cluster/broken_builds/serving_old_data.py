@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from mtfed.coordinator import serving
-from mtfed.coordinator.polling import Polling
+from mtfed.coordinator.api import serving
+from mtfed.coordinator.api.polling import Polling
 from tests.cluster.broken_builds.patching import wrap
 
 

@@ -9,7 +9,7 @@ import typer
 
 from mtfed.cli.output import print_line
 from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption, limit_threads
-from mtfed.protocol.logs import configure_logging
+from mtfed.runtime.logs import configure_logging
 
 
 def run_site(state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY) -> None:

@@ -7,7 +7,7 @@ from pathlib import PurePosixPath
 import msgspec
 from aiohttp import web
 
-from mtfed.coordinator.authentication import has_admin_token
+from mtfed.coordinator.api.authentication import has_admin_token
 from mtfed.coordinator.dashboard.views import DashboardSource, HistoryViews
 from mtfed.protocol.base import Digest
 from mtfed.protocol.errors import RequestError, UnavailableError

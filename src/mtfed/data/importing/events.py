@@ -12,7 +12,7 @@ from mtfed.data.importing.records import FileSummary, ImportOptions
 from mtfed.data.importing.shards import ShardSet
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.protocol.errors import DataError
-from mtfed.protocol.progress import ProgressCallback
+from mtfed.runtime.progress import ProgressCallback
 
 _COLUMNS = ["subject_id", "time", "code", "numeric_value", "text_value", "unit"]
 _ROW_GROUP_SIZE = 8192

@@ -20,7 +20,7 @@ from mtfed.data.meds_writer import write_metadata, write_table
 from mtfed.data.output import stage_output, stage_update
 from mtfed.data.parquet import ParquetReader, translate_errors
 from mtfed.protocol.errors import ConfigurationError, DataError
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 
 def import_csv(

@@ -15,7 +15,7 @@ from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.meds import ROW_KEY
 from mtfed.protocol.base import Name
 from mtfed.protocol.errors import DataError
-from mtfed.protocol.text import has_control_character
+from mtfed.runtime.text import has_control_character
 
 
 class LabelImporter:

@@ -27,7 +27,7 @@ from mtfed.data.synthetic.population import Population, Subjects
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
-from mtfed.protocol.progress import ProgressCallback, ignore_progress
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 COHORT_FORMAT_VERSION = 1
 MAXIMUM_SITE_COUNT = 1000

@@ -3,7 +3,7 @@
 import random
 
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.faults.specification import (
     REPLICA_KINDS,
     SITE_KINDS,
@@ -15,8 +15,8 @@ from mtfed.simulation.faults.specification import (
 )
 
 _SITE_SEQUENCE_COUNT = 2
-_REPLICA_STEPS = [step for step in Step if not is_site_step(step)]
-_SITE_STEPS = [step for step in Step if is_site_step(step)]
+_REPLICA_STEPS = [step for step in Failpoint if not is_site_step(step)]
+_SITE_STEPS = [step for step in Failpoint if is_site_step(step)]
 _STEP_PROBABILITY = 0.7
 _DISK_DESTROYING_KINDS = (FaultKind.WIPE_DISK, FaultKind.ROLL_BACK_DISK, FaultKind.CORRUPT_DISK)
 

@@ -8,9 +8,9 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 
-from mtfed.protocol.concurrency import cancel_tasks, run_concurrently
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.concurrency import cancel_tasks, run_concurrently
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import LocalCluster
 from mtfed.simulation.faults import actions, updates
 from mtfed.simulation.faults.campaign import draw_fault_sequences
@@ -263,8 +263,8 @@ def _get_trigger_step(fault: Fault) -> str | None:
     if fault.kind == FaultKind.LOSE_ACKNOWLEDGEMENT:
         return SimulatorStep.RECEIPT_ARRIVED
     if fault.kind in UPDATE_KINDS:
-        return Step.SITE_UPDATE_STORED
-    return fault.step or (None if fault.round is None else Step.OPEN_WRITTEN)
+        return Failpoint.SITE_UPDATE_STORED
+    return fault.step or (None if fault.round is None else Failpoint.OPEN_WRITTEN)
 
 
 def _is_reached_by_sites(step: str | None) -> bool:

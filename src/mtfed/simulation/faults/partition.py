@@ -16,7 +16,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from mtfed.protocol.cluster import PORT_COUNT, ReplicaAddress, ReplicaPaths, Service
-from mtfed.protocol.concurrency import cancel_tasks, run_concurrently
+from mtfed.runtime.concurrency import cancel_tasks, run_concurrently
 from mtfed.simulation.ports import HOST
 from mtfed.storage.tls import create_client_context, create_server_context
 

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 from msgspec import Meta
 
 from mtfed.protocol.base import Count, Finite, Name, NonNegative, PositiveCount, Struct
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 
 
 class FaultKind(enum.StrEnum):
@@ -68,7 +68,7 @@ class Fault(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Counted from the opening of the first round."""
     round: PositiveCount | None = None
     """Not before this round."""
-    step: Step | None = None
+    step: Failpoint | None = None
 
     duration_seconds: Annotated[float, Meta(ge=0)] = 1.0
     """`inf` lasts until the run ends."""

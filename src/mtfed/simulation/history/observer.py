@@ -12,10 +12,10 @@ from mtfed.admin.audit import audit_federation
 from mtfed.admin.client import AdminClient
 from mtfed.protocol.base import Digest, decode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
-from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
+from mtfed.runtime.concurrency import map_concurrently
 from mtfed.simulation.history.events import Download
 
 _RECOMPUTED_VERSION_COUNT = 2

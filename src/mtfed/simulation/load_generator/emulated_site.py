@@ -20,17 +20,17 @@ from mtfed.aggregation.rates import select_nominal_bits
 from mtfed.codec.sizes import MINIMUM_BITS
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, encode, hash_bytes
-from mtfed.protocol.concurrency import run_concurrently
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.errors import ErrorCode, RequestError
-from mtfed.protocol.failpoints import Step
 from mtfed.protocol.learning import TaskReport
-from mtfed.protocol.logs import configure_logging
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.rounds import Assignment, HeadUpdate, Update
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import Phase
+from mtfed.runtime.concurrency import run_concurrently
+from mtfed.runtime.failpoints import Failpoint
+from mtfed.runtime.logs import configure_logging
 from mtfed.simulation.egress import create_unlogged_egress
 from mtfed.simulation.load_generator.records import InvitedSite, ProcessArguments
 from mtfed.simulation.processes.control import EMULATED_BATCH_SECONDS
@@ -164,7 +164,7 @@ class _EmulatedSite:
             )
             path.unlink()
             await asyncio.sleep(self._arguments.workload.computation_seconds)
-            self._arguments.record_event(self._site, Step.SITE_VERSION_STORED, record.round_number)
+            self._arguments.record_event(self._site, Failpoint.SITE_VERSION_STORED, record.round_number)
         return records[-1]
 
     async def _answer_assignment(self, assignment: Assignment, deadline: float) -> None:
@@ -182,7 +182,7 @@ class _EmulatedSite:
         payload = self._create_update(assignment, delta)
         await training
         self.progress.enter_phase(Phase.UPLOADING)
-        self._arguments.record_event(self._site, Step.SITE_TRAINED, round_number)
+        self._arguments.record_event(self._site, Failpoint.SITE_TRAINED, round_number)
         await asyncio.sleep(self._arguments.workload.computation_seconds)
         await self._upload(round_number, payload)
 
@@ -198,7 +198,7 @@ class _EmulatedSite:
             if error.code is not ErrorCode.LATE:
                 raise
         else:
-            self._arguments.record_event(self._site, Step.SITE_RECEIPT_RECEIVED, round_number)
+            self._arguments.record_event(self._site, Failpoint.SITE_RECEIPT_RECEIVED, round_number)
 
     def _create_update(self, assignment: Assignment, encoder_delta: bytes) -> bytes:
         generator = np.random.default_rng([assignment.round_number, *self._site.site_id.encode()])

@@ -15,9 +15,9 @@ import msgspec
 
 from mtfed.admin.client import AdminClient
 from mtfed.protocol.admin_api import MAXIMUM_ROUND_COUNT
-from mtfed.protocol.concurrency import map_concurrently
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.manifest import RoundResult
+from mtfed.runtime.concurrency import map_concurrently
 from mtfed.simulation.errors import SimulationError
 from mtfed.simulation.load_generator.records import (
     RUN_FILE_NAME,

@@ -6,8 +6,8 @@ import time
 from pathlib import Path
 
 from mtfed.protocol.base import decode
-from mtfed.protocol.failpoints import Step, install_hook
-from mtfed.protocol.logs import configure_logging
+from mtfed.runtime.failpoints import Failpoint, install_hook
+from mtfed.runtime.logs import configure_logging
 from mtfed.simulation.load_generator.records import ProcessArguments
 from mtfed.simulation.processes.control import emulate_training
 from mtfed.site.configuration import NetworkSettings, ResourceSettings
@@ -17,7 +17,7 @@ from mtfed.site.loop import run_site
 from mtfed.site.progress import Progress
 from mtfed.site.records import ResponseRecord
 
-_RECORDED_STEPS = (Step.SITE_TRAINED, Step.SITE_RECEIPT_RECEIVED, Step.SITE_VERSION_STORED)
+_RECORDED_STEPS = (Failpoint.SITE_TRAINED, Failpoint.SITE_RECEIPT_RECEIVED, Failpoint.SITE_VERSION_STORED)
 
 
 def run_process(argument: bytes) -> None:
@@ -27,14 +27,14 @@ def run_process(argument: bytes) -> None:
     state_directory = Path(arguments.directory, "state")
     progress = Progress()
 
-    def handle_step(step: Step, round_number: int) -> None:
-        if step is Step.SITE_TRAINED:
+    def handle_step(step: Failpoint, round_number: int) -> None:
+        if step is Failpoint.SITE_TRAINED:
             seconds_remaining = _read_seconds_remaining(state_directory)
             seconds = arguments.record_assignment(invited.site, round_number, seconds_remaining)
             emulate_training(seconds, progress.report_progress)
         if step in _RECORDED_STEPS:
             arguments.record_event(invited.site, step, round_number)
-        if step is Step.SITE_VERSION_STORED and round_number >= arguments.workload.last_round:
+        if step is Failpoint.SITE_VERSION_STORED and round_number >= arguments.workload.last_round:
             os._exit(0)
 
     async def enroll_and_run() -> None:

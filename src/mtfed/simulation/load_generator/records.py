@@ -7,10 +7,10 @@ from typing import Literal
 import msgspec
 
 from mtfed.protocol.base import Struct
-from mtfed.protocol.failpoints import Step
 from mtfed.protocol.manifest import RoundResult
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import Invitation
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.load_generator.workload import LoadSite, Workload
 
 RUN_FILE_NAME = "run.json"
@@ -18,7 +18,7 @@ RUN_FILE_NAME = "run.json"
 
 class Event(Struct, frozen=True, kw_only=True):
     site_id: str
-    step: Step
+    step: Failpoint
     """`OPEN_WRITTEN` is the site's estimate of when the round opened."""
     round_number: int
     time: float
@@ -42,7 +42,9 @@ class ProcessArguments(Struct, frozen=True, kw_only=True):
     def events_path(self) -> Path:
         return Path(self.directory, "events.jsonl")
 
-    def record_event(self, site: LoadSite, step: Step, round_number: int, *, age_seconds: float = 0) -> None:
+    def record_event(
+        self, site: LoadSite, step: Failpoint, round_number: int, *, age_seconds: float = 0
+    ) -> None:
         event = Event(
             site_id=site.site_id, step=step, round_number=round_number, time=time.time() - age_seconds
         )
@@ -52,7 +54,7 @@ class ProcessArguments(Struct, frozen=True, kw_only=True):
     def record_assignment(self, site: LoadSite, round_number: int, seconds_remaining: float) -> float:
         """Record when the round opened, and return the seconds until the site's training is to end."""
         age_seconds = max(0.0, self.settings.deadline_seconds - seconds_remaining)
-        self.record_event(site, Step.OPEN_WRITTEN, round_number, age_seconds=age_seconds)
+        self.record_event(site, Failpoint.OPEN_WRITTEN, round_number, age_seconds=age_seconds)
         return max(0.0, site.training_seconds - age_seconds)
 
     def read_events(self) -> list[Event]:

@@ -8,12 +8,12 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from mtfed.protocol.base import Struct
-from mtfed.protocol.failpoints import Step
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.load_generator.records import FinishedRound, LoadRun
 from mtfed.simulation.load_generator.workload import LoadSite
 from mtfed.simulation.measures import ELIGIBILITY_SECONDS, compute_quantile
 
-_Times = Mapping[tuple[Step, int], Mapping[str, float]]
+_Times = Mapping[tuple[Failpoint, int], Mapping[str, float]]
 """By step and round, then by site."""
 
 
@@ -66,14 +66,14 @@ class _Sample(Struct, frozen=True, kw_only=True):
 
 def summarize_runs(runs: Sequence[LoadRun], *, first_round: int = 1) -> LoadReport:
     """`first_round` excludes earlier rounds from the groups: in round 1 no link has been measured."""
-    times: dict[tuple[Step, int], dict[str, float]] = defaultdict(dict)
+    times: dict[tuple[Failpoint, int], dict[str, float]] = defaultdict(dict)
     for event in (event for run in runs for event in run.events):
         times[event.step, event.round_number].setdefault(event.site_id, event.time)
     sites = [site for run in runs for site in run.sites]
     rounds: list[RoundReport] = []
     groups: dict[str, list[_Sample]] = defaultdict(list)
     for finished in runs[0].rounds:
-        if times[Step.OPEN_WRITTEN, finished.result.round_number]:
+        if times[Failpoint.OPEN_WRITTEN, finished.result.round_number]:
             report, samples = _summarize_round(finished, sites, times, runs[0].deadline_seconds)
             rounds.append(report)
             for sample in samples if report.round_number >= first_round else ():
@@ -88,9 +88,9 @@ def _summarize_round(
     finished: FinishedRound, sites: Sequence[LoadSite], times: _Times, deadline_seconds: float
 ) -> tuple[RoundReport, list[_Sample]]:
     result = finished.result
-    opened_at = min(times[Step.OPEN_WRITTEN, result.round_number].values())
-    receipt_times = times[Step.SITE_RECEIPT_RECEIVED, result.round_number]
-    version_times = times[Step.SITE_VERSION_STORED, result.round_number]
+    opened_at = min(times[Failpoint.OPEN_WRITTEN, result.round_number].values())
+    receipt_times = times[Failpoint.SITE_RECEIPT_RECEIVED, result.round_number]
+    version_times = times[Failpoint.SITE_VERSION_STORED, result.round_number]
     eligible = [
         site
         for site in sites

@@ -11,17 +11,17 @@ from pathlib import Path
 import msgspec
 
 from mtfed.protocol.base import Struct, decode, encode
-from mtfed.protocol.failpoints import Step, install_hook
+from mtfed.runtime.failpoints import Failpoint, install_hook
 from mtfed.simulation.history.events import StepReached, append_event
 
 EMULATED_BATCH_SECONDS = 2.0
-_LEADER_STEPS = (Step.OPEN_PLAN_DURABLE, Step.SEAL_DECIDED, Step.COMMIT_AGGREGATED)
+_LEADER_STEPS = (Failpoint.OPEN_PLAN_DURABLE, Failpoint.SEAL_DECIDED, Failpoint.COMMIT_AGGREGATED)
 _TIMED_STEPS = (
-    Step.OPEN_WRITTEN,
-    Step.SEAL_WRITTEN,
-    Step.COMMIT_WRITTEN,
-    Step.SITE_TRAINED,
-    Step.SITE_VERSION_STORED,
+    Failpoint.OPEN_WRITTEN,
+    Failpoint.SEAL_WRITTEN,
+    Failpoint.COMMIT_WRITTEN,
+    Failpoint.SITE_TRAINED,
+    Failpoint.SITE_VERSION_STORED,
 )
 
 
@@ -128,11 +128,11 @@ def record_steps(
     leader_path = get_leader_path(Path(control.shared_directory))
     training_end = 0.0
 
-    def handle_step(step: Step, round_number: int) -> None:
+    def handle_step(step: Failpoint, round_number: int) -> None:
         nonlocal training_end
-        if step == Step.SITE_ASSIGNED:
+        if step == Failpoint.SITE_ASSIGNED:
             training_end = time.monotonic() + training_seconds
-        elif step == Step.SITE_TRAINED:
+        elif step == Failpoint.SITE_TRAINED:
             emulate_training(training_end - time.monotonic(), report_progress)
         elif step in _LEADER_STEPS:
             temporary_path = leader_path.with_suffix(f".{os.getpid()}")

@@ -7,7 +7,7 @@ import psutil
 from mtfed.coordinator.replica import compile_kernels, serve_replica
 from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import ReplicaPaths
-from mtfed.protocol.logs import configure_logging
+from mtfed.runtime.logs import configure_logging
 from mtfed.simulation.processes.arguments import ReplicaArguments
 from mtfed.simulation.processes.control import record_steps
 from mtfed.simulation.processes.disk import emulate_disk

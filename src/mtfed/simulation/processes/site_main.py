@@ -14,8 +14,8 @@ from mtfed import codec
 from mtfed.data.channels import compile_channel_kernel
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import MtfedError, UnavailableError
-from mtfed.protocol.logs import configure_logging
 from mtfed.protocol.site_api import Invitation
+from mtfed.runtime.logs import configure_logging
 from mtfed.simulation.history.wiretap import Wiretap
 from mtfed.simulation.in_process import derive_site_seed
 from mtfed.simulation.processes.arguments import EnrollmentArguments, SiteArguments

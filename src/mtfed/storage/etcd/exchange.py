@@ -15,9 +15,9 @@ from msgspec.structs import replace
 from mtfed.protocol.base import Name, PositiveCount, Struct, decode, encode
 from mtfed.protocol.client import call_endpoint
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, Service, select_newer_addresses
-from mtfed.protocol.concurrency import create_shared_task
 from mtfed.protocol.endpoint import CONTENT_TYPE, Endpoint
 from mtfed.protocol.errors import FormatError, RequestError, UnavailableError
+from mtfed.runtime.concurrency import create_shared_task
 from mtfed.storage.etcd.decisions import Report, Role
 from mtfed.storage.etcd.gateway import Gateway
 

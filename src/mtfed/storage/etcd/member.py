@@ -6,8 +6,8 @@ import logging
 import time
 from collections.abc import Coroutine
 
-from mtfed.protocol.concurrency import cancel_tasks
 from mtfed.protocol.errors import UnavailableError
+from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.storage.etcd.decisions import Role, is_blocking_cold_start
 from mtfed.storage.etcd.exchange import ReportExchange
 from mtfed.storage.etcd.gateway import Gateway

@@ -1,0 +1,1 @@
+"""The HTTP handlers that sites, administrators, peers and monitoring systems call."""

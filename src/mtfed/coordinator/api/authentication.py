@@ -1,0 +1,119 @@
+"""Who may call a replica: signed site requests, rate limits and the administration token."""
+
+import base64
+import hmac
+import time
+
+from aiohttp import web
+
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.node import Node
+from mtfed.protocol.base import Digest, decode, hash_bytes
+from mtfed.protocol.errors import ErrorCode, RequestError, VerificationError
+from mtfed.protocol.signing import create_request_statement, verify_signature
+from mtfed.protocol.site_api import CALLER_HEADER, SIGNATURE_HEADER, Caller
+from mtfed.storage.records import SiteRecord
+
+REQUESTS_PER_SECOND = 200.0
+REQUEST_BURST = 1000.0
+
+
+def has_admin_token(request: web.Request, admin_token_hash: Digest) -> bool:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    is_valid = hmac.compare_digest(hash_bytes(token.encode(errors="replace")), admin_token_hash)
+    return scheme.lower() == "bearer" and is_valid
+
+
+def authorize_admin(node: Node, request: web.Request) -> None:
+    node.require_ready()  # Otherwise the replica may not know the current token.
+    if not has_admin_token(request, node.credentials.get_admin_token_hash()):
+        raise RequestError(ErrorCode.UNAUTHORIZED, "the administration token is missing or wrong")
+
+
+def parse_caller(request: web.Request) -> Caller:
+    return decode(_decode_header(request, CALLER_HEADER), Caller)
+
+
+def _decode_header(request: web.Request, name: str) -> bytes:
+    try:
+        return base64.urlsafe_b64decode(request.headers[name])
+    except (KeyError, ValueError):
+        raise RequestError(ErrorCode.UNAUTHORIZED, f"the header {name} is missing or not base64") from None
+
+
+class RateLimiter:
+    def __init__(self) -> None:
+        self._bucket_full_at: dict[str, float] = {}
+        """The time at which each site's token bucket is full again."""
+
+    def admit_request(self, site_id: str) -> None:
+        now = time.monotonic()
+        full_at = max(now, self._bucket_full_at.get(site_id, now)) + 1 / REQUESTS_PER_SECOND
+        if full_at - now > REQUEST_BURST / REQUESTS_PER_SECOND:
+            raise RequestError(ErrorCode.RATE_LIMITED, f"over {REQUESTS_PER_SECOND:.0f} requests a second")
+        self._bucket_full_at[site_id] = full_at
+
+
+class SiteAuthenticator:
+    def __init__(self, view: ClusterView, federation_id: str) -> None:
+        self._view = view
+        self._federation_id = federation_id
+        self._rate_limiter = RateLimiter()
+
+    def verify_request(self, request: web.Request, body: bytes, public_key: bytes) -> None:
+        statement = create_request_statement(
+            self._federation_id,
+            path=request.path,
+            caller_header=request.headers[CALLER_HEADER],
+            body=body,
+        )
+        signature = _decode_header(request, SIGNATURE_HEADER)
+        verify_signature(public_key, signature=signature, statement=statement, subject="the request")
+
+    async def authenticate(self, request: web.Request, caller: Caller, body: bytes) -> bytes:
+        """Return the registered key that signed `request`."""
+        try:
+            public_key = self._verify_site(request, caller, body)
+        except (RequestError, VerificationError):
+            # The site may have just enrolled through another replica.
+            await self._view.synchronize()
+            public_key = self._verify_site(request, caller, body)
+        self._rate_limiter.admit_request(caller.site_id)
+        return public_key
+
+    def get_site(self, site_id: str) -> SiteRecord:
+        site = self._view.sites.get(site_id, SiteRecord())
+        if site.is_revoked:
+            raise RequestError(ErrorCode.REVOKED, f"site {site_id} is revoked; it needs a new invitation")
+        return site
+
+    async def check_known_version(self, caller: Caller) -> None:
+        """Refuse a caller whose version is not in this cluster's history, so that it never goes back."""
+        view, known = self._view, caller.known_version
+        if known is None:
+            return
+        if known.epoch != view.federation.epoch:
+            raise RequestError(
+                ErrorCode.EPOCH_CHANGED,
+                f"the site is in epoch {known.epoch}, and the coordinator in epoch {view.federation.epoch}",
+            )
+        if known.version > view.round.latest.version:
+            await view.synchronize()
+        latest = view.round.latest
+        is_divergent = known.version == latest.version and known.manifest_hash != latest.manifest_hash
+        if known.version > latest.version or is_divergent:
+            raise RequestError(
+                ErrorCode.UNKNOWN_VERSION,
+                f"the site holds version {known.version} ({known.manifest_hash}), but the latest "
+                f"version is {latest.version} ({latest.manifest_hash})",
+            )
+
+    def _verify_site(self, request: web.Request, caller: Caller, body: bytes) -> bytes:
+        public_key = self.get_site(caller.site_id).public_key
+        if public_key is None:
+            message = f"site {caller.site_id} is not enrolled"
+            if (epoch := self._view.federation.epoch) > 1:
+                message += f"; if it enrolled before the restore, run `mtfed site accept-epoch {epoch}`"
+            raise RequestError(ErrorCode.UNAUTHORIZED, message)
+        self.verify_request(request, body, public_key)
+        return public_key

@@ -1,0 +1,126 @@
+"""The requests that a replica holds open: polls for a version or an assignment, and heartbeats."""
+
+import time
+from collections.abc import Callable
+
+from mtfed.aggregation.planning import create_assignment
+from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.cluster.peers import Peers
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.rounds import round_logic
+from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
+from mtfed.protocol.rounds import Assignment, RoundPlan
+from mtfed.protocol.site_api import (
+    HEARTBEAT_SECONDS,
+    PASSIVE_POLL,
+    HeartbeatRequest,
+    HeartbeatResponse,
+    Phase,
+    PollRequest,
+    PollResponse,
+)
+from mtfed.storage.records import RoundState
+
+
+class Polling:
+    def __init__(
+        self,
+        view: ClusterView,
+        history: History,
+        monitor: SiteMonitor,
+        peers: Peers,
+        *,
+        check_access: Callable[[str], None],
+        minimum_extension_seconds: float,
+    ) -> None:
+        """`check_access(site_id)` raises if the site is revoked or this replica cannot serve it."""
+        self._view = view
+        self._history = history
+        self._monitor = monitor
+        self._peers = peers
+        self._check_access = check_access
+        self._minimum_extension_seconds = minimum_extension_seconds
+
+    async def answer_poll(self, site: AuthenticatedSite, request: PollRequest) -> PollResponse:
+        if request.handled_round == PASSIVE_POLL.handled_round:
+            return await self._wait_for_change(site, request)
+        self._monitor.record_request(site, Phase.IDLE, poll=request)
+        try:
+            return await self._wait_for_change(site, request)
+        finally:
+            self._monitor.record_poll_end(site)
+
+    async def answer_heartbeat(self, site: AuthenticatedSite, request: HeartbeatRequest) -> HeartbeatResponse:
+        """Hold the request, so that also a proxy that pools its connections passes on the site's exit."""
+
+        def get_closed_round() -> int:
+            return self._view.round.round_number - (self._view.round.state is RoundState.OPEN)
+
+        self._monitor.record_request(
+            site, request.phase, uplink_kilobits_per_second=request.uplink_kilobits_per_second
+        )
+        deadline = time.monotonic() + HEARTBEAT_SECONDS
+        while get_closed_round() <= request.closed_round:
+            if not await self._view.round_changed.wait(deadline - time.monotonic()):
+                break
+        return HeartbeatResponse(closed_round=get_closed_round())
+
+    async def _wait_for_change(self, site: AuthenticatedSite, request: PollRequest) -> PollResponse:
+        view, arrival_time = self._view, time.monotonic()
+        settings, tags = view.settings, view.tags
+        while settings is view.settings and tags is view.tags:
+            record = view.round
+            if site.lacks_version(record.latest.version) or await self._find_plan(
+                site, request.handled_round
+            ):
+                break
+            remaining_seconds = arrival_time + request.wait_seconds - time.monotonic()
+            if record is view.round and not await view.round_changed.wait(remaining_seconds):
+                break
+            self._check_access(site.site_id)
+        # Any read since the arrival makes the response linearizable, so waiting polls share one.
+        await view.synchronize(since=arrival_time)
+        self._check_access(site.site_id)
+        assignment = await self._find_assignment(site, request.handled_round)
+        return PollResponse(
+            latest=view.round.latest,
+            assignment=assignment,
+            task_names=tuple(view.settings.settings.tasks),
+            label_counts=view.sites[site.site_id].label_counts,
+            excluded_tasks=view.sites[site.site_id].excluded_tasks,
+            urls=self._peers.list_api_urls(),
+            tags=view.tags.versions,
+            trust_generation=view.trust.generation,
+            expected_idle_seconds=self._get_expected_idle_seconds(),
+        )
+
+    async def _find_plan(self, site: AuthenticatedSite, handled_round: int) -> RoundPlan | None:
+        """Return the plan of the open round, if the site has yet to answer it."""
+        record = self._view.round
+        if record.state is not RoundState.OPEN or record.round_number <= handled_round:
+            return None
+        plan = await self._history.get_plan(record)
+        self._monitor.check_capabilities(site, plan.required_capabilities)
+        is_pending = site.site_id in plan.members and site.site_id not in self._view.receipts
+        return plan if is_pending and record is self._view.round else None
+
+    async def _find_assignment(self, site: AuthenticatedSite, handled_round: int) -> Assignment | None:
+        if (plan := await self._find_plan(site, handled_round)) is None:
+            return None
+        definition = await self._history.get_definition(plan.base_version)
+        seconds_remaining = round_logic.get_seconds_remaining(
+            plan,
+            age_seconds=self._view.round_age_seconds,
+            minimum_extension_seconds=self._minimum_extension_seconds,
+        )
+        return create_assignment(definition, plan, site.site_id, seconds_remaining=seconds_remaining)
+
+    def _get_expected_idle_seconds(self) -> float | None:
+        view = self._view
+        if view.round.state is not RoundState.FINISHED:
+            return 0.0
+        if view.round.quorums is None:  # The first round waits for its sites.
+            return None
+        return round_logic.get_seconds_to_next_round(
+            view.round, view.settings, age_seconds=view.round_age_seconds
+        )

@@ -1,0 +1,253 @@
+"""The handlers of `mtfed.protocol.site_api`."""
+
+import time
+from collections.abc import Awaitable, Callable
+from typing import get_args
+
+from aiohttp import web
+from async_lru import alru_cache
+
+from mtfed.coordinator.api import serving
+from mtfed.coordinator.api.authentication import SiteAuthenticator, parse_caller
+from mtfed.coordinator.api.polling import Polling
+from mtfed.coordinator.cluster import registry
+from mtfed.coordinator.node import Node
+from mtfed.coordinator.rounds.ingest import Ingest
+from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite
+from mtfed.protocol import site_api
+from mtfed.protocol.base import decode, hash_bytes
+from mtfed.protocol.cluster import BlobKey
+from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
+from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
+from mtfed.protocol.evolution import BASELINE_CAPABILITIES
+from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
+from mtfed.protocol.signing import create_enrollment_statement
+from mtfed.protocol.site_api import Phase
+from mtfed.storage import records
+
+_PATHS_OF_ANY_EPOCH = (site_api.GET_FEDERATION.path, site_api.HEARTBEAT.path)
+"""Through these a site learns of a new epoch, and says that it has not accepted it."""
+
+
+class SiteRoutes:
+    def __init__(self, node: Node, ingest: Ingest) -> None:
+        self._node = node
+        self._view = node.view
+        self._monitor = node.site_monitor
+        self._ingest = ingest
+        self._authenticator = SiteAuthenticator(node.view, node.configuration.federation_id)
+        self._read_latest_blob = alru_cache(maxsize=2)(node.replicator.read_required)
+        """Every site asks for the latest step and manifest at once, while the disk is busiest."""
+        self._polling = Polling(
+            node.view,
+            node.history,
+            node.site_monitor,
+            node.peers,
+            check_access=self._check_access,
+            minimum_extension_seconds=node.minimum_extension_seconds,
+        )
+
+    def create_routes(self) -> list[web.RouteDef]:
+        download_path = site_api.DOWNLOAD_PATH.format(
+            version="{version:[0-9]{1,12}}", artifact=f"{{artifact:{'|'.join(get_args(site_api.Artifact))}}}"
+        )
+        return [
+            web.post(site_api.ENROLL.path, self._enroll),
+            web.post(site_api.REINSTATE.path, self._reinstate),
+            web.get(download_path, self._download, allow_head=False),
+            self._create_route(site_api.GET_FEDERATION, self._get_federation),
+            self._create_route(site_api.REGISTER_TASKS, self._register_tasks),
+            self._create_route(site_api.POLL, self._polling.answer_poll),
+            self._create_route(site_api.LIST_VERSIONS, self._list_versions),
+            self._create_route(site_api.UPLOAD, self._upload),
+            self._create_route(site_api.DECLINE, self._decline),
+            self._create_route(site_api.HEARTBEAT, self._polling.answer_heartbeat),
+            self._create_route(site_api.GET_OUTCOME, self._get_outcome),
+            self._create_route(site_api.PROBE, self._probe),
+        ]
+
+    def _create_route(
+        self,
+        endpoint: Endpoint[RequestT, ResponseT],
+        handler: Callable[[AuthenticatedSite, RequestT], Awaitable[ResponseT]],
+    ) -> web.RouteDef:
+        async def handle_request(request: web.Request) -> web.Response:
+            site, body = await self._authenticate(request)
+            return serving.create_response(await handler(site, decode(body, endpoint.request_type)))
+
+        return web.post(endpoint.path, handle_request)
+
+    async def _read_request(self, request: web.Request) -> tuple[site_api.Caller, bytes]:
+        serving.check_protocol_version(request)
+        self._node.require_ready()
+        return parse_caller(request), await serving.read_body(request)
+
+    async def _authenticate(self, request: web.Request) -> tuple[AuthenticatedSite, bytes]:
+        caller, body = await self._read_request(request)
+        public_key = await self._authenticator.authenticate(request, caller, body)
+        site = AuthenticatedSite(caller, public_key, request.protocol)
+        self._monitor.check_capabilities(site, BASELINE_CAPABILITIES)
+        if request.path not in _PATHS_OF_ANY_EPOCH:
+            await self._authenticator.check_known_version(caller)
+        return site, body
+
+    def _check_access(self, site_id: str) -> None:
+        self._node.require_ready()
+        self._authenticator.get_site(site_id)
+
+    async def _synchronize(self, site: AuthenticatedSite) -> None:
+        """Make the view linearizable, and refuse the site if that shows it to be revoked."""
+        await self._view.synchronize()
+        self._authenticator.get_site(site.site_id)
+
+    async def _enroll(self, request: web.Request) -> web.Response:
+        caller, body = await self._read_request(request)
+        enrollment = decode(body, site_api.EnrollRequest)
+        self._authenticator.verify_request(request, body, enrollment.public_key)
+        site = AuthenticatedSite(caller, enrollment.public_key, request.protocol)
+        await self._view.synchronize()
+        invited = self._view.sites.get(caller.site_id)
+        if invited and hash_bytes(enrollment.token) in (invited.unused_token_hash, invited.used_token_hash):
+            self._monitor.check_capabilities(site, BASELINE_CAPABILITIES)  # Before the invitation is used up.
+        await registry.enroll_site(self._view, caller.site_id, enrollment)
+        return serving.create_response(await self._get_federation(site, Empty()))
+
+    async def _reinstate(self, request: web.Request) -> web.Response:
+        caller, body = await self._read_request(request)
+        enrollment = decode(body, site_api.ReinstateRequest)
+        self._authenticator.verify_request(request, body, enrollment.public_key)
+        await registry.reinstate_site(self._view, self._node.history.definition, caller.site_id, enrollment)
+        site = AuthenticatedSite(caller, enrollment.public_key, request.protocol)
+        return serving.create_response(await self._get_federation(site, Empty()))
+
+    def _sign_enrollment(self, site: AuthenticatedSite) -> bytes:
+        record = self._view.sites[site.site_id]
+        if record.public_key != site.public_key:
+            raise RequestError(ErrorCode.UNAUTHORIZED, f"the key of site {site.site_id} has been replaced")
+        return self._node.get_signing_key().sign(
+            create_enrollment_statement(
+                self._node.configuration.federation_id,
+                site_id=site.site_id,
+                public_key=site.public_key,
+                token_hash=record.used_token_hash,
+            )
+        )
+
+    async def _get_federation(self, site: AuthenticatedSite, _: Empty) -> site_api.FederationResponse:
+        await self._synchronize(site)
+        specification = await self._node.history.get_specification(self._view.round.latest.version)
+        return site_api.FederationResponse(
+            epoch=self._view.federation.epoch,
+            definition=self._node.history.definition,
+            specification=specification,
+            tasks=self._view.settings.settings.tasks,
+            label_counts=self._view.sites[site.site_id].label_counts,
+            excluded_tasks=self._view.sites[site.site_id].excluded_tasks,
+            urls=self._node.peers.list_api_urls(),
+            unix_time=time.time(),
+            trust_chain=self._view.trust,
+            enrollment_proof=self._sign_enrollment(site),
+        )
+
+    async def _register_tasks(self, site: AuthenticatedSite, request: site_api.RegisterTasksRequest) -> Empty:
+        """A request that changes nothing here is repeated after the site's next poll."""
+        # A site that fails must not raise the quorums, least of all after `admin exclude-absent`.
+        is_premature = (
+            site.caller.failure_reason
+            and request.label_counts
+            and not self._view.sites[site.site_id].label_counts
+        )
+        self._monitor.record_request(site, Phase.CONNECTING)
+        if not is_premature and not self._monitor.table.is_copy(site.caller, time.monotonic()):
+            await registry.register_tasks(self._view, site.site_id, request)
+        return Empty()
+
+    async def _list_versions(
+        self, site: AuthenticatedSite, request: site_api.VersionsRequest
+    ) -> site_api.VersionsResponse:
+        await self._synchronize(site)
+        versions = await self._node.history.list_versions(request.first_version, request.version_count)
+        return site_api.VersionsResponse(versions=tuple(versions))
+
+    async def _upload(
+        self, site: AuthenticatedSite, request: site_api.UploadRequest
+    ) -> site_api.UploadResponse:
+        self._monitor.record_request(
+            site,
+            Phase.UPLOADING,
+            transfer_size=max(0, request.size - request.offset - len(request.data)),
+            uplink_kilobits_per_second=request.uplink_kilobits_per_second,
+        )
+        response = await self._ingest.receive_piece(site.site_id, site.public_key, request)
+        if response.receipt is not None:
+            self._monitor.table.record_delivery(site.caller, request.round_number)
+        return response
+
+    async def _decline(self, site: AuthenticatedSite, request: site_api.DeclineRequest) -> Empty:
+        if request.round_number > self._view.round.round_number:
+            await self._synchronize(site)
+        if request.round_number <= self._view.round.round_number:
+            self._monitor.table.record_decline(site.caller, request.round_number, request.reason)
+        return Empty()
+
+    async def _get_outcome(
+        self, site: AuthenticatedSite, request: site_api.OutcomeRequest
+    ) -> site_api.OutcomeResponse:
+        history = self._node.history
+        await self._synchronize(site)
+        is_finished = request.round_number <= self._view.round.last_finished_round
+        receipt = await self._ingest.find_receipt(site.site_id, request.round_number)
+        if not is_finished:
+            return site_api.OutcomeResponse(state="pending", receipt=receipt)
+        result = await history.find_result(request.round_number)
+        if result is None:
+            raise RequestError(
+                ErrorCode.NOT_FOUND, f"round {request.round_number} is not in the backup that was restored"
+            )
+        if result.version is None:
+            reason = (await history.get_refusal(result)).reason
+            return site_api.OutcomeResponse(state="refused", receipt=receipt, refusal_reason=reason)
+        manifest = await history.get_manifest(result.version)
+        return site_api.OutcomeResponse(
+            state="committed",
+            receipt=receipt,
+            version=result.version.version,
+            applied_tasks=manifest.list_applied_tasks(site.site_id),
+            withheld_tasks=manifest.list_withheld_tasks(site.site_id),
+        )
+
+    async def _probe(self, _: AuthenticatedSite, request: site_api.ProbeRequest) -> site_api.ProbeResponse:
+        if request.padding.strip(b"\0"):
+            raise RequestError(ErrorCode.BAD_REQUEST, "padding must be all zeros")
+        return site_api.ProbeResponse(padding=bytes(request.response_size))
+
+    async def _download(self, request: web.Request) -> web.StreamResponse:
+        site, _ = await self._authenticate(request)
+        node, artifact = self._node, request.match_info["artifact"]
+        version = int(request.match_info["version"])
+        if version > self._view.round.latest.version:  # A view that lacks it may lack a revocation too.
+            await self._synchronize(site)
+        key = _get_artifact_key(await node.history.get_version(version), artifact)
+        if artifact != "snapshot" and version == self._view.round.latest.version:
+            data = await self._read_latest_blob(key)
+            if artifact == "step" and site.lacks_version(version):
+                self._monitor.record_request(site, Phase.DOWNLOADING, transfer_size=len(data))
+            return await serving.send_bytes(request, data, on_chunk=node.metrics.downloaded_bytes.inc)
+        # Hashing a snapshot for each segment is quadratic. A site that gets a corrupt copy restarts at 0.
+        if await node.replicator.repair([key], verifies=not serving.is_resumed_download(request)):
+            if artifact == "snapshot":
+                raise RequestError(ErrorCode.NOT_FOUND, f"snapshot {key} is not retained")
+            raise UnavailableError(f"no reachable replica has blob {key}")
+        return await serving.send_file(
+            request, node.blobs.get_path(key), on_chunk=node.metrics.downloaded_bytes.inc
+        )
+
+
+def _get_artifact_key(record: VersionRecord, artifact: str) -> BlobKey:
+    if artifact == "manifest":
+        return records.get_manifest_key(record)
+    if artifact == "step" and record.step_hash is not None:
+        return records.get_step_key(record)
+    if artifact == "snapshot" and record.version % SNAPSHOT_INTERVAL == 0:
+        return records.get_snapshot_key(record)
+    raise RequestError(ErrorCode.NOT_FOUND, f"version {record.version} has no {artifact}")

@@ -1,0 +1,118 @@
+"""Each site's outcome, and the alerts that concern sites. Pure functions."""
+
+from collections.abc import Mapping, Sequence
+
+from mtfed.coordinator.rounds.liveness import LivenessTable, Moment, Observation
+from mtfed.protocol.admin_api import SiteOutcome, SiteStatus, format_names
+from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.site_api import DeclineReason, Phase
+from mtfed.storage.records import SiteRecord
+
+_DUPLICATE_ALERT_SECONDS = 3600.0
+"""The alert outlasts the second process, which may have run only briefly."""
+_STALLING_REFUSAL_COUNT = 2
+
+
+def list_site_statuses(
+    sites: Mapping[str, SiteRecord],
+    table: LivenessTable,
+    moment: Moment,
+    *,
+    plan: RoundPlan | None,
+    uploaded: Mapping[str, Receipt],
+    included: Mapping[str, Receipt],
+    last_finished_round: int,
+) -> tuple[SiteStatus, ...]:
+    """`uploaded` has the receipts of the current round, and `included` those of the latest version."""
+
+    def get_outcome(site_id: str, process: Observation | None, update_round: int) -> SiteOutcome:
+        if process is None or moment.now >= process.expires_at:
+            return "absent"
+        if process.failure_reason is DeclineReason.OUTDATED_RELEASE:
+            return "outdated"
+        if site_id in uploaded:
+            return "uploaded"
+        has_declined = process.declined_round >= max(last_finished_round, update_round + 1)
+        if process.failure_reason or (has_declined and process.decline_reason != DeclineReason.OUT_OF_TIME):
+            return "declined"
+        if process.phase in (Phase.STALLED, Phase.CATCHING_UP):
+            return "stalled" if process.phase is Phase.STALLED else "behind"
+        if has_declined or max(process.missed_round, process.late_round) > update_round:
+            return "late"
+        is_included = site_id in included and included[site_id].round_number == last_finished_round
+        return "included" if is_included else "active"
+
+    def get_status(site_id: str, site: SiteRecord) -> SiteStatus:
+        observations = table.list_observations([site_id])
+        process = _select_process(observations, moment.now)
+        receipt = uploaded.get(site_id) or included.get(site_id)
+        member = None if plan is None else plan.members.get(site_id)
+        update_round = max(
+            [receipt.round_number if receipt else 0, *(item.delivered_round for item in observations)]
+        )
+        declines = [observation for observation in observations if observation.declined_round > update_round]
+        decline = max(declines, key=lambda observation: observation.declined_round, default=None)
+        rates = [source.uplink_kilobits_per_second for source in (process, receipt) if source is not None]
+        failure_reason = process.failure_reason if process else None
+        return SiteStatus(
+            site_id=site_id,
+            state="revoked" if site.is_revoked else "invited" if site.public_key is None else "enrolled",
+            label_counts=site.label_counts,
+            excluded_tasks=site.excluded_tasks,
+            outcome=get_outcome(site_id, process, update_round),
+            decline_reason=failure_reason or (decline.decline_reason if decline else None),
+            declined_round=decline.declined_round if decline else None,
+            uplink_kilobits_per_second=next(filter(None, rates), None),
+            uplink_bits=None if member is None else member.uplink_bits,
+            phase=process.phase if process and moment.now < process.expires_at else None,
+            seconds_since_seen=max(0.0, moment.now - process.seen_at) if process else None,
+            installed_version=process.installed_version if process else None,
+            last_update_round=update_round or None,
+        )
+
+    return tuple(get_status(site_id, site) for site_id, site in sorted(sites.items()))
+
+
+def _select_process(observations: Sequence[Observation], now: float) -> Observation | None:
+    """Return the process that was seen last, but prefer a running one to a copy that fails."""
+    return max(
+        observations,
+        key=lambda process: (now < process.expires_at and not process.failure_reason, process.seen_at),
+        default=None,
+    )
+
+
+def describe_stall(
+    sites: Sequence[SiteStatus],
+    plan: RoundPlan | None,
+    refused_round_count: int,
+    refusal_reason: RefusalReason | None,
+) -> str | None:
+    """Return an alert if the round of `plan`, or another one with the same members, cannot be committed."""
+    if plan is not None:
+        missing = [site.site_id for site in sites if site.site_id in plan.members and not site.is_available]
+        if (count := len(plan.members) - len(missing)) < plan.quorums.encoder:
+            return (
+                f"training is stalled: {count} of {len(plan.members)} sites take part, but the encoder "
+                f"quorum is {plan.quorums.encoder}. Missing: {format_names(missing)}. "
+                "To continue without them, run `mtfed admin exclude-absent`"
+            )
+    if refused_round_count >= _STALLING_REFUSAL_COUNT:
+        return f"training is stalled: the last {refused_round_count} rounds were refused ({refusal_reason})"
+    return None
+
+
+def list_site_alerts(sites: Sequence[SiteStatus], table: LivenessTable, now: float) -> list[str]:
+    alerts = []
+    if duplicated := table.list_duplicated_sites(since=now - _DUPLICATE_ALERT_SECONDS):
+        alerts.append(
+            f"two processes ran with one identity within the last hour: {format_names(duplicated)}. Have the "
+            "site stop the copy of its state directory or, if it has none, replace its key"
+        )
+    if diverged := [site.site_id for site in sites if site.decline_reason is DeclineReason.DIVERGED_HISTORY]:
+        alerts.append(
+            f"sites have installed a version that this cluster has lost: {format_names(diverged)}. "
+            "Its disk may have been rolled back; docs/operations.md describes how to continue"
+        )
+    return alerts

@@ -1,0 +1,130 @@
+"""The cluster status that `mtfed status` and the dashboard show."""
+
+import asyncio
+import contextlib
+import dataclasses
+from typing import NoReturn
+
+from mtfed.coordinator.api.site_status import describe_stall, list_site_alerts, list_site_statuses
+from mtfed.coordinator.blobs.history import History, OutdatedPlanError
+from mtfed.coordinator.cluster import peer_api
+from mtfed.coordinator.node import Node
+from mtfed.coordinator.rounds import round_logic
+from mtfed.coordinator.rounds.liveness import Moment
+from mtfed.protocol.admin_api import ClusterStatus, ReplicaStatus, RoundStatus
+from mtfed.protocol.cluster import ReplicaAddress
+from mtfed.protocol.endpoint import Empty
+from mtfed.protocol.errors import RefusalReason, UnavailableError
+from mtfed.protocol.rounds import RoundPlan
+from mtfed.storage.records import RoundRecord, RoundState
+from mtfed.storage.seed import ROUNDS_PER_EPOCH
+
+_PEER_TIMEOUT_SECONDS = 1.0
+_ALERT_INTERVAL_SECONDS = 15.0
+
+
+async def get_cluster_status(node: Node) -> ClusterStatus:
+    view = node.view
+    replicas = await asyncio.gather(*(_get_replica_status(node, item) for item in node.peers.get_addresses()))
+    await view.synchronize()
+    record = view.round
+    manifest = await node.history.get_manifest(record.latest)
+    plan = await _find_plan(node.history, record)
+    refused_round_count, refusal_reason = await _describe_refusals(node.history, record)
+    is_current = view.round.round_number == record.round_number
+    moment = dataclasses.replace(node.site_monitor.get_moment(), round_number=record.round_number)
+    sites = list_site_statuses(
+        view.sites,
+        node.site_monitor.table,
+        moment,
+        plan=plan,
+        uploaded=view.receipts if is_current else {},
+        included={receipt.site_id: receipt for receipt in manifest.receipts},
+        last_finished_round=record.last_finished_round,
+    )
+    current_round = seconds_to_next_round = None
+    if record.state is RoundState.FINISHED:
+        seconds_to_next_round = round_logic.get_seconds_to_next_round(
+            record, view.settings, age_seconds=view.round_age_seconds
+        )
+    elif plan is not None:
+        current_round = _get_round_status(node, record, plan, moment)
+    stall = None
+    if not moment.is_recovering and (current_round is not None or seconds_to_next_round is not None):
+        stall = describe_stall(sites, plan, refused_round_count, refusal_reason)
+    return ClusterStatus(
+        name=node.history.definition.name,
+        epoch=view.federation.epoch,
+        definition_hash=view.federation.definition_hash,
+        settings=view.settings.settings,
+        is_paused=view.settings.is_paused,
+        latest=record.latest,
+        last_round_number=record.round_number,
+        current_round=current_round,
+        sites=sites,
+        replicas=tuple(replicas),
+        seconds_to_next_round=seconds_to_next_round,
+        refused_round_count=refused_round_count,
+        refusal_reason=refusal_reason,
+        has_pending_migration=bool(view.settings.migration_hash),
+        is_stalled=stall is not None,
+        alerts=(
+            *([stall] if stall else []),
+            *list_site_alerts(sites, node.site_monitor.table, moment.now),
+            *node.alerts.task_messages.values(),
+        ),
+    )
+
+
+async def monitor_site_alerts(node: Node) -> NoReturn:
+    """Log and count the alerts of the status, also when nobody asks for it."""
+    while True:
+        await asyncio.sleep(_ALERT_INTERVAL_SECONDS)
+        with contextlib.suppress(UnavailableError):
+            node.alerts.set_site_alerts(
+                (await get_cluster_status(node)).alerts if node.election.is_leader else ()
+            )
+
+
+async def _find_plan(history: History, record: RoundRecord) -> RoundPlan | None:
+    try:
+        return None if record.plan_hash is None else await history.get_plan(record)
+    except OutdatedPlanError:
+        return None
+
+
+async def _describe_refusals(history: History, record: RoundRecord) -> tuple[int, RefusalReason | None]:
+    """Return the number of this epoch's rounds that were refused since the latest version, and why."""
+    last_round = record.last_finished_round
+    count = min(last_round - record.latest.round_number, last_round % ROUNDS_PER_EPOCH)
+    result = await history.find_result(last_round) if count else None
+    return count, None if result is None else (await history.get_refusal(result)).reason
+
+
+def _get_round_status(node: Node, record: RoundRecord, plan: RoundPlan, moment: Moment) -> RoundStatus:
+    view, is_open = node.view, record.state is RoundState.OPEN
+    seconds_remaining = round_logic.get_seconds_remaining(
+        plan, age_seconds=view.round_age_seconds, minimum_extension_seconds=node.minimum_extension_seconds
+    )
+    return RoundStatus(
+        round_number=record.round_number,
+        state="open" if is_open else "sealed",
+        seconds_remaining=seconds_remaining if is_open else 0.0,
+        member_count=len(plan.members),
+        receipt_count=len(view.receipts),
+        head_receipt_counts=dict(round_logic.count_head_receipts(view.receipts.values())),
+        quorums=plan.quorums,
+        is_extended=is_open and view.round_age_seconds >= plan.settings.deadline_seconds,
+        awaited_sites=tuple(sorted(node.site_monitor.list_awaited_sites(plan, moment))) if is_open else (),
+    )
+
+
+async def _get_replica_status(node: Node, address: ReplicaAddress) -> ReplicaStatus:
+    if address.name == node.peers.name:
+        return node.get_status()
+    try:
+        return await node.peers.call(
+            address.name, peer_api.GET_STATUS, Empty(), timeout_seconds=_PEER_TIMEOUT_SECONDS
+        )
+    except UnavailableError:
+        return ReplicaStatus(address=address, state="unreachable", is_leader=False)

@@ -1,0 +1,1 @@
+"""Replicating, reading, repairing and deleting the immutable blobs."""

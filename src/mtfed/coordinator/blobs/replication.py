@@ -1,0 +1,167 @@
+"""Making blobs durable on a majority of the replicas, and reading them from any."""
+
+import asyncio
+import logging
+from collections.abc import Iterable, Mapping
+
+from mtfed.coordinator.blobs.transfers import OutgoingTransfer, Receiver, Sender
+from mtfed.coordinator.cluster.peer_api import Acknowledgement, StoreBlobRequest, StoreBlobResponse
+from mtfed.coordinator.cluster.peers import Peers
+from mtfed.protocol.base import Buffer, hash_bytes
+from mtfed.protocol.cluster import BlobKey
+from mtfed.protocol.errors import ErrorCode, StorageError, UnavailableError
+from mtfed.runtime.concurrency import create_shared_task
+from mtfed.storage import records
+from mtfed.storage.blobs import BlobStore
+
+_FETCH_COUNT = 16
+"""The limit on the concurrent fetches of one call. It bounds memory."""
+_PUSH_TIMEOUT_SECONDS = 120.0
+
+_logger = logging.getLogger(__name__)
+
+
+class Replicator:
+    def __init__(self, blobs: BlobStore, peers: Peers) -> None:
+        self.blobs = blobs
+        self.incarnation: int | None = None
+        """None until this replica holds every referenced blob. It acknowledges nothing until then."""
+        self._peers = peers
+        self.receiver = Receiver(blobs)
+        self._sender = Sender(peers)
+        self._pushes: set[asyncio.Task[Acknowledgement | UnavailableError]] = set()
+        self._repairs: dict[tuple[BlobKey, bool], asyncio.Task[bool]] = {}
+
+    async def receive_piece(self, request: StoreBlobRequest) -> StoreBlobResponse:
+        acknowledgement = self._create_acknowledgement()
+        if (offset := await self.receiver.receive_piece(request)) is not None:
+            return StoreBlobResponse(offset=offset)
+        return StoreBlobResponse(acknowledgement=acknowledgement)
+
+    def create_transfer(self, key: BlobKey, *, owner: str) -> OutgoingTransfer:
+        return OutgoingTransfer(self._sender, key, owner=owner)
+
+    async def store_durably(self, key: BlobKey, data: Buffer) -> dict[str, int]:
+        """Store `data` locally and `replicate` it."""
+        await asyncio.to_thread(self.blobs.put, key, data)
+        return await self.replicate(self.create_transfer(key, owner=str(key)))
+
+    async def store_blobs_durably(self, blobs: Mapping[BlobKey, bytes]) -> dict[str, int]:
+        """Return the conditions of the transaction that refers to `blobs`."""
+        conditions: dict[str, int] = {}
+        for blob_conditions in await asyncio.gather(*(self.store_durably(*item) for item in blobs.items())):
+            # If a replica rejoined between two acknowledgements, the older one must fail the transaction.
+            for key, incarnation in blob_conditions.items():
+                conditions[key] = min(incarnation, conditions.get(key, incarnation))
+        return conditions
+
+    async def replicate(self, transfer: OutgoingTransfer) -> dict[str, int]:
+        """Push a locally durable blob to every peer, and return once a majority has it.
+
+        The result is the conditions, on the acknowledging replicas' incarnations, of any transaction
+        that refers to the blob. If one of them has rejoined since, its disk may lack the blob.
+        """
+        acknowledgements = [self._create_acknowledgement()]
+        pending = {asyncio.create_task(self._push(name, transfer)) for name in self._peers.get_names()}
+        for push in pending:
+            self._pushes.add(push)
+            push.add_done_callback(self._pushes.discard)
+        errors: list[str] = []
+        while len(acknowledgements) < self._peers.majority:
+            if not pending:
+                raise UnavailableError(f"blob {transfer.key} is not on a majority: {'; '.join(errors)}")
+            finished, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            for outcome in (push.result() for push in finished):
+                if isinstance(outcome, UnavailableError):
+                    errors.append(str(outcome))
+                else:
+                    acknowledgements.append(outcome)
+        return {records.REPLICA_PREFIX + entry.name: entry.incarnation for entry in acknowledgements}
+
+    async def read(self, key: BlobKey) -> bytes | None:
+        """Return a verified blob, or None if it is lost. A corrupt local copy is repaired from a peer."""
+        data = await asyncio.to_thread(self.blobs.get, key)
+        if data is None and (data := await self._fetch(key)) is not None:
+            try:
+                await asyncio.to_thread(self.blobs.put, key, data)
+            except StorageError as error:
+                _logger.warning("cannot keep the fetched blob %s: %s", key, error)
+        return data
+
+    async def read_required(self, key: BlobKey) -> bytes:
+        data = await self.read(key)
+        if data is None:
+            raise UnavailableError(f"no reachable replica has blob {key}")
+        return data
+
+    async def repair(self, keys: Iterable[BlobKey], *, verifies: bool = True) -> list[BlobKey]:
+        """Fetch the blobs that are missing here or, if `verifies`, corrupt. Return those that are lost."""
+        remaining_keys = iter(keys)
+        lost_keys = []
+        errors = []
+
+        async def repair_remaining_keys() -> None:
+            for key in remaining_keys:
+                try:
+                    if not await self._join_repair(key, verifies):
+                        lost_keys.append(key)
+                except UnavailableError as error:
+                    errors.append(error)
+                    return
+
+        await asyncio.gather(*(repair_remaining_keys() for _ in range(_FETCH_COUNT)))
+        if errors:
+            raise errors[0]
+        return lost_keys
+
+    async def _join_repair(self, key: BlobKey, verifies: bool) -> bool:
+        """Share one repair among concurrent callers: at a commit, every site asks for the same step."""
+        task = self._repairs.get((key, verifies))
+        if task is None:
+            task = self._repairs[key, verifies] = create_shared_task(self._repair_blob(key, verifies))
+        return await asyncio.shield(task)
+
+    async def _repair_blob(self, key: BlobKey, verifies: bool) -> bool:
+        try:
+            if await asyncio.to_thread(self.blobs.verify if verifies else self.blobs.contains, key):
+                return True
+            if (data := await self._fetch(key)) is not None:
+                await asyncio.to_thread(self.blobs.put, key, data)
+            return data is not None
+        finally:
+            del self._repairs[key, verifies]
+
+    def _create_acknowledgement(self) -> Acknowledgement:
+        if self.incarnation is None:
+            raise UnavailableError(f"replica {self._peers.name} is catching up")
+        return Acknowledgement(name=self._peers.name, incarnation=self.incarnation)
+
+    async def _push(self, name: str, transfer: OutgoingTransfer) -> Acknowledgement | UnavailableError:
+        try:
+            async with asyncio.timeout(_PUSH_TIMEOUT_SECONDS):
+                return await transfer.complete(name, self.blobs.get_path(transfer.key))
+        except UnavailableError as error:
+            return error
+        except TimeoutError:
+            return UnavailableError(f"replica {name}: the push took over {_PUSH_TIMEOUT_SECONDS:.0f} s")
+
+    async def _fetch(self, key: BlobKey) -> bytes | None:
+        """Return a peer's verified copy, or None if the blob is lost. Raise if that is undecided.
+
+        A durable blob was on a majority, so it is lost once a majority lacks it. A replica that is
+        catching up may have lost its disk, and proves nothing unless every other replica answers too.
+        """
+        missing_count = int(self.incarnation is not None)
+        errors = []
+        for name in self._peers.get_names():
+            try:
+                data = await self._peers.fetch_blob(name, key)
+            except UnavailableError as error:
+                errors.append(str(error))
+                continue
+            if isinstance(data, bytes) and await asyncio.to_thread(hash_bytes, data) == key.digest:
+                return data
+            missing_count += data is not ErrorCode.NOT_CAUGHT_UP
+        if errors and missing_count < self._peers.majority:
+            raise UnavailableError(f"cannot fetch blob {key}: {'; '.join(errors)}")
+        return None

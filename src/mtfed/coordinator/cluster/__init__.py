@@ -1,0 +1,1 @@
+"""A replica's part in the cluster: the live metadata, its peers, the election and its credentials."""

@@ -1,0 +1,65 @@
+"""Choosing the replica that drives rounds. Two leaders at once cost duplicate work, never safety."""
+
+import asyncio
+import logging
+import random
+import time
+from typing import NoReturn
+
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.protocol.base import encode
+from mtfed.protocol.errors import UnavailableError
+from mtfed.storage.records import LEADER_KEY, LeaderRecord, RoundState
+
+_HEARTBEATS_PER_TIMEOUT = 6
+
+_logger = logging.getLogger(__name__)
+
+
+class Election:
+    """The leader keeps rewriting `LEADER_KEY`. When it is unchanged for the timeout, a follower takes it."""
+
+    def __init__(self, view: ClusterView, *, name: str, timeout_seconds: float) -> None:
+        self._view = view
+        self._name = name
+        self._timeout_seconds = timeout_seconds
+        self._resigned_until = 0.0
+
+    @property
+    def is_leader(self) -> bool:
+        return self._view.leader is not None and self._view.leader.name == self._name
+
+    def resign(self) -> None:
+        """Stop the heartbeats for long enough that another replica can take over."""
+        if time.monotonic() >= self._resigned_until:
+            _logger.warning("resigning as leader")
+            self._resigned_until = time.monotonic() + 1.5 * self._timeout_seconds
+
+    async def run(self) -> NoReturn:
+        conditions: dict[str, int] = {}
+        changed_at = time.monotonic()
+        while True:
+            now = time.monotonic()
+            if conditions != self._view.get_conditions(LEADER_KEY):
+                conditions, changed_at = self._view.get_conditions(LEADER_KEY), now
+            is_vacant = self._view.leader is None or now - changed_at >= self._timeout_seconds
+            # Between rounds the heartbeats are most of a replica's work, and a needless takeover is free.
+            is_idle = self._view.round.state is RoundState.FINISHED
+            is_due = self.is_leader and (not is_idle or now - changed_at >= self._timeout_seconds / 4)
+            if (is_due or is_vacant) and now >= self._resigned_until:
+                await self._write_heartbeat(conditions)
+            await asyncio.sleep(random.uniform(0.8, 1.0) * self._timeout_seconds / _HEARTBEATS_PER_TIMEOUT)
+
+    async def _write_heartbeat(self, conditions: dict[str, int]) -> None:
+        was_leader = self.is_leader
+        record = LeaderRecord(
+            name=self._name,
+            round_number=self._view.round.round_number,
+            round_age_seconds=self._view.round_age_seconds,
+        )
+        try:
+            await self._view.transact(conditions=conditions, puts={LEADER_KEY: encode(record)})
+        except UnavailableError as error:
+            _logger.warning("cannot write the leader record: %s", error)
+        if self.is_leader and not was_leader:
+            _logger.info("became the leader", extra={"round_number": record.round_number})

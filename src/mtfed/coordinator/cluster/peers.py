@@ -1,0 +1,113 @@
+"""The addresses of the other replicas, and calls to them."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Iterable
+
+import aiohttp
+
+from mtfed.coordinator.cluster import peer_api
+from mtfed.protocol.base import decode, encode
+from mtfed.protocol.client import call_endpoint, fetch_bytes
+from mtfed.protocol.cluster import (
+    BlobKey,
+    ReplicaAddress,
+    ReplicaConfiguration,
+    ReplicaPaths,
+    Service,
+    get_majority,
+    select_newer_addresses,
+)
+from mtfed.protocol.endpoint import Endpoint, RequestT, ResponseT
+from mtfed.protocol.errors import ConfigurationError, ErrorCode, FormatError, RequestError, UnavailableError
+from mtfed.storage.files import write_atomically
+
+TIMEOUT_SECONDS = 3.0
+_MISSING_BLOB_CODES = (ErrorCode.NOT_FOUND, ErrorCode.NOT_CAUGHT_UP)
+
+_logger = logging.getLogger(__name__)
+
+
+class Peers:
+    def __init__(
+        self, paths: ReplicaPaths, configuration: ReplicaConfiguration, session: aiohttp.ClientSession
+    ) -> None:
+        self.name = configuration.name
+        self._session = session
+        self._addresses = {address.name: address for address in configuration.replicas}
+        if self.name not in self._addresses:
+            raise ConfigurationError(f"{paths.configuration}: name {self.name!r} is not among `replicas`")
+        self._failed_at: dict[str, float] = {}
+        # A cold start has no metadata to read, so the addresses of replacements are also kept on disk.
+        self._address_path = paths.data_directory / "addresses.v1.msgpack"
+        if self._address_path.exists():
+            try:
+                self._merge_addresses(decode(self._address_path.read_bytes(), tuple[ReplicaAddress, ...]))
+            except FormatError as error:  # The peers and the metadata have the addresses too.
+                _logger.warning("ignoring the corrupt file %s: %s", self._address_path, error)
+
+    @property
+    def address(self) -> ReplicaAddress:
+        return self._addresses[self.name]
+
+    @property
+    def majority(self) -> int:
+        return get_majority(len(self._addresses))
+
+    def get_addresses(self) -> list[ReplicaAddress]:
+        """Return the address of every replica, including this one."""
+        return list(self._addresses.values())
+
+    def list_api_urls(self) -> tuple[str, ...]:
+        return tuple(address.get_url(Service.API) for address in self._addresses.values())
+
+    def get_names(self) -> list[str]:
+        """Return the other replicas, with the one that failed most recently last."""
+        names = (name for name in self._addresses if name != self.name)
+        return sorted(names, key=lambda name: self._failed_at.get(name, 0.0))
+
+    async def update_addresses(self, addresses: Iterable[ReplicaAddress]) -> None:
+        """Adopt the addresses of newer generations. Raise `ConfigurationError` if this one is old."""
+        if self._merge_addresses(addresses):
+            await asyncio.to_thread(write_atomically, self._address_path, encode(self.get_addresses()))
+
+    async def call(
+        self,
+        name: str,
+        endpoint: Endpoint[RequestT, ResponseT],
+        request: RequestT,
+        *,
+        timeout_seconds: float = TIMEOUT_SECONDS,
+    ) -> ResponseT:
+        url = self._addresses[name].get_url(Service.PEER)
+        try:
+            return await call_endpoint(self._session, url, endpoint, request, timeout_seconds=timeout_seconds)
+        except (RequestError, UnavailableError) as error:
+            raise self._record_failure(name, error) from error
+
+    async def fetch_blob(self, name: str, key: BlobKey) -> bytes | ErrorCode:
+        """Return the peer's copy, unverified. If it has none, return `NOT_FOUND` or `NOT_CAUGHT_UP`."""
+        url = self._addresses[name].get_url(Service.PEER) + peer_api.BLOB_PATH.format(key=key)
+        try:
+            return await fetch_bytes(
+                self._session, url, maximum_size=peer_api.MAXIMUM_BLOB_SIZE, timeout_seconds=TIMEOUT_SECONDS
+            )
+        except (RequestError, UnavailableError) as error:
+            if isinstance(error, RequestError) and error.code in _MISSING_BLOB_CODES:
+                return error.code
+            raise self._record_failure(name, error) from error
+
+    def _record_failure(self, name: str, error: Exception) -> UnavailableError:
+        self._failed_at[name] = time.monotonic()
+        return UnavailableError(f"replica {name}: {error}")
+
+    def _merge_addresses(self, addresses: Iterable[ReplicaAddress]) -> bool:
+        newer = select_newer_addresses(self._addresses, addresses)
+        if self.name in newer:
+            raise ConfigurationError(
+                f"replica {self.name} of generation {self.address.generation} was replaced by generation "
+                f"{newer[self.name].generation} at {newer[self.name].host}; do not start this directory again"
+            )
+        self._addresses |= newer
+        return bool(newer)

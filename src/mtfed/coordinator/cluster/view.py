@@ -1,0 +1,244 @@
+"""One replica's in-memory mirror of the live metadata, and its only access to the metadata store."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Mapping, Sequence
+from typing import NoReturn
+
+from mtfed.protocol.base import T, decode
+from mtfed.protocol.cluster import ReplicaAddress
+from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.listings import Tags
+from mtfed.protocol.rounds import Receipt
+from mtfed.protocol.trust import TrustChain
+from mtfed.runtime.concurrency import create_shared_task
+from mtfed.storage import records
+from mtfed.storage.metadata import ABSENT, MetadataStore
+from mtfed.storage.records import (
+    FederationRecord,
+    LeaderRecord,
+    RoundRecord,
+    SettingsRecord,
+    SiteRecord,
+)
+
+RETRY_SECONDS = 0.2
+
+_logger = logging.getLogger(__name__)
+
+
+class Signal:
+    """Wakes the tasks that are waiting at the time of `notify`."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def notify(self) -> None:
+        self._event.set()
+        self._event = asyncio.Event()
+
+    async def wait(self, timeout_seconds: float) -> bool:
+        """Return True at the next `notify`, or False after `timeout_seconds`."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                return await self._event.wait()
+        return False
+
+
+class ClusterView:
+    """The live records at `revision`. They can be behind the store, but never move backwards.
+
+    They change only at an `await`, so values that are read together belong to one revision. To act on
+    them, pass `get_conditions` from that same moment to `transact`.
+    """
+
+    # Set by `attach`.
+    store: MetadataStore
+    federation: FederationRecord
+    settings: SettingsRecord
+    round: RoundRecord
+
+    def __init__(self, *, timeout_seconds: float) -> None:
+        self.revision = 0
+        self.leader: LeaderRecord | None = None
+        self.sites: dict[str, SiteRecord] = {}
+        self.receipts: dict[str, Receipt] = {}
+        self.replicas: dict[str, ReplicaAddress] = {}
+        self.tags = Tags()
+        self.trust = TrustChain()
+        self.round_changed = Signal()
+        """Notified when the round, the settings or the tags change."""
+        self.round_changed_at = 0.0
+        """The monotonic time at which this replica saw the round record change."""
+        self.outage_started_at = self.outage_ended_at = -math.inf
+        """The last period without `is_connected`, which includes the time before the start."""
+        self._changed = Signal()
+        self._timeout_seconds = timeout_seconds
+        self._key_revisions: dict[str, int] = {}
+        self._changed_at = -math.inf
+        self._round_start = (-1, 0.0)
+        self._next_read: asyncio.Task[None] | None = None
+        self._synchronized_at = -math.inf
+        self._read_lock = asyncio.Lock()
+
+    @property
+    def is_connected(self) -> bool:
+        """Whether changes are arriving. The leader's heartbeat is one, so silence means isolation."""
+        return time.monotonic() - self._changed_at < self._timeout_seconds
+
+    @property
+    def round_age_seconds(self) -> float:
+        """The time since the current round opened."""
+        return time.monotonic() - self._round_start[1]
+
+    def get_conditions(self, *keys: str) -> dict[str, int]:
+        """Return the transaction conditions that `keys` are still as this view has them."""
+        return {key: self._key_revisions.get(key, ABSENT) for key in keys}
+
+    def get_sorted_receipts(self) -> list[Receipt]:
+        return [self.receipts[site_id] for site_id in sorted(self.receipts)]
+
+    def get_label_counts(self) -> dict[str, dict[str, int]]:
+        """Return the registered counts of every site that is not revoked."""
+        return {site_id: site.label_counts for site_id, site in self.sites.items() if not site.is_revoked}
+
+    async def attach(self, store: MetadataStore) -> None:
+        """Use `store` from now on, and load its current state."""
+        self.store = store
+        listing = await store.get_range(records.LIVE_PREFIX)
+        for key in self._key_revisions.keys() - {entry.key for entry in listing.entries}:
+            self._apply(key, None, listing.revision)
+        for entry in listing.entries:
+            self._apply(*entry)
+        self._advance(listing.revision)
+
+    async def follow_changes(self) -> NoReturn:
+        while True:
+            try:
+                await self.attach(self.store)
+                async for changes in self.store.watch(self.revision):
+                    for change in changes:
+                        self._apply(*change)
+                    if changes:
+                        self._advance(changes[-1].revision)
+            except UnavailableError as error:
+                _logger.debug("the metadata watch ended: %s", error)
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def wait_for_change(self, after_revision: int, timeout_seconds: float) -> None:
+        if self.revision <= after_revision:
+            await self._changed.wait(timeout_seconds)
+
+    async def synchronize(self, *, since: float = math.inf) -> None:
+        """Wait until the view has every write that finished before this call: a linearizable read.
+
+        With `since`, a monotonic time, only the writes that finished before then are required.
+        """
+        if self._synchronized_at > since:
+            return
+        if self._next_read is None:
+            self._next_read = create_shared_task(self._read_latest_revision())
+        await asyncio.shield(self._next_read)
+
+    async def notify_disconnections(self) -> NoReturn:
+        """Wake the waiters of `round_changed` when changes stop arriving, and when this task is cancelled."""
+        try:
+            while True:
+                await asyncio.sleep(self._changed_at + self._timeout_seconds - time.monotonic())
+                if not self.is_connected:
+                    self.round_changed.notify()
+                    await self._changed.wait(self._timeout_seconds)
+        finally:
+            self.round_changed.notify()
+
+    async def transact(
+        self,
+        *,
+        conditions: Mapping[str, int],
+        puts: Mapping[str, bytes],
+        deleted_prefixes: Sequence[str] = (),
+    ) -> bool:
+        """Return whether `conditions` held. The view then has the write, or the one that prevented it."""
+        revision = await self.store.transact(
+            conditions=conditions, puts=puts, deleted_prefixes=deleted_prefixes
+        )
+        await (self.synchronize() if revision is None else self._wait_for_revision(revision))
+        return revision is not None
+
+    async def _read_latest_revision(self) -> None:
+        # One read is in flight at a time. All callers that arrive meanwhile share the next one.
+        async with self._read_lock:
+            self._next_read, start_time = None, time.monotonic()
+            revision = (await self.store.get_range(records.FEDERATION_KEY)).revision
+        await self._wait_for_revision(revision)
+        self._synchronized_at = max(self._synchronized_at, start_time)
+
+    async def _wait_for_revision(self, revision: int) -> None:
+        deadline = time.monotonic() + self._timeout_seconds
+        while self.revision < revision:
+            if time.monotonic() >= deadline:
+                raise UnavailableError(f"this replica is at revision {self.revision}, behind {revision}")
+            await self._changed.wait(deadline - time.monotonic())
+
+    def _apply(self, key: str, value: bytes | None, revision: int) -> None:
+        if not key.startswith(records.LIVE_PREFIX) or self._key_revisions.get(key) == revision:
+            return
+        if value is None:
+            self._key_revisions.pop(key, None)
+        else:
+            self._key_revisions[key] = revision
+        if key.startswith(records.RECEIPT_PREFIX):
+            _update_table(self.receipts, key, value, Receipt)
+        elif key.startswith(records.SITE_PREFIX):
+            _update_table(self.sites, key, value, SiteRecord)
+        elif key.startswith(records.REPLICA_PREFIX):
+            _update_table(self.replicas, key, value, ReplicaAddress)
+        else:
+            assert value is not None, f"the key {key} was deleted"
+            self._apply_record(key, value)
+
+    def _apply_record(self, key: str, value: bytes) -> None:
+        match key:
+            case records.FEDERATION_KEY:
+                self.federation = decode(value, FederationRecord)
+            case records.SETTINGS_KEY:
+                self.settings = decode(value, SettingsRecord)
+                self.round_changed.notify()
+            case records.TAGS_KEY:
+                self.tags = decode(value, Tags)
+                self.round_changed.notify()
+            case records.TRUST_KEY:
+                self.trust = decode(value, TrustChain)
+            case records.ROUND_KEY:
+                self.round = decode(value, RoundRecord)
+                self.round_changed_at = time.monotonic()
+                self._bound_round_start(self.round.round_number, age_seconds=0.0)
+                self.round_changed.notify()
+            case records.LEADER_KEY:
+                self.leader = decode(value, LeaderRecord)
+                self._bound_round_start(self.leader.round_number, age_seconds=self.leader.round_age_seconds)
+
+    def _bound_round_start(self, round_number: int, *, age_seconds: float) -> None:
+        """Keep the earliest start that is known for the newest round."""
+        known_number, known_start = self._round_start
+        start = time.monotonic() - age_seconds
+        if round_number > known_number or (round_number == known_number and start < known_start):
+            self._round_start = (round_number, start)
+
+    def _advance(self, revision: int) -> None:
+        self.revision = revision
+        if not self.is_connected:
+            self.outage_started_at, self.outage_ended_at = self._changed_at, time.monotonic()
+        self._changed_at = time.monotonic()
+        self._changed.notify()
+
+
+def _update_table(table: dict[str, T], key: str, value: bytes | None, value_type: type[T]) -> None:
+    name = key.rpartition("/")[2]
+    if value is None:
+        table.pop(name, None)
+    else:
+        table[name] = decode(value, value_type)

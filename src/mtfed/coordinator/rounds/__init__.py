@@ -1,0 +1,1 @@
+"""The steps of a round: opening it, receiving updates, sealing, aggregating and committing."""

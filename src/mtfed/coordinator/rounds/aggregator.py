@@ -1,0 +1,241 @@
+"""One replica's copy of the latest version, and the aggregation of sealed rounds on top of it.
+
+Every replica aggregates. The leader commits its result, and a follower uses its own to check the commit
+and to be ready for a failover.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass, replace
+
+from mtfed import codec
+from mtfed.aggregation.aggregate import Aggregate, aggregate_round
+from mtfed.aggregation.update_sum import UpdateSum
+from mtfed.codec import Model
+from mtfed.coordinator.alerts import AlertKind, Alerts
+from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.protocol.base import Buffer
+from mtfed.protocol.definition import Definition
+from mtfed.protocol.errors import RefusalReason, RoundRefusedError, StorageError, UnavailableError
+from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, VersionRecord
+from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.storage import records
+from mtfed.storage.rebuilding import Rebuilder, RebuiltVersion
+from mtfed.storage.records import RoundRecord
+
+
+class OptimizerStateLostError(UnavailableError):
+    """No reachable replica has the latest version's optimizer state, or can recompute it."""
+
+
+@dataclass(frozen=True)
+class _Version:
+    record: VersionRecord
+    manifest: Manifest
+    model: Model
+    optimizer_state: Buffer | None
+    """None if the manifest has none, or if it could not be obtained."""
+
+    @property
+    def lacks_optimizer_state(self) -> bool:
+        return self.optimizer_state is None and self.manifest.optimizer_state_hash is not None
+
+
+class Aggregator:
+    def __init__(
+        self, history: History, replicator: Replicator, alerts: Alerts, *, thread_count: int
+    ) -> None:
+        self._history = history
+        self._replicator = replicator
+        self._alerts = alerts
+        self._thread_count = thread_count
+        self._lock = asyncio.Lock()
+        """One computation at a time: each holds several copies of the model."""
+        self._version: _Version | None = None
+        self._aggregate: Aggregate | None = None
+        """The result for a sealed round, until that round is seen to be committed."""
+        self._early_sum: UpdateSum | None = None
+        """The updates of the open round that are already added. Losing it costs only time."""
+
+    async def add_early(self, record: RoundRecord, receipts: Sequence[Receipt]) -> None:
+        """Add the updates of the open round `record` that this replica holds, to shorten its `aggregate`."""
+        async with self._lock:
+            plan = await self._history.get_plan(record)
+            early_sum = self._take_early_sum(await self._history.get_definition(plan.base_version), plan)
+            # More threads would contend with the event loop, which is receiving the other updates.
+            thread_count = max(1, self._thread_count // 4)
+            async with self._repair_on_corruption(receipts):
+                await asyncio.to_thread(
+                    early_sum.add_early, receipts, self._read_payload, thread_count=thread_count
+                )
+            self._early_sum = early_sum
+
+    async def aggregate(self, record: RoundRecord, receipts: Sequence[Receipt]) -> Aggregate:
+        """Aggregate the sealed round `record`, or raise `RoundRefusedError`."""
+        async with self._lock:
+            if (aggregate := self._get_aggregate(record.round_number, record.is_optimizer_reset)) is not None:
+                return aggregate
+            parent = await self._load_version(record.latest)
+            if parent.lacks_optimizer_state and not record.is_optimizer_reset:
+                parent = await self._recover_optimizer_state(parent)
+            plan = await self._history.get_plan(record)
+            self._aggregate = None
+            self._aggregate = await self._compute(parent, plan, receipts, record.is_optimizer_reset)
+            return self._aggregate
+
+    async def advance(self, record: VersionRecord) -> None:
+        """Load the committed version `record`, and store its optimizer state and any snapshot of it."""
+        async with self._lock:
+            version = await self._load_version(record)
+        key = records.get_optimizer_key(version.manifest)
+        blobs = self._replicator.blobs
+        if key is not None and version.optimizer_state is not None and not blobs.contains(key):
+            await asyncio.to_thread(blobs.put, key, version.optimizer_state)
+
+    async def load_model(self, record: VersionRecord) -> Model:
+        """Return the model of the latest version, `record`."""
+        async with self._lock:
+            return (await self._load_version(record)).model
+
+    def create_rebuilder(self, *, thread_count: int) -> Rebuilder:
+        return Rebuilder(
+            definition=self._history.definition,
+            list_versions=self._history.list_versions,
+            find_blob=self._replicator.read,
+            get_blob=self._replicator.read_required,
+            thread_count=thread_count,
+        )
+
+    def _get_aggregate(self, round_number: int, is_optimizer_reset: bool) -> Aggregate | None:
+        if self._aggregate is None:
+            return None
+        manifest = self._aggregate.manifest
+        is_same = (manifest.round_number, manifest.is_optimizer_reset) == (round_number, is_optimizer_reset)
+        return self._aggregate if is_same else None
+
+    async def _load_version(self, record: VersionRecord) -> _Version:
+        held_version = self._version.record.version if self._version is not None else None
+        if self._version is not None and held_version == record.version:
+            return self._version
+        if held_version is not None and held_version > record.version:
+            raise UnavailableError(f"version {record.version} is superseded by version {held_version}")
+        manifest = await self._history.get_manifest(record)
+        optimizer_state = None
+        if held_version != record.version - 1:
+            optimizer_state = await self._read_optimizer_state(manifest)
+        aggregate = None
+        if optimizer_state is None and manifest.updates:
+            aggregate = await self._recompute(record, manifest)
+        if aggregate is not None:
+            self._version = _Version(record, manifest, aggregate.model, aggregate.optimizer_state)
+            await self._store_snapshot(record, aggregate.model)
+        else:
+            if optimizer_state is None:
+                optimizer_state = await self._read_optimizer_state(manifest)
+            self._version = _Version(record, manifest, await self._rebuild_model(record), optimizer_state)
+        self._aggregate = None
+        return self._version
+
+    async def _recover_optimizer_state(self, version: _Version) -> _Version:
+        """Fetch or recompute the state again, because the first failure may have been transient."""
+        optimizer_state = await self._read_optimizer_state(version.manifest)
+        if optimizer_state is None:
+            self._version = None
+            return await self._load_version(version.record)
+        self._version = replace(version, optimizer_state=optimizer_state)
+        return self._version
+
+    async def _recompute(self, record: VersionRecord, manifest: Manifest) -> Aggregate | None:
+        """Return this replica's result for a committed version, unless it differs or an input is gone."""
+        aggregate = self._get_aggregate(manifest.round_number, manifest.is_optimizer_reset)
+        if aggregate is None:
+            result = await self._history.find_result(manifest.round_number)
+            assert result is not None, f"the committed round {manifest.round_number} has no result"
+            try:
+                plan = await self._history.get_plan(result)
+                parent = await self._load_version(await self._history.get_version(record.version - 1))
+                aggregate = await self._compute(parent, plan, manifest.receipts, manifest.is_optimizer_reset)
+            except (UnavailableError, RoundRefusedError):
+                return None
+        computed = aggregate.manifest
+        is_same_model = computed.model_hash == manifest.model_hash
+        if is_same_model and computed.optimizer_state_hash == manifest.optimizer_state_hash:
+            self._alerts.clear_alert(AlertKind.AGGREGATE_MISMATCH)
+            return aggregate
+        self._alerts.set_alert(
+            AlertKind.AGGREGATE_MISMATCH,
+            f"version {record.version} has model hash {manifest.model_hash} and optimizer state hash "
+            f"{manifest.optimizer_state_hash}, but this replica computed {computed.model_hash} and "
+            f"{computed.optimizer_state_hash}; it adopted the commit",
+        )
+        return None
+
+    async def _compute(
+        self, parent: _Version, plan: RoundPlan, receipts: Sequence[Receipt], is_optimizer_reset: bool
+    ) -> Aggregate:
+        if parent.lacks_optimizer_state and not is_optimizer_reset:
+            raise OptimizerStateLostError(f"the optimizer state of version {parent.record.version} is lost")
+        keys = [records.get_update_key(receipt) for receipt in receipts]
+        if lost_keys := await self._replicator.repair(keys, verifies=False):
+            raise RoundRefusedError(
+                RefusalReason.UNRECOVERABLE_UPDATE,
+                f"no reachable replica has an intact copy of {lost_keys[0]}",
+            )
+        definition = await self._history.get_definition(plan.base_version)
+        async with self._repair_on_corruption(receipts):
+            return await asyncio.to_thread(
+                aggregate_round,
+                definition=definition,
+                plan=plan,
+                parent_manifest=parent.manifest,
+                parent_hash=parent.record.manifest_hash,
+                parent=parent.model,
+                optimizer_state=None if is_optimizer_reset else parent.optimizer_state,
+                receipts=receipts,
+                read_payload=self._read_payload,
+                early_sum=self._take_early_sum(definition, plan),
+                thread_count=self._thread_count,
+            )
+
+    @contextlib.asynccontextmanager
+    async def _repair_on_corruption(self, receipts: Sequence[Receipt]) -> AsyncIterator[None]:
+        """A sum stops at its first corrupt update. Verify all of them, so that one retry suffices."""
+        try:
+            yield
+        except UnavailableError:
+            await self._replicator.repair(map(records.get_update_key, receipts))
+            raise
+
+    def _take_early_sum(self, definition: Definition, plan: RoundPlan) -> UpdateSum:
+        """The caller owns the result, because a failed or cancelled computation leaves it inconsistent."""
+        early_sum, self._early_sum = self._early_sum, None
+        if early_sum is not None and early_sum.plan == plan:
+            return early_sum
+        return UpdateSum(definition, plan)
+
+    def _read_payload(self, receipt: Receipt) -> bytes:
+        payload = self._replicator.blobs.get(records.get_update_key(receipt))
+        if payload is None:
+            raise UnavailableError(f"the local copy of the update of site {receipt.site_id} is corrupt")
+        return payload
+
+    async def _read_optimizer_state(self, manifest: Manifest) -> bytes | None:
+        key = records.get_optimizer_key(manifest)
+        return None if key is None else await self._replicator.read(key)
+
+    async def _rebuild_model(self, record: VersionRecord) -> Model:
+        """Apply steps to the newest earlier version that is in memory or has a snapshot."""
+        cached = None if self._version is None else RebuiltVersion(self._version.record, self._version.model)
+        rebuilder = self.create_rebuilder(thread_count=self._thread_count)
+        async for rebuilt in rebuilder.iterate_versions(record.version, cached=cached):
+            if rebuilt.record.version > max(0, record.version - 2 * SNAPSHOT_INTERVAL):
+                await self._store_snapshot(*rebuilt)
+        return rebuilt.model
+
+    async def _store_snapshot(self, record: VersionRecord, model: Model) -> None:
+        if record.version % SNAPSHOT_INTERVAL == 0:
+            key = records.get_snapshot_key(record)
+            with contextlib.suppress(StorageError):  # Snapshots are a cache.
+                await asyncio.to_thread(self._replicator.blobs.put, key, codec.iterate_snapshot_parts(model))

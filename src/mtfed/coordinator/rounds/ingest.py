@@ -1,0 +1,252 @@
+"""Receiving updates: pieces, validation, replication and the receipt.
+
+The order is fixed. An update is validated whole, then made durable on a majority, and only then does
+the receipt transaction make it part of the round.
+"""
+
+import asyncio
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from mtfed.aggregation.updates import get_maximum_update_size, validate_update
+from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.blobs.transfers import OutgoingTransfer
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.metrics import Metrics
+from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.cluster import BlobKey, BlobKind
+from mtfed.protocol.definition import Definition
+from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
+from mtfed.protocol.rounds import Receipt, RoundPlan, UpdateSummary
+from mtfed.protocol.signing import create_update_statement, verify_signature
+from mtfed.protocol.site_api import UploadRequest, UploadResponse
+from mtfed.runtime.concurrency import create_shared_task
+from mtfed.runtime.failpoints import Failpoint, reach_failpoint
+from mtfed.storage import records
+from mtfed.storage.files import translate_write_errors, write_with_writeback
+from mtfed.storage.records import ROUND_KEY, RoundState
+
+_RECEIPT_WAIT_SECONDS = 2.0
+"""After this long the response reports a complete upload without a receipt, and the site asks again."""
+
+
+@dataclass
+class _Upload:
+    key: BlobKey
+    size: int
+    path: Path
+    """Holds the first `offset` bytes, until the update moves into the blob store."""
+    transfer: OutgoingTransfer
+    offset: int = 0
+    completion: asyncio.Task[Receipt] | None = None
+
+
+class Ingest:
+    """Holds at most one upload per site, so temporary disk use is bounded by the membership."""
+
+    def __init__(
+        self,
+        view: ClusterView,
+        history: History,
+        replicator: Replicator,
+        metrics: Metrics,
+        *,
+        thread_count: int,
+    ) -> None:
+        self._view = view
+        self._history = history
+        self._replicator = replicator
+        self._blobs = replicator.blobs
+        self._metrics = metrics
+        self._uploads: dict[str, _Upload] = {}
+        self._locks: dict[str, asyncio.Lock] = {}
+        # Threads of its own, which bound the number of whole updates in memory.
+        self._validation_executor = ThreadPoolExecutor(thread_count, thread_name_prefix="validation")
+
+    async def receive_piece(self, site_id: str, public_key: bytes, request: UploadRequest) -> UploadResponse:
+        started_at = time.monotonic()
+        offset, receipt = await self._advance_upload(site_id, public_key, request)
+        return UploadResponse(
+            offset=offset, receipt=receipt, processing_seconds=time.monotonic() - started_at
+        )
+
+    def discard_closed_uploads(self) -> None:
+        """Delete the partial uploads of rounds that are no longer open."""
+        for site_id, upload in list(self._uploads.items()):
+            if not self._is_open(upload.key.round_number) and not self._locks[site_id].locked():
+                self._discard_upload(site_id, upload)
+
+    async def find_receipt(self, site_id: str, round_number: int) -> Receipt | None:
+        """Return the site's receipt for any round, as of the view's revision."""
+        if round_number > self._view.round.last_finished_round:
+            receipt = self._view.receipts.get(site_id)
+            return receipt if receipt is not None and receipt.round_number == round_number else None
+        result = await self._history.find_result(round_number)
+        receipts = () if result is None else await self._history.get_receipts(result)
+        return next((receipt for receipt in receipts if receipt.site_id == site_id), None)
+
+    async def _advance_upload(
+        self, site_id: str, public_key: bytes, request: UploadRequest
+    ) -> tuple[int, Receipt | None]:
+        # A piece for the open round needs no linearizable read, because the receipt transaction checks
+        # the round. Status requests and refusals do.
+        if not request.data or not self._is_open(request.round_number):
+            await self._view.synchronize()
+        if not self._accepts_update(site_id, request.round_number):
+            return request.size, await self._resolve_closed_upload(site_id, request)
+        plan = await self._history.get_plan(self._view.round)
+        await self._check_size(site_id, plan, request)
+        async with self._locks.setdefault(site_id, asyncio.Lock()):
+            upload = self._get_upload(site_id, request)
+            if request.data and request.offset == upload.offset:
+                await self._append_piece(site_id, upload, request.data)
+            if upload.offset < upload.size:
+                return upload.offset, None
+            if upload.completion is None:
+                self._verify_signature(site_id, public_key, request)
+                upload.completion = create_shared_task(
+                    self._complete_upload(site_id, public_key, request, plan, upload)
+                )
+        await asyncio.wait([upload.completion], timeout=_RECEIPT_WAIT_SECONDS)
+        if not upload.completion.done():
+            return upload.size, None
+        self._discard_upload(site_id, upload)
+        return upload.size, upload.completion.result()
+
+    def _is_open(self, round_number: int) -> bool:
+        return self._view.round.round_number == round_number and self._view.round.state is RoundState.OPEN
+
+    def _accepts_update(self, site_id: str, round_number: int) -> bool:
+        return self._is_open(round_number) and site_id not in self._view.receipts
+
+    async def _resolve_closed_upload(self, site_id: str, request: UploadRequest) -> Receipt:
+        """Answer an upload whose outcome is final: the round is not open, or the site has a receipt."""
+        receipt = await self.find_receipt(site_id, request.round_number)
+        if receipt is None:
+            raise RequestError(ErrorCode.LATE, f"round {request.round_number} is not open")
+        if receipt.digest != request.digest:
+            raise RequestError(
+                ErrorCode.CONFLICT,
+                f"round {request.round_number} has update {receipt.digest}, not {request.digest}",
+            )
+        return receipt
+
+    async def _check_size(self, site_id: str, plan: RoundPlan, request: UploadRequest) -> None:
+        definition = await self._history.get_definition(plan.base_version)
+        maximum_size = get_maximum_update_size(definition, plan, site_id)
+        if request.size > maximum_size:
+            raise RequestError(
+                ErrorCode.TOO_LARGE, f"size {request.size} exceeds the limit of {maximum_size}"
+            )
+        if request.offset + len(request.data) > request.size:
+            raise RequestError(ErrorCode.BAD_REQUEST, f"the piece ends after size {request.size}")
+
+    def _verify_signature(self, site_id: str, public_key: bytes, request: UploadRequest) -> None:
+        """Check the signature that goes into the receipt. Each piece is authenticated as a request."""
+        statement = create_update_statement(
+            self._history.definition.federation_id,
+            site_id=site_id,
+            round_number=request.round_number,
+            digest=request.digest,
+        )
+        verify_signature(public_key, signature=request.signature, statement=statement, subject="the update")
+
+    def _get_upload(self, site_id: str, request: UploadRequest) -> _Upload:
+        key = BlobKey(kind=BlobKind.UPDATE, round_number=request.round_number, digest=request.digest)
+        if (upload := self._uploads.get(site_id)) is not None:
+            if (upload.key, upload.size) == (key, request.size):
+                return upload
+            if upload.completion is not None and not upload.completion.done():
+                raise UnavailableError("another update from this site is being processed")
+            self._discard_upload(site_id, upload)
+        blobs = self._blobs
+        path = blobs.temporary_directory / uuid.uuid4().hex
+        transfer = self._replicator.create_transfer(key, owner=site_id)
+        upload = self._uploads[site_id] = _Upload(key, request.size, path, transfer)
+        # An earlier attempt, here or on a peer, may have stored the update without writing the receipt.
+        if blobs.contains(key):
+            upload.offset = upload.size
+        return upload
+
+    def _discard_upload(self, site_id: str, upload: _Upload) -> None:
+        if self._uploads.get(site_id) is upload and (upload.completion is None or upload.completion.done()):
+            del self._uploads[site_id]
+            upload.path.unlink(missing_ok=True)
+
+    async def _append_piece(self, site_id: str, upload: _Upload, data: bytes) -> None:
+        def append_to_file() -> None:
+            with translate_write_errors(upload.path), upload.path.open("ab") as file:
+                write_with_writeback(file, data)
+
+        try:
+            await asyncio.to_thread(append_to_file)
+        except UnavailableError:
+            self._discard_upload(site_id, upload)
+            raise
+        upload.offset += len(data)
+        upload.transfer.forward_prefix(upload.path, upload.offset, total_size=upload.size)
+        self._metrics.uploaded_bytes.inc(len(data))
+        reach_failpoint(Failpoint.INGEST_PIECE_RECEIVED, upload.key.round_number)
+
+    async def _complete_upload(
+        self, site_id: str, public_key: bytes, request: UploadRequest, plan: RoundPlan, upload: _Upload
+    ) -> Receipt:
+        summary = await asyncio.get_running_loop().run_in_executor(
+            self._validation_executor,
+            self._validate_upload,
+            await self._history.get_definition(plan.base_version),
+            site_id,
+            plan,
+            upload,
+        )
+        reach_failpoint(Failpoint.INGEST_VALIDATED, plan.round_number)
+        await asyncio.to_thread(self._store_upload, upload)
+        durability_conditions = await self._replicator.replicate(upload.transfer)
+        reach_failpoint(Failpoint.INGEST_DURABLE, plan.round_number)
+        receipt = Receipt(
+            site_id=site_id,
+            round_number=plan.round_number,
+            digest=request.digest,
+            size=request.size,
+            public_key=public_key,
+            signature=request.signature,
+            summary=summary,
+            uplink_kilobits_per_second=request.uplink_kilobits_per_second,
+        )
+        if self._accepts_update(site_id, plan.round_number):
+            if await self._write_receipt(receipt, durability_conditions):
+                reach_failpoint(Failpoint.INGEST_RECEIPT_WRITTEN, plan.round_number)
+                return receipt
+            if self._accepts_update(site_id, plan.round_number):
+                raise UnavailableError("a replica rejoined or the site's record changed during the upload")
+        return await self._resolve_closed_upload(site_id, request)
+
+    def _validate_upload(
+        self, definition: Definition, site_id: str, plan: RoundPlan, upload: _Upload
+    ) -> UpdateSummary:
+        payload = upload.path.read_bytes() if upload.path.exists() else self._blobs.get(upload.key)
+        if payload is None or len(payload) != upload.size or hash_bytes(payload) != upload.key.digest:
+            raise RequestError(
+                ErrorCode.DIGEST_MISMATCH, f"the {upload.size} bytes do not have digest {upload.key.digest}"
+            )
+        return validate_update(definition, plan, site_id=site_id, payload=payload)
+
+    def _store_upload(self, upload: _Upload) -> None:
+        if upload.path.exists():
+            self._blobs.adopt(upload.key, upload.path)
+        elif not self._blobs.verify(upload.key):
+            raise UnavailableError(f"the local copy of blob {upload.key} is gone")
+
+    async def _write_receipt(self, receipt: Receipt, durability_conditions: dict[str, int]) -> bool:
+        site = self._view.sites[receipt.site_id]
+        if site.is_revoked or site.public_key != receipt.public_key:
+            return False
+        receipt_key = records.RECEIPT_PREFIX + receipt.site_id
+        conditions = self._view.get_conditions(ROUND_KEY, receipt_key, records.SITE_PREFIX + receipt.site_id)
+        return await self._view.transact(
+            conditions=conditions | durability_conditions, puts={receipt_key: encode(receipt)}
+        )

@@ -1,0 +1,86 @@
+"""When to open and when to seal a round. Pure functions: the driver supplies the time and does the I/O."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from mtfed.coordinator.rounds.liveness import Moment
+from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.storage.records import RoundRecord, SettingsRecord
+
+_NOTICEABLE_DELAY_SECONDS = 8.0
+
+
+def get_seconds_to_next_round(
+    previous: RoundRecord, record: SettingsRecord, *, age_seconds: float
+) -> float | None:
+    """Return when a round follows the finished round `previous`, which opened `age_seconds` ago, if ever."""
+    settings = record.settings
+    has_ended = settings.last_version is not None and previous.latest.version >= settings.last_version
+    if record.is_paused or has_ended:
+        return None
+    if previous.plan_hash is None or settings.pace == "continuous":
+        return 0.0
+    return max(0.0, settings.round_seconds - age_seconds)
+
+
+def get_seconds_remaining(plan: RoundPlan, *, age_seconds: float, minimum_extension_seconds: float) -> float:
+    """Return the time until the deadline or, after it, until the end of the extension.
+
+    A round that lacks its encoder quorum at the deadline is extended by one `round_seconds`, and by at
+    least `minimum_extension_seconds`, so that a failover delays it instead of getting it refused.
+    """
+    remaining_seconds = plan.settings.deadline_seconds - age_seconds
+    if remaining_seconds <= 0:
+        remaining_seconds += max(plan.settings.round_seconds, minimum_extension_seconds)
+    return max(remaining_seconds, 0.0)
+
+
+def count_head_receipts(receipts: Iterable[Receipt]) -> Counter[str]:
+    return Counter(task for receipt in receipts for task in receipt.summary.tasks)
+
+
+def should_seal_round(
+    plan: RoundPlan,
+    *,
+    receipt_count: int,
+    awaited_count: int,
+    has_outdated_quorums: bool,
+    age_seconds: float,
+    minimum_extension_seconds: float,
+) -> bool:
+    """Whether to seal the open round, for which `awaited_count` sites are still working on an update.
+
+    Without its encoder quorum a round stays open for sites that may return, unless the administrator has
+    changed something, so that the next round would have a lower one.
+    """
+    if receipt_count >= plan.quorums.encoder:
+        return awaited_count == 0 or age_seconds >= plan.settings.deadline_seconds
+    if has_outdated_quorums and awaited_count == 0:
+        return True
+    remaining_seconds = get_seconds_remaining(
+        plan, age_seconds=age_seconds, minimum_extension_seconds=minimum_extension_seconds
+    )
+    return remaining_seconds == 0
+
+
+class WaitTimes:
+    """How long one round has waited for each site since its last receipt."""
+
+    def __init__(self) -> None:
+        self._period: tuple[object, ...] = ()
+        self._started_at = 0.0
+        self._seconds: dict[str, float] = {}
+
+    def record_awaited_sites(self, site_ids: Iterable[str], moment: Moment, *, receipt_count: int) -> None:
+        period = (moment.round_number, receipt_count, moment.outage_ended_at)
+        if period != self._period:
+            self._period, self._started_at, self._seconds = period, moment.now, {}
+        self._seconds |= dict.fromkeys(site_ids, moment.now - self._started_at)
+
+    def get_elapsed_seconds(self, moment: Moment) -> float:
+        return moment.now - self._started_at
+
+    def list_delaying_sites(self, plan: RoundPlan) -> list[str]:
+        """Return the sites that have delayed the round noticeably."""
+        minimum_seconds = min(_NOTICEABLE_DELAY_SECONDS, plan.settings.deadline_seconds / 2)
+        return [site_id for site_id, seconds in self._seconds.items() if seconds >= minimum_seconds]

@@ -1,0 +1,1 @@
+"""Process utilities that all packages share: logging, concurrency, allocation and failpoints."""

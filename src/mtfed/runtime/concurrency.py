@@ -1,0 +1,58 @@
+"""Running, bounding and cancelling concurrent work."""
+
+import asyncio
+import os
+from collections import deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
+from typing import Any, TypeVar
+
+_CONCURRENT_CALL_COUNT = 8
+
+T = TypeVar("T")
+ResultT = TypeVar("ResultT")
+
+
+def count_usable_cpus() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def create_shared_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+    """Start a task that can outlive its waiters. If none retrieves its exception, that is not logged."""
+    task = asyncio.create_task(coroutine)
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    return task
+
+
+async def cancel_tasks(tasks: Collection[asyncio.Future[Any]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def run_concurrently(awaitables: Iterable[Awaitable[Any]]) -> None:
+    """Await all. The first exception cancels the rest and, unlike in a `TaskGroup`, is raised as it is."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        await cancel_tasks(tasks)
+
+
+async def map_concurrently(
+    function: Callable[[T], Awaitable[ResultT]], items: Iterable[T]
+) -> AsyncIterator[ResultT]:
+    """Yield the results in order, with up to `_CONCURRENT_CALL_COUNT` calls in flight."""
+    pending: deque[asyncio.Future[ResultT]] = deque()
+    try:
+        for item in items:
+            pending.append(asyncio.ensure_future(function(item)))
+            if len(pending) == _CONCURRENT_CALL_COUNT:
+                yield await pending.popleft()
+        while pending:
+            yield await pending.popleft()
+    except Exception:
+        # Cancelling a call would not stop its thread, which could then write during the caller's cleanup.
+        await asyncio.gather(*pending, return_exceptions=True)
+        raise
+    finally:
+        await cancel_tasks(pending)
