@@ -23,26 +23,45 @@ from aiohttp import web
 
 from mtfed import codec
 from mtfed.aggregation.whitening import compile_whitening_kernels
+from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api import serving
-from mtfed.coordinator.api.admin_routes import AdminReads, AdminRoutes
+from mtfed.coordinator.api.admin_routes import AdminRoutes
+from mtfed.coordinator.api.authentication import authorize_admin
 from mtfed.coordinator.api.health_routes import create_health_routes
 from mtfed.coordinator.api.peer_routes import create_peer_routes
 from mtfed.coordinator.api.site_routes import SiteRoutes
-from mtfed.coordinator.api.status import monitor_site_alerts
+from mtfed.coordinator.api.status import StatusReporter
 from mtfed.coordinator.api.trust_routes import create_trust_routes
-from mtfed.coordinator.blobs.repair import catch_up
+from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.blobs.listings import Listings
+from mtfed.coordinator.blobs.repair import BlobRepair
+from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.blobs.retention import BlobRetention
 from mtfed.coordinator.cluster import peer_api
+from mtfed.coordinator.cluster.credentials import Credentials
+from mtfed.coordinator.cluster.election import Election
+from mtfed.coordinator.cluster.health import ReplicaHealth
+from mtfed.coordinator.cluster.peers import Peers
+from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.dashboard.routes import create_dashboard_routes
+from mtfed.coordinator.dashboard.source import ReplicaSource
+from mtfed.coordinator.joining import catch_up_replica
 from mtfed.coordinator.maintenance import Maintenance, monitor_host, monitor_supervisor
-from mtfed.coordinator.node import Node
+from mtfed.coordinator.metrics import Metrics
+from mtfed.coordinator.rounds.aggregator import Aggregator
+from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.coordinator.rounds.driver import RoundDriver
+from mtfed.coordinator.rounds.following import RoundFollower
 from mtfed.coordinator.rounds.ingest import Ingest
+from mtfed.coordinator.rounds.migrations import Migrator
+from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.runtime.allocator import reuse_large_buffers
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.storage import sqlite, tls
+from mtfed.storage.blobs import BlobStore
 from mtfed.storage.files import lock_directory, raise_open_file_limit
 from mtfed.storage.metadata import MetadataStore
 from mtfed.storage.supervisor import EtcdSupervisor
@@ -114,100 +133,200 @@ async def _run_until_authority_changes(paths: ReplicaPaths, configuration: Repli
     client_context = tls.create_client_context(paths)
     connector = aiohttp.TCPConnector(ssl=client_context, limit=0)
     async with aiohttp.ClientSession(connector=connector) as session, asyncio.TaskGroup() as tasks:
-        node = Node(paths, configuration, session)
-        node_task = tasks.create_task(_run_node(node, session))
-        await monitor_host(node, client_context)
-        node_task.cancel()
+        replica = _Replica(paths, configuration, session)
+        serving_task = tasks.create_task(replica.serve_requests())
+        await replica.wait_for_authority_change(client_context)
+        serving_task.cancel()
 
 
-async def _run_node(node: Node, session: aiohttp.ClientSession) -> None:
-    ingest = Ingest(node.view, node.history, node.replicator, node.metrics, thread_count=node.thread_count)
-    api_routes = [
-        *SiteRoutes(node, ingest).create_routes(),
-        *AdminRoutes(node).create_routes(),
-        *create_trust_routes(node),
-        *create_health_routes(node),
-        *create_dashboard_routes(
-            AdminReads(node), get_admin_token_hash=node.credentials.get_admin_token_hash
-        ),
-    ]
-    async with (
-        _listen(node, Service.API, api_routes, node.credentials.api_context),
-        asyncio.TaskGroup() as tasks,
-    ):
-        if node.configuration.metadata_store == "sqlite":
-            async with sqlite.SqliteStore(node.paths.metadata_directory / sqlite.FILE_NAME) as sqlite_store:
-                await catch_up(node, sqlite_store)
-                await _serve_as_member(node, ingest, sqlite_store, wait_until_failed=asyncio.Event().wait)
-            return
-        supervisor = EtcdSupervisor(
-            paths=node.paths,
-            configuration=node.configuration,
-            get_addresses=node.peers.get_addresses,
-            session=session,
+class _Replica:
+    """Creates the components and connects them. Each receives only those that it uses."""
+
+    def __init__(
+        self, paths: ReplicaPaths, configuration: ReplicaConfiguration, session: aiohttp.ClientSession
+    ) -> None:
+        timeout_seconds = configuration.leader_timeout_seconds
+        thread_count = configuration.thread_count or count_usable_cpus()
+        self._paths = paths
+        self._configuration = configuration
+        self._session = session
+        self._alerts = alerts = Alerts()
+        self._metrics = metrics = Metrics()
+
+        self._view = view = ClusterView(timeout_seconds=2 * timeout_seconds)
+        self._credentials = credentials = Credentials(paths, configuration, view)
+        self._election = election = Election(view, name=configuration.name, timeout_seconds=timeout_seconds)
+        self._peers = peers = Peers(paths, configuration, session)
+        self._health = health = ReplicaHealth(paths, view, peers, election, credentials, alerts)
+
+        self._replicator = replicator = Replicator(BlobStore(paths.blob_directory), peers)
+        history = History(view, replicator)
+        listings = Listings(history, replicator.blobs, replicator)
+        repair = BlobRepair(view, history, replicator, alerts)
+        retention = BlobRetention(view, history, replicator)
+
+        self._monitor = monitor = SiteMonitor(view, peers, paths.data_directory)
+        aggregator = Aggregator(history, replicator, alerts, thread_count=thread_count)
+        ingest = Ingest(view, history, replicator, metrics, thread_count=thread_count)
+        follower = RoundFollower(view, election, replicator, aggregator, metrics)
+        committer = RoundCommitter(view, history, replicator, aggregator, credentials, metrics)
+        migrator = Migrator(view, history, replicator, aggregator, credentials)
+
+        self._catch_up = functools.partial(
+            catch_up_replica,
+            paths=paths,
+            configuration=configuration,
+            view=view,
+            peers=peers,
+            credentials=credentials,
+            replicator=replicator,
+            history=history,
+            repair=repair,
         )
-        tasks.create_task(monitor_supervisor(node, supervisor))
-        async with _listen(
-            node, Service.PEER, [*create_peer_routes(node), *supervisor.routes], node.credentials.peer_context
+        # These two start with new state each time that the replica joins.
+        self._create_driver = functools.partial(
+            RoundDriver,
+            configuration,
+            view,
+            election,
+            peers,
+            history,
+            replicator,
+            monitor,
+            committer,
+            migrator,
+        )
+        self._create_maintenance = functools.partial(
+            Maintenance,
+            view,
+            peers,
+            election,
+            replicator,
+            history,
+            listings,
+            repair,
+            retention,
+            ingest,
+            follower,
+            alerts,
+        )
+
+        extension_seconds = configuration.minimum_extension_seconds
+        self._status = status = StatusReporter(
+            view,
+            history,
+            peers,
+            election,
+            monitor,
+            health,
+            alerts,
+            minimum_extension_seconds=extension_seconds,
+        )
+        authorize = functools.partial(authorize_admin, health, credentials)
+        self._peer_routes = create_peer_routes(health, replicator, monitor)
+        self._api_routes = [
+            *SiteRoutes(
+                health,
+                view,
+                history,
+                replicator,
+                peers,
+                credentials,
+                monitor,
+                ingest,
+                metrics,
+                minimum_extension_seconds=extension_seconds,
+            ).create_routes(),
+            *AdminRoutes(
+                view, history, replicator, listings, monitor, migrator, status, authorize=authorize
+            ).create_routes(),
+            *create_trust_routes(paths, configuration, view, history, credentials, authorize=authorize),
+            *create_health_routes(health, view, election, credentials, alerts, metrics),
+            *create_dashboard_routes(
+                ReplicaSource(health, view, history, replicator, listings, status),
+                get_admin_token_hash=credentials.get_admin_token_hash,
+            ),
+        ]
+
+    async def wait_for_authority_change(self, client_context: ssl.SSLContext) -> None:
+        await monitor_host(self._paths, self._credentials, self._health, self._alerts, client_context)
+
+    async def serve_requests(self) -> None:
+        async with (
+            self._serve_routes(Service.API, self._api_routes, self._credentials.api_context),
+            asyncio.TaskGroup() as tasks,
         ):
-            while True:
-                async with supervisor.run(functools.partial(catch_up, node)) as store:
-                    await _serve_as_member(
-                        node, ingest, store, wait_until_failed=supervisor.wait_until_failed
-                    )
+            if self._configuration.metadata_store == "sqlite":
+                async with sqlite.SqliteStore(
+                    self._paths.metadata_directory / sqlite.FILE_NAME
+                ) as sqlite_store:
+                    await self._catch_up(sqlite_store)
+                    await self._serve_as_member(sqlite_store, wait_until_failed=asyncio.Event().wait)
+                return
+            supervisor = EtcdSupervisor(
+                paths=self._paths,
+                configuration=self._configuration,
+                get_addresses=self._peers.get_addresses,
+                session=self._session,
+            )
+            tasks.create_task(monitor_supervisor(self._alerts, supervisor))
+            async with self._serve_routes(
+                Service.PEER, [*self._peer_routes, *supervisor.routes], self._credentials.peer_context
+            ):
+                while True:
+                    async with supervisor.run(self._catch_up) as store:
+                        await self._serve_as_member(store, wait_until_failed=supervisor.wait_until_failed)
 
+    async def _serve_as_member(
+        self, store: MetadataStore, *, wait_until_failed: Callable[[], Awaitable[object]]
+    ) -> None:
+        """Serve requests and run the background tasks, for as long as the local metadata store works."""
+        self._view.store = store
+        self._health.is_member = True
+        _logger.info("serving at %s", self._peers.address.get_url(Service.API))
+        try:
+            async with asyncio.TaskGroup() as group:
+                tasks = [
+                    group.create_task(self._view.follow_changes()),
+                    group.create_task(self._view.notify_disconnections()),
+                    group.create_task(self._election.run()),
+                    group.create_task(self._monitor.run()),
+                    group.create_task(self._status.monitor_site_alerts()),
+                    group.create_task(self._create_driver().run()),
+                    group.create_task(self._create_maintenance().run()),
+                ]
+                await wait_until_failed()
+                _logger.error("the local etcd member failed; rejoining")
+                self._health.is_member = False
+                for task in tasks:
+                    task.cancel()
+        finally:
+            self._health.is_member = False
+            self._replicator.incarnation = None
 
-async def _serve_as_member(
-    node: Node, ingest: Ingest, store: MetadataStore, *, wait_until_failed: Callable[[], Awaitable[object]]
-) -> None:
-    """Serve requests and run the background tasks, for as long as the local metadata store works."""
-    node.view.store = store
-    node.is_member = True
-    _logger.info("serving at %s", node.peers.address.get_url(Service.API))
-    try:
-        async with asyncio.TaskGroup() as group:
-            tasks = [
-                group.create_task(node.view.follow_changes()),
-                group.create_task(node.view.notify_disconnections()),
-                group.create_task(node.election.run()),
-                group.create_task(node.site_monitor.run()),
-                group.create_task(monitor_site_alerts(node)),
-                group.create_task(RoundDriver(node).run()),
-                group.create_task(Maintenance(node, ingest).run()),
-            ]
-            await wait_until_failed()
-            _logger.error("the local etcd member failed; rejoining")
-            node.is_member = False
-            for task in tasks:
-                task.cancel()
-    finally:
-        node.is_member = False
-        node.replicator.incarnation = None
-
-
-@contextlib.asynccontextmanager
-async def _listen(
-    node: Node, service: Service, routes: Iterable[web.RouteDef], context: ssl.SSLContext
-) -> AsyncIterator[None]:
-    maximum_size = serving.MAXIMUM_REQUEST_SIZE if service is Service.API else peer_api.MAXIMUM_BLOB_SIZE
-    application = web.Application(
-        middlewares=[serving.create_error_middleware(node.metrics)], client_max_size=maximum_size
-    )
-    application.add_routes(routes)
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        auto_decompress=False,
-        keepalive_timeout=_IDLE_CONNECTION_SECONDS,
-        shutdown_timeout=0.1,
-    )
-    await runner.setup()
-    address = node.configuration.get_listen_address()
-    try:
-        await _start_listeners(runner, address.host, address.port + service, context)
-        yield
-    finally:
-        await runner.cleanup()
+    @contextlib.asynccontextmanager
+    async def _serve_routes(
+        self, service: Service, routes: Iterable[web.RouteDef], context: ssl.SSLContext
+    ) -> AsyncIterator[None]:
+        maximum_size = serving.MAXIMUM_REQUEST_SIZE if service is Service.API else peer_api.MAXIMUM_BLOB_SIZE
+        application = web.Application(
+            middlewares=[serving.create_error_middleware(self._metrics)], client_max_size=maximum_size
+        )
+        application.add_routes(routes)
+        runner = web.AppRunner(
+            application,
+            access_log=None,
+            auto_decompress=False,
+            keepalive_timeout=_IDLE_CONNECTION_SECONDS,
+            shutdown_timeout=0.1,
+        )
+        await runner.setup()
+        address = self._configuration.get_listen_address()
+        try:
+            await _start_listeners(runner, address.host, address.port + service, context)
+            yield
+        finally:
+            await runner.cleanup()
 
 
 async def _start_listeners(runner: web.AppRunner, host: str, port: int, context: ssl.SSLContext) -> None:

@@ -69,6 +69,11 @@ class ReplicaConfiguration(Struct, frozen=True, kw_only=True):
     leader_timeout_seconds: Annotated[float, Meta(ge=0.5, le=60)] = 3.0
     replicas: tuple[ReplicaAddress, ...]
 
+    @property
+    def minimum_extension_seconds(self) -> float:
+        """A round without its quorum stays open at least this long after its deadline."""
+        return 10 * self.leader_timeout_seconds
+
     def get_own_address(self) -> ReplicaAddress:
         return {address.name: address for address in self.replicas}[self.name]
 

@@ -1,67 +1,53 @@
 """The handlers of `mtfed.protocol.admin_api`."""
 
-import functools
+from collections.abc import Callable
 
 from aiohttp import web
 
 from mtfed.coordinator.api import serving
-from mtfed.coordinator.api.authentication import authorize_admin
 from mtfed.coordinator.api.listing_routes import create_listing_routes
-from mtfed.coordinator.api.status import get_cluster_status
+from mtfed.coordinator.api.status import StatusReporter
+from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.blobs.listings import Listings
+from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster import registry
-from mtfed.coordinator.dashboard.views import Highlights
-from mtfed.coordinator.node import Node
-from mtfed.coordinator.rounds.migrations import schedule_migration
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.rounds.migrations import Migrator
+from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol import admin_api
 from mtfed.protocol.base import decode
-from mtfed.protocol.cluster import BlobKey, MetadataDump
+from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import UnavailableError
-from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.site_api import VersionsRequest, VersionsResponse
 from mtfed.storage import records
 from mtfed.storage.records import RoundRecord
 
 
-class AdminReads:
-    """The dashboard's `DashboardSource`."""
-
-    def __init__(self, node: Node) -> None:
-        self._node = node
-
-    async def get_status(self) -> admin_api.ClusterStatus:
-        self._node.require_ready()
-        return await get_cluster_status(self._node)
-
-    async def get_highlights(self) -> Highlights:
-        self._node.require_ready()
-        view = self._node.view
-        ranking = await self._node.listings.update_ranking(view.round.latest.version)
-        return Highlights(
-            tags=view.tags.versions,
-            best_versions=ranking.find_best_versions(),
-            task_alerts=ranking.list_alerts(view.settings.settings.tasks),
-        )
-
-    async def list_versions(self, first_version: int, version_count: int) -> list[VersionRecord]:
-        self._node.require_ready()
-        return await self._node.history.list_versions(first_version, version_count)
-
-    async def list_rounds(self, first_round: int, round_count: int) -> list[RoundResult]:
-        self._node.require_ready()
-        return await self._node.history.list_results(first_round, round_count)
-
-    async def read_blob(self, key: BlobKey) -> bytes | None:
-        return await self._node.replicator.read(key)
-
-
 class AdminRoutes:
-    def __init__(self, node: Node) -> None:
-        self._node = node
-        self._view = node.view
+    def __init__(
+        self,
+        view: ClusterView,
+        history: History,
+        replicator: Replicator,
+        listings: Listings,
+        monitor: SiteMonitor,
+        migrator: Migrator,
+        status: StatusReporter,
+        *,
+        authorize: Callable[[web.Request], None],
+    ) -> None:
+        self._view = view
+        self._history = history
+        self._replicator = replicator
+        self._listings = listings
+        self._monitor = monitor
+        self._migrator = migrator
+        self._status = status
+        self._authorize = authorize
 
     def create_routes(self) -> list[web.RouteDef]:
-        authorize = functools.partial(authorize_admin, self._node)
+        authorize = self._authorize
         return [
             serving.create_route(admin_api.INVITE, self._invite, authorize=authorize),
             serving.create_route(admin_api.REVOKE, self._revoke, authorize=authorize),
@@ -78,7 +64,7 @@ class AdminRoutes:
             serving.create_route(admin_api.LIST_ROUNDS, self._list_rounds, authorize=authorize),
             serving.create_route(admin_api.LIST_VERSIONS, self._list_versions, authorize=authorize),
             serving.create_route(admin_api.DUMP_METADATA, self._dump_metadata, authorize=authorize),
-            *create_listing_routes(self._view, self._node.listings, authorize=authorize),
+            *create_listing_routes(self._view, self._listings, authorize=authorize),
             web.get(
                 admin_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN), self._download, allow_head=False
             ),
@@ -101,26 +87,26 @@ class AdminRoutes:
         return Empty()
 
     async def _apply_model(self, request: admin_api.ApplyModelRequest) -> Empty:
-        await schedule_migration(self._node, request)
+        await self._migrator.schedule_migration(request)
         return Empty()
 
     async def _exclude_absent(self, _: Empty) -> admin_api.ExcludeResponse:
-        if self._node.site_monitor.get_moment().is_recovering:
+        if self._monitor.get_moment().is_recovering:
             raise UnavailableError("running sites may still be reconnecting to this replica")
-        sites = (await get_cluster_status(self._node)).sites
+        sites = (await self._status.get_cluster_status()).sites
         site_ids = tuple(site.site_id for site in sites if site.label_counts and not site.is_available)
         await registry.exclude_sites(self._view, site_ids)
         return admin_api.ExcludeResponse(site_ids=site_ids)
 
     async def _get_status(self, _: Empty) -> admin_api.ClusterStatus:
-        return await get_cluster_status(self._node)
+        return await self._status.get_cluster_status()
 
     async def _list_rounds(self, request: admin_api.RoundsRequest) -> admin_api.RoundsResponse:
-        results = await self._node.history.list_results(request.first_round, request.round_count)
+        results = await self._history.list_results(request.first_round, request.round_count)
         return admin_api.RoundsResponse(rounds=tuple(results))
 
     async def _list_versions(self, request: VersionsRequest) -> VersionsResponse:
-        versions = await self._node.history.list_versions(request.first_version, request.version_count)
+        versions = await self._history.list_versions(request.first_version, request.version_count)
         return VersionsResponse(versions=tuple(versions))
 
     async def _dump_metadata(self, _: Empty) -> MetadataDump:
@@ -128,14 +114,14 @@ class AdminRoutes:
         listing = await self._view.store.get_range(records.LIVE_PREFIX)
         entries = {entry.key: entry.value for entry in listing.entries}
         last_round = decode(entries[records.ROUND_KEY], RoundRecord).last_finished_round
-        async for page in self._node.history.iterate_result_pages(0):
+        async for page in self._history.iterate_result_pages(0):
             for result in page:
                 if result.round_number <= last_round:
                     entries |= records.encode_result(result)
         return MetadataDump(entries=entries)
 
     async def _download(self, request: web.Request) -> web.StreamResponse:
-        authorize_admin(self._node, request)
+        self._authorize(request)
         key = serving.parse_blob_key(request)
-        await self._node.replicator.repair([key], verifies=not serving.is_resumed_download(request))
-        return await serving.send_file(request, self._node.blobs.get_path(key))
+        await self._replicator.repair([key], verifies=not serving.is_resumed_download(request))
+        return await serving.send_file(request, self._replicator.blobs.get_path(key))

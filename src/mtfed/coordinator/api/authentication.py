@@ -6,8 +6,9 @@ import time
 
 from aiohttp import web
 
+from mtfed.coordinator.cluster.credentials import Credentials
+from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.view import ClusterView
-from mtfed.coordinator.node import Node
 from mtfed.protocol.base import Digest, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError, VerificationError
 from mtfed.protocol.signing import create_request_statement, verify_signature
@@ -24,9 +25,9 @@ def has_admin_token(request: web.Request, admin_token_hash: Digest) -> bool:
     return scheme.lower() == "bearer" and is_valid
 
 
-def authorize_admin(node: Node, request: web.Request) -> None:
-    node.require_ready()  # Otherwise the replica may not know the current token.
-    if not has_admin_token(request, node.credentials.get_admin_token_hash()):
+def authorize_admin(health: ReplicaHealth, credentials: Credentials, request: web.Request) -> None:
+    health.require_ready()  # Otherwise the replica may not know the current token.
+    if not has_admin_token(request, credentials.get_admin_token_hash()):
         raise RequestError(ErrorCode.UNAUTHORIZED, "the administration token is missing or wrong")
 
 

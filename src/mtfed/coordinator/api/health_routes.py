@@ -3,38 +3,48 @@
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
-from mtfed.coordinator.cluster.credentials import get_remaining_validity
-from mtfed.coordinator.node import Node
+from mtfed.coordinator.alerts import Alerts
+from mtfed.coordinator.cluster.credentials import Credentials, get_remaining_validity
+from mtfed.coordinator.cluster.election import Election
+from mtfed.coordinator.cluster.health import ReplicaHealth
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.metrics import Metrics
 
 
-def create_health_routes(node: Node) -> list[web.RouteDef]:
+def create_health_routes(
+    health: ReplicaHealth,
+    view: ClusterView,
+    election: Election,
+    credentials: Credentials,
+    alerts: Alerts,
+    metrics: Metrics,
+) -> list[web.RouteDef]:
     async def get_liveness(_: web.Request) -> web.Response:
         return web.Response(text="ok\n")
 
     async def get_readiness(_: web.Request) -> web.Response:
-        return web.Response(text="ready\n") if node.is_ready else web.Response(text="not ready\n", status=503)
+        return (
+            web.Response(text="ready\n") if health.is_ready else web.Response(text="not ready\n", status=503)
+        )
 
     async def get_metrics(_: web.Request) -> web.Response:
-        credentials = node.credentials
-        node.metrics.set_gauges(
-            ready=node.is_ready,
-            leader=node.is_ready and node.election.is_leader,
-            alerts=len(node.alerts.messages)
-            + len(node.alerts.task_messages)
-            + len(node.alerts.site_messages),
-            free_disk_bytes=node.free_disk_bytes,
+        metrics.set_gauges(
+            ready=health.is_ready,
+            leader=health.is_ready and election.is_leader,
+            alerts=len(alerts.messages) + len(alerts.task_messages) + len(alerts.site_messages),
+            free_disk_bytes=health.free_disk_bytes,
             certificate_remaining_seconds=get_remaining_validity(credentials.certificate).total_seconds(),
             authority_remaining_seconds=get_remaining_validity(credentials.ca_certificate).total_seconds(),
         )
-        if node.is_member:
-            record = node.view.round
-            node.metrics.set_gauges(
+        if health.is_member:
+            record = view.round
+            metrics.set_gauges(
                 version=record.latest.version,
                 round=record.round_number,
-                receipts=len(node.view.receipts),
+                receipts=len(view.receipts),
                 stale_heads=len(record.latest.stale_tasks),
             )
-        body = generate_latest(node.metrics.registry)
+        body = generate_latest(metrics.registry)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     return [

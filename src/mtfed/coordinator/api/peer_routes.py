@@ -3,27 +3,31 @@
 from aiohttp import web
 
 from mtfed.coordinator.api import serving
+from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster import peer_api
-from mtfed.coordinator.node import Node
+from mtfed.coordinator.cluster.health import ReplicaHealth
+from mtfed.coordinator.rounds.site_monitor import REPORT_LIVENESS, SiteMonitor
 from mtfed.protocol.admin_api import ReplicaStatus
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
 
 
-def create_peer_routes(node: Node) -> list[web.RouteDef]:
+def create_peer_routes(
+    health: ReplicaHealth, replicator: Replicator, monitor: SiteMonitor
+) -> list[web.RouteDef]:
     async def get_status(_: Empty) -> ReplicaStatus:
-        return node.get_status()
+        return health.get_status()
 
     async def download_blob(request: web.Request) -> web.StreamResponse:
         # Also served while catching up: the receiver verifies the hash, and a cold start depends on it.
         key = serving.parse_blob_key(request)
-        if node.replicator.incarnation is None and not node.blobs.contains(key):
+        if replicator.incarnation is None and not replicator.blobs.contains(key):
             raise RequestError(ErrorCode.NOT_CAUGHT_UP, f"this replica has no blob {key}, but is catching up")
-        return await serving.send_file(request, node.blobs.get_path(key))
+        return await serving.send_file(request, replicator.blobs.get_path(key))
 
     return [
-        serving.create_route(peer_api.STORE_BLOB, node.replicator.receive_piece),
-        serving.create_route(peer_api.REPORT_LIVENESS, node.site_monitor.merge_report),
+        serving.create_route(peer_api.STORE_BLOB, replicator.receive_piece),
+        serving.create_route(REPORT_LIVENESS, monitor.merge_report),
         serving.create_route(peer_api.GET_STATUS, get_status),
         web.get(peer_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN), download_blob, allow_head=False),
     ]

@@ -10,10 +10,16 @@ from async_lru import alru_cache
 from mtfed.coordinator.api import serving
 from mtfed.coordinator.api.authentication import SiteAuthenticator, parse_caller
 from mtfed.coordinator.api.polling import Polling
+from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster import registry
-from mtfed.coordinator.node import Node
+from mtfed.coordinator.cluster.credentials import Credentials
+from mtfed.coordinator.cluster.health import ReplicaHealth
+from mtfed.coordinator.cluster.peers import Peers
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.ingest import Ingest
-from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite
+from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
@@ -30,21 +36,39 @@ _PATHS_OF_ANY_EPOCH = (site_api.GET_FEDERATION.path, site_api.HEARTBEAT.path)
 
 
 class SiteRoutes:
-    def __init__(self, node: Node, ingest: Ingest) -> None:
-        self._node = node
-        self._view = node.view
-        self._monitor = node.site_monitor
+    def __init__(
+        self,
+        health: ReplicaHealth,
+        view: ClusterView,
+        history: History,
+        replicator: Replicator,
+        peers: Peers,
+        credentials: Credentials,
+        monitor: SiteMonitor,
+        ingest: Ingest,
+        metrics: Metrics,
+        *,
+        minimum_extension_seconds: float,
+    ) -> None:
+        self._health = health
+        self._view = view
+        self._history = history
+        self._replicator = replicator
+        self._peers = peers
+        self._credentials = credentials
+        self._monitor = monitor
         self._ingest = ingest
-        self._authenticator = SiteAuthenticator(node.view, node.configuration.federation_id)
-        self._read_latest_blob = alru_cache(maxsize=2)(node.replicator.read_required)
+        self._metrics = metrics
+        self._authenticator = SiteAuthenticator(view, credentials.federation_id)
+        self._read_latest_blob = alru_cache(maxsize=2)(replicator.read_required)
         """Every site asks for the latest step and manifest at once, while the disk is busiest."""
         self._polling = Polling(
-            node.view,
-            node.history,
-            node.site_monitor,
-            node.peers,
+            view,
+            history,
+            monitor,
+            peers,
             check_access=self._check_access,
-            minimum_extension_seconds=node.minimum_extension_seconds,
+            minimum_extension_seconds=minimum_extension_seconds,
         )
 
     def create_routes(self) -> list[web.RouteDef]:
@@ -79,7 +103,7 @@ class SiteRoutes:
 
     async def _read_request(self, request: web.Request) -> tuple[site_api.Caller, bytes]:
         serving.check_protocol_version(request)
-        self._node.require_ready()
+        self._health.require_ready()
         return parse_caller(request), await serving.read_body(request)
 
     async def _authenticate(self, request: web.Request) -> tuple[AuthenticatedSite, bytes]:
@@ -92,7 +116,7 @@ class SiteRoutes:
         return site, body
 
     def _check_access(self, site_id: str) -> None:
-        self._node.require_ready()
+        self._health.require_ready()
         self._authenticator.get_site(site_id)
 
     async def _synchronize(self, site: AuthenticatedSite) -> None:
@@ -116,7 +140,7 @@ class SiteRoutes:
         caller, body = await self._read_request(request)
         enrollment = decode(body, site_api.ReinstateRequest)
         self._authenticator.verify_request(request, body, enrollment.public_key)
-        await registry.reinstate_site(self._view, self._node.history.definition, caller.site_id, enrollment)
+        await registry.reinstate_site(self._view, self._history.definition, caller.site_id, enrollment)
         site = AuthenticatedSite(caller, enrollment.public_key, request.protocol)
         return serving.create_response(await self._get_federation(site, Empty()))
 
@@ -124,9 +148,9 @@ class SiteRoutes:
         record = self._view.sites[site.site_id]
         if record.public_key != site.public_key:
             raise RequestError(ErrorCode.UNAUTHORIZED, f"the key of site {site.site_id} has been replaced")
-        return self._node.get_signing_key().sign(
+        return self._credentials.get_signing_key(self._history.definition).sign(
             create_enrollment_statement(
-                self._node.configuration.federation_id,
+                self._credentials.federation_id,
                 site_id=site.site_id,
                 public_key=site.public_key,
                 token_hash=record.used_token_hash,
@@ -135,15 +159,15 @@ class SiteRoutes:
 
     async def _get_federation(self, site: AuthenticatedSite, _: Empty) -> site_api.FederationResponse:
         await self._synchronize(site)
-        specification = await self._node.history.get_specification(self._view.round.latest.version)
+        specification = await self._history.get_specification(self._view.round.latest.version)
         return site_api.FederationResponse(
             epoch=self._view.federation.epoch,
-            definition=self._node.history.definition,
+            definition=self._history.definition,
             specification=specification,
             tasks=self._view.settings.settings.tasks,
             label_counts=self._view.sites[site.site_id].label_counts,
             excluded_tasks=self._view.sites[site.site_id].excluded_tasks,
-            urls=self._node.peers.list_api_urls(),
+            urls=self._peers.list_api_urls(),
             unix_time=time.time(),
             trust_chain=self._view.trust,
             enrollment_proof=self._sign_enrollment(site),
@@ -166,7 +190,7 @@ class SiteRoutes:
         self, site: AuthenticatedSite, request: site_api.VersionsRequest
     ) -> site_api.VersionsResponse:
         await self._synchronize(site)
-        versions = await self._node.history.list_versions(request.first_version, request.version_count)
+        versions = await self._history.list_versions(request.first_version, request.version_count)
         return site_api.VersionsResponse(versions=tuple(versions))
 
     async def _upload(
@@ -193,7 +217,7 @@ class SiteRoutes:
     async def _get_outcome(
         self, site: AuthenticatedSite, request: site_api.OutcomeRequest
     ) -> site_api.OutcomeResponse:
-        history = self._node.history
+        history = self._history
         await self._synchronize(site)
         is_finished = request.round_number <= self._view.round.last_finished_round
         receipt = await self._ingest.find_receipt(site.site_id, request.round_number)
@@ -223,23 +247,23 @@ class SiteRoutes:
 
     async def _download(self, request: web.Request) -> web.StreamResponse:
         site, _ = await self._authenticate(request)
-        node, artifact = self._node, request.match_info["artifact"]
+        artifact = request.match_info["artifact"]
         version = int(request.match_info["version"])
         if version > self._view.round.latest.version:  # A view that lacks it may lack a revocation too.
             await self._synchronize(site)
-        key = _get_artifact_key(await node.history.get_version(version), artifact)
+        key = _get_artifact_key(await self._history.get_version(version), artifact)
         if artifact != "snapshot" and version == self._view.round.latest.version:
             data = await self._read_latest_blob(key)
             if artifact == "step" and site.lacks_version(version):
                 self._monitor.record_request(site, Phase.DOWNLOADING, transfer_size=len(data))
-            return await serving.send_bytes(request, data, on_chunk=node.metrics.downloaded_bytes.inc)
+            return await serving.send_bytes(request, data, on_chunk=self._metrics.downloaded_bytes.inc)
         # Hashing a snapshot for each segment is quadratic. A site that gets a corrupt copy restarts at 0.
-        if await node.replicator.repair([key], verifies=not serving.is_resumed_download(request)):
+        if await self._replicator.repair([key], verifies=not serving.is_resumed_download(request)):
             if artifact == "snapshot":
                 raise RequestError(ErrorCode.NOT_FOUND, f"snapshot {key} is not retained")
             raise UnavailableError(f"no reachable replica has blob {key}")
         return await serving.send_file(
-            request, node.blobs.get_path(key), on_chunk=node.metrics.downloaded_bytes.inc
+            request, self._replicator.blobs.get_path(key), on_chunk=self._metrics.downloaded_bytes.inc
         )
 
 

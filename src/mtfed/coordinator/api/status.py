@@ -5,12 +5,17 @@ import contextlib
 import dataclasses
 from typing import NoReturn
 
+from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api.site_status import describe_stall, list_site_alerts, list_site_statuses
 from mtfed.coordinator.blobs.history import History, OutdatedPlanError
 from mtfed.coordinator.cluster import peer_api
-from mtfed.coordinator.node import Node
+from mtfed.coordinator.cluster.election import Election
+from mtfed.coordinator.cluster.health import ReplicaHealth
+from mtfed.coordinator.cluster.peers import Peers
+from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.liveness import Moment
+from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.admin_api import ClusterStatus, ReplicaStatus, RoundStatus
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.endpoint import Empty
@@ -23,67 +28,119 @@ _PEER_TIMEOUT_SECONDS = 1.0
 _ALERT_INTERVAL_SECONDS = 15.0
 
 
-async def get_cluster_status(node: Node) -> ClusterStatus:
-    view = node.view
-    replicas = await asyncio.gather(*(_get_replica_status(node, item) for item in node.peers.get_addresses()))
-    await view.synchronize()
-    record = view.round
-    manifest = await node.history.get_manifest(record.latest)
-    plan = await _find_plan(node.history, record)
-    refused_round_count, refusal_reason = await _describe_refusals(node.history, record)
-    is_current = view.round.round_number == record.round_number
-    moment = dataclasses.replace(node.site_monitor.get_moment(), round_number=record.round_number)
-    sites = list_site_statuses(
-        view.sites,
-        node.site_monitor.table,
-        moment,
-        plan=plan,
-        uploaded=view.receipts if is_current else {},
-        included={receipt.site_id: receipt for receipt in manifest.receipts},
-        last_finished_round=record.last_finished_round,
-    )
-    current_round = seconds_to_next_round = None
-    if record.state is RoundState.FINISHED:
-        seconds_to_next_round = round_logic.get_seconds_to_next_round(
-            record, view.settings, age_seconds=view.round_age_seconds
+class StatusReporter:
+    def __init__(
+        self,
+        view: ClusterView,
+        history: History,
+        peers: Peers,
+        election: Election,
+        monitor: SiteMonitor,
+        health: ReplicaHealth,
+        alerts: Alerts,
+        *,
+        minimum_extension_seconds: float,
+    ) -> None:
+        self._view = view
+        self._history = history
+        self._peers = peers
+        self._election = election
+        self._monitor = monitor
+        self._health = health
+        self._alerts = alerts
+        self._minimum_extension_seconds = minimum_extension_seconds
+
+    async def get_cluster_status(self) -> ClusterStatus:
+        view = self._view
+        replicas = await asyncio.gather(
+            *(self._get_replica_status(item) for item in self._peers.get_addresses())
         )
-    elif plan is not None:
-        current_round = _get_round_status(node, record, plan, moment)
-    stall = None
-    if not moment.is_recovering and (current_round is not None or seconds_to_next_round is not None):
-        stall = describe_stall(sites, plan, refused_round_count, refusal_reason)
-    return ClusterStatus(
-        name=node.history.definition.name,
-        epoch=view.federation.epoch,
-        definition_hash=view.federation.definition_hash,
-        settings=view.settings.settings,
-        is_paused=view.settings.is_paused,
-        latest=record.latest,
-        last_round_number=record.round_number,
-        current_round=current_round,
-        sites=sites,
-        replicas=tuple(replicas),
-        seconds_to_next_round=seconds_to_next_round,
-        refused_round_count=refused_round_count,
-        refusal_reason=refusal_reason,
-        has_pending_migration=bool(view.settings.migration_hash),
-        is_stalled=stall is not None,
-        alerts=(
-            *([stall] if stall else []),
-            *list_site_alerts(sites, node.site_monitor.table, moment.now),
-            *node.alerts.task_messages.values(),
-        ),
-    )
-
-
-async def monitor_site_alerts(node: Node) -> NoReturn:
-    """Log and count the alerts of the status, also when nobody asks for it."""
-    while True:
-        await asyncio.sleep(_ALERT_INTERVAL_SECONDS)
-        with contextlib.suppress(UnavailableError):
-            node.alerts.set_site_alerts(
-                (await get_cluster_status(node)).alerts if node.election.is_leader else ()
+        await view.synchronize()
+        record = view.round
+        manifest = await self._history.get_manifest(record.latest)
+        plan = await _find_plan(self._history, record)
+        refused_round_count, refusal_reason = await _describe_refusals(self._history, record)
+        is_current = view.round.round_number == record.round_number
+        moment = dataclasses.replace(self._monitor.get_moment(), round_number=record.round_number)
+        sites = list_site_statuses(
+            view.sites,
+            self._monitor.table,
+            moment,
+            plan=plan,
+            uploaded=view.receipts if is_current else {},
+            included={receipt.site_id: receipt for receipt in manifest.receipts},
+            last_finished_round=record.last_finished_round,
+        )
+        current_round = seconds_to_next_round = None
+        if record.state is RoundState.FINISHED:
+            seconds_to_next_round = round_logic.get_seconds_to_next_round(
+                record, view.settings, age_seconds=view.round_age_seconds
             )
+        elif plan is not None:
+            current_round = self._get_round_status(record, plan, moment)
+        stall = None
+        if not moment.is_recovering and (current_round is not None or seconds_to_next_round is not None):
+            stall = describe_stall(sites, plan, refused_round_count, refusal_reason)
+        return ClusterStatus(
+            name=self._history.definition.name,
+            epoch=view.federation.epoch,
+            definition_hash=view.federation.definition_hash,
+            settings=view.settings.settings,
+            is_paused=view.settings.is_paused,
+            latest=record.latest,
+            last_round_number=record.round_number,
+            current_round=current_round,
+            sites=sites,
+            replicas=tuple(replicas),
+            seconds_to_next_round=seconds_to_next_round,
+            refused_round_count=refused_round_count,
+            refusal_reason=refusal_reason,
+            has_pending_migration=bool(view.settings.migration_hash),
+            is_stalled=stall is not None,
+            alerts=(
+                *([stall] if stall else []),
+                *list_site_alerts(sites, self._monitor.table, moment.now),
+                *self._alerts.task_messages.values(),
+            ),
+        )
+
+    async def monitor_site_alerts(self) -> NoReturn:
+        """Log and count the alerts of the status, also when nobody asks for it."""
+        while True:
+            await asyncio.sleep(_ALERT_INTERVAL_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                self._alerts.set_site_alerts(
+                    (await self.get_cluster_status()).alerts if self._election.is_leader else ()
+                )
+
+    def _get_round_status(self, record: RoundRecord, plan: RoundPlan, moment: Moment) -> RoundStatus:
+        view, is_open = self._view, record.state is RoundState.OPEN
+        seconds_remaining = round_logic.get_seconds_remaining(
+            plan,
+            age_seconds=view.round_age_seconds,
+            minimum_extension_seconds=self._minimum_extension_seconds,
+        )
+        return RoundStatus(
+            round_number=record.round_number,
+            state="open" if is_open else "sealed",
+            seconds_remaining=seconds_remaining if is_open else 0.0,
+            member_count=len(plan.members),
+            receipt_count=len(view.receipts),
+            head_receipt_counts=dict(round_logic.count_head_receipts(view.receipts.values())),
+            quorums=plan.quorums,
+            is_extended=is_open and view.round_age_seconds >= plan.settings.deadline_seconds,
+            awaited_sites=tuple(sorted(self._monitor.list_awaited_sites(plan, moment))) if is_open else (),
+        )
+
+    async def _get_replica_status(self, address: ReplicaAddress) -> ReplicaStatus:
+        if address.name == self._peers.name:
+            return self._health.get_status()
+        try:
+            return await self._peers.call(
+                address.name, peer_api.GET_STATUS, Empty(), timeout_seconds=_PEER_TIMEOUT_SECONDS
+            )
+        except UnavailableError:
+            return ReplicaStatus(address=address, state="unreachable", is_leader=False)
 
 
 async def _find_plan(history: History, record: RoundRecord) -> RoundPlan | None:
@@ -99,32 +156,3 @@ async def _describe_refusals(history: History, record: RoundRecord) -> tuple[int
     count = min(last_round - record.latest.round_number, last_round % ROUNDS_PER_EPOCH)
     result = await history.find_result(last_round) if count else None
     return count, None if result is None else (await history.get_refusal(result)).reason
-
-
-def _get_round_status(node: Node, record: RoundRecord, plan: RoundPlan, moment: Moment) -> RoundStatus:
-    view, is_open = node.view, record.state is RoundState.OPEN
-    seconds_remaining = round_logic.get_seconds_remaining(
-        plan, age_seconds=view.round_age_seconds, minimum_extension_seconds=node.minimum_extension_seconds
-    )
-    return RoundStatus(
-        round_number=record.round_number,
-        state="open" if is_open else "sealed",
-        seconds_remaining=seconds_remaining if is_open else 0.0,
-        member_count=len(plan.members),
-        receipt_count=len(view.receipts),
-        head_receipt_counts=dict(round_logic.count_head_receipts(view.receipts.values())),
-        quorums=plan.quorums,
-        is_extended=is_open and view.round_age_seconds >= plan.settings.deadline_seconds,
-        awaited_sites=tuple(sorted(node.site_monitor.list_awaited_sites(plan, moment))) if is_open else (),
-    )
-
-
-async def _get_replica_status(node: Node, address: ReplicaAddress) -> ReplicaStatus:
-    if address.name == node.peers.name:
-        return node.get_status()
-    try:
-        return await node.peers.call(
-            address.name, peer_api.GET_STATUS, Empty(), timeout_seconds=_PEER_TIMEOUT_SECONDS
-        )
-    except UnavailableError:
-        return ReplicaStatus(address=address, state="unreachable", is_leader=False)

@@ -1,14 +1,16 @@
 """The handlers of `mtfed.protocol.trust`. Each change needs the CA's signature as well as the token."""
 
-import functools
+from collections.abc import Callable
 
 from aiohttp import web
 
 from mtfed.coordinator.api import serving
-from mtfed.coordinator.api.authentication import authorize_admin
-from mtfed.coordinator.node import Node
+from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.cluster.credentials import Credentials
+from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol import trust
 from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.storage.files import write_atomically
@@ -17,13 +19,19 @@ from mtfed.storage.records import ROUND_KEY, TRUST_KEY
 _UNSIGNED_MESSAGE = "the request is not signed by the federation's current certificate authority"
 
 
-def create_trust_routes(node: Node) -> list[web.RouteDef]:
-    view, credentials = node.view, node.credentials
-
+def create_trust_routes(
+    paths: ReplicaPaths,
+    configuration: ReplicaConfiguration,
+    view: ClusterView,
+    history: History,
+    credentials: Credentials,
+    *,
+    authorize: Callable[[web.Request], None],
+) -> list[web.RouteDef]:
     async def get_trust(_: Empty) -> trust.TrustStatus:
         await view.synchronize()
         credentials.save_trust_chain()
-        node.get_signing_key()  # It installs a key that was just published.
+        credentials.get_signing_key(history.definition)  # It installs a key that was just published.
         return trust.TrustStatus(chain=view.trust, ca_file_hash=hash_bytes(credentials.ca_file))
 
     async def install_file(request: trust.InstallRequest) -> Empty:
@@ -31,14 +39,14 @@ def create_trust_routes(node: Node) -> list[web.RouteDef]:
         statement = request.create_statement()
         if not trust.is_ca_signature(credentials.get_ca_certificate(), request.signature, statement):
             raise RequestError(ErrorCode.UNAUTHORIZED, _UNSIGNED_MESSAGE)
-        if (request.replica_name, request.generation) != (node.configuration.name, generation):
+        if (request.replica_name, request.generation) != (configuration.name, generation):
             raise RequestError(
                 ErrorCode.CONFLICT,
                 f"the file is for {request.replica_name} in trust generation {request.generation}, "
-                f"but this is {node.configuration.name} in generation {generation}",
+                f"but this is {configuration.name} in generation {generation}",
             )
         mode = 0o644 if request.file == "ca_certificate" else 0o600
-        write_atomically(getattr(node.paths, request.file), request.contents, mode=mode)
+        write_atomically(getattr(paths, request.file), request.contents, mode=mode)
         return Empty()
 
     def check_record(record: trust.TrustRecord) -> None:
@@ -46,7 +54,7 @@ def create_trust_routes(node: Node) -> list[web.RouteDef]:
             raise RequestError(ErrorCode.UNAUTHORIZED, _UNSIGNED_MESSAGE)
         if record.generation != view.trust.generation + 1:
             raise RequestError(ErrorCode.CONFLICT, "another rotation was published concurrently")
-        is_new_key = record.public_key != (view.trust.latest or node.history.definition).public_key
+        is_new_key = record.public_key != (view.trust.latest or history.definition).public_key
         latest_version = view.round.latest.version
         if is_new_key and record.retired_keys[-1].last_version != latest_version:
             raise RequestError(ErrorCode.LATE, f"the former key has since signed version {latest_version}")
@@ -60,7 +68,6 @@ def create_trust_routes(node: Node) -> list[web.RouteDef]:
             await view.transact(conditions=conditions, puts={TRUST_KEY: encode(chain)})
         return Empty()
 
-    authorize = functools.partial(authorize_admin, node)
     return [
         serving.create_route(trust.GET_TRUST, get_trust, authorize=authorize),
         serving.create_route(trust.INSTALL_FILE, install_file, authorize=authorize),

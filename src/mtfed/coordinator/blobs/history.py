@@ -16,6 +16,7 @@ from mtfed.protocol.evolution import decode_response
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
 from mtfed.protocol.rounds import PLAN_VERSION, Receipt, RoundPlan
 from mtfed.storage import records
+from mtfed.storage.rebuilding import Rebuilder
 from mtfed.storage.records import RoundRecord
 
 _PAGE_SIZE = 1000
@@ -45,6 +46,15 @@ class History:
 
     async def load_definition(self) -> None:
         self.definition = await self._read_blob(records.get_definition_key(self._view.federation), Definition)
+
+    def create_rebuilder(self, *, thread_count: int) -> Rebuilder:
+        return Rebuilder(
+            definition=self.definition,
+            list_versions=self.list_versions,
+            find_blob=self._replicator.read,
+            get_blob=self._replicator.read_required,
+            thread_count=thread_count,
+        )
 
     async def get_definition(self, version: int) -> Definition:
         return self.definition.apply_specification(await self.get_specification(version))

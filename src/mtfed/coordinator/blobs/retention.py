@@ -4,7 +4,9 @@ import asyncio
 from collections.abc import Callable, Iterable
 
 from mtfed.codec import iterate_snapshot_parts
-from mtfed.coordinator.node import Node
+from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL
 from mtfed.storage import records
@@ -25,66 +27,81 @@ def list_retained_snapshots(latest_version: int) -> list[int]:
     return [index * SNAPSHOT_INTERVAL for index in sorted(indexes)]
 
 
-async def delete_expired_payloads(node: Node) -> None:
-    """Delete the plans, updates and optimizer states that are older than `retained_round_count` rounds."""
-    record = node.view.round
-    last_expired_round = record.last_finished_round - node.view.settings.settings.retained_round_count
+class BlobRetention:
+    def __init__(self, view: ClusterView, history: History, replicator: Replicator) -> None:
+        self._view = view
+        self._history = history
+        self._replicator = replicator
 
-    def is_expired(key: BlobKey) -> bool:
-        # After a run of refused rounds, the latest version is itself older than the limit.
-        return key.round_number <= last_expired_round and key.round_number != record.latest.round_number
+    async def delete_expired_payloads(self) -> None:
+        """Delete the plans, updates and optimizer states older than `retained_round_count` rounds."""
+        record = self._view.round
+        last_expired_round = record.last_finished_round - self._view.settings.settings.retained_round_count
 
-    await asyncio.to_thread(
-        _delete_blobs, node.blobs, (BlobKind.PLAN, BlobKind.UPDATE, BlobKind.OPTIMIZER), is_expired
-    )
+        def is_expired(key: BlobKey) -> bool:
+            # After a run of refused rounds, the latest version is itself older than the limit.
+            return key.round_number <= last_expired_round and key.round_number != record.latest.round_number
 
+        await asyncio.to_thread(
+            _delete_blobs,
+            self._replicator.blobs,
+            (BlobKind.PLAN, BlobKind.UPDATE, BlobKind.OPTIMIZER),
+            is_expired,
+        )
 
-async def delete_expired_snapshots(node: Node) -> None:
-    latest = node.view.round.latest
-    retained_rounds = {
-        (await node.history.get_version(version)).round_number
-        for version in list_retained_snapshots(latest.version)
-    }
-    stored_rounds = [
-        key.round_number for key in await asyncio.to_thread(node.blobs.list_keys, BlobKind.SNAPSHOT)
-    ]
-    for version in node.view.tags.versions.values():
-        tagged_round = (await node.history.get_version(version)).round_number
-        retained_rounds.add(max((number for number in stored_rounds if number <= tagged_round), default=0))
+    async def delete_expired_snapshots(self) -> None:
+        latest = self._view.round.latest
+        retained_rounds = {
+            (await self._history.get_version(version)).round_number
+            for version in list_retained_snapshots(latest.version)
+        }
+        stored_rounds = [
+            key.round_number
+            for key in await asyncio.to_thread(self._replicator.blobs.list_keys, BlobKind.SNAPSHOT)
+        ]
+        for version in self._view.tags.versions.values():
+            tagged_round = (await self._history.get_version(version)).round_number
+            retained_rounds.add(
+                max((number for number in stored_rounds if number <= tagged_round), default=0)
+            )
 
-    def is_expired(key: BlobKey) -> bool:
-        return key.round_number <= latest.round_number and key.round_number not in retained_rounds
+        def is_expired(key: BlobKey) -> bool:
+            return key.round_number <= latest.round_number and key.round_number not in retained_rounds
 
-    await asyncio.to_thread(_delete_blobs, node.blobs, (BlobKind.SNAPSHOT,), is_expired)
+        await asyncio.to_thread(_delete_blobs, self._replicator.blobs, (BlobKind.SNAPSHOT,), is_expired)
 
+    async def repair_checkpoints(self) -> None:
+        """Fetch each missing checkpoint, or rebuild it from the previous one if no replica has it."""
+        rebuilder = self._history.create_rebuilder(thread_count=1)
+        for version in range(CHECKPOINT_INTERVAL, self._view.round.latest.version, CHECKPOINT_INTERVAL):
+            key = records.get_snapshot_key(await self._history.get_version(version))
+            if await self._replicator.repair([key]):
+                model = await rebuilder.rebuild_model(version)
+                await asyncio.to_thread(self._replicator.blobs.put, key, iterate_snapshot_parts(model))
 
-async def repair_checkpoints(node: Node) -> None:
-    """Fetch each missing checkpoint, or rebuild it from the previous one if no replica has it."""
-    rebuilder = node.aggregator.create_rebuilder(thread_count=1)
-    for version in range(CHECKPOINT_INTERVAL, node.view.round.latest.version, CHECKPOINT_INTERVAL):
-        key = records.get_snapshot_key(await node.history.get_version(version))
-        if await node.replicator.repair([key]):
-            model = await rebuilder.rebuild_model(version)
-            await asyncio.to_thread(node.blobs.put, key, iterate_snapshot_parts(model))
+    async def delete_unreferenced_blobs(self) -> None:
+        """Delete the blobs that a leader stored but did not get to refer to, and the committed migrations."""
+        referenced_keys: dict[int, list[BlobKey]] = {}
+        async for page in self._history.iterate_result_pages(0):
+            referenced_keys |= {result.round_number: records.list_result_blobs(result) for result in page}
 
+        committed_hashes = {key.digest for keys in referenced_keys.values() for key in keys}
+        await asyncio.to_thread(
+            _delete_blobs,
+            self._replicator.blobs,
+            (BlobKind.MIGRATION,),
+            lambda key: key.digest in committed_hashes,
+        )
 
-async def delete_unreferenced_blobs(node: Node) -> None:
-    """Delete the blobs that a leader stored but did not get to refer to, and the committed migrations."""
-    referenced_keys: dict[int, list[BlobKey]] = {}
-    async for page in node.history.iterate_result_pages(0):
-        referenced_keys |= {result.round_number: records.list_result_blobs(result) for result in page}
+        def is_unreferenced(key: BlobKey) -> bool:
+            return key.round_number in referenced_keys and key not in referenced_keys[key.round_number]
 
-    committed_hashes = {key.digest for keys in referenced_keys.values() for key in keys}
-    await asyncio.to_thread(
-        _delete_blobs, node.blobs, (BlobKind.MIGRATION,), lambda key: key.digest in committed_hashes
-    )
-
-    def is_unreferenced(key: BlobKey) -> bool:
-        return key.round_number in referenced_keys and key not in referenced_keys[key.round_number]
-
-    await asyncio.to_thread(
-        _delete_blobs, node.blobs, (BlobKind.STEP, BlobKind.MANIFEST, BlobKind.REFUSAL), is_unreferenced
-    )
+        await asyncio.to_thread(
+            _delete_blobs,
+            self._replicator.blobs,
+            (BlobKind.STEP, BlobKind.MANIFEST, BlobKind.REFUSAL),
+            is_unreferenced,
+        )
 
 
 def _delete_blobs(

@@ -33,6 +33,7 @@ class Credentials:
     def __init__(self, paths: ReplicaPaths, configuration: ReplicaConfiguration, view: ClusterView) -> None:
         self._paths = paths
         self._view = view
+        self.federation_id = configuration.federation_id
         self._initial_token_hash = configuration.admin_token_hash
         self.ca_file = paths.ca_certificate.read_bytes()
         """Neither a TLS context nor etcd can drop a CA, so the replica restarts when this file changes."""

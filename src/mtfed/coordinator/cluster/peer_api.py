@@ -1,6 +1,5 @@
-"""The API between replicas, over mutual TLS."""
+"""The API between replicas, over mutual TLS. `site_monitor` and the etcd supervisor add endpoints."""
 
-from mtfed.coordinator.rounds.liveness import Observation
 from mtfed.protocol.admin_api import ReplicaStatus
 from mtfed.protocol.base import Count, Name, PositiveCount, Struct
 from mtfed.protocol.cluster import BlobKey
@@ -34,19 +33,6 @@ class StoreBlobResponse(Struct, frozen=True, kw_only=True):
     acknowledgement: Acknowledgement | None = None
 
 
-class LivenessReport(Struct, frozen=True, kw_only=True):
-    observations: tuple[Observation, ...]
-    """Their times are relative to the creation of the report."""
-    unreachable_peers: tuple[Name, ...] = ()
-    """The receiver relays the observations to these replicas, which the sender cannot reach."""
-
-
-class LivenessResponse(Struct, frozen=True, kw_only=True):
-    observer_id: int
-    """It changes when the receiver restarts."""
-
-
 STORE_BLOB = Endpoint("/v1/peer/blobs", StoreBlobRequest, StoreBlobResponse)
-REPORT_LIVENESS = Endpoint("/v1/peer/liveness", LivenessReport, LivenessResponse)
 GET_STATUS = Endpoint("/v1/peer/status", Empty, ReplicaStatus)
 BLOB_PATH = "/v1/peer/blobs/{key}"

@@ -22,7 +22,7 @@ from mtfed.protocol.errors import RefusalReason, RoundRefusedError, StorageError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, VersionRecord
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.storage import records
-from mtfed.storage.rebuilding import Rebuilder, RebuiltVersion
+from mtfed.storage.rebuilding import RebuiltVersion
 from mtfed.storage.records import RoundRecord
 
 
@@ -98,15 +98,6 @@ class Aggregator:
         """Return the model of the latest version, `record`."""
         async with self._lock:
             return (await self._load_version(record)).model
-
-    def create_rebuilder(self, *, thread_count: int) -> Rebuilder:
-        return Rebuilder(
-            definition=self._history.definition,
-            list_versions=self._history.list_versions,
-            find_blob=self._replicator.read,
-            get_blob=self._replicator.read_required,
-            thread_count=thread_count,
-        )
 
     def _get_aggregate(self, round_number: int, is_optimizer_reset: bool) -> Aggregate | None:
         if self._aggregate is None:
@@ -228,7 +219,7 @@ class Aggregator:
     async def _rebuild_model(self, record: VersionRecord) -> Model:
         """Apply steps to the newest earlier version that is in memory or has a snapshot."""
         cached = None if self._version is None else RebuiltVersion(self._version.record, self._version.model)
-        rebuilder = self.create_rebuilder(thread_count=self._thread_count)
+        rebuilder = self._history.create_rebuilder(thread_count=self._thread_count)
         async for rebuilt in rebuilder.iterate_versions(record.version, cached=cached):
             if rebuilt.record.version > max(0, record.version - 2 * SNAPSHOT_INTERVAL):
                 await self._store_snapshot(*rebuilt)

@@ -4,24 +4,24 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Sequence
 from typing import NoReturn
 
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import compute_quorums, plan_round, select_label_counts
-from mtfed.codec import measure_snapshot_size
-from mtfed.coordinator.blobs.history import OutdatedPlanError
-from mtfed.coordinator.cluster.view import RETRY_SECONDS
-from mtfed.coordinator.node import Node
+from mtfed.coordinator.blobs.history import History, OutdatedPlanError
+from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.cluster.election import Election
+from mtfed.coordinator.cluster.peers import Peers
+from mtfed.coordinator.cluster.view import RETRY_SECONDS, ClusterView
 from mtfed.coordinator.rounds import round_logic
-from mtfed.coordinator.rounds.aggregator import OptimizerStateLostError
-from mtfed.coordinator.rounds.migrations import commit_migration
+from mtfed.coordinator.rounds.commit import RoundCommitter
+from mtfed.coordinator.rounds.migrations import Migrator
+from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.base import encode, hash_bytes
-from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.errors import RefusalReason, RoundRefusedError, UnavailableError
-from mtfed.protocol.manifest import Refusal, RoundResult
-from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.cluster import ReplicaConfiguration
+from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.rounds import RoundPlan
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
@@ -36,30 +36,49 @@ _logger = logging.getLogger(__name__)
 class RoundDriver:
     """Keeps no state that a round depends on: any replica can take over at any step."""
 
-    def __init__(self, node: Node) -> None:
-        self._node = node
-        self._view = node.view
+    def __init__(
+        self,
+        configuration: ReplicaConfiguration,
+        view: ClusterView,
+        election: Election,
+        peers: Peers,
+        history: History,
+        replicator: Replicator,
+        monitor: SiteMonitor,
+        committer: RoundCommitter,
+        migrator: Migrator,
+    ) -> None:
+        self._configuration = configuration
+        self._view = view
+        self._election = election
+        self._peers = peers
+        self._history = history
+        self._replicator = replicator
+        self._monitor = monitor
+        self._committer = committer
+        self._migrator = migrator
         self._link_kilobits: dict[str, int] = {}
         self._wait_times = round_logic.WaitTimes()
         self._awaited_sites: set[str] = set()
         self._next_check_time = 0.0
 
     async def run(self) -> NoReturn:
-        node = self._node
         failing_since: float | None = None
         while True:
             revision = self._view.revision
             try:
-                if node.election.is_leader:
+                if self._election.is_leader:
                     await self._advance_round()
                 failing_since = None
             except UnavailableError as error:
                 _logger.warning("cannot advance round %d: %s", self._view.round.round_number, error)
                 failing_since = failing_since or time.monotonic()
                 # The cause may be local, such as a full disk or a one-way partition.
-                has_failed_long = time.monotonic() - failing_since > node.configuration.leader_timeout_seconds
-                if has_failed_long and node.peers.get_names():
-                    node.election.resign()
+                has_failed_long = (
+                    time.monotonic() - failing_since > self._configuration.leader_timeout_seconds
+                )
+                if has_failed_long and self._peers.get_names():
+                    self._election.resign()
                 await asyncio.sleep(RETRY_SECONDS)
             await self._view.wait_for_change(revision, self._get_sleep_seconds())
 
@@ -72,9 +91,7 @@ class RoundDriver:
                 view.round, view.settings, age_seconds=view.round_age_seconds
             )
         return (
-            max(seconds, _TICK_SECONDS)
-            if seconds is not None and self._node.election.is_leader
-            else _IDLE_SECONDS
+            max(seconds, _TICK_SECONDS) if seconds is not None and self._election.is_leader else _IDLE_SECONDS
         )
 
     async def _advance_round(self) -> None:
@@ -82,17 +99,17 @@ class RoundDriver:
         conditions = self._view.get_conditions(ROUND_KEY)
         match record.state:
             case RoundState.FINISHED if self._view.settings.migration_hash:
-                await commit_migration(self._node)
+                await self._migrator.commit_migration()
             case RoundState.FINISHED:
                 await self._open_round(record, conditions | self._view.get_conditions(SETTINGS_KEY))
             case RoundState.OPEN:
                 await self._seal_round(record, conditions)
             case RoundState.SEALED:
                 # A receipt requires the open round's revision, so these are the receipts at the seal.
-                await self._finish_round(record, conditions, self._view.get_sorted_receipts())
+                await self._committer.finish_round(record, conditions, self._view.get_sorted_receipts())
 
     async def _open_round(self, previous: RoundRecord, conditions: dict[str, int]) -> None:
-        view, history = self._view, self._node.history
+        view, history = self._view, self._history
         settings = view.settings
         if round_logic.get_seconds_to_next_round(previous, settings, age_seconds=view.round_age_seconds) != 0:
             return
@@ -124,9 +141,7 @@ class RoundDriver:
             quorums=plan.quorums,
             settings_generation=settings.generation,
         )
-        conditions |= await self._node.replicator.store_blobs_durably(
-            {records.get_plan_key(record): encoded_plan}
-        )
+        conditions |= await self._replicator.store_blobs_durably({records.get_plan_key(record): encoded_plan})
         reach_failpoint(Failpoint.OPEN_PLAN_DURABLE, record.round_number)
         if await view.transact(conditions=conditions, puts={ROUND_KEY: encode(record)}):
             reach_failpoint(Failpoint.OPEN_WRITTEN, record.round_number)
@@ -135,7 +150,7 @@ class RoundDriver:
     async def _seal_round(self, record: RoundRecord, conditions: dict[str, int]) -> None:
         view = self._view
         with contextlib.suppress(OutdatedPlanError):
-            plan = await self._node.history.get_plan(record)
+            plan = await self._history.get_plan(record)
             if view.round is not record or not self._decide_seal(record, plan):
                 return
         reach_failpoint(Failpoint.SEAL_DECIDED, record.round_number)
@@ -145,7 +160,7 @@ class RoundDriver:
 
     def _decide_seal(self, record: RoundRecord, plan: RoundPlan) -> bool:
         """Return whether to seal the round now. If so, record the sites that it waited for in vain."""
-        view, monitor = self._view, self._node.site_monitor
+        view, monitor = self._view, self._monitor
         moment, receipt_count = monitor.get_moment(), len(view.receipts)
         # Every receipt wakes the driver, so checking each member every time would take quadratic time.
         if moment.now < self._next_check_time and not self._awaited_sites <= view.receipts.keys():
@@ -159,7 +174,7 @@ class RoundDriver:
             awaited_count=len(self._awaited_sites),
             has_outdated_quorums=not self._awaited_sites and self._has_outdated_quorums(record, plan),
             age_seconds=view.round_age_seconds,
-            minimum_extension_seconds=self._node.minimum_extension_seconds,
+            minimum_extension_seconds=self._configuration.minimum_extension_seconds,
         ):
             return False
         if receipt_count >= plan.quorums.encoder:
@@ -187,83 +202,3 @@ class RoundDriver:
             return False
         members = select_label_counts(settings.settings, self._view.get_label_counts())
         return compute_quorums(settings.settings, members, None).encoder < plan.quorums.encoder
-
-    async def _finish_round(
-        self, record: RoundRecord, conditions: dict[str, int], receipts: Sequence[Receipt]
-    ) -> None:
-        node = self._node
-        # A version that was signed before a rotation of the key must not commit after it.
-        conditions |= self._view.get_conditions(records.TRUST_KEY)
-        sealed_at = self._view.round_changed_at
-        result = RoundResult(
-            round_number=record.round_number, plan_hash=record.plan_hash, update_count=len(receipts)
-        )
-        is_superseded = False
-        try:
-            result, blobs = await self._prepare_commit(record, result, receipts)
-        except OutdatedPlanError as error:
-            is_superseded = True
-            refusal = RoundRefusedError(RefusalReason.OUTDATED_PLAN, str(error))
-            result, blobs = self._prepare_refusal(result, receipts, refusal)
-        except RoundRefusedError as error:
-            is_superseded = record.settings_generation != self._view.settings.generation
-            result, blobs = self._prepare_refusal(result, receipts, error)
-        except OptimizerStateLostError as error:
-            _logger.error("resetting the optimizer in round %d: %s", record.round_number, error)
-            reset = replace(record, is_optimizer_reset=True)
-            await self._view.transact(conditions=conditions, puts={ROUND_KEY: encode(reset)})
-            return
-        reach_failpoint(Failpoint.COMMIT_AGGREGATED, record.round_number)
-        aggregated_at = time.monotonic()
-        conditions |= await self._node.replicator.store_blobs_durably(blobs)
-        reach_failpoint(Failpoint.COMMIT_DURABLE, record.round_number)
-        result = replace(result, finished_at=time.time(), seal_to_finish_seconds=time.monotonic() - sealed_at)
-        finished = replace(record, state=RoundState.FINISHED, latest=result.version or record.latest)
-        if is_superseded:
-            finished = replace(finished, plan_hash=None)  # The next round opens at once, at either pace.
-        if await self._view.transact(
-            conditions=conditions,
-            puts={ROUND_KEY: encode(finished), **records.encode_result(result)},
-            deleted_prefixes=[records.RECEIPT_PREFIX],
-        ):
-            reach_failpoint(Failpoint.COMMIT_WRITTEN, record.round_number)
-            outcome = "refused" if result.version is None else "committed"
-            node.metrics.finished_rounds.labels(outcome).inc()
-            node.metrics.seal_to_finish_seconds.observe(result.seal_to_finish_seconds)
-            details = {
-                "version": finished.latest.version,
-                "update_count": len(receipts),
-                "aggregation_seconds": round(aggregated_at - sealed_at, 3),
-                "seal_to_finish_seconds": round(result.seal_to_finish_seconds, 3),
-            }
-            _logger.info("%s round %d", outcome, record.round_number, extra=details)
-
-    async def _prepare_commit(
-        self, record: RoundRecord, result: RoundResult, receipts: Sequence[Receipt]
-    ) -> tuple[RoundResult, dict[BlobKey, bytes]]:
-        aggregate = await self._node.aggregator.aggregate(record, receipts)
-        version = records.create_version_record(
-            aggregate.manifest,
-            snapshot_size=measure_snapshot_size(aggregate.model),
-            step_size=len(aggregate.step),
-            federation_id=self._node.configuration.federation_id,
-            signing_key=self._node.get_signing_key(),
-        )
-        return replace(result, version=version), {
-            records.get_step_key(version): aggregate.step,
-            records.get_manifest_key(version): encode(aggregate.manifest),
-        }
-
-    def _prepare_refusal(
-        self, result: RoundResult, receipts: Sequence[Receipt], error: RoundRefusedError
-    ) -> tuple[RoundResult, dict[BlobKey, bytes]]:
-        _logger.warning("refusing round %d: %s", result.round_number, error)
-        refusal = Refusal(
-            epoch=self._view.federation.epoch,
-            round_number=result.round_number,
-            reason=error.reason,
-            message=str(error),
-            receipts=tuple(receipts),
-        )
-        result = replace(result, refusal_hash=hash_bytes(encode(refusal)))
-        return result, {records.get_refusal_key(result): encode(refusal)}

@@ -13,12 +13,11 @@ from typing import Literal, NoReturn
 from aiohttp import web
 from msgspec.structs import replace
 
-from mtfed.coordinator.cluster import peer_api
-from mtfed.coordinator.cluster.peer_api import LivenessReport, LivenessResponse
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView, Signal
-from mtfed.coordinator.rounds.liveness import LivenessTable, Moment
-from mtfed.protocol.base import Struct, T, decode, encode
+from mtfed.coordinator.rounds.liveness import LivenessTable, Moment, Observation
+from mtfed.protocol.base import Name, Struct, T, decode, encode
+from mtfed.protocol.endpoint import Endpoint
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, StorageError, UnavailableError
 from mtfed.protocol.evolution import list_missing_capabilities
 from mtfed.protocol.rounds import RoundPlan
@@ -33,6 +32,21 @@ _SAVE_INTERVAL_SECONDS = 30.0
 _RELEASE = importlib.metadata.version("mtfed")
 
 _logger = logging.getLogger(__name__)
+
+
+class LivenessReport(Struct, frozen=True, kw_only=True):
+    observations: tuple[Observation, ...]
+    """Their times are relative to the creation of the report."""
+    unreachable_peers: tuple[Name, ...] = ()
+    """The receiver relays the observations to these replicas, which the sender cannot reach."""
+
+
+class LivenessResponse(Struct, frozen=True, kw_only=True):
+    observer_id: int
+    """It changes when the receiver restarts."""
+
+
+REPORT_LIVENESS = Endpoint("/v1/peer/liveness", LivenessReport, LivenessResponse)
 
 
 @dataclass(frozen=True)
@@ -168,9 +182,7 @@ class SiteMonitor:
             site_ids = list(unreported_sites)
             unreported_sites.clear()
             try:
-                response = await self._peers.call(
-                    name, peer_api.REPORT_LIVENESS, self._create_report(site_ids)
-                )
+                response = await self._peers.call(name, REPORT_LIVENESS, self._create_report(site_ids))
             except UnavailableError:
                 unreported_sites.update(site_ids)
                 self._unreachable_peers.add(name)

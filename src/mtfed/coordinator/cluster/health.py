@@ -1,0 +1,60 @@
+"""Whether a replica can serve requests, and the status that it reports."""
+
+import shutil
+from datetime import timedelta
+
+from mtfed.coordinator.alerts import Alerts
+from mtfed.coordinator.cluster.credentials import Credentials, get_remaining_validity
+from mtfed.coordinator.cluster.election import Election
+from mtfed.coordinator.cluster.peers import Peers
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.protocol.admin_api import ReplicaStatus
+from mtfed.protocol.cluster import ReplicaPaths
+from mtfed.protocol.errors import UnavailableError
+
+
+class ReplicaHealth:
+    def __init__(
+        self,
+        paths: ReplicaPaths,
+        view: ClusterView,
+        peers: Peers,
+        election: Election,
+        credentials: Credentials,
+        alerts: Alerts,
+    ) -> None:
+        self._paths = paths
+        self._view = view
+        self._peers = peers
+        self._election = election
+        self._credentials = credentials
+        self._alerts = alerts
+        self.is_member = False
+        """Whether the replica has caught up and `view` follows its local metadata store."""
+
+    @property
+    def is_ready(self) -> bool:
+        return self.is_member and self._view.is_connected
+
+    @property
+    def free_disk_bytes(self) -> int:
+        return shutil.disk_usage(self._paths.data_directory).free
+
+    def require_ready(self) -> None:
+        if not self.is_ready:
+            state = "cut off from the majority"
+            if not self.is_member:
+                state = "catching up, or waiting for other replicas to start; its log says which"
+            raise UnavailableError(f"replica {self._peers.name} is {state}")
+
+    def get_status(self) -> ReplicaStatus:
+        return ReplicaStatus(
+            address=self._peers.address,
+            state="ready" if self.is_ready else "joining",
+            is_leader=self.is_ready and self._election.is_leader,
+            version=self._view.round.latest.version if self.is_member else None,
+            free_disk_bytes=self.free_disk_bytes,
+            certificate_days_remaining=get_remaining_validity(self._credentials.certificate)
+            / timedelta(days=1),
+            alerts=tuple(self._alerts.messages.values()),
+        )

@@ -1,0 +1,57 @@
+"""The replica's reads that the dashboard is built on."""
+
+from mtfed.coordinator.api.status import StatusReporter
+from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.blobs.listings import Listings
+from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.cluster.health import ReplicaHealth
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.dashboard.views import Highlights
+from mtfed.protocol import admin_api
+from mtfed.protocol.cluster import BlobKey
+from mtfed.protocol.manifest import RoundResult, VersionRecord
+
+
+class ReplicaSource:
+    """The dashboard's `DashboardSource`."""
+
+    def __init__(
+        self,
+        health: ReplicaHealth,
+        view: ClusterView,
+        history: History,
+        replicator: Replicator,
+        listings: Listings,
+        status: StatusReporter,
+    ) -> None:
+        self._health = health
+        self._view = view
+        self._history = history
+        self._replicator = replicator
+        self._listings = listings
+        self._status = status
+
+    async def get_status(self) -> admin_api.ClusterStatus:
+        self._health.require_ready()
+        return await self._status.get_cluster_status()
+
+    async def get_highlights(self) -> Highlights:
+        self._health.require_ready()
+        view = self._view
+        ranking = await self._listings.update_ranking(view.round.latest.version)
+        return Highlights(
+            tags=view.tags.versions,
+            best_versions=ranking.find_best_versions(),
+            task_alerts=ranking.list_alerts(view.settings.settings.tasks),
+        )
+
+    async def list_versions(self, first_version: int, version_count: int) -> list[VersionRecord]:
+        self._health.require_ready()
+        return await self._history.list_versions(first_version, version_count)
+
+    async def list_rounds(self, first_round: int, round_count: int) -> list[RoundResult]:
+        self._health.require_ready()
+        return await self._history.list_results(first_round, round_count)
+
+    async def read_blob(self, key: BlobKey) -> bytes | None:
+        return await self._replicator.read(key)

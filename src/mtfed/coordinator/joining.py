@@ -1,0 +1,88 @@
+"""What a replica does before it serves: it seeds an empty metadata store, and fetches what it missed."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.blobs.repair import BlobRepair
+from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.cluster.credentials import Credentials
+from mtfed.coordinator.cluster.peers import Peers
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.protocol.base import decode, encode
+from mtfed.protocol.cluster import MetadataDump, ReplicaConfiguration, ReplicaPaths
+from mtfed.protocol.errors import ConfigurationError, FormatError, UnavailableError
+from mtfed.storage import records
+from mtfed.storage.metadata import MetadataStore
+from mtfed.storage.records import RoundState
+from mtfed.storage.seed import apply_seed
+
+_VERIFIED_ROUND_COUNT = 64
+"""A rejoin hashes the blobs of this many recent rounds. The scrub that follows it hashes all."""
+
+_logger = logging.getLogger(__name__)
+
+
+async def catch_up_replica(
+    store: MetadataStore,
+    *,
+    paths: ReplicaPaths,
+    configuration: ReplicaConfiguration,
+    view: ClusterView,
+    peers: Peers,
+    credentials: Credentials,
+    replicator: Replicator,
+    history: History,
+    repair: BlobRepair,
+) -> None:
+    """Raise this replica's incarnation, then fetch every referenced blob. The disk may be old or empty.
+
+    The order matters. Once the incarnation is raised, no transaction succeeds on the strength of an
+    earlier acknowledgement from this replica, so the references that are read afterwards include every
+    blob that depends on one.
+    """
+    view = view
+    replicator.incarnation = None
+    await _seed_store(store, paths.seed, has_peers=bool(peers.get_names()))
+    await view.attach(store)
+    if view.federation.epoch != configuration.epoch:
+        raise ConfigurationError(
+            f"{paths.configuration} has epoch {configuration.epoch}, "
+            f"but the metadata has epoch {view.federation.epoch}"
+        )
+    await peers.update_addresses(view.replicas.values())
+    key = records.REPLICA_PREFIX + configuration.name
+    incarnation = await store.transact(conditions=view.get_conditions(key), puts={key: encode(peers.address)})
+    if incarnation is None:
+        raise UnavailableError(f"the key {key} changed while the incarnation was being raised")
+    await view.attach(store)
+    record = view.round
+    if record.state is not RoundState.FINISHED:
+        update_keys = [records.get_update_key(receipt) for receipt in view.receipts.values()]
+        # These are legitimately gone if the round has finished and expired in the meantime.
+        await replicator.repair([records.get_plan_key(record), *update_keys])
+    await repair.repair_history(first_verified_round=record.round_number - _VERIFIED_ROUND_COUNT)
+    await history.load_definition()
+    credentials.get_signing_key(
+        history.definition
+    )  # A replica with the wrong key stops now, and not at its first commit.
+    replicator.incarnation = incarnation
+    _logger.info("caught up", extra={"incarnation": incarnation, "version": record.latest.version})
+
+
+async def _seed_store(store: MetadataStore, seed_path: Path, *, has_peers: bool) -> None:
+    if not (await store.get_range(records.ROUND_KEY)).entries:
+        if not seed_path.exists():
+            error_type = UnavailableError if has_peers else ConfigurationError
+            raise error_type(
+                f"the metadata store is empty and {seed_path} does not exist; if the data directory was "
+                "lost, run `mtfed coordinator restore`"
+            )
+        try:
+            seed = decode(await asyncio.to_thread(seed_path.read_bytes), MetadataDump)
+        except FormatError as error:
+            raise FormatError(f"{seed_path} is corrupt: {error}") from error
+        await apply_seed(store, seed)
+    # A seed that outlived its store would silently restart the history in the same epoch.
+    seed_path.unlink(missing_ok=True)

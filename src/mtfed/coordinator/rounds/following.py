@@ -1,0 +1,58 @@
+"""Keeping a replica's aggregator at the current round, whether or not the replica is the leader."""
+
+import contextlib
+
+from mtfed.codec.summation import BATCH_LENGTH
+from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.cluster.election import Election
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.coordinator.metrics import Metrics
+from mtfed.coordinator.rounds.aggregator import Aggregator
+from mtfed.protocol.errors import RoundRefusedError
+from mtfed.protocol.rounds import Receipt
+from mtfed.storage import records
+from mtfed.storage.records import RoundRecord, RoundState
+
+_BLOB_CHECK_SECONDS = 1.0
+
+
+class RoundFollower:
+    def __init__(
+        self,
+        view: ClusterView,
+        election: Election,
+        replicator: Replicator,
+        aggregator: Aggregator,
+        metrics: Metrics,
+    ) -> None:
+        self._view = view
+        self._election = election
+        self._replicator = replicator
+        self._aggregator = aggregator
+        self._metrics = metrics
+
+    async def follow_round(self) -> None:
+        record = self._view.round
+        if record.state is not RoundState.SEALED:
+            await self._aggregator.advance(record.latest)
+            if record.state is RoundState.OPEN:
+                await self._add_arriving_updates(record)
+        elif not self._election.is_leader:
+            with contextlib.suppress(RoundRefusedError):
+                await self._aggregator.aggregate(record, self._view.get_sorted_receipts())
+
+    async def _add_arriving_updates(self, record: RoundRecord) -> None:
+        """Add the updates in batches until the round is sealed, so that few remain to be added then."""
+        view = self._view
+        stored: dict[str, Receipt] = {}
+        added_count = 0
+        while view.round is record:
+            for site_id in view.receipts.keys() - stored.keys():
+                if self._replicator.blobs.contains(records.get_update_key(view.receipts[site_id])):
+                    stored[site_id] = view.receipts[site_id]
+            if len(stored) - added_count >= BATCH_LENGTH:
+                added_count += BATCH_LENGTH  # One batch at a time, because a seal waits for this call.
+                await self._aggregator.add_early(record, list(stored.values())[:added_count])
+                self._metrics.early_updates.inc(BATCH_LENGTH)
+            else:
+                await view.wait_for_change(view.revision, _BLOB_CHECK_SECONDS)
