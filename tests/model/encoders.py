@@ -19,6 +19,20 @@ class Wider(Plain):
         super().__init__(code_count, channel_count, width=9)
 
 
+class ParameterInputs(Plain):
+    """Matrix products whose inputs are parameters, as with learned queries and low-rank adapters."""
+
+    def __init__(self, code_count, channel_count):
+        super().__init__(code_count, channel_count)
+        self.query = nn.Parameter(torch.randn(1, 8))
+        self.projection = nn.Linear(8, 8)
+        self.left, self.right = nn.Parameter(torch.randn(8, 2) / 8), nn.Parameter(torch.zeros(2, 8))
+
+    def forward(self, features):
+        hidden = super().forward(features) + self.projection(self.query)
+        return hidden + hidden @ (self.left @ self.right)
+
+
 class WithConstants(Plain):
     """Constants that float32 cannot hold, random ones, and one that is not in the state dictionary."""
 

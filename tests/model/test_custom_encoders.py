@@ -28,7 +28,16 @@ SHAPE = {"code_count": CODE_COUNT, "channel_count": create_dataset(1).features.s
 
 
 @pytest.mark.parametrize(
-    "encoder", ["custom_encoder:Encoder", "Plain", "WithConstants", "Irregular", "Bfloat16", "Attention"]
+    "encoder",
+    [
+        "custom_encoder:Encoder",
+        "Plain",
+        "WithConstants",
+        "Irregular",
+        "Bfloat16",
+        "Attention",
+        "ParameterInputs",
+    ],
 )
 def test_a_custom_encoder_trains(tmp_path, monkeypatch, encoder):
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
@@ -36,6 +45,15 @@ def test_a_custom_encoder_trains(tmp_path, monkeypatch, encoder):
     assert definition.has_initial_snapshot
     model = train_rounds(definition, create_trainer(definition), model, 20)
     assert evaluate_model(definition, model, TASKS, create_dataset(1000, seed=2))["level"].auroc > 0.9
+
+
+def test_the_result_of_a_progress_callback_does_not_replace_the_embeddings(tmp_path):
+    definition, model = define_federation(tmp_path, "Plain")
+    encoder, features = load_encoder(definition, device="cpu"), torch.from_numpy(create_dataset(3).features)
+    with encoder.bind(torch.tensor(model.encoder)):
+        expected = encoder.embed(features)
+        with encoder.report_batches(lambda: True):
+            assert torch.equal(encoder.embed(features), expected)
 
 
 def test_version_zero_depends_on_the_seed_only(tmp_path):

@@ -106,7 +106,11 @@ class Encoder:
     @contextlib.contextmanager
     def report_batches(self, report_progress: Callable[[], None]) -> Iterator[None]:
         """Call `report_progress` after each forward pass in the block."""
-        with self.module.register_forward_hook(lambda *_: report_progress()):
+
+        def report_batch(*_: object) -> None:
+            report_progress()  # A hook's result would replace the module's output.
+
+        with self.module.register_forward_hook(report_batch):
             yield
 
     def embed(self, features: Tensor) -> Tensor:

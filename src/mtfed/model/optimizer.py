@@ -106,7 +106,8 @@ class _InputRecorder(TorchFunctionMode):
         match name := getattr(function, "__name__", ""), arguments:
             case ("linear" | "matmul", [inputs, matrix, *_]) | ("addmm", [_, inputs, matrix]):
                 if isinstance(matrix, torch.nn.Parameter) and matrix.ndim == 2 and inputs.numel():
-                    rows = inputs.to_dense().reshape(-1, inputs.shape[-1]).float()
+                    # `inputs` can be a parameter, whose views require a gradient even under `no_grad`.
+                    rows = inputs.detach().to_dense().reshape(-1, inputs.shape[-1]).float()
                     self.inputs[id(matrix)] = rows, int(name == "linear")
         return function(*arguments, **(keywords or {}))
 
