@@ -54,3 +54,10 @@ def test_any_output_gives_metrics_that_the_coordinator_accepts(task, output):
     labels = np.tile(np.float32([0, 1]), 20)
     metrics = task.compute_metrics(np.full(40, output, np.float32), labels)
     assert decode(encode(metrics), ValidationMetrics) == metrics
+
+
+@pytest.mark.parametrize("target", [-0.1, 0.0, 1.0, 1.1])
+def test_a_binary_constant_is_finite_for_targets_that_the_policy_moved_out_of_range(target):
+    output, squared_error = BINARY.fit_constant(torch.tensor([target]), torch.ones(1), 100)
+    assert 5 < (output if target > 0.5 else -output) < 20
+    assert squared_error > 0

@@ -128,7 +128,8 @@ class BinaryTask(TaskType):
         return torch.sigmoid(outputs) * torch.sigmoid(-outputs)
 
     def fit_constant(self, targets: Tensor, weights: Tensor, subject_count: int) -> tuple[float, float]:
-        prevalence = (float(weights @ targets) * subject_count + 0.5) / (subject_count + 1)
+        # `compute_targets` can move the mean target outside the range 0 to 1.
+        prevalence = (max(float(weights @ targets), 0.0) * subject_count + 0.5) / (subject_count + 1)
         prevalence = min(prevalence, 1 - 1e-6)
         return math.log(prevalence / (1 - prevalence)), prevalence * (1 - prevalence)
 
