@@ -9,6 +9,7 @@ from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 
 AFFINITY_RATE = 0.2
+"""In each round, a pair's affinity moves this fraction of the way toward its measurement."""
 MINIMUM_LENDING_AFFINITY = 0.3
 MINIMUM_LENDER_COUNT_RATIO = 2
 DECLARATION_LABEL_COUNT = 1000

@@ -99,10 +99,11 @@ def aggregate_round(
         if len(site_updates) >= plan.quorums.heads[task]
     }
 
-    transforms, state = optimizer_factory(plan), parse_state(optimizer_state)
-    validation, validation_state = summarize_validation(plan, head_updates, state.validation)
+    parent_state = parse_state(optimizer_state)
+    validation, validation_state = summarize_validation(plan, head_updates, parent_state.validation)
+    transforms = optimizer_factory(plan)
     state = copy_state(
-        state,
+        parent_state,
         tensor_names=[name for transform in transforms for name in transform.state_names],
         parameter_count=layout.parameter_count,
         validation=validation_state,

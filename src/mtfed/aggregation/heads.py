@@ -16,6 +16,9 @@ from mtfed.protocol.manifest import HeadRecord
 from mtfed.protocol.rounds import HeadUpdate, RoundPlan
 
 _MINIMUM_SQUARED_ERROR = 1e-4
+"""The sites divide by a task's squared error, so it must be positive."""
+_ERROR_MEDIAN_FACTOR = 1e4
+"""A rare outcome's median squared error is that of a site without positives, so it is a loose bound."""
 _MINIMUM_COMPARABLE_SITE_COUNT = 4
 
 
@@ -40,20 +43,16 @@ def aggregate_head(
 
     `updates` and `clip_factors` are by site. A site's head deltas are scaled like its encoder delta.
     """
-
-    def parse_deltas(field_name: str) -> dict[str, Vector]:
-        return {
-            site_id: np.float32(clip_factors[site_id])
-            * parse_head_delta(layout, getattr(updates[site_id], field_name))
-            for site_id in sorted(updates)
-        }
-
-    newton_steps = parse_deltas("delta")
+    newton_steps, training_deltas = {}, {}
+    for site_id in sorted(updates):
+        factor, update = np.float32(clip_factors[site_id]), updates[site_id]
+        newton_steps[site_id] = factor * parse_head_delta(layout, update.delta)
+        training_deltas[site_id] = factor * parse_head_delta(layout, update.training_delta)
     label_counts = {site_id: plan.members[site_id].label_counts[task] for site_id in newton_steps}
     clip_factor = plan.settings.aggregation.clip_factor
     site_weights = _weigh_sites(label_counts, newton_steps, clip_factor)
     newton_step = _add_deltas(newton_steps, site_weights)
-    training_deltas = parse_deltas("training_delta")
+    head_rate = compute_head_rate(plan.rate) if task in parent.heads else 1
     training_delta = _add_deltas(training_deltas, _weigh_sites(label_counts, training_deltas, clip_factor))
     training_head = get_training_head(layout, parent, task) + training_delta
     # Without a decay the training head grows as the encoder shrinks, which cancels the regularization.
@@ -70,8 +69,7 @@ def aggregate_head(
             site_weights=site_weights,
             lending_tasks=lending_tasks if plan.settings.training.lending_strength else (),
         ),
-        head=get_head(layout, parent, task)
-        + np.float32(compute_head_rate(plan.rate) if task in parent.heads else 1) * newton_step,
+        head=get_head(layout, parent, task) + np.float32(head_rate) * newton_step,
         training_head=training_head,
         squared_error=_average_squared_errors(plan, updates, site_weights),
     )
@@ -83,8 +81,11 @@ def _weigh_sites(
     """Return weights in proportion to `counts`, except where a delta is too noisy for its count.
 
     A delta is mostly sampling noise, so its norm times the root of the count is similar at all sites. An
-    outlier gets the count that its norm implies. The limit is tighter for the largest count, which an
-    overstating site has, and looser for the others, whose norms vary with their few positives.
+    outlier gets the count that its norm implies. The threshold, relative to the reference norm, is:
+
+    - the fourth root of `clip_factor` for the largest count, which a site that overstates its count has;
+    - `clip_factor` for the other sites, whose norms vary with their few positives;
+    - the square of `clip_factor` for all sites, if there are fewer than `_MINIMUM_COMPARABLE_SITE_COUNT`.
     """
     norms = {
         site_id: measure_head_norm(delta) * math.sqrt(counts[site_id]) for site_id, delta in deltas.items()
@@ -109,6 +110,7 @@ def _add_deltas(deltas: Mapping[str, Vector], weights: Mapping[str, float]) -> V
 def _average_squared_errors(
     plan: RoundPlan, updates: Mapping[str, HeadUpdate], site_weights: Mapping[str, float]
 ) -> float | None:
+    """Return the weighted mean of the reported squared errors after clipping, or None without a report."""
     errors = {
         site_id: error
         for site_id, update in updates.items()
@@ -116,7 +118,9 @@ def _average_squared_errors(
     }
     if not errors:
         return None
-    factors = compute_clip_factors(errors, plan.settings.aggregation.clip_factor, median_factor=1e4)
+    factors = compute_clip_factors(
+        errors, plan.settings.aggregation.clip_factor, median_factor=_ERROR_MEDIAN_FACTOR
+    )
     weights = normalize_weights({site_id: site_weights[site_id] for site_id in errors})
     mean = math.fsum(weights[site_id] * factors[site_id] * error for site_id, error in errors.items())
     return max(min(mean, max(errors.values())), _MINIMUM_SQUARED_ERROR)

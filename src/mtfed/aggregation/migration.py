@@ -76,5 +76,4 @@ def _create_head_record(parent: HeadRecord, *, is_kept: bool) -> HeadRecord:
     """A head that is reset has the record of version 0. One that never had its quorum stays stale."""
     if is_kept:
         return HeadRecord(quorum=parent.quorum, is_stale=True, changed_version=parent.changed_version)
-    is_stale = parent.is_stale and not parent.changed_version
-    return HeadRecord(quorum=parent.quorum, is_stale=is_stale, changed_version=0)
+    return HeadRecord(quorum=parent.quorum, is_stale=parent.is_untrained, changed_version=0)

@@ -20,9 +20,11 @@ from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.rounds import RoundPlan
 
 _MINIMUM_WHITENED_FRACTION = 0.01
+"""A round whose whitened fraction is lower skips whitening."""
 _DECAY_TO_STEP_RATIO = 1.5
+"""The norm that the decay removes from a matrix is at most this multiple of its step's norm."""
 _CHUNK_SIZE = 1 << 17
-"""It keeps the operands of one chunk in the cache, so that memory is traversed once."""
+"""The operands of a chunk of this many values fit in the CPU cache, so that memory is traversed once."""
 
 
 @dataclass(kw_only=True)
@@ -102,7 +104,7 @@ class Whitening(Transform):
 
 @dataclass(frozen=True)
 class WeightDecay(Transform):
-    """Removes `fraction` of each matrix, but little more than the norm of its step.
+    """Removes `fraction` of each matrix, but at most `_DECAY_TO_STEP_RATIO` times the norm of its step.
 
     That limit keeps the decay from erasing a matrix that trains slowly or not at all.
     """

@@ -77,16 +77,14 @@ def plan_round(
     totals = {task: sum(counts.get(task, 0) for counts in capped_counts.values()) for task in settings.tasks}
     event_counts = estimate_event_counts(settings.tasks, totals, base.learning_state.squared_errors)
     task_weights = compute_task_weights(totals, event_counts, settings.aggregation.task_weight_exponent)
-    untrained_tasks = tuple(
-        task for task, head in base.heads.items() if head.is_stale and not head.changed_version
-    )
+    untrained_tasks = tuple(task for task, head in base.heads.items() if head.is_untrained)
     event_count = math.fsum(event_counts.values())
     cycle = plan_cycle(
         definition, base, {task: totals[task] for task in totals if task not in untrained_tasks}, event_count
     )
     rate = compute_rate(cycle, base.version, event_count)
     speeds = {site_id: link_kilobits.get(site_id) for site_id in capped_counts}
-    rates = allocate_uplink_bits(
+    uplink_bits = allocate_uplink_bits(
         definition.layout,
         settings,
         site_weights={
@@ -102,7 +100,7 @@ def plan_round(
         base_model_hash=base.model_hash,
         settings=settings,
         members={
-            site_id: Member(label_counts=counts, uplink_bits=rates[site_id])
+            site_id: Member(label_counts=counts, uplink_bits=uplink_bits[site_id])
             for site_id, counts in capped_counts.items()
         },
         downlink_bits=select_downlink_bits(definition.layout, settings, kilobits_per_second=speeds),

@@ -21,6 +21,7 @@ REFERENCE_EVENT_COUNT = 15_000
 HALF_RATE_AGE = 10
 """The round of a cycle in which the rate is half of the peak, at `REFERENCE_EVENT_COUNT`."""
 RESTART_PEAK_RATE = 0.5
+"""The peak of a cycle that starts because the data or the model has changed."""
 FINE_TUNING_PEAK_RATE = 0.1
 """The peak of a first cycle whose encoder is already trained."""
 MINIMUM_HEAD_RATE = 0.05
@@ -28,17 +29,30 @@ MINIMUM_HEAD_RATE = 0.05
 
 _DATA_FACTOR_RANGE = (0.4, 1.8)
 _DECAY_GAIN = 13
+"""At the full rate and a data factor of 1, a round's decay is this multiple of `weight_decay`."""
 _WHITENING_DAMPING = 0.3
+"""The damping at a data factor of 1, relative to the mean eigenvalue."""
 _MAXIMUM_DECAY = 0.5
 _WARMUP_ROUND_COUNT = 3
+"""A cycle whose peak is at most `RESTART_PEAK_RATE` reaches it linearly in this many rounds."""
+_HEAD_RATE_GAIN = 4
+"""With this gain, the heads take whole Newton steps until the encoder's rate is below 0.056."""
 _GROWTH_FACTOR = 1.2
+"""A cycle starts when a task's label count exceeds this multiple of its count at the last start."""
 _REFERENCE_ANNEALING = 0.15
+"""Validation losses are compared only once the rate is below this fraction of its peak."""
 _FALL_RATE_FACTOR = 0.4
+"""Each fall of the validation scores multiplies the cycle's peak by this factor."""
 _MINIMUM_FALL = 0.002
+"""The smallest mean decrease of AUROC or R² that counts as a fall."""
 _FALL_STANDARD_ERROR_FRACTION = 0.25
+"""This fraction of each score's standard error is subtracted from its decrease."""
 _REFERENCE_RATE = 0.1
+"""In each round, a reference loss moves this fraction of the way toward a lower loss."""
 _SHIFT_ROUND_COUNT = 2
+"""A cycle starts after this many consecutive rounds in which a loss exceeds its threshold."""
 _SHIFT_FRACTION = 0.02
+"""The threshold is this fraction of the reference loss, plus the noise."""
 
 
 def plan_cycle(
@@ -87,15 +101,17 @@ def compute_whitening_damping(event_count: float) -> float:
 
 def compute_head_rate(rate: float) -> float:
     """Return the fraction of its Newton step that a head takes in a round whose encoder has `rate`."""
-    return min(MINIMUM_HEAD_RATE + 4 * math.sqrt(rate), 1.0)
+    return min(MINIMUM_HEAD_RATE + _HEAD_RATE_GAIN * math.sqrt(rate), 1.0)
 
 
 def _compute_data_factor(event_count: float) -> float:
+    """Return `f` of docs/algorithm.md, which is 1 at `REFERENCE_EVENT_COUNT`."""
     factor = math.sqrt(math.sqrt(event_count / REFERENCE_EVENT_COUNT))
     return min(max(factor, _DATA_FACTOR_RANGE[0]), _DATA_FACTOR_RANGE[1])
 
 
 def _compute_annealing(age: int, event_count: float) -> float:
+    """Return the fraction of the peak rate that remains `age` rounds into a cycle."""
     half_rate_age = HALF_RATE_AGE * math.pow(_compute_data_factor(event_count), 1.5)
     return 1 / (1 + (age / half_rate_age) ** 4)
 

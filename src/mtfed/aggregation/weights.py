@@ -12,10 +12,16 @@ from mtfed.protocol.rounds import Receipt, RoundPlan
 
 MAXIMUM_LABEL_COUNT = 10**8
 HALF_WEIGHT_EVENT_COUNT = 30
+"""A task with this many events gets half of the weight that its label count implies."""
 
+_DEFAULT_SQUARED_ERROR = 0.1
+"""The assumed squared error of a binary task until its sites have reported one."""
+_BALANCED_SQUARED_ERROR = 0.25
+"""The variance of a binary label with prevalence 1/2."""
 _FULL_CAP_SITE_COUNT = 100
 _MINIMUM_CAP_FRACTION = 0.3
 _RELIABLE_MEDIAN_SITE_COUNT = 5
+"""The median count of fewer sites is too uncertain for a cap below `count_cap_factor`."""
 
 
 def normalize_weights(weights: Mapping[str, float]) -> dict[str, float]:
@@ -51,7 +57,11 @@ def cap_label_counts(
 
 
 def _compute_cap_fraction(site_count: int) -> float:
-    """Follow the root of `site_count`, at which an overstating site adds the same variance to any task."""
+    """Return the fraction of `count_cap_factor` that applies to a task with `site_count` sites.
+
+    It grows with the square root of `site_count`, so that a site at the cap adds the same relative variance
+    to any task's mean.
+    """
     if site_count < _RELIABLE_MEDIAN_SITE_COUNT:
         return 1.0
     return min(max(math.sqrt(site_count / _FULL_CAP_SITE_COUNT), _MINIMUM_CAP_FRACTION), 1.0)
@@ -64,11 +74,13 @@ def estimate_event_counts(
 
     A binary task's squared error is about its prevalence. A regression label counts like a balanced one.
     """
-    return {
-        task: count * min(squared_errors.get(task, 0.1) if tasks[task].type == "binary" else 1, 0.25)
-        for task, count in label_counts.items()
-        if count > 0
-    }
+
+    def estimate_event_fraction(task: str) -> float:
+        if tasks[task].type == "regression":
+            return _BALANCED_SQUARED_ERROR
+        return min(squared_errors.get(task, _DEFAULT_SQUARED_ERROR), _BALANCED_SQUARED_ERROR)
+
+    return {task: count * estimate_event_fraction(task) for task, count in label_counts.items() if count > 0}
 
 
 def compute_task_weights(
@@ -124,6 +136,6 @@ def compute_clip_factors(
 def compute_clipped_weights(
     weights: Mapping[str, float], norms: Mapping[str, float], clip_factor: float
 ) -> dict[str, float]:
-    """Return the coefficients of a weighted mean in which an outlier is scaled to the median norm."""
+    """Return the coefficients of a weighted mean in which an outlier is scaled to the reference norm."""
     factors = compute_clip_factors(norms, clip_factor)
     return {site_id: weight * factors[site_id] for site_id, weight in normalize_weights(weights).items()}

@@ -59,6 +59,7 @@ def select_ranks(
     def select_at_cost(exponent: float) -> list[RankChoice]:
         return [_select_rank(item, 2**exponent / weight) for item, weight in zip(items, weights, strict=True)]
 
+    # Bisect the base-2 logarithm of the cost of a byte. A lower cost gives larger choices.
     exponent = 8.0
     for decrement in 32 / 2 ** np.arange(11):
         choices = select_at_cost(exponent - decrement)

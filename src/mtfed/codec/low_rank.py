@@ -141,10 +141,10 @@ def _extract_factors(
     bits: float,
     thread_count: int,
 ) -> bytes:
-    """Replace `delta` with its residual. Return the encoded factors, which are empty if none pays."""
+    """Replace `delta` with its residual. Return the encoded factors, or no bytes if all ranks are 0."""
     geometry, maximum_ranks = get_geometry(layout), _list_maximum_ranks(layout)
     matrices = [matrix.get_rows(delta) for matrix in geometry.matrices]
-    items = list(
+    factorizations = list(
         map_ahead(
             lambda index: factorize_matrix(
                 matrices[index], rank=maximum_ranks[index], energy=energies[index], seed=seed
@@ -157,15 +157,20 @@ def _extract_factors(
     row_masks = encode_row_masks(geometry, delta, budget=budget)
     # The residual needs row masks too, and each matrix has a few bytes of headers and padding.
     size = budget - min(budget // 8, sum(get_bitmap_size(len(matrix)) for matrix in matrices))
-    size -= len(row_masks) + 4 * sum(maximum_ranks) + 8 * len(items) + 64
-    choices = select_ranks(items, weights.tolist(), size=size)
+    size -= len(row_masks) + 4 * sum(maximum_ranks) + 8 * len(factorizations) + 64
+    choices = select_ranks(factorizations, weights.tolist(), size=size)
     ranks = [choice.rank for choice in choices]
     if not any(ranks) or sum(choice.factor_size + choice.residual_size for choice in choices) > size:
         return b""
     factors, block_weights, masks = [], [], read_row_masks(Reader(row_masks, "row masks"), geometry)
     for index in np.flatnonzero(ranks).tolist():
         left, values, right = (
-            part[: ranks[index]] for part in (items[index].left, items[index].values, items[index].right)
+            part[: ranks[index]]
+            for part in (
+                factorizations[index].left,
+                factorizations[index].values,
+                factorizations[index].right,
+            )
         )
         for factor in (left, right):
             factors.append(factor.ravel())
@@ -187,7 +192,7 @@ def _extract_factors(
     return b"".join(
         [
             _PREAMBLE + struct.pack(_HEADER_FORMAT, seed, len(encoded_factors)) + bytes(ranks),
-            *(item.values[:rank].tobytes() for item, rank in zip(items, ranks, strict=True)),
+            *(item.values[:rank].tobytes() for item, rank in zip(factorizations, ranks, strict=True)),
             row_masks,
             encoded_factors,
         ]

@@ -18,7 +18,9 @@ _PLAIN_HEADER_SIZE = 16
 _ROTATED_HEADER_SIZE = 27
 _SMALL_TENSOR_FRACTION = 0.04
 _NEGLIGIBLE_SIZE = 1024
+"""The bytes that the small tensors may take at any rate."""
 _RATE_RESOLUTION = 10_000
+"""`select_bits` returns a multiple of the reciprocal of this number."""
 
 
 def get_block_budget(geometry: Geometry, bits: float) -> int:

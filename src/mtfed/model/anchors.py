@@ -14,6 +14,7 @@ from mtfed.model.task_types import create_task_type
 from mtfed.protocol.learning import TrainingDirective
 
 _WEIGHT_FACTOR = 2.0
+"""At `anchor_strength` 1, a stale head's loss has this multiple of the mean task weight."""
 
 
 class AnchorLoss:

@@ -14,6 +14,10 @@ from mtfed.protocol.definition import TensorSpec
 EMBEDDING_SIZE = 64
 
 _FILTER_HIDDEN_WIDTH = 16
+_GATE_COUNT = 448
+_BRANCH_WIDTH = 512
+_BRANCH_HIDDEN_WIDTH = 4864
+_BRANCH_BLOCK_COUNT = 8
 _GATE_BIAS_BOUND = 2.0
 _FILTER_STEP_SCALE = 0.05
 _PROJECTION_RATE_FACTOR = 0.4
@@ -128,10 +132,10 @@ class SmallEncoder(BuiltinEncoder):
 
     def __init__(self, code_count: int) -> None:
         super().__init__(code_count, width=EMBEDDING_SIZE, filters=_FILTERS)
-        self.gated_expansion = self._add_matrix("gated_expansion", EMBEDDING_SIZE, 2 * 448, gain=1.5)
-        self.gate_bias = self._add_tensor("gate_bias", (448,), bound=_GATE_BIAS_BOUND, step_scale=0.2)
+        self.gated_expansion = self._add_matrix("gated_expansion", EMBEDDING_SIZE, 2 * _GATE_COUNT, gain=1.5)
+        self.gate_bias = self._add_tensor("gate_bias", (_GATE_COUNT,), bound=_GATE_BIAS_BOUND, step_scale=0.2)
         self.gated_projection = self._add_matrix(
-            "gated_projection", 448, EMBEDDING_SIZE, rate_factor=_PROJECTION_RATE_FACTOR
+            "gated_projection", _GATE_COUNT, EMBEDDING_SIZE, rate_factor=_PROJECTION_RATE_FACTOR
         )
 
     def forward(self, features: Tensor) -> Tensor:
@@ -158,15 +162,17 @@ class LargeEncoder(SmallEncoder):
         self.uses_bfloat16_blocks = False
         """Only training sets it, where bfloat16 is faster. See journal/time-to-target.md."""
         add_matrix = partial(self._add_matrix, rate_factor=_BRANCH_RATE_FACTOR)
-        self.branch_input = self._add_matrix("branch_input", EMBEDDING_SIZE, 512, rate_factor=0.1)
+        self.branch_input = self._add_matrix("branch_input", EMBEDDING_SIZE, _BRANCH_WIDTH, rate_factor=0.1)
         self._blocks = [
             (
-                add_matrix(f"branch_{index}_expansion", 512, 4864),
-                add_matrix(f"branch_{index}_projection", 4864, 512),
+                add_matrix(f"branch_{index}_expansion", _BRANCH_WIDTH, _BRANCH_HIDDEN_WIDTH),
+                add_matrix(f"branch_{index}_projection", _BRANCH_HIDDEN_WIDTH, _BRANCH_WIDTH),
             )
-            for index in range(8)
+            for index in range(_BRANCH_BLOCK_COUNT)
         ]
-        self.branch_output = self._add_matrix("branch_output", 512, EMBEDDING_SIZE, gain=0.2, rate_factor=0.1)
+        self.branch_output = self._add_matrix(
+            "branch_output", _BRANCH_WIDTH, EMBEDDING_SIZE, gain=0.2, rate_factor=0.1
+        )
 
     def forward(self, features: Tensor) -> Tensor:
         hidden = super().forward(features)

@@ -15,17 +15,26 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from mtfed.model.lending import Prior
+from mtfed.model.lending import VARIANCE_FLOOR, Prior
 from mtfed.model.task_types import TaskType
 
 _SHARED_CURVATURE_FRACTION = 0.4
+"""The share of the federation's mean curvature in each row's curvature."""
 _RESTART_LOG_LIKELIHOOD = 8
 _RESTART_LOSS_FRACTION = 0.2
+"""Another starting point must lower the site's total loss by this fraction plus `_RESTART_LOG_LIKELIHOOD`."""
 _DAMPING = 0.03
+"""The addition to the Hessian's diagonal at a large site, relative to curvature times embedding variance."""
 _DAMPING_SUBJECT_COUNT = 10
+"""A site with this many subjects adds 1 to the damping, at `_REFERENCE_EMBEDDING_SIZE`."""
+_REFERENCE_EMBEDDING_SIZE = 64
 _CURVATURE_EXPONENT = 0.7
+"""A training head's weights have a rate that is inversely proportional to this power of the curvature."""
 _WEIGHT_RATE_FACTOR = 3.0
 _BIAS_RATE_FACTOR = 0.4
+"""The two factors multiply `head_learning_rate`, for a training head's weights and for its bias."""
+_MAXIMUM_BIAS_STEP = 3
+"""The limit of a bias's step before `_BIAS_RATE_FACTOR`, in logits or standard deviations."""
 _MAXIMUM_ERROR_RATIO = 2.0
 
 
@@ -70,7 +79,9 @@ def fit_head(
     hessian = (inputs.T * curvatures) @ inputs
     hessian[:-1, :-1] += prior.precision
     # The inverse of a Hessian from few subjects is too large on average.
-    damping = _DAMPING + _DAMPING_SUBJECT_COUNT * embeddings.shape[1] / 64 / subject_count
+    damping = (
+        _DAMPING + _DAMPING_SUBJECT_COUNT * embeddings.shape[1] / _REFERENCE_EMBEDDING_SIZE / subject_count
+    )
     hessian.diagonal()[:-1] += damping * curvatures.sum() * prior.embedding_variance
     return (head - torch.linalg.solve(hessian, gradient)).float(), float((weights * errors.square()).sum())
 
@@ -100,8 +111,10 @@ class TrainingHeads:
             self._task_types, functional.linear(embeddings, weights, biases).T, targets.T, strict=True
         )
         errors = torch.stack([task_type.compute_gradients(*pair) for task_type, *pair in columns], dim=1)
+        bias_gradients = (errors * row_weights).sum(0)
         # The biases correct the mean error. If the encoder did so too, its mean output would oscillate.
-        mean_errors = (errors * row_weights).sum(0) / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
+        # The divisor counts one extra row, so that a task with one row in the batch keeps a gradient.
+        mean_errors = bias_gradients / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
         gradient = ((errors - mean_errors) * row_weights * self._loss_weights) @ weights
         sensitivities = (row_weights * self._loss_weights).square() * weights.square().sum(1)
         self._error_sum += float((sensitivities * errors.square()).sum())
@@ -109,13 +122,12 @@ class TrainingHeads:
 
         steps, mean = errors * row_weights * self._rates, embeddings.mean(0)
         centered = embeddings - mean
-        variance = centered.square().sum(1).mean() + 1e-4 * mean.square().sum() + 1e-12
+        variance = centered.square().sum(1).mean() + VARIANCE_FLOOR * mean.square().sum() + 1e-12
         weight_steps = _WEIGHT_RATE_FACTOR * steps.T @ centered / variance
         weights -= weight_steps
-        biases -= (
-            _BIAS_RATE_FACTOR * ((errors * row_weights).sum(0) * self._bias_rates).clamp(-3, 3)
-            - weight_steps @ mean
-        )
+        bias_steps = (bias_gradients * self._bias_rates).clamp(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
+        # The second term keeps the weights' step from changing the output at the mean embedding.
+        biases -= _BIAS_RATE_FACTOR * bias_steps - weight_steps @ mean
         return gradient
 
     def get_error_ratio(self) -> float:

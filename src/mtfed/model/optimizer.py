@@ -14,11 +14,13 @@ from torch.overrides import TorchFunctionMode
 from mtfed.model.encoder import Encoder
 
 PROBE_ROW_COUNT = 64
+"""The number of rows from which each preconditioner is estimated."""
 
 _RELATIVE_RATE_FACTOR = 6.0
 """A step's RMS is the learning rate times this factor times the tensor's step scale."""
 _FREQUENCY_FLOOR = 0.01
 _FREQUENCY_EXPONENT = 0.6
+"""An input's scale is inversely proportional to this power of its frequency plus `_FREQUENCY_FLOOR`."""
 _WHITENING_DAMPING = 0.03
 """It is relative to the trace of the inputs' second moment."""
 

@@ -15,11 +15,14 @@ from mtfed.data.dataset import Dataset
 SUBJECT_WEIGHT_FACTOR = 3
 """A subject's weight is its row count, up to this multiple of the median subject's."""
 EPOCH_COUNT = 2.0
+"""A round's steps cover the site's rows this many times, within the limits of the batch size."""
 MAXIMUM_BATCH_FACTOR = 8
+"""The largest batch is this multiple of `batch_size`."""
 MAXIMUM_HEAD_ROW_COUNT = 4096
 """A task's Newton step uses all of its rows, or this many draws if it has more."""
 
 _MINIMUM_TASK_SHARE = 0.05
+"""A task's rows are drawn as if it had at least this fraction of the loss weights."""
 
 Rows = NDArray[np.intp]
 
@@ -150,7 +153,7 @@ class RowSampler:
         """
         draws = [_draw_systematically(probabilities, draw_count, generator)]
         expected_counts = draw_count * probabilities
-        is_certain = expected_counts > 1.001
+        is_certain = expected_counts > 1.001  # The margin covers float32 rounding.
         for label_class, count in self._iterate_requirements(tasks):
             if label_class.reduce_rows(np.logical_or, is_certain).sum() < count:
                 rows, row_probabilities = label_class.draw_subjects(count, generator)

@@ -112,6 +112,8 @@ class BinaryTask(TaskType):
         "pair_sum": 0.5,
         "concordance_sum": 0.5,
     }
+    _REFERENCE_SQUARED_ERROR = 0.15
+    """A task with this squared error has loss scale 1, and a rarer outcome has a higher one."""
     _REPORTED_LOGIT_LIMIT = 10.0
     _MAXIMUM_FLIP_PROBABILITY = 0.2
 
@@ -137,7 +139,7 @@ class BinaryTask(TaskType):
         return min(squared_error, self.maximum_curvature)
 
     def compute_loss_scale(self, squared_error: float) -> float:
-        return math.cbrt(0.15 / squared_error)
+        return math.cbrt(self._REFERENCE_SQUARED_ERROR / squared_error)
 
     def convert_outputs(self, outputs: Values) -> NDArray[np.float64]:
         return self.compute_means(torch.tensor(outputs, dtype=torch.float64)).numpy()
@@ -186,6 +188,8 @@ class RegressionTask(TaskType):
     """Targets are clipped to this, so that an impossible label does not destabilize training."""
     _REPORTED_VALUE_LIMIT = 5.0
     _LABEL_NOISE_SCALE = 0.5
+    _REFERENCE_SQUARED_ERROR = 0.7
+    """A task with this squared error has loss scale 1."""
     _MINIMUM_DISPERSION = 0.3
     """It keeps a nearly deterministic label from dominating the encoder."""
 
@@ -210,7 +214,7 @@ class RegressionTask(TaskType):
         return 1.0
 
     def compute_loss_scale(self, squared_error: float) -> float:
-        return 0.7 / max(squared_error, self._MINIMUM_DISPERSION)
+        return self._REFERENCE_SQUARED_ERROR / max(squared_error, self._MINIMUM_DISPERSION)
 
     def convert_outputs(self, outputs: Values) -> NDArray[np.float64]:
         return outputs.astype(np.float64) * self.settings.std + self.settings.mean

@@ -39,6 +39,11 @@ class HeadRecord(Struct, frozen=True, kw_only=True):
     metrics: dict[str, MetricSummary] = {}
     """Release 0.1.0 stored the parent's metrics here, by `ValidationMetrics` field."""
 
+    @property
+    def is_untrained(self) -> bool:
+        """Whether the head has missed its quorum, and has never met it."""
+        return self.is_stale and not self.changed_version
+
 
 class SpecificationReference(Struct, frozen=True, kw_only=True):
     version: PositiveCount
