@@ -3,28 +3,31 @@ import functools
 import numpy as np
 import pytest
 
+from mtfed.aggregation.schedule import compute_whitening_damping
 from mtfed.aggregation.whitening import BLOCK_WIDTH, _multiply_matrices, whiten_step
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.definition import Layout, TensorSpec
 
 
-def whiten_tensor(values, *, is_quantized=True, **options):
+def whiten_tensor(values, *, is_quantized=True, damping=0.1, fraction=1.0, **options):
     layout = Layout(
         tensors=(TensorSpec(name="a", shape=values.shape, is_quantized=is_quantized),), head_size=1
     )
     step = values.astype(np.float32).ravel()
-    whiten_step(layout, step, gain=3, **options)
+    whiten_step(layout, step, gain=3, damping=damping, fraction=fraction, **options)
     return step.reshape(values.shape)
 
 
-@pytest.mark.parametrize("shape", [(600, BLOCK_WIDTH), (37, 301), (5, 5), (9, 1)])
+@pytest.mark.parametrize("shape", [(600, BLOCK_WIDTH), (37, 301), (5, 5), (4, 30), (14, 2), (9, 1)])
 @pytest.mark.parametrize("scale", [1e-9, 1, 1e9])
-def test_singular_values_are_equalized_down_to_the_damping(shape, scale):
+@pytest.mark.parametrize("event_count", [0, 10**3, 5 * 10**4, 10**12])
+def test_singular_values_are_equalized_down_to_the_damping(shape, scale, event_count):
+    damping = compute_whitening_damping(event_count)
     left, _, right = np.linalg.svd(np.random.default_rng(0).normal(size=shape), full_matrices=False)
     singular_values = np.geomspace(1, 1e-4, min(shape))
-    whitened = singular_values / np.sqrt(singular_values**2 + 0.1 * np.mean(singular_values**2))
+    whitened = singular_values / np.sqrt(singular_values**2 + damping * np.mean(singular_values**2))
     whitened *= 3 * np.linalg.norm(singular_values) / np.linalg.norm(whitened)
-    actual = whiten_tensor(scale * (left * singular_values) @ right)
+    actual = whiten_tensor(scale * (left * singular_values) @ right, damping=damping)
     np.testing.assert_allclose(actual / scale, (left * whitened) @ right, atol=2e-4)
 
 

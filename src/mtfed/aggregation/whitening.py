@@ -7,12 +7,12 @@ differ between CPUs, so the linear algebra here is a Numba kernel with a fixed o
 
 import math
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
 
 from mtfed.codec import Vector
+from mtfed.codec.parallel import run_tasks
 from mtfed.protocol.definition import Layout
 from mtfed.runtime.compilation import compile_kernel
 
@@ -21,6 +21,8 @@ BLOCK_WIDTH = 128
 
 _ITERATION_COUNT = 14
 """Enough for the Newton-Schulz iteration to converge from an eigenvalue of `0.01 / BLOCK_WIDTH`."""
+_MAXIMUM_EIGENVALUE = 2.5
+"""The iteration converges only if every eigenvalue is below 3."""
 _ROW_CHUNK_SIZE = 256
 _MINIMUM_TRACE = 1e-24
 
@@ -54,8 +56,8 @@ def whiten_step(
     step: Vector,
     *,
     gain: float,
-    damping: float = 0.1,
-    fraction: float = 1.0,
+    damping: float,
+    fraction: float,
     thread_count: int = 1,
 ) -> None:
     """Whiten each quantized matrix of `step` in place, to `gain` times its norm.
@@ -63,12 +65,8 @@ def whiten_step(
     The result is `fraction` of that, plus the rest of the original. Directions whose eigenvalue is below
     `damping` times the mean are amplified no further.
     """
-    with ThreadPoolExecutor(thread_count) as executor:
-        list(
-            executor.map(
-                lambda block: _whiten_block(block, gain, damping, fraction), _iterate_blocks(layout, step)
-            )
-        )
+    blocks = list(_iterate_blocks(layout, step))
+    run_tasks(lambda block: _whiten_block(block, gain, damping, fraction), blocks, thread_count=thread_count)
 
 
 def compile_whitening_kernels() -> None:
@@ -125,9 +123,12 @@ def _compute_gram(block: Vector) -> NDArray[np.float64]:
 
 
 def _compute_inverse_root(unit_gram: Vector, damping: float) -> Vector:
-    """Return the inverse square root of the damped `unit_gram`, whose trace is 1."""
-    identity = np.eye(len(unit_gram), dtype=np.float32)
-    return _iterate_newton_schulz(unit_gram + np.float32(damping / len(unit_gram)) * identity, identity)
+    """Return a multiple of the inverse square root of the damped `unit_gram`, whose trace is 1."""
+    identity, shift = np.eye(len(unit_gram), dtype=np.float32), damping / len(unit_gram)
+    damped_gram = unit_gram + np.float32(shift) * identity
+    if 1 + shift > _MAXIMUM_EIGENVALUE:
+        damped_gram /= np.float32(1 + shift)
+    return _iterate_newton_schulz(damped_gram, identity)
 
 
 @compile_kernel
