@@ -17,6 +17,7 @@ from mtfed.protocol.configuration import read_toml
 from mtfed.simulation.load_generator.records import LoadRun
 from mtfed.simulation.load_generator.report import summarize_runs
 from mtfed.simulation.load_generator.workload import Workload
+from mtfed.site.configuration import Policy
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
@@ -31,6 +32,7 @@ def run_machine(
     seed: int = 1,
     subject_count: int | None = None,
     encoder: str = "40m",
+    minimum_subject_count: int = Policy().minimum_subject_count,
     round_count: Annotated[int, typer.Option(min=2)] = 25,
     crash_round_count: Annotated[
         int | None, typer.Option(help="A site crashes in each of this many first rounds. Default: all.")
@@ -53,6 +55,7 @@ def run_machine(
         seed=seed,
         subject_count=subject_count,
         encoder=encoder,
+        policy=Policy(minimum_subject_count=minimum_subject_count),
         round_count=round_count,
         crash_round_count=round_count if crash_round_count is None else crash_round_count,
         leader_crash_round=leader_crash_round,

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import io
 import shutil
-import sys
 import tarfile
 from pathlib import Path
 
@@ -24,12 +23,12 @@ from mtfed.admin.addresses import select_listen_host
 from mtfed.admin.client import AdminClient
 from mtfed.admin.provisioning import initialize_cluster
 from mtfed.data.output import format_site_name
-from mtfed.protocol.base import format_json
 from mtfed.runtime.failpoints import Failpoint
-from mtfed.simulation.errors import SimulationError
 from mtfed.simulation.load_generator.generator import Shard, describe_round, generate_load
 from mtfed.simulation.network.link import ByteCounts
 from mtfed.simulation.network.shaper import run_link_shaper
+from mtfed.site.configuration import NetworkSettings
+from mtfed.site.enrollment import enroll_site
 from mtfed.site.state import SiteState
 from mtfed.site.versions import read_installed_version
 
@@ -124,22 +123,21 @@ class Machine:
     async def _run_site(self, site_index: int) -> None:
         plan, name = self._plan, format_site_name(site_index)
         link, byte_samples = plan.select_link(site_index), []
-        state_options = ["--state-directory", self._directory / "state"]
+        state = SiteState(self._directory / "state")
         member = Member(
             name,
-            ["site", "run", *state_options],
+            ["site", "run", "--state-directory", state.directory],
             directory=self._directory,
             crash_points=plan.list_site_crashes(site_index),
             restart_seconds=plan.restart_seconds,
         )
         plan.create_cohort().write_site(self.cohort_directory, site_index)
-        state = SiteState(self._directory / "state")
         async with run_link_shaper({name: link}) as shaper:
 
             async def count_bytes() -> ByteCounts:
                 return (await shaper.get_byte_counts())[name]
 
-            await self._enroll_site(name, *state_options, "--proxy", shaper.proxy_urls[name])
+            await self._enroll_site(name, state, shaper.proxy_urls[name])
             async with (
                 member.run_process(),
                 run_in_background(lambda: append_samples(byte_samples, count_bytes)),
@@ -151,16 +149,16 @@ class Machine:
         record = SiteRecord(member=member.create_record(), link=link, byte_samples=byte_samples)
         await self._exchange.put_record(self._get_record_name(site_index), record)
 
-    async def _enroll_site(self, name: str, *options: str | Path) -> None:
-        path = self._directory / "invitation.json"
+    async def _enroll_site(self, name: str, state: SiteState, proxy_url: str) -> None:
         async with self._create_admin_client() as admin:
-            path.write_bytes(format_json(await admin.invite(name)))
-        command = [sys.executable, "-m", "mtfed", "site", "enroll", path, *options]
-        process = await asyncio.create_subprocess_exec(
-            *command, "--data-directory", self.cohort_directory / name
+            invitation = await admin.invite(name)
+        await enroll_site(
+            invitation,
+            state_directory=state.directory,
+            data_directory=self.cohort_directory / name,
+            policy=self._plan.policy,
+            network=NetworkSettings(proxy=proxy_url),
         )
-        if exit_status := await process.wait():
-            raise SimulationError(f"the enrollment of {name} exited with status {exit_status}")
 
     async def _run_shard(self, shard_index: int) -> None:
         run = await generate_load(

@@ -8,6 +8,7 @@ from mtfed.protocol.cluster import PORT_COUNT, ReplicaAddress
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.load_generator.workload import Workload
 from mtfed.simulation.network.link import Link
+from mtfed.site.configuration import Policy
 
 CrashPoint = tuple[Failpoint, int]
 """A step and a round number."""
@@ -23,6 +24,7 @@ class Plan:
     seed: int
     subject_count: int | None
     encoder: str
+    policy: Policy
     round_count: int
     crash_round_count: int
     """A site crashes in each of this many first rounds."""
