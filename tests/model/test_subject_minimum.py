@@ -9,9 +9,16 @@ import torch
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.influence import clip_errors, estimate_selection_bias
 from mtfed.model.sampling import MAXIMUM_HEAD_ROW_COUNT, RowSampler
+from mtfed.model.targets import compute_targets
 from mtfed.site.admission import admit_tasks
 from mtfed.site.configuration import Policy
-from tests.model.training_setup import create_dataset, create_trainer, define_federation, train_round
+from tests.model.training_setup import (
+    create_dataset,
+    create_directive,
+    create_trainer,
+    define_federation,
+    train_round,
+)
 
 
 def create_skewed_dataset():
@@ -76,6 +83,21 @@ def test_clipping_bounds_the_share_of_a_subject_with_many_rows_and_changes_no_ot
     assert torch.equal(clipped[300:], errors[300:])
 
 
+def test_clipping_keeps_the_prevalence_of_a_binary_task(tmp_path):
+    dataset = create_dataset(600)
+    dataset = dataclasses.replace(dataset, subject_ids=dataset.subject_ids // 10)
+    # 6 subjects are positive in 10 rows, and 20 in one.
+    dataset.labels["level"][:] = (dataset.subject_ids < 6) | np.isin(np.arange(600), np.arange(60, 260, 10))
+    exact, clipped = (train_with_minimum(tmp_path, dataset, minimum)[1].heads["level"] for minimum in (0, 11))
+    assert clipped.report.squared_error < exact.report.squared_error
+    sampler = RowSampler(dataset, 11)
+    sample = sampler.draw_head_sample({"level": 1}, np.random.default_rng(0))
+    targets = compute_targets(
+        sampler, define_federation(tmp_path)[1], create_directive(["level"]), sample, None
+    )
+    assert float(targets.mean()) == pytest.approx(80 / 600, rel=0.01)
+
+
 def test_a_regression_outlier_dominates_neither_the_head_nor_the_report(tmp_path):
     regular, with_outlier = create_dataset(72), create_dataset(72)
     with_outlier.labels["days"][0] = 240
@@ -105,8 +127,8 @@ def test_the_weights_of_a_rare_code_do_not_change(tmp_path, carrier_count, minim
 
 
 def test_the_selection_bias_is_that_of_the_sites_that_pass_the_minimum():
-    counts = np.random.default_rng(0).binomial(400, 0.02, size=200_000)
-    bias = estimate_selection_bias(predicted_count=8, subject_count=400, minimum_subject_count=11)
-    assert bias == pytest.approx(counts[counts >= 11].mean() / 8, rel=0.01)
+    counts = np.random.default_rng(0).binomial(400, 0.03, size=200_000)
+    bias = estimate_selection_bias(predicted_count=12, subject_count=400, minimum_subject_count=11)
+    assert bias == pytest.approx(counts[counts >= 11].mean() / 12, rel=0.01)
     unselected = estimate_selection_bias(predicted_count=80, subject_count=400, minimum_subject_count=11)
     assert unselected == pytest.approx(1)

@@ -191,7 +191,7 @@ async def test_a_running_site_follows_changes_of_its_data_its_policy_and_the_tas
     await train_one_round(["mortality", "sepsis"])
     tasks = (await federation.admin.get_status()).settings.tasks
     await train_one_round(["delirium", "mortality", "sepsis"], tasks=tasks | {"delirium": tasks["sepsis"]})
-    set_policy(site, minimum_subject_count=150)
+    set_policy(site, minimum_subject_count=75)
     await train_one_round(["delirium", "mortality"])
 
 

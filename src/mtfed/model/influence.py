@@ -8,8 +8,8 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-MAXIMUM_SELECTION_RATIO = 2.0
-"""Without a limit, a task whose sites all have just the minimum would be estimated to have no positives."""
+MAXIMUM_SELECTION_RATIO = 1.2
+"""Sites with just the minimum say little about the prevalence, and a higher limit overcorrects."""
 
 
 def clip_errors(

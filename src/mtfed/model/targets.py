@@ -52,6 +52,8 @@ def compute_targets(
                 minimum_subject_count=minimum,
             )
             curvatures = task_type.compute_curvatures(outputs) + 1e-6
-            errors -= (bias - 1) * (weights @ means) * curvatures / (weights @ curvatures)
+            # Clipping mostly lowers positives. Spreading that amount over all rows keeps the prevalence.
+            mean_error = weights @ (targets - bias * means)
+            errors += (mean_error - weights @ errors) * curvatures / (weights @ curvatures)
         all_targets[rows, index] = means + errors
     return all_targets
