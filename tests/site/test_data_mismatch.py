@@ -3,7 +3,7 @@
 import polars as pl
 
 from mtfed.data.directory import MAPPING_FILE
-from mtfed.protocol.site_api import DeclineReason
+from mtfed.protocol.site_api import DeclineReason, ExclusionReason
 from tests.site.federation import CODES, get_site_status, wait_until, write_dataset
 
 
@@ -29,3 +29,22 @@ async def test_the_administrator_sees_each_mismatch_and_a_mapping_ends_it(start_
     shard_path = directory / "data/0.parquet"
     pl.read_parquet(shard_path).filter(pl.col("subject_id") < 15).write_parquet(shard_path)
     await wait_until(lambda: has_reason(DeclineReason.MISSING_EVENTS))
+
+
+async def test_only_the_regression_task_whose_labels_would_be_clipped_is_left_out(start_federation):
+    tasks = {"unscaled": {"type": "regression"}, "scaled": {"type": "regression", "mean": 150, "std": 90}}
+    federation = await start_federation(tasks=tasks)
+    site = await federation.enroll()
+    directory = site.read_configuration().data_directory / "labels"
+    labels = pl.read_parquet(directory / "sepsis/0.parquet").select(
+        "subject_id", "prediction_time", float_value=pl.col("subject_id").replace(7, 10**6).cast(pl.Float32)
+    )
+    for task in tasks:
+        (directory / task).mkdir()
+        labels.write_parquet(directory / task / "0.parquet")
+    federation.start_site(site)
+    await federation.wait_for_version(1)
+
+    status = await get_site_status(federation.admin, "alpha")
+    assert list(status.label_counts) == ["scaled"]
+    assert status.excluded_tasks == {"unscaled": ExclusionReason.WRONG_LABEL_SCALE}

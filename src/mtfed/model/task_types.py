@@ -18,6 +18,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from mtfed.data.label_scale import STANDARDIZED_LABEL_LIMIT
 from mtfed.model.metrics import Values, compute_calibration_error, compute_curve_areas, count_pairs
 from mtfed.model.noise import KeyedNoise
 from mtfed.protocol.learning import TaskSettings
@@ -184,8 +185,6 @@ class BinaryTask(TaskType):
 class RegressionTask(TaskType):
     maximum_curvature = 1.0
     noise_scales = {"label_sum": 1.0, "prediction_sum": 1.0, "loss_sum": 1.0, "squared_label_sum": 4.0}
-    _TARGET_LIMIT = 20.0
-    """Targets are clipped to this, so that an impossible label does not destabilize training."""
     _REPORTED_VALUE_LIMIT = 5.0
     _LABEL_NOISE_SCALE = 0.5
     _REFERENCE_SQUARED_ERROR = 0.7
@@ -195,7 +194,7 @@ class RegressionTask(TaskType):
 
     def scale_labels(self, labels: Tensor) -> Tensor:
         targets = (labels - self.settings.mean) / self.settings.std
-        return targets.clamp(-self._TARGET_LIMIT, self._TARGET_LIMIT)
+        return targets.clamp(-STANDARDIZED_LABEL_LIMIT, STANDARDIZED_LABEL_LIMIT)
 
     def compute_means(self, outputs: Tensor) -> Tensor:
         return outputs

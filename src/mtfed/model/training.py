@@ -135,7 +135,7 @@ class LocalTrainer:
                     training_delta=training_head.numpy() - get_training_head(encoder.layout, base, name),
                     report=reports[name],
                 )
-                for (name, task), training_head in zip(tasks.items(), heads.heads, strict=True)
+                for name, training_head in zip(tasks, heads.heads, strict=True)
             },
         )
 
@@ -215,7 +215,7 @@ class LocalTrainer:
                 )
         return {
             name: TaskReport(
-                squared_error=float(f"{squared_error:.1e}"),
+                squared_error=float(f"{squared_error:.1e}"),  # Only two digits leave the site.
                 validation=validation.get(name),
                 correlations=correlations.get(name, {}),
             )

@@ -72,11 +72,13 @@ class DeclineReason(enum.StrEnum):
 
 
 class ExclusionReason(enum.StrEnum):
-    """Why a site's policy leaves out a task that the site has labels for."""
+    """Why a site leaves out a task that it has labels for."""
 
     TOO_FEW_SUBJECTS = "too_few_subjects"
     """The task, or one class of a binary task, has fewer than `minimum_subject_count`."""
     PRIVACY_BUDGET_SPENT = "privacy_budget_spent"
+    WRONG_LABEL_SCALE = "wrong_label_scale"
+    """Many of a regression task's labels are too far from its `mean`, in units of its `std`."""
 
 
 ExcludedTasks = Annotated[dict[Name, ExclusionReason], Meta(max_length=256)]

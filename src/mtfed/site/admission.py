@@ -21,15 +21,18 @@ class Admission:
     """The number of labelled training subjects of each admitted task."""
     explanations: dict[str, str]
     """Why each other task is excluded. They hold small counts, and must stay at the site."""
-    reason: ExclusionReason = ExclusionReason.TOO_FEW_SUBJECTS
+    reasons: dict[str, ExclusionReason] = field(default_factory=dict)
+    """The code of each of `explanations`, which is sent to the coordinator."""
     noisy_counts: dict[str, float] = field(default_factory=dict)
     """Under a privacy budget, the divisor of each task's gradient. It is at least its own standard error."""
 
     @property
     def registration(self) -> RegisterTasksRequest:
-        return RegisterTasksRequest(
-            label_counts=self.label_counts, excluded_tasks=dict.fromkeys(self.explanations, self.reason)
-        )
+        return RegisterTasksRequest(label_counts=self.label_counts, excluded_tasks=self.reasons)
+
+    def exclude_task(self, task: str, reason: ExclusionReason, explanation: str) -> None:
+        self.label_counts.pop(task, None)
+        self.reasons[task], self.explanations[task] = reason, explanation
 
 
 def admit_tasks(policy: Policy, training: Dataset) -> Admission:
@@ -41,9 +44,11 @@ def admit_tasks(policy: Policy, training: Dataset) -> Admission:
             admission.label_counts[task] = subject_count
         else:
             class_detail = f", of which {min(counts)} are in its smaller class" * (len(counts) > 1)
-            admission.explanations[task] = (
+            admission.exclude_task(
+                task,
+                ExclusionReason.TOO_FEW_SUBJECTS,
                 f"it has {subject_count} training subjects{class_detail}, "
-                f"and minimum_subject_count is {policy.minimum_subject_count}"
+                f"and minimum_subject_count is {policy.minimum_subject_count}",
             )
     return admission
 
@@ -53,21 +58,24 @@ def admit_tasks_privately(policy: Policy, training: Dataset, ledger: PrivacyLedg
 
     A task registers the count of a site without noise whose update is as precise. That is its right weight.
     """
-    subject_counts = _count_subjects(policy, training)
+    admission, subject_counts = Admission({}, {}), _count_subjects(policy, training)
     try:
         noisy_counts = ledger.release_counts(subject_counts)
     except BudgetSpentError as error:
-        return Admission({}, dict.fromkeys(subject_counts, str(error)), ExclusionReason.PRIVACY_BUDGET_SPENT)
-    admission = Admission({}, {})
+        for task in subject_counts:
+            admission.exclude_task(task, ExclusionReason.PRIVACY_BUDGET_SPENT, str(error))
+        return admission
     for task, count in noisy_counts.items():
         if count >= max(policy.minimum_subject_count, 1):
             noise_count = _NOISE_SUBJECT_COUNT / ledger.budget.round_cost
             admission.label_counts[task] = math.ceil(count * count / (count + noise_count))
             admission.noisy_counts[task] = max(count, math.sqrt(len(noisy_counts) / ledger.budget.count_cost))
         else:
-            admission.explanations[task] = (
+            admission.exclude_task(
+                task,
+                ExclusionReason.TOO_FEW_SUBJECTS,
                 f"its count of training subjects is {count:.0f} with noise, "
-                f"and minimum_subject_count is {policy.minimum_subject_count}"
+                f"and minimum_subject_count is {policy.minimum_subject_count}",
             )
     return admission
 

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from mtfed.data.dataset import list_tasks
 from mtfed.protocol.errors import MtfedError
-from mtfed.protocol.site_api import FederationResponse
+from mtfed.protocol.site_api import ExclusionReason, FederationResponse
 from mtfed.site.check_result import CheckResult
 from mtfed.site.state import SiteState
 from mtfed.site.training import DeclineError, SiteTrainer, load_permitted_data
@@ -25,6 +25,8 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
         yield CheckResult("data", "failed", "the policy and the data admit no task", fix)
     for task, explanation in data.admission.explanations.items():
         fix = "none; the policy protects these subjects, and docs/privacy.md describes its settings"
+        if data.admission.reasons[task] == ExclusionReason.WRONG_LABEL_SCALE:
+            fix = f"correct labels/{task}/ or the task; docs/data.md describes this check"
         yield CheckResult("data", "warning", f"task {task} is left out: {explanation}", fix)
     known_names = {task.casefold() for task in federation.tasks}  # labels/ matches in any letter case.
     unknown_tasks = sorted(

@@ -5,18 +5,19 @@ import logging
 import math
 import time
 from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
+from mtfed.data.label_scale import find_misscaled_tasks
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Assignment
-from mtfed.protocol.site_api import DeclineReason
+from mtfed.protocol.site_api import DeclineReason, ExclusionReason
 from mtfed.site.admission import Admission, admit_tasks, admit_tasks_privately
 from mtfed.site.configuration import Policy, SiteConfiguration
 from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger, open_ledger
@@ -84,7 +85,19 @@ def load_permitted_data(
         cache_directory=state.cache_directory,
     )
     ledger = open_ledger(state, configuration.policy.privacy_budget, is_preview=is_preview)
-    return apply_policy(configuration.policy, dataset, secret_seed=state.load_secret_seed(), ledger=ledger)
+    data = apply_policy(configuration.policy, dataset, secret_seed=state.load_secret_seed(), ledger=ledger)
+    return _exclude_misscaled_tasks(data, tasks)
+
+
+def _exclude_misscaled_tasks(data: PermittedData, tasks: Mapping[str, TaskSettings]) -> PermittedData:
+    """Under a privacy budget, only add a warning: an exclusion would publish an exact test of the labels."""
+    messages = find_misscaled_tasks(data.dataset.training, tasks)
+    if data.ledger is not None:
+        warnings = tuple(f"task {task}: {message}" for task, message in messages.items())
+        return replace(data, dataset=replace(data.dataset, warnings=data.dataset.warnings + warnings))
+    for task in sorted(messages.keys() & data.label_counts):
+        data.admission.exclude_task(task, ExclusionReason.WRONG_LABEL_SCALE, messages[task])
+    return data
 
 
 def apply_policy(
