@@ -2,7 +2,8 @@
 
 A model that wrote none of the code read `src/`, `tests/` and `benchmarks/` for layout, names, duplicated logic,
 dead code and stored formats. No change alters a computed bit or a command line. Each change ran the tests
-that it affects, not the whole suite. A [second review](#second-review) covers the later speed work.
+that it affects, not the whole suite. A [second review](#second-review) covers the later speed work, and a
+[third](#third-review) the learning code and the codec of release 0.2.0.
 
 ## Tools
 
@@ -83,3 +84,54 @@ passed, and `tests/formats/` has no sample of that file. The removal was reverte
 | `map_ahead` is written by hand | `Executor.map` has `buffersize` only from Python 3.14 |
 | aiohttp emits a `ResourceWarning`, hidden by default, for a forwarded piece above 1 MiB | It recommends a file object, which would change a measured path |
 | The three rebuild loops and the two failover loops | The reasons above still hold |
+
+## Third review
+
+A model that wrote none of the code read `aggregation/` without `ranking.py`, the training files of `model/`,
+`site/training.py` and `codec/`. It did not read the codec's Numba kernels, `hash_stream.py`, `migration.py` or
+`delta_version_2.py`. It compared `docs/algorithm.md` and `docs/codec.md` with that code.
+
+The final measurements were running, so no change could alter a bit on ordinary data. The check was the last model hash and
+manifest hash of two `InProcessFederation` runs, with and without the subject minimum: 5 sites, 6,000 subjects and 6 rounds,
+with a stale head, a declared lender, a clipped delta and an overstated count. They stayed identical.
+
+### Faults
+
+Each has a test. The tests of the first four were run before the fix, and failed.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Aggregation raised `FormatError` for a custom encoder with `nn.Linear(14, 2)` on 500 subjects | Newton-Schulz converges for eigenvalues below 3. The schedule's damping reaches 11.7 on little data, and adds `damping / width` to each. The tests used a damping of at most 0.1 | The matrix is rescaled if its bound exceeds 2.5, which no side of 8 or more reaches. The test takes its dampings from the schedule |
+| An encoder with a learned query or a low-rank adapter failed with `training_error` | The preconditioner recorded a view of a parameter, which requires a gradient even under `no_grad` | The inputs are detached |
+| A progress callback's result replaced the embeddings | It was the result of a forward hook | The hook returns None |
+| A negative mean target made `fit_constant` take the logarithm of a negative number | The subject minimum changes the targets, and only the upper bound was enforced. No dataset is known to reach it | A lower bound |
+| With the default `mean` and `std`, every regression label above 20 trained as 20, without a message | The clipping that guards against sentinels. Release 0.1.0 did the same | A site leaves out a task if over a quarter of its labels are clipped, with the reason `wrong_label_scale` |
+
+For the last, declining the round with `wrong_unit` would also have stopped the site's other tasks. The quarter is a
+judgement, not a measurement. A site with a privacy budget only warns, because the exclusion would be an exact test of its labels.
+
+### Clarity
+
+One round takes nine files, three for each step. `docs/algorithm.md` now names their entry points, and
+`InProcessFederation.run_round` as the place to start.
+
+| Finding | Change |
+|---|---|
+| Most constants of the schedule, the heads and the prior did not say what they are relative to, and some were literals | Named and documented |
+| The condition for an untrained head was written twice | `HeadRecord.is_untrained` |
+| Whitening had its own thread pool, and two defaults that only tests used | `run_tasks`, and no defaults |
+| A docstring said that an outlier is scaled to the median | It is scaled to the reference norm |
+| `docs/codec.md` gave 420,000 masked rows, and a slow link at least a quarter of the nominal size | 390,000, and 0.25 bits if that is lower |
+| `docs/algorithm.md` omitted the first head rate, the limits of the event count and the error ratio, the outlier thresholds, and that whitening stops | Added |
+| Other pages described float32 biases, entropy coding, one delta per task, and a federation seed for local training | Corrected |
+
+### Left as it is
+
+| Finding | Reason |
+|---|---|
+| A pair's affinity moves while one of its heads is stale | It belongs to the pair, is measured on the current encoder, and is in no model hash. Release 0.1.0 did the same. The manual says so |
+| Sites that join a federation with `initial_weights` late start a cycle with peak 0.5, five times its first | A change needs measurements |
+| A site all of whose tasks are untrained sends a zero delta, which keeps its weight in the mean | It only shortens the step, and a change would alter hashes |
+| The first manifest can list a declared lender that has no head yet | The site ignores such a lender |
+| `codec/delta.py` and `codec/low_rank.py` both define `decode_delta` and `measure_delta_norm` | The second wraps the first, and the package exports only the second |
+| A delta whose values are about 1e-38 or less decodes as nearly zero | It is far below the rounding of any weight. At 1e-30 the relative error is the ordinary one |

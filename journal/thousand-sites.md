@@ -61,3 +61,6 @@ Without any site, in percent of a core:
 
 62% of etcd's time is in the kernel, mostly for waking threads in this virtual machine. Even the last variant misses 2% before
 the first site connects, and it changes etcd's failure detection and throughput, so I changed none of etcd's settings.
+
+The times of `scenarios/thousand_sites.toml` that release 0.1.0 published are from two runs at `e7eec64`. Its sample of the
+sites' memory during the rounds is from a run at `ca30806`.
