@@ -1,4 +1,4 @@
-"""The checker must catch a deliberately broken build for each promise."""
+"""The checker must catch a deliberately broken build for each promise, and accept a correct history."""
 
 import pytest
 
@@ -9,6 +9,7 @@ from mtfed.simulation.faults.specification import Fault, FaultKind
 from mtfed.simulation.runner import RunOptions, run_simulation
 from mtfed.simulation.scenario import Scenario
 from mtfed.site.configuration import Policy
+from mtfed.site.privacy_budget import PrivacyBudget
 
 BROKEN_BUILDS = "tests.cluster.broken_builds"
 
@@ -78,3 +79,27 @@ async def test_each_way_of_leaking_patient_data_is_caught(tmp_path):
         "site-003: socket.connect to 127.0.0.1",
     )
     assert not [line for line in violations if "site-004" in line]
+
+
+async def test_a_site_whose_privacy_budget_is_spent_leaves_the_quorums(tmp_path):
+    # A round that is trained again is charged again, so these sites have no budget for round 5.
+    faults = tuple(
+        Fault(
+            kind=FaultKind.KILL,
+            sites=("site-000", "site-001"),
+            round=number,
+            step=Failpoint.SITE_TRAINED,
+            duration_seconds=0.1,
+        )
+        for number in (1, 2, 3)
+    )
+    scenario = Scenario(
+        site_count=4,
+        replica_count=1,
+        round_count=6,
+        faults=faults,
+        policy=Policy(minimum_subject_count=0, privacy_budget=PrivacyBudget(epsilon=8, round_count=7)),
+    )
+    report = await run_simulation(scenario, tmp_path)
+    assert report.violations == []
+    assert report.rounds[-1].update_count == 2

@@ -24,6 +24,9 @@ from mtfed.protocol.configuration import FederationConfiguration, ModelConfigura
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import RequestError, VerificationError
 from mtfed.runtime.failpoints import Failpoint
+from mtfed.simulation.history.checker import check_history
+from mtfed.simulation.history.events import Response, merge_events
+from mtfed.simulation.history.observer import observe_cluster
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.audit import audit_site
 from mtfed.site.check import check_site
@@ -64,6 +67,16 @@ async def assert_valid_history(archive, *, migration_versions):
     records = await archive.get_versions(0, (await archive.get_latest()).version)
     manifests = [await archive.read_manifest(record) for record in records]
     assert [manifest.version for manifest in manifests if manifest.is_migration] == migration_versions
+
+
+async def assert_promises_hold(cluster):
+    """Check the sites' captured traffic, and return their downloads."""
+    await asyncio.gather(*(site.kill() for site in cluster.sites.values()))
+    events = merge_events([control.history_path for control in cluster.list_controls()])
+    downloads = [event.download for event in events if isinstance(event, Response) and event.download]
+    clients = {name: replica.admin for name, replica in cluster.replicas.items()}
+    assert check_history(events, await observe_cluster(cluster.admin, clients, downloads)) == []
+    return downloads
 
 
 def create_absent_features(count):
@@ -141,6 +154,15 @@ async def test_a_leader_that_fails_at_any_step_of_a_migration_commits_it_once(st
     for replica in cluster.replicas.values():
         await assert_valid_history(replica.admin, migration_versions=[3, 6, 9])
     assert [replica.alerts for replica in (await cluster.admin.get_status()).replicas] == [()] * 3
+
+    await apply_changes(cluster, last_version=17)
+    await cluster.wait_for_version(17)
+    state = cluster.sites["site-000"].state
+    await wait_for_installation(state, 17)
+    await cluster.admin.set_tag("clinical", 16)
+    await wait_until(RetainedFiles(state).tagged.get_version(1, 16).read_record)
+    downloads = await assert_promises_hold(cluster)
+    assert any(download.artifact == "snapshot" and download.offset for download in downloads)
 
 
 async def test_a_site_declines_a_new_encoder_until_its_policy_permits_it(start_cluster):

@@ -11,9 +11,9 @@ def prepare_fork():
     parent_heads = {}
 
     @wrap(aggregate, "aggregate_head")
-    def aggregate_head(original, layout, plan, task, updates, parent):
+    def aggregate_head(original, layout, plan, task, *, parent, **options):
         parent_heads.update({name: get_head(layout, parent, name) for name in plan.settings.tasks})
-        return original(layout, plan, task, updates, parent)
+        return original(layout, plan, task, parent=parent, **options)
 
     @wrap(aggregate, "encode_step")
     def encode_step(original, layout, *, heads, training_heads, **options):

@@ -15,7 +15,7 @@ from mtfed.protocol.errors import ErrorCode, VerificationError
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.signing import verify_version
-from mtfed.protocol.site_api import HEARTBEAT
+from mtfed.protocol.site_api import HEARTBEAT, REGISTER_TASKS
 from mtfed.simulation.history.events import Event, FaultChanged, Leak, Request, Response
 from mtfed.simulation.history.observer import Observation
 
@@ -35,7 +35,7 @@ def check_history(events: Sequence[Event], observation: Observation) -> list[Vio
         "P1": itertools.chain(_check_chain(observation), _check_seen_versions(responses, observation)),
         "P2": itertools.chain(_check_updates(events, observation), _check_manifests(responses, observation)),
         "P3": itertools.chain(_check_fetches(responses, observation), _check_version_order(events)),
-        "P4": _check_quorums(responses, observation),
+        "P4": _check_quorums(events, observation),
         "P5": (f"{event.client}: {event.description}" for event in events if isinstance(event, Leak)),
     }
     return [
@@ -147,12 +147,8 @@ def _check_fetches(responses: Sequence[Response], observation: Observation) -> I
     """Every download consists of the bytes of the one commit that it names."""
     model_hashes = {version.record.version: version.record.model_hash for version in observation.versions}
     for response in responses:
-        if download := response.download:
-            expected = observation.download_digests.get(
-                (download.version, download.artifact, download.offset)
-            )
-            if download.digest != expected:
-                yield f"the {download.artifact} of version {download.version} was served with other bytes"
+        if (download := response.download) and download.digest != observation.download_digests.get(download):
+            yield f"the {download.artifact} of version {download.version} was served with other bytes"
         assignment = response.assignment
         if assignment and model_hashes.get(assignment.base_version) != assignment.base_model_hash:
             yield f"round {assignment.round_number} was assigned on a model that is no committed version"
@@ -181,22 +177,43 @@ def _check_version_order(events: Sequence[Event]) -> Iterator[str]:
 
 def _is_concurrent(request: Request) -> bool:
     """A request beside the site's main loop can wait in a handshake, and be overtaken by a newer version."""
-    return request.is_passive_poll or request.path == HEARTBEAT.path or request.path.endswith("/manifest")
+    if request.known_version and request.requested_version is not None:
+        return request.requested_version <= request.known_version.version or request.path.endswith(
+            "/manifest"
+        )
+    return request.is_passive_poll or request.path == HEARTBEAT.path
 
 
-def _check_quorums(responses: Sequence[Response], observation: Observation) -> Iterator[str]:
+def _list_member_tasks(events: Sequence[Event]) -> dict[int, dict[str, set[str]]]:
+    """Return the assigned tasks by round and site. An exclusion counts from the site's next round."""
+    assigned: dict[int, dict[str, set[str]]] = defaultdict(dict)
+    last_rounds: dict[str, int] = {}
+    excluded_tasks: dict[str, set[str]] = defaultdict(set)
+    for event in events:
+        site_id = event.client
+        if isinstance(event, Response) and event.assignment:
+            last_rounds[site_id] = event.assignment.round_number
+            assigned[last_rounds[site_id]][site_id] = set(event.assignment.tasks)
+        elif isinstance(event, Request) and event.path == REGISTER_TASKS.path:
+            excluded_tasks[site_id] = set(event.excluded_tasks)
+        else:
+            continue
+        if last_round := last_rounds.get(site_id):
+            assigned[last_round + 1][site_id] = assigned[last_round][site_id] - excluded_tasks[site_id]
+    return assigned
+
+
+def _check_quorums(events: Sequence[Event], observation: Observation) -> Iterator[str]:
     """A head changes only at its quorum, and a round is either committed or refused."""
-    assigned: dict[int, dict[str, tuple[str, ...]]] = defaultdict(dict)
-    for response in responses:
-        if response.assignment:
-            assigned[response.assignment.round_number][response.client] = response.assignment.tasks
+    assigned = _list_member_tasks(events)
     # The sites that were assigned a task so far are a lower bound of those that registered it.
-    members: dict[str, tuple[str, ...]] = {}
+    members: dict[str, set[str]] = {}
     previous_round = 0
     for parent, version in itertools.pairwise(observation.versions):
         manifest = version.manifest
         for round_number in range(previous_round + 1, manifest.round_number + 1):
             members |= assigned[round_number]
+        members = {site_id: tasks for site_id, tasks in members.items() if tasks}
         previous_round = manifest.round_number
         site_counts = Counter(task for tasks in members.values() for task in tasks)
         encoder_quorum = manifest.settings.encoder_quorum or math.ceil(len(members) / 2)

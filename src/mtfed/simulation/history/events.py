@@ -33,12 +33,14 @@ class AssignmentSummary(Struct, frozen=True, kw_only=True):
 
 
 class Download(Struct, frozen=True, kw_only=True):
-    """The bytes of an artifact from `offset` to its end."""
+    """The bytes of an artifact from `offset` to `end_offset`."""
 
     version: int
     artifact: str
     offset: int
     digest: Digest
+    end_offset: int | None = None
+    """None is the end of the artifact."""
 
 
 class _Event(Struct, frozen=True, kw_only=True, omit_defaults=True, tag_field="event"):
@@ -60,6 +62,10 @@ class Request(_Event, frozen=True, kw_only=True, tag="request"):
     known_version: KnownVersion | None = None
     piece: Piece | None = None
     outcome_round: int | None = None
+    requested_version: int | None = None
+    """The version of a download, or the last version of a listing."""
+    excluded_tasks: tuple[str, ...] = ()
+    """The tasks that the site's policy leaves out, if the request registers its tasks."""
     is_passive_poll: bool = False
     """Whether it is a poll that does not wait, which a site sends concurrently with its main loop."""
     is_invalid: bool = False

@@ -119,9 +119,18 @@ def describe_request(
         known_version=caller.known_version if caller else None,
         piece=describe_piece(body) if isinstance(body, site_api.UploadRequest) else None,
         outcome_round=body.round_number if isinstance(body, site_api.OutcomeRequest) else None,
+        excluded_tasks=tuple(body.excluded_tasks) if isinstance(body, site_api.RegisterTasksRequest) else (),
+        requested_version=_get_requested_version(path, body),
         is_passive_poll=isinstance(body, site_api.PollRequest) and body.wait_seconds == 0,
     )
     return request, body
+
+
+def _get_requested_version(path: str, body: Struct | None) -> int | None:
+    if isinstance(body, site_api.VersionsRequest):
+        return body.first_version + body.version_count - 1
+    match = _DOWNLOAD_PATH.fullmatch(path)
+    return int(match[1]) if match else None
 
 
 def describe_piece(upload: site_api.UploadRequest) -> Piece:
@@ -145,10 +154,12 @@ def describe_response(request: Request, message: Message) -> Response:
             fields["error_code"] = None
     elif match := _DOWNLOAD_PATH.fullmatch(request.path):
         content_range = re.match(r"bytes (\d+)-", message.get_header("content-range"))
+        offset = int(content_range[1]) if content_range else 0
         fields["download"] = Download(
             version=int(match[1]),
             artifact=match[2],
-            offset=int(content_range[1]) if content_range else 0,
+            offset=offset,
+            end_offset=offset + len(message.body),
             digest=hash_bytes(message.body),
         )
     elif request.path in _ENDPOINTS:

@@ -4,6 +4,7 @@ It uses the plain, unverified reads of the API, so that the checker judges what 
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
@@ -39,8 +40,8 @@ class Observation:
     """The last version that could be rebuilt."""
     versions: list[RebuiltVersion] = field(default_factory=list)
     refusals: dict[int, Refusal] = field(default_factory=dict)
-    download_digests: dict[tuple[int, str, int], Digest] = field(default_factory=dict)
-    """The expected digest of each (version, artifact, offset) that a client downloaded."""
+    download_digests: dict[Download, Digest] = field(default_factory=dict)
+    """The expected digest of each download."""
     losses: list[str] = field(default_factory=list)
     """What the cluster refers to but could not supply."""
     audit_violations: tuple[str, ...] = ()
@@ -59,9 +60,9 @@ async def observe_cluster(
         rounds=max(rounds_by_replica.values(), key=len),
         model=await admin.fetch_model(0),
     )
-    ranges: dict[int, set[tuple[str, int]]] = {}
+    downloads_by_version: dict[int, set[Download]] = defaultdict(set)
     for download in downloads:
-        ranges.setdefault(download.version, set()).add((download.artifact, download.offset))
+        downloads_by_version[download.version].add(download)
     clients = list(replica_clients.values())
 
     async def fetch_blobs(result: RoundResult) -> tuple[RoundResult, dict[BlobKind, bytes]]:
@@ -86,8 +87,8 @@ async def observe_cluster(
         if BlobKind.REFUSAL in blobs:
             observation.refusals[result.round_number] = decode(blobs[BlobKind.REFUSAL], Refusal)
         if result.version is not None and BlobKind.MANIFEST in blobs:
-            version_ranges = ranges.get(result.version.version, set())
-            await asyncio.to_thread(_rebuild_version, observation, result.version, blobs, version_ranges)
+            version_downloads = downloads_by_version[result.version.version]
+            await asyncio.to_thread(_rebuild_version, observation, result.version, blobs, version_downloads)
     first_version = max(0, observation.versions[-1].record.version - _RECOMPUTED_VERSION_COUNT + 1)
     try:
         observation.audit_violations = (await audit_federation(admin, first_version=first_version)).violations
@@ -100,7 +101,7 @@ def _rebuild_version(
     observation: Observation,
     record: VersionRecord,
     blobs: Mapping[BlobKind, bytes],
-    ranges: Iterable[tuple[str, int]],
+    downloads: Iterable[Download],
 ) -> None:
     layout = observation.definition.layout
     if BlobKind.STEP in blobs:
@@ -119,6 +120,7 @@ def _rebuild_version(
             },
         )
     )
-    for artifact, offset in ranges:
+    for download in downloads:
+        artifact = download.artifact
         data = codec.serialize_model(model) if artifact == "snapshot" else blobs.get(BlobKind(artifact), b"")
-        observation.download_digests[record.version, artifact, offset] = hash_bytes(data[offset:])
+        observation.download_digests[download] = hash_bytes(data[download.offset : download.end_offset])
