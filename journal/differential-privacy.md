@@ -1,0 +1,33 @@
+# Differential privacy as a site policy
+
+## Problem
+
+The default policy does not hide membership (subject-exposure.md). An ordinary round cannot be made private by adding
+noise at its end: its preconditioner, Hessian, restart choice and admission all read the data.
+
+## Decision
+
+A private round is one Gaussian release of per-subject clipped gradient sums over all subjects. Whitening and curvature
+come from synthetic rows. The site registers `n² / (n + 10σ²)` subjects, so the coordinator needs no notion of a noisy
+site. The factor 10 is calculated for a head of curvature 0.1, and was not tuned. Metrics are not sent.
+
+## Rates
+
+Mean AUROC of 12 tasks, 24 sites, all at ε = 3, round 10. One seed; the tasks with three sites vary by about .05.
+
+| Head rate | Encoder factor 1.5 | 4 | 12 | 25 |
+|---|---|---|---|---|
+| 1 | .713 | .716 | .722 | |
+| 3 | .706 | .723 | **.731** | .724 |
+| 6 | | .722 | | |
+
+At ε = 50 the mean is .791, against about .84 for ordinary training, so much of the cost is that of one gradient step per
+round. Several subsampled steps per round were not tried.
+
+## Accounting library
+
+| Library | Result |
+|---|---|
+| dp-accounting 0.7 | Its installation would downgrade `attrs` and `typing_extensions`. |
+| Opacus 1.6 | It installs a top-level package `benchmarks`, which shadowed ours. |
+| **OpenDP** | 152 MB and two small dependencies. It accounts in zero-concentrated privacy, which is not tight for a Gaussian. |
