@@ -108,6 +108,7 @@ async def test_the_page_follows_training_and_shows_a_halted_federation(tmp_path,
         await sign_in(page, read_token(cluster))
         await expect(page.locator("#activity")).to_have_text("Waiting for sites")
         await expect(page.locator("#replicas")).to_contain_text("leader")
+        await expect(page.locator("#version-heads .badge")).to_have_text(["untrained"] * 2)
 
         await cluster.add_sites(get_site_directories(sites_directory))
         await expect(page.locator("#version-title")).to_have_text("Version 3")

@@ -18,7 +18,8 @@ from mtfed.simulation.cluster import run_cluster
 from mtfed.storage import records, seed
 from tests.admin.commands import read_json, run_command, wait_for_status
 from tests.admin.federation import BACKUP_VERSION, TASKS, get_site_directories, write_federation
-from tests.site.federation import write_dataset
+from tests.coordinator.clusters import apply_settings
+from tests.site.federation import wait_until, write_dataset
 
 TAG = "[bold]临床 use"
 
@@ -84,11 +85,12 @@ def test_a_restore_keeps_exactly_the_tags_whose_version_survives(backup):
     assert restored.entries[records.TAGS_KEY] == encode(Tags(versions={"kept": BACKUP_VERSION}))
 
 
-async def test_metrics_are_listed_and_exported_under_the_version_that_they_measure(backup, tmp_path):
+async def test_metrics_are_listed_under_the_version_that_they_measure(backup):
     source = ("--backup", backup.directory)
     *scored, latest = await read_json("versions", *source)
     # The untrained head of version 0 predicts 0.5 for every row.
     assert scored[0]["validation"]["mortality"]["log_loss"] == pytest.approx(math.log(2), abs=0.06)
+    assert "untrained" in await run_command("versions", 0, *source)
     manifest = await read_json("versions", 6, *source)
     assert scored[5]["validation"]["mortality"] == manifest["heads"]["mortality"]["parent_validation"]
     assert latest["validation"] == {}
@@ -122,3 +124,9 @@ async def test_only_the_miscalibrated_task_raises_an_alert_and_a_restart_keeps_i
         await cluster.replicas["replica-1"].start()
         await wait_for_status(cluster.admin_directory, lambda status: alert in status.alerts)
         assert alert in await run_command("status", "--admin-directory", cluster.admin_directory)
+
+        await cluster.sites["alpha"].kill()
+        await apply_settings(cluster, last_version=None)
+        log_path = cluster.replicas["replica-1"].log_path
+        await wait_until(lambda: "training is stalled" in log_path.read_text())
+    assert log_path.read_text().count('"alert":"sites"') == 1  # The task's alert is not counted again.

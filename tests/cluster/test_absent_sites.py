@@ -116,3 +116,11 @@ async def test_a_site_that_never_finishes_delays_only_one_round(start_cluster, s
         assert (status.outcome, status.phase) == ("late", "training")
     await cluster.wait_for_version(3)
     assert await list_contributors(cluster, 3) == ["first", "second"]
+
+
+async def test_the_status_applies_the_minimum_site_count_only_to_the_first_round(start_cluster):
+    cluster = await start_cluster(site_count=2, last_version=2, pace="fixed", round_seconds=ROUND_SECONDS)
+    await cluster.wait_for_version(1)
+    assert (await cluster.admin.get_status()).settings.minimum_site_count == 2
+    await run_admin_command(cluster, "admin", "revoke", "site-000")
+    assert "The next round opens in" in await run_admin_command(cluster, "status")

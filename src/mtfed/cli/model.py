@@ -68,7 +68,7 @@ def evaluate_export(
                 name,
                 result["row_count"],
                 *(None if result[key] is None else f"{result[key]:.3f}" for key in METRIC_TITLES),
-                ("stale" if result["is_stale"] else "fresh")
+                predictor.export.manifest.heads[name].state
                 + (", recalibrated" if result["is_recalibrated"] else ""),
             ]
             for name, result in results.items()

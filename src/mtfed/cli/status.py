@@ -81,10 +81,8 @@ def _describe_activity(status: ClusterStatus) -> str:
     if status.settings.last_version is not None and status.latest.version >= status.settings.last_version:
         return f"Finished: last_version is {status.settings.last_version}."
     site_count = sum(site.state == "enrolled" and bool(site.label_counts) for site in status.sites)
-    if site_count < status.settings.minimum_site_count:
-        return (
-            f"Waiting for sites: {site_count} of {status.settings.minimum_site_count} have registered a task."
-        )
+    if site_count < status.required_site_count:
+        return f"Waiting for sites: {site_count} of {status.required_site_count} have registered a task."
     if status.seconds_to_next_round:
         return f"The next round opens in {status.seconds_to_next_round:.0f} s."
     return "Waiting for the next round."

@@ -222,7 +222,7 @@ def _print_manifest(manifest: Manifest) -> None:
     head_rows = [
         [
             task,
-            "stale" if head.is_stale else "fresh",
+            head.state,
             len(head.site_weights),
             len(head.withheld_sites),
             head.quorum,

@@ -150,6 +150,8 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     alerts: tuple[str, ...] = ()
     """Conditions of the sites and rounds. Each replica has its own alerts besides."""
     has_pending_migration: bool = False
+    required_site_count: PositiveCount = 1
+    """The next round waits until this many sites have registered a task."""
 
 
 def format_names(names: Sequence[str], *, maximum_count: int = 8) -> str:

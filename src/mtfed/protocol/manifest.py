@@ -40,6 +40,11 @@ class HeadRecord(Struct, frozen=True, kw_only=True):
     """Release 0.1.0 stored the parent's metrics here, by `ValidationMetrics` field."""
 
     @property
+    def state(self) -> str:
+        """A head is `untrained` in version 0, and in a migration that resets it."""
+        return "stale" if self.is_stale else "fresh" if self.changed_version else "untrained"
+
+    @property
     def is_untrained(self) -> bool:
         """Whether the head has missed its quorum, and has never met it."""
         return self.is_stale and not self.changed_version

@@ -96,6 +96,7 @@ class StatusReporter:
             refused_round_count=refused_round_count,
             refusal_reason=refusal_reason,
             has_pending_migration=bool(view.settings.migration_hash),
+            required_site_count=round_logic.get_required_site_count(record, view.settings),
             is_stalled=stall is not None,
             alerts=(
                 *([stall] if stall else []),
@@ -109,9 +110,8 @@ class StatusReporter:
         while True:
             await asyncio.sleep(_ALERT_INTERVAL_SECONDS)
             with contextlib.suppress(UnavailableError):
-                self._alerts.set_site_alerts(
-                    (await self.get_cluster_status()).alerts if self._election.is_leader else ()
-                )
+                messages = (await self.get_cluster_status()).alerts if self._election.is_leader else ()
+                self._alerts.set_site_alerts(set(messages) - set(self._alerts.task_messages.values()))
 
     def _get_round_status(self, record: RoundRecord, plan: RoundPlan, moment: Moment) -> RoundStatus:
         view, is_open = self._view, record.state is RoundState.OPEN

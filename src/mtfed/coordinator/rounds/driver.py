@@ -115,7 +115,7 @@ class RoundDriver:
             return
         label_counts = view.get_label_counts()
         member_count = len(select_label_counts(settings.settings, label_counts))
-        if member_count < (settings.settings.minimum_site_count if previous.quorums is None else 1):
+        if member_count < round_logic.get_required_site_count(previous, settings):
             return
         base = await history.get_manifest(previous.latest)
         for receipt in base.receipts:

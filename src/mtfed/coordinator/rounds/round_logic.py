@@ -23,6 +23,11 @@ def get_seconds_to_next_round(
     return max(0.0, settings.round_seconds - age_seconds)
 
 
+def get_required_site_count(previous: RoundRecord, record: SettingsRecord) -> int:
+    """Return how many sites must have a task before a round opens after `previous`."""
+    return record.settings.minimum_site_count if previous.quorums is None else 1
+
+
 def get_seconds_remaining(plan: RoundPlan, *, age_seconds: float, minimum_extension_seconds: float) -> float:
     """Return the time until the deadline or, after it, until the end of the extension.
 

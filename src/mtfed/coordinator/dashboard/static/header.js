@@ -16,8 +16,8 @@ export function describeActivity(status) {
   if (latest.version >= (settings.last_version ?? Infinity)) {
     return ["Finished", "neutral", `last_version is ${settings.last_version}.`];
   }
-  if (siteCount < settings.minimum_site_count) {
-    return ["Waiting for sites", "warning", `${siteCount} of ${settings.minimum_site_count} have registered a task.`];
+  if (siteCount < status.required_site_count) {
+    return ["Waiting for sites", "warning", `${siteCount} of ${status.required_site_count} have registered a task.`];
   }
   return ["Training", "good", schedule];
 }

@@ -18,6 +18,12 @@ function listTaskSites({ sites, settings }, task) {
   );
 }
 
+/** Return the badge of a head that is stale or untrained, or else null. */
+export function createHeadWarning(head) {
+  if (head.is_stale) return createBadge("stale", "warning");
+  return head.changed_version ? null : createBadge("untrained", "neutral");
+}
+
 function describeStaleHead(head, taskSites) {
   const missingSites = taskSites.map((site) => site.site_id).filter((id) => !head.withheld_sites.includes(id));
   const sentences = [
@@ -70,7 +76,7 @@ function createTaskCard(task, status, { manifest, curvePoints, highlights }) {
     { class: `card task ${head?.is_stale ? "stale" : ""} ${alert ? "alerted" : ""}` },
     createRow(
       createHtml("h3", {}, task),
-      createText("badges", head?.is_stale && createBadge("stale", "warning"), alert && createBadge("alert", "critical")),
+      createText("badges", head && createHeadWarning(head), alert && createBadge("alert", "critical")),
     ),
     createText("figure", last ? metric.format(last.value) : "–", createText("note", metric.label + age)),
     last

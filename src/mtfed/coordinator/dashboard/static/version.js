@@ -5,6 +5,7 @@ import { formatBytes, formatCount, formatQuantity } from "./format.js";
 import { formatMetric, getMetrics } from "./metrics.js";
 import { createVersionLink } from "./navigation.js";
 import { renderTable } from "./table.js";
+import { createHeadWarning } from "./tasks.js";
 
 let selectedTask = null;
 
@@ -42,7 +43,7 @@ function renderHeads(manifest, validation, bestVersions) {
     getContent: ([task]) => formatMetric(getMetrics(manifest.settings.tasks[task].type)[name], getOwn(validation, task)),
   });
   const createBadges = ([task, head]) => [
-    head.is_stale ? createBadge("stale", "warning") : createBadge("fresh", "good"),
+    createHeadWarning(head) ?? createBadge("fresh", "good"),
     getOwn(bestVersions, task)?.version === manifest.version && [" ", createBadge("best", "accent")],
   ];
   const columns = [
@@ -69,10 +70,11 @@ export function renderTags(tags) {
 
 /** `validation` is null for the latest version, which the sites have not scored yet. */
 export function renderVersion(manifest, validation, bestVersions) {
+  const isMigration = manifest.specification?.version === manifest.version;
   const facts = [
     `Round ${formatCount(manifest.round_number)}`,
     `epoch ${manifest.epoch}`,
-    `encoder quorum ${manifest.encoder_quorum}`,
+    isMigration ? "a migration: it changes the features or the encoder" : `encoder quorum ${manifest.encoder_quorum}`,
     manifest.is_optimizer_reset && "optimizer reset",
     !validation && "the sites score this version in the next round",
   ];
