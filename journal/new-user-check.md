@@ -95,3 +95,35 @@ version that its view lacks. A lagging replica can still briefly serve versions 
   format version, or keep the manifest's original bytes.
 - A revoked site cannot run `site audit`, because it can no longer read manifests.
 - Validation metrics are suppressed under 11 rows, not subjects.
+
+# The second check: using and changing the model
+
+**Method.** A model that had written none of the code followed the README and `docs/` with the CLI, on one heavily loaded
+machine: PhysioNet 2019 in 5 parts, 3 replicas, 4 running sites, 94 versions. It had read the design and the list of
+faults, and opened source files only for a finding. Each step ran once.
+
+| Step | Result |
+|---|---|
+| `data summarize`, `data schema`, `admin invite --sites-file` | 37 codes, with which no healthy site had a data fit warning |
+| A site from CSV files, with creatinine in µmol/L and temperature in °F under a local code | Refused for creatinine until a two-line mapping converted both |
+| `data import --append` beside the running site | Its registered count rose from 245 to 337 without a restart |
+| `versions`, best versions, tags, a moved tag; `export` and `site export` by tag, also at a stopped site after three migrations | Worked, except for the first finding |
+| `site compare` | 55 s for 5 tasks and 1,065 stays. Also with a tag from before the migrations, and with a custom encoder |
+| `recalibrate`, `evaluate`, `predict` | Worked |
+| Adding a code | Held-out AUROC .823 and R² .864, before and after |
+| `small` to `40m`, then to a custom encoder | Worked. The sites declined the last with `policy` until they permitted it |
+| SIGKILL of the leader directly after each of four changes | No version was lost, and `audit` rebuilt all 95. No kill is known to have preceded the migration's commit; the cluster tests force that case |
+| The dashboard in Chromium: a killed replica, a paused serving replica, a halted federation, an absent site | The header showed each |
+
+| Finding | Now |
+|---|---|
+| `mtfed export` wrote `validation.json` and `site export` did not | Neither does. The metrics are in the next version's manifest, which a site's newest version lacks, so the file also made two exports of one version differ. `mtfed versions` has them |
+| On a new installation, `admin invite` directly after `coordinator run` failed. The replica compiled kernels for 18 s before it listened, and the command retries for 15 s. Every test had a warm cache | The replica waits 3 s, then serves while a thread compiles. More retries would have delayed every real error, and still depended on the machine's speed |
+| After a migration that reset the heads, each had a green "fresh" badge, and the dashboard did not name the migration | "untrained", also in `versions N` and `evaluate`; the panel names the migration |
+| After `exclude-absent` left one site, `status` said "Waiting for sites" while versions were committed. It and the dashboard each had a copy of the rule without "only before the first round" | The coordinator reports the count that it requires |
+| The leader logged each task alert twice, and counted it twice in `mtfed_alerts` | Once |
+| `enroll` showed 3,350 "Training labels" for a task with 145,101 rows | "Training subjects" |
+| The site guide's `evaluate --split held_out` fails on data without that split | The guide says so |
+
+Left as it is: `status` and `site check` still call a task's subject count its labels. A head that never met its quorum
+raises the miscalibration alert, which is true of its constant prediction; the manual now names that cause.
