@@ -22,8 +22,8 @@ from mtfed.site.versions import HeldModel, InstalledVersion, VersionStore, creat
 from mtfed.storage.blobs import get_blob_path
 from mtfed.storage.files import remove_path, write_atomically
 
-_MANIFEST_BYTES_PER_SECOND = 4000
-_MANIFEST_BURST_SECONDS = 120.0
+_MANIFEST_BYTES_PER_SECOND = 1000
+_MANIFEST_BURST_SECONDS = 150.0
 """Fast rounds of many sites skip the manifests that would exceed this average rate and burst."""
 _SEGMENT_SIZE = 128 * 1024
 """At most this many bytes of a tagged version are in flight when a round starts."""
