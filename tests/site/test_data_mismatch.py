@@ -8,7 +8,8 @@ from tests.site.federation import CODES, get_site_status, wait_until, write_data
 
 
 async def test_the_administrator_sees_each_mismatch_and_a_mapping_ends_it(start_federation):
-    federation = await start_federation()
+    # A decline is final for its round, so round 1 must not open before the data is corrected.
+    federation = await start_federation(minimum_site_count=2)
     site = await federation.enroll()
     directory = site.read_configuration().data_directory
 
@@ -23,6 +24,7 @@ async def test_the_administrator_sees_each_mismatch_and_a_mapping_ends_it(start_
     (directory / MAPPING_FILE).parent.mkdir()
     lines = ["local_code,code,factor", *(f"{code},{code},0.001" for code in CODES)]
     (directory / MAPPING_FILE).write_text("\n".join(lines))
+    await federation.apply(minimum_site_count=1)
     await federation.wait_for_version(1)
     assert await federation.list_contributors(1) == ["alpha"]
 
