@@ -26,6 +26,7 @@ from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.configuration import format_toml
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.simulation.ports import HOST, reserve_ports
+from mtfed.simulation.registration import register_tasks
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings
 from mtfed.site.enrollment import enroll_site
 from mtfed.site.loop import run_site
@@ -84,6 +85,7 @@ async def _write_sample(directory, port):
                 network=NetworkSettings(proxy=""),
                 resources=ResourceSettings(device="cpu"),
             )
+            await register_tasks(directory / site_id)
 
         async def is_round_open():
             return (await admin.get_status()).current_round

@@ -66,19 +66,6 @@ async def test_handshake_and_exchange_each_take_a_round_trip(echo_port):
         assert await measure_echo_seconds(shaper.proxy_urls["a"], echo_port, 1) >= 0.39
 
 
-async def test_outage_holds_data_until_the_link_returns(echo_port):
-    async with (
-        run_link_shaper({"a": Link()}) as shaper,
-        open_tunnel(shaper.proxy_urls["a"], echo_port) as (reader, writer),
-    ):
-        await shaper.set_link("a", Link(is_down=True))
-        writer.write(b"data")
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(reader.read(1), 0.3)
-        await shaper.set_link("a", Link())
-        assert await reader.readexactly(4) == b"data"
-
-
 async def test_slow_link_blocks_the_sender_until_its_rate_rises(echo_port):
     size = 1_000_000
     async with (

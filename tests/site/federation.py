@@ -12,6 +12,7 @@ import polars as pl
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode
+from mtfed.simulation.registration import register_tasks
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings
 from mtfed.site.egress_log import read_records
 from mtfed.site.enrollment import enroll_site
@@ -98,8 +99,8 @@ class Federation:
             proxy=proxy.url, ca_certificate=proxy.ca_certificate, urls=REPLICA_URLS
         )
 
-    async def enroll(self, site_id="alpha", *, tasks=TASKS, **options):
-        """Enroll a site, or rotate its key."""
+    async def enroll(self, site_id="alpha", *, tasks=TASKS, registers_tasks=False, **options):
+        """Enroll a site, or rotate its key. With `registers_tasks`, it is a member before it first runs."""
         data_directory = self.directory / f"{site_id}-data"
         if not data_directory.exists():
             write_dataset(data_directory, tasks=tasks)
@@ -113,6 +114,8 @@ class Federation:
         await enroll_site(
             invitation, state_directory=state.directory, data_directory=data_directory, **defaults | options
         )
+        if registers_tasks:
+            await register_tasks(state.directory)
         return state
 
     def start_site(self, state):

@@ -101,7 +101,7 @@ async def test_a_site_that_cannot_read_its_assignment_reports_that_it_is_outdate
 
 async def test_a_site_whose_first_load_fails_is_shown_and_joins_once_it_can(start_federation):
     federation = await start_federation()
-    site = await federation.enroll(registers_tasks=False)
+    site = await federation.enroll()
     shutil.rmtree(site.cache_directory)
     site.cache_directory.touch()  # As on a full disk, the cache cannot be written.
     federation.start_site(site)

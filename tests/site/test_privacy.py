@@ -148,7 +148,9 @@ async def test_the_policy_holds_when_the_coordinator_asks_for_more(start_federat
 async def test_a_task_with_few_positives_is_left_out_with_a_reason_and_leaves_the_quorum(start_federation):
     tasks = {task: {"type": "binary"} for task in ("mortality", "sepsis")}
     federation = await start_federation(tasks=tasks, minimum_site_count=4, last_version=10**6)
-    sites = [await federation.enroll(name) for name in ("alpha", "beta", "gamma", "delta")]
+    sites = [
+        await federation.enroll(name, registers_tasks=True) for name in ("alpha", "beta", "gamma", "delta")
+    ]
     for site in sites:
         federation.start_site(site)
     await federation.wait_for_version(1)
@@ -249,7 +251,7 @@ async def test_nothing_is_sent_while_the_log_cannot_be_written(start_federation)
 
 async def test_a_dry_run_sends_nothing_that_derives_from_the_data(start_federation):
     federation = await start_federation()
-    site = await federation.enroll(registers_tasks=False, policy=Policy(allowed_tasks=("sepsis",)))
+    site = await federation.enroll(policy=Policy(allowed_tasks=("sepsis",)))
     preview, payload = await perform_dry_run(site.directory)
 
     assert (
@@ -263,7 +265,7 @@ async def test_a_dry_run_sends_nothing_that_derives_from_the_data(start_federati
 @pytest.mark.parametrize("encoder", ["small", CONFIGURABLE])
 async def test_a_dry_run_shows_a_value_for_every_reported_field(start_federation, encoder):
     federation = await start_federation(encoder=encoder)
-    preview, _ = await perform_dry_run((await federation.enroll(registers_tasks=False)).directory)
+    preview, _ = await perform_dry_run((await federation.enroll()).directory)
     report = preview.heads["sepsis"].report
     assert report.squared_error > 0 and list(report.correlations) == ["mortality"]
     assert report.validation.is_perturbed and report.validation.label_sum % 1 != 0

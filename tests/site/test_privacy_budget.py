@@ -66,7 +66,7 @@ def test_nothing_is_released_without_a_durable_record(tmp_path):
 
 async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federation):
     federation = await start_federation(minimum_site_count=2)
-    site = await federation.enroll(policy=Policy(privacy_budget=BUDGET), registers_tasks=False)
+    site = await federation.enroll(policy=Policy(privacy_budget=BUDGET))
     await perform_dry_run(site.directory)
     assert (await get_site_status(site.directory)).privacy_budget.spent_epsilon == 0
     federation.start_site(site)

@@ -151,7 +151,7 @@ async def test_a_site_that_is_far_behind_follows_the_steps_if_no_snapshot_is_ser
         return web.Response(status=404, body=encode(ErrorResponse(code=ErrorCode.NOT_FOUND, message="")))
 
     federation.proxy.intercept = withhold_snapshots
-    late = await federation.enroll("beta")
+    late = await federation.enroll("beta", registers_tasks=True)
     federation.start_site(late)
     await wait_for_installation(late, 36)
     assert [record.version for record in list_installations(late)] == list(range(37))
@@ -221,7 +221,7 @@ async def test_an_imported_snapshot_replaces_the_download(start_federation, tmp_
     federation = await start_federation(encoder=MEDIUM_ENCODER, last_version=3)
     federation.start_site(await federation.enroll("alpha", network=DIRECT))
     await federation.wait_for_version(3)
-    site = await federation.enroll("beta")
+    site = await federation.enroll("beta", registers_tasks=True)
     snapshot = serialize_model(await federation.admin.fetch_model(2))
 
     (tmp_path / "carried.snapshot").write_bytes(snapshot[:-1])
@@ -253,7 +253,7 @@ async def test_an_update_that_cannot_be_stored_is_not_sent(start_federation, ins
 
 async def test_a_round_does_not_wait_for_a_site_that_cannot_store_a_download(start_federation):
     federation = await start_federation(minimum_site_count=2, encoder_quorum=1, round_seconds=3600)
-    failing = await federation.enroll("alpha")
+    failing = await federation.enroll("alpha", registers_tasks=True)
     failing.download_directory.touch()
     federation.start_site(failing)
     federation.start_site(await federation.enroll("beta", network=DIRECT))

@@ -11,8 +11,6 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.settings import Settings
 
-_FIXED_TASK_KEYS = ("type", "mean", "std")
-
 
 class SettingChange(Struct, frozen=True, kw_only=True):
     key: str
@@ -65,12 +63,14 @@ def check_fixed_keys(federation: FederationConfiguration, definition: Definition
     for task in sorted(settings.tasks.keys() & federation.tasks.keys()):
         comparisons += [
             (f"tasks.{task}.{key}", getattr(settings.tasks[task], key), getattr(federation.tasks[task], key))
-            for key in _FIXED_TASK_KEYS
+            for key in settings.tasks[task].list_forbidden_changes(federation.tasks[task])
         ]
-    problems = [
+    differences = [
         f"\n  {key} is {old_value!r} in the federation and {new_value!r} in the file"
         for key, old_value, new_value in comparisons
         if old_value != new_value
     ]
-    if problems:
-        raise ConfigurationError("nothing was applied, because these keys cannot change:" + "".join(problems))
+    if differences:
+        raise ConfigurationError(
+            "nothing was applied, because these keys cannot change:" + "".join(differences)
+        )

@@ -21,6 +21,10 @@ class TaskSettings(Struct, frozen=True, kw_only=True):
     related: dict[Name, Correlation] = {}
     """The expected correlation of this task's risk with other tasks' risks. It is the affinity's prior."""
 
+    def list_forbidden_changes(self, new: "TaskSettings") -> list[str]:
+        """Return the keys that `new` changes, although they fix the meaning of the task's trained head."""
+        return [key for key in ("type", "mean", "std") if getattr(self, key) != getattr(new, key)]
+
 
 class TrainingSettings(Struct, frozen=True, kw_only=True):
     step_count: Count = 10

@@ -54,12 +54,11 @@ async def enroll_site(
     policy: Policy | None = None,
     network: NetworkSettings | None = None,
     resources: ResourceSettings | None = None,
-    registers_tasks: bool = True,
 ) -> PermittedData:
-    """Register a new key, fill the feature cache and register the label counts. It can be repeated.
+    """Register a new key and fill the feature cache. It can be repeated.
 
     With a new invitation for an enrolled site, it rotates the key. An existing site.toml keeps each
-    setting that is at its default here. Without `registers_tasks`, the counts leave when the site first runs.
+    setting that is at its default here. The label counts leave when the site first runs.
     """
     state = SiteState(state_directory)
     if not state_directory.exists():
@@ -72,18 +71,14 @@ async def enroll_site(
         federation = await _register_key(state, invitation, identity)
     definition = federation.get_latest_definition()
     configuration.policy.check_encoder(definition)
-    data = await asyncio.to_thread(
+    return await asyncio.to_thread(
         load_permitted_data,
         state,
         configuration,
         definition,
         federation.tasks,
-        is_preview=not registers_tasks,
+        is_preview=True,
     )
-    if registers_tasks and data.admission.registration != site_api.get_registration(federation):
-        async with connect_site(state) as client:
-            await client.call(site_api.REGISTER_TASKS, data.admission.registration)
-    return data
 
 
 async def accept_epoch(state_directory: Path, epoch: int) -> None:

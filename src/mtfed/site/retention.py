@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
-import itertools
 import logging
 import time
 from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
+
+import tenacity
 
 from mtfed.codec import Model, iterate_snapshot_parts
 from mtfed.protocol.base import T, encode
@@ -193,15 +194,18 @@ class _MemoryStore:
         pass
 
 
+def _log_failure(state: tenacity.RetryCallState) -> None:
+    if state.outcome and state.attempt_number > 1 and state.attempt_number.bit_count() == 1:
+        _logger.warning("cannot retain a version for `mtfed site export`: %s", state.outcome.exception())
+
+
+@tenacity.retry(
+    retry=tenacity.retry_if_exception_type((MtfedError, OSError)),
+    wait=lambda state: min(_MAXIMUM_BACKOFF_SECONDS, state.attempt_number**2 / 4),
+    before_sleep=_log_failure,
+)
 async def _retry_operation(operation: Callable[[], Awaitable[None]]) -> None:
-    for failure_count in itertools.count(1):
-        try:
-            return await operation()
-        except (MtfedError, OSError) as error:
-            if failure_count > 1 and failure_count.bit_count() == 1:
-                _logger.warning("cannot retain a version for `mtfed site export`: %s", error)
-            await asyncio.sleep(min(_MAXIMUM_BACKOFF_SECONDS, failure_count**2 / 4))
-    return None
+    await operation()
 
 
 def _reset_directory(target: RetainedVersion) -> None:

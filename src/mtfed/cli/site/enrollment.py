@@ -47,7 +47,6 @@ def enroll_site(
                     allowed_tasks=tuple(allow_task) if allow_task else None, permitted_encoder=permit_encoder
                 ),
                 network=NetworkSettings(proxy=proxy, ca_certificate=ca_certificate),
-                registers_tasks=False,
             )
         )
     except StorageError:

@@ -124,8 +124,7 @@ async def apply_settings(view: ClusterView, settings: Settings) -> None:
 def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsRecord:
     known_tasks = old.removed_tasks | old.settings.tasks
     for name, old_task in known_tasks.items():
-        new_task = settings.tasks.get(name, old_task)
-        if replace(new_task, quorum=old_task.quorum, related=old_task.related) != old_task:
+        if old_task.list_forbidden_changes(settings.tasks.get(name, old_task)):
             raise RequestError(ErrorCode.CONFLICT, f"the type and scaling of task {name} cannot change")
     removed_tasks = {name: task for name, task in known_tasks.items() if name not in settings.tasks}
     return replace(old, settings=settings, generation=old.generation + 1, removed_tasks=removed_tasks)

@@ -1,9 +1,10 @@
 """The history that the dashboard shows. The cost of each view is independent of the version count."""
 
 import asyncio
-from collections import OrderedDict
 from collections.abc import Sequence
 from typing import Protocol
+
+from async_lru import alru_cache
 
 from mtfed.protocol.admin_api import ClusterStatus
 from mtfed.protocol.base import Struct, decode
@@ -72,7 +73,7 @@ def sample_versions(last_version: int, version_count: int) -> list[int]:
 class HistoryViews:
     def __init__(self, source: DashboardSource) -> None:
         self._source = source
-        self._points: OrderedDict[int, CurvePoint] = OrderedDict()
+        self._get_point = alru_cache(_CACHED_POINT_COUNT)(self._read_point)
         self._points_lock = asyncio.Lock()
 
     async def get_manifest(self, version: int) -> Manifest:
@@ -91,18 +92,10 @@ class HistoryViews:
         )
         return [await self._describe_round(result) for result in results]
 
-    async def _get_point(self, version: int) -> CurvePoint:
-        if version not in self._points:
-            record = await self._get_version(version)
-            validation = extract_validation(await self._read_manifest(record))
-            scored = await self._get_version(validation.version)
-            self._points[version] = CurvePoint(
-                version=scored.version, tasks=validation.tasks, stale_tasks=scored.stale_tasks
-            )
-            if len(self._points) > _CACHED_POINT_COUNT:
-                self._points.popitem(last=False)
-        self._points.move_to_end(version)
-        return self._points[version]
+    async def _read_point(self, version: int) -> CurvePoint:
+        validation = extract_validation(await self._read_manifest(await self._get_version(version)))
+        scored = await self._get_version(validation.version)
+        return CurvePoint(version=scored.version, tasks=validation.tasks, stale_tasks=scored.stale_tasks)
 
     async def _describe_round(self, result: RoundResult) -> RoundView:
         record = result.version

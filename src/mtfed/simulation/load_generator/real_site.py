@@ -45,7 +45,6 @@ def run_process(argument: bytes) -> None:
             data_directory=Path(arguments.data_directory),
             network=NetworkSettings(proxy=invited.proxy_url),
             resources=ResourceSettings(device="cpu"),
-            registers_tasks=False,  # The first round then opens only once the trainer is loaded.
         )
         await run_site(state_directory, progress=progress)
 

@@ -12,8 +12,6 @@ class Link(Struct, frozen=True, kw_only=True):
     uplink_kilobits_per_second: Positive | None = None
     downlink_kilobits_per_second: Positive | None = None
     round_trip_milliseconds: NonNegative = 0.0
-    is_down: bool = False
-    """While set, nothing is delivered and no connection is closed, as in an outage."""
 
 
 class ByteCounts(Struct, frozen=True, kw_only=True):

@@ -51,7 +51,6 @@ class SiteProxy:
     def __init__(self, link: Link) -> None:
         self._loop = asyncio.get_running_loop()
         self._uplink, self._downlink = _Direction(), _Direction()
-        self._is_up = asyncio.Event()
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._listener.setblocking(False)
         self.set_link(link)
@@ -62,10 +61,6 @@ class SiteProxy:
         self._downlink.kilobits_per_second = link.downlink_kilobits_per_second
         self._delay_seconds = link.round_trip_milliseconds / 2000
         self._uplink.limit_buffers(self._listener)
-        if link.is_down:
-            self._is_up.clear()
-        else:
-            self._is_up.set()
 
     def get_status(self) -> ProxyStatus:
         byte_counts = ByteCounts(uplink=self._uplink.byte_count, downlink=self._downlink.byte_count)
@@ -83,7 +78,6 @@ class SiteProxy:
         with client, contextlib.suppress(OSError):
             try:
                 destination = await self._read_destination(client)
-                await self._is_up.wait()
                 await asyncio.sleep(2 * self._delay_seconds)  # The TCP handshake.
                 server = await self._connect(*destination)
             except (OSError, ValueError):
@@ -137,7 +131,6 @@ class SiteProxy:
     ) -> None:
         """Queue each segment with its arrival time. An empty segment is the end of the stream."""
         while True:
-            await self._is_up.wait()
             try:
                 segment = await self._loop.sock_recv(source, direction.get_segment_size())
             except ConnectionResetError:
@@ -156,7 +149,6 @@ class SiteProxy:
         while True:
             arrival_time, segment = await in_flight.get()
             await asyncio.sleep(arrival_time - self._loop.time())
-            await self._is_up.wait()
             if not segment:
                 sink.shutdown(socket.SHUT_WR)
                 return

@@ -2,7 +2,7 @@
 
 async with run_link_shaper({"a": Link(uplink_kilobits_per_second=1000)}) as shaper:
     proxy_url = shaper.proxy_urls["a"]  # The site's HTTPS proxy.
-    await shaper.set_link("a", Link(is_down=True))
+    await shaper.set_link("a", Link(round_trip_milliseconds=200))
     byte_counts = await shaper.get_byte_counts()
 """
 

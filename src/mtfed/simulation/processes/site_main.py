@@ -7,6 +7,7 @@ import sys
 import time
 from pathlib import Path
 
+import tenacity
 import torch
 from msgspec.structs import replace
 
@@ -20,11 +21,13 @@ from mtfed.simulation.history.wiretap import Wiretap
 from mtfed.simulation.in_process import derive_site_seed
 from mtfed.simulation.processes.arguments import EnrollmentArguments, SiteArguments
 from mtfed.simulation.processes.control import Control, SimulatorStep, record_steps
+from mtfed.simulation.registration import register_tasks
 from mtfed.site.configuration import NetworkSettings, ResourceSettings
 from mtfed.site.enrollment import enroll_site
 from mtfed.site.loop import run_site
 from mtfed.site.progress import Progress
 from mtfed.site.state import SecretSeed, SiteState
+from mtfed.site.training import PermittedData
 from mtfed.storage.files import write_atomically
 
 _ENROLLMENT_TIMEOUT_SECONDS = 300.0
@@ -85,8 +88,13 @@ def _enroll_site(
     marked_directory = Path(control.directory, "data")
     markers = plant_markers(Path(site.data_directory), marked_directory, seed=control.name)
     wiretap.control, wiretap.markers, wiretap.allowed_ports = control, markers, site.allowed_ports
-    deadline = time.monotonic() + _ENROLLMENT_TIMEOUT_SECONDS
-    while True:
+
+    @tenacity.retry(
+        retry=tenacity.retry_if_exception_type(UnavailableError),  # A replica fault may be in progress.
+        stop=tenacity.stop_after_delay(_ENROLLMENT_TIMEOUT_SECONDS),
+        reraise=True,
+    )
+    def attempt_enrollment() -> PermittedData:
         enrollment = enroll_site(
             invitation,
             state_directory=site.state_directory,
@@ -95,13 +103,10 @@ def _enroll_site(
             network=NetworkSettings(proxy=site.proxy_url),
             resources=ResourceSettings(device="cpu"),
         )
-        is_last_attempt = time.monotonic() >= deadline
-        try:
-            data = asyncio.run(enrollment)
-            break
-        except UnavailableError:  # A replica fault may be in progress. An operator would try again too.
-            if is_last_attempt:
-                raise
+        asyncio.run(enrollment)
+        return asyncio.run(register_tasks(site.state_directory))
+
+    data = attempt_enrollment()
     seed = SecretSeed(seed=derive_site_seed(arguments.federation_seed, control.name))
     write_atomically(SiteState(site.state_directory).secret_seed_path, encode(seed))
     control.markers_path.write_bytes(encode(markers + sample_feature_markers(data.dataset.training)))

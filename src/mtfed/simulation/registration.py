@@ -1,0 +1,28 @@
+"""Registering a site's tasks before it runs, so that the members of the first round are deterministic."""
+
+import asyncio
+from pathlib import Path
+
+from mtfed.protocol import site_api
+from mtfed.protocol.endpoint import Empty
+from mtfed.site.client import connect_site
+from mtfed.site.state import SiteState
+from mtfed.site.training import PermittedData, load_permitted_data
+
+
+async def register_tasks(state_directory: Path) -> PermittedData:
+    """Send the label counts that the enrolled site in `state_directory` would send when it first runs."""
+    state = SiteState(state_directory)
+    async with connect_site(state) as client:
+        federation = await client.call(site_api.GET_FEDERATION, Empty())
+        data = await asyncio.to_thread(
+            load_permitted_data,
+            state,
+            state.read_configuration(),
+            federation.get_latest_definition(),
+            federation.tasks,
+            is_preview=False,
+        )
+        if data.admission.registration != site_api.get_registration(federation):
+            await client.call(site_api.REGISTER_TASKS, data.admission.registration)
+    return data
