@@ -40,6 +40,7 @@ class InspectingProxy:
         self.idle_timeout_seconds = None
         """A connection that was idle for longer discards its bytes without being closed."""
         self.dropped_connection_count = 0
+        self.dropped_uplink_size = 0
         self.is_down = False
         """Breaks each connection that carries a byte, silently."""
         self.uplink_bytes_per_second = None
@@ -98,6 +99,8 @@ class InspectingProxy:
                     if not is_broken:
                         destination.write(data)
                         await destination.drain()
+                    elif is_uplink:
+                        self.dropped_uplink_size += len(data)
 
         with contextlib.suppress(OSError, asyncio.IncompleteReadError):
             self.tunnel_requests.append(await reader.readuntil(b"\r\n\r\n"))

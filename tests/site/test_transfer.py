@@ -64,7 +64,8 @@ async def test_an_update_counts_once_after_a_proxy_drops_idle_connections(start_
     federation.start_site(site)
     await federation.wait_for_version(1)
 
-    assert federation.proxy.dropped_connection_count >= 1
+    # The loss of a heartbeat, which is smaller than the piece, would not make the site repeat its upload.
+    assert federation.proxy.dropped_uplink_size > max(len(piece.data) for piece in federation.list_pieces())
     assert await federation.list_contributors(1) == ["alpha"]
     assert count_resent_bytes(federation) == 0
 

@@ -251,6 +251,16 @@ async def test_an_update_that_cannot_be_stored_is_not_sent(start_federation, ins
     assert federation.list_pieces() == []
 
 
+async def test_a_site_that_cannot_store_a_download_declines_its_assignment(start_federation):
+    federation = await start_federation(round_seconds=3600)
+    site = await federation.enroll(registers_tasks=True)
+    site.download_directory.touch()
+    federation.start_site(site)
+    declines = await wait_until(lambda: federation.proxy.select_exchanges(site_api.DECLINE.path))
+
+    assert decode(declines[0].body, site_api.DeclineRequest).reason == site_api.DeclineReason.DISK_FULL
+
+
 async def test_a_round_does_not_wait_for_a_site_that_cannot_store_a_download(start_federation):
     federation = await start_federation(minimum_site_count=2, encoder_quorum=1, round_seconds=3600)
     failing = await federation.enroll("alpha", registers_tasks=True)

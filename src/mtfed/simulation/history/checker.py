@@ -157,7 +157,8 @@ def _check_fetches(responses: Sequence[Response], observation: Observation) -> I
 def _check_version_order(events: Sequence[Event]) -> Iterator[str]:
     """The latest version is at least what any client had before the request, and no site goes back."""
     times, highest_versions = [-math.inf], [0]
-    held_versions: dict[str, int] = {}
+    site_versions: dict[str, int] = {}
+    versions_at_heartbeat: dict[str, int] = {}
     for event in events:
         if isinstance(event, Response) and event.latest is not None:
             expected = highest_versions[bisect.bisect_left(times, event.request.time) - 1]
@@ -166,13 +167,19 @@ def _check_version_order(events: Sequence[Event]) -> Iterator[str]:
             if event.latest.version > highest_versions[-1]:
                 times.append(event.time)
                 highest_versions.append(event.latest.version)
-        elif isinstance(event, Request) and event.known_version is not None and not _is_concurrent(event):
-            version = event.known_version.version
-            if version < held_versions.get(event.client, 0):
-                yield f"{event.client} went back from version {held_versions[event.client]} to {version}"
-            held_versions[event.client] = version
+        elif isinstance(event, Request) and event.known_version is not None:
+            version, site_version = event.known_version.version, site_versions.get(event.client, 0)
+            expected = 0 if _is_concurrent(event) else site_version
+            site_versions[event.client] = max(version, site_version)
+            if event.path == HEARTBEAT.path:  # It was created after the previous heartbeat had been sent.
+                expected = versions_at_heartbeat.get(event.client, 0)
+                versions_at_heartbeat[event.client] = site_versions[event.client]
+            if version < expected:
+                yield f"{event.client} went back from version {expected} to {version}"
+                site_versions[event.client] = versions_at_heartbeat[event.client] = version
         elif isinstance(event, FaultChanged) and (event.kind, event.state) == ("lose_state", "started"):
-            held_versions |= dict.fromkeys(event.targets, 0)
+            site_versions |= dict.fromkeys(event.targets, 0)
+            versions_at_heartbeat |= dict.fromkeys(event.targets, 0)
 
 
 def _is_concurrent(request: Request) -> bool:

@@ -66,6 +66,8 @@ class Request(_Event, frozen=True, kw_only=True, tag="request"):
     """The version of a download, or the last version of a listing."""
     excluded_tasks: tuple[str, ...] = ()
     """The tasks that the site's policy leaves out, if the request registers its tasks."""
+    range_end: int | None = None
+    """The offset after the last byte that a bounded download asks for."""
     is_passive_poll: bool = False
     """Whether it is a poll that does not wait, which a site sends concurrently with its main loop."""
     is_invalid: bool = False

@@ -21,6 +21,7 @@ _ENDPOINTS: dict[str, Endpoint[Any, Any]] = {
 _DOWNLOAD_PATH = re.compile(
     site_api.DOWNLOAD_PATH.format(version=r"(\d+)", artifact="(step|snapshot|manifest)")
 )
+_RANGE_PATTERN = r"bytes=\d{1,12}-(\d{0,12})"
 _HEADER_PATTERNS = {
     "accept": r"\*/\*",
     "accept-encoding": "identity",
@@ -28,7 +29,7 @@ _HEADER_PATTERNS = {
     "content-length": r"\d+",
     "content-type": "application/msgpack",
     "host": r"127\.0\.0\.1:\d+",
-    "range": r"bytes=\d+-\d*",
+    "range": _RANGE_PATTERN,
     "user-agent": r"mtfed(/[\w.]+)?|Python/[\d.]+ aiohttp/[\w.]+",
     PROTOCOL_HEADER.lower(): r"\d+",
     site_api.CALLER_HEADER.lower(): r"[\w=-]+",
@@ -110,6 +111,7 @@ def describe_request(
             raise FormatError("the path is not in the site API")
     except (FormatError, ValueError) as error:
         report_leak(f"a request to {path} is not a protocol message: {error}")
+    byte_range = re.fullmatch(_RANGE_PATTERN, message.get_header("range"))
     request = Request(
         client=client,
         time=message.started_at,
@@ -121,6 +123,7 @@ def describe_request(
         outcome_round=body.round_number if isinstance(body, site_api.OutcomeRequest) else None,
         excluded_tasks=tuple(body.excluded_tasks) if isinstance(body, site_api.RegisterTasksRequest) else (),
         requested_version=_get_requested_version(path, body),
+        range_end=int(byte_range[1]) + 1 if byte_range and byte_range[1] else None,
         is_passive_poll=isinstance(body, site_api.PollRequest) and body.wait_seconds == 0,
     )
     return request, body
@@ -159,7 +162,7 @@ def describe_response(request: Request, message: Message) -> Response:
             version=int(match[1]),
             artifact=match[2],
             offset=offset,
-            end_offset=offset + len(message.body),
+            end_offset=request.range_end if content_range else None,
             digest=hash_bytes(message.body),
         )
     elif request.path in _ENDPOINTS:

@@ -1,7 +1,7 @@
 """A process of sites that use the site package's client and uploader, but hold no model.
 
-The sites share one encoded array of noise per rate. The signs change every round, so the same bytes are a
-new, valid delta each time. Steps are downloaded and checked against their signed hashes, not applied.
+The sites share a few encoded arrays of noise per rate. The signs change every round, so the same bytes are
+a new, valid delta each time. Steps are downloaded and checked against their signed hashes, not applied.
 """
 
 import asyncio
@@ -44,6 +44,8 @@ from mtfed.site.upload import upload_update
 
 _DELTA_SCALE = 1e-3
 _RATE_RATIO = 1.1
+_NOISE_SEED_COUNT = 6
+"""The number of distinct deltas per rate. One for each site would take the CPU that the cluster needs."""
 
 
 def prepare_fork() -> None:
@@ -58,30 +60,31 @@ def run_process(argument: bytes) -> None:
 
 
 class _DeltaSource:
-    """Encodes noise once per rate for all processes of a shard, which share the results as files."""
+    """Encodes noise once per seed and rate for all processes of a shard, which share the results as files."""
 
     def __init__(self, directory: Path, settings: Settings) -> None:
         self._directory = directory
         self._settings = settings
         self._executor = ThreadPoolExecutor(1)
-        self._deltas: dict[float, asyncio.Future[bytes]] = {}
+        self._deltas: dict[tuple[int, float], asyncio.Future[bytes]] = {}
 
-    async def get_delta(self, layout: Layout, bits: float) -> bytes:
+    async def get_delta(self, layout: Layout, site_index: int, bits: float) -> bytes:
         """Return a delta at the highest rate of a geometric series that does not exceed `bits`."""
         nominal_bits = select_nominal_bits(layout, self._settings)
         exponent = math.floor(math.log(bits / nominal_bits, _RATE_RATIO) + 0.1)
         bits = max(MINIMUM_BITS, min(bits, round(nominal_bits * _RATE_RATIO**exponent, 4)))
-        if bits not in self._deltas:
+        key = (site_index % _NOISE_SEED_COUNT, bits)
+        if key not in self._deltas:
             loop = asyncio.get_running_loop()
-            self._deltas[bits] = loop.run_in_executor(self._executor, self._load_delta, layout, bits)
-        return await self._deltas[bits]
+            self._deltas[key] = loop.run_in_executor(self._executor, self._load_delta, layout, *key)
+        return await self._deltas[key]
 
-    def _load_delta(self, layout: Layout, bits: float) -> bytes:
-        with (self._directory / f"delta-{bits}").open("a+b") as file:
+    def _load_delta(self, layout: Layout, seed: int, bits: float) -> bytes:
+        with (self._directory / f"delta-{seed}-{bits}").open("a+b") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             file.seek(0)
             if not (data := file.read()):
-                noise = np.random.default_rng(0).standard_normal(layout.parameter_count, dtype=np.float32)
+                noise = np.random.default_rng(seed).standard_normal(layout.parameter_count, dtype=np.float32)
                 data = codec.encode_delta(layout, _DELTA_SCALE * noise, sign_seed=b"", bits=bits)
                 file.write(data)
             return data
@@ -97,7 +100,7 @@ async def _run_site(arguments: ProcessArguments, invited: InvitedSite, source: _
         federation = await client.call(site_api.ENROLL, request)
         site = _EmulatedSite(arguments, invited, client, federation.definition, source)
         layout = federation.definition.layout
-        await source.get_delta(layout, select_nominal_bits(layout, arguments.settings))
+        await source.get_delta(layout, invited.site.index, select_nominal_bits(layout, arguments.settings))
         label_counts = invited.site.draw_label_counts(list(federation.tasks))
         async with site.progress.announce_site(client):
             registration = site_api.RegisterTasksRequest(label_counts=label_counts)
@@ -177,7 +180,7 @@ class _EmulatedSite:
             await self._client.measure_uplink()
         budget = UploadBudget(self._definition.layout, assignment, self._client.link)
         delta = await self._source.get_delta(
-            self._definition.layout, budget.choose_bits(deadline - training_end)
+            self._definition.layout, self._site.index, budget.choose_bits(deadline - training_end)
         )
         payload = self._create_update(assignment, delta)
         await training

@@ -1,0 +1,64 @@
+"""The history checker's rules for concurrent requests and for downloads in segments."""
+
+import pytest
+
+from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.site_api import DOWNLOAD_PATH, HEARTBEAT, POLL, KnownVersion
+from mtfed.simulation.history.checker import _check_fetches, _check_version_order
+from mtfed.simulation.history.events import Request
+from mtfed.simulation.history.exchanges import MessageParser, describe_request, describe_response
+from mtfed.simulation.history.observer import observe_cluster
+from mtfed.storage.records import get_manifest_key
+
+MANIFEST_PATH = DOWNLOAD_PATH.format(version=0, artifact="manifest")
+
+
+@pytest.mark.parametrize(
+    ("requests", "violation_count"),
+    [
+        ([(HEARTBEAT.path, 1), (POLL.path, 2), (HEARTBEAT.path, 1), (HEARTBEAT.path, 2)], 0),
+        ([(POLL.path, 2), (MANIFEST_PATH, 1), (POLL.path, 2)], 0),
+        ([(POLL.path, 2), (HEARTBEAT.path, 1), (HEARTBEAT.path, 1)], 1),
+        ([(HEARTBEAT.path, 2), (HEARTBEAT.path, 1)], 1),
+        ([(HEARTBEAT.path, 2), (POLL.path, 1)], 1),
+        ([(MANIFEST_PATH, 2), (POLL.path, 1)], 1),
+        ([(POLL.path, 2), (MANIFEST_PATH, 1), (POLL.path, 1)], 1),
+    ],
+)
+def test_only_a_request_that_was_overtaken_may_name_an_older_version(requests, violation_count):
+    events = [
+        Request(
+            client="site",
+            time=index,
+            port=1,
+            path=path,
+            size=0,
+            known_version=KnownVersion(epoch=1, version=version, manifest_hash=hash_bytes(b"")),
+        )
+        for index, (path, version) in enumerate(requests)
+    ]
+    assert len(list(_check_version_order(events))) == violation_count
+
+
+def create_partial_response(byte_range, body):
+    request_text = f"GET {MANIFEST_PATH} HTTP/1.1\r\nHost: 127.0.0.1:1\r\nRange: bytes={byte_range}\r\n\r\n"
+    (request,) = MessageParser(parses_requests=True).parse_messages(request_text.encode())
+    head = f"HTTP/1.1 206 OK\r\nContent-Range: bytes {byte_range}/*\r\nContent-Length: {len(body)}\r\n\r\n"
+    (response,) = MessageParser(parses_requests=False).parse_messages(head.encode() + body)
+    return describe_response(describe_request("site", request, lambda _: None)[0], response)
+
+
+async def test_a_download_must_have_exactly_the_requested_bytes(start_cluster):
+    admin = (await start_cluster()).admin
+    data = await admin.find_blob(get_manifest_key(await admin.get_version(0)))
+    correct = [create_partial_response("5-9", data[5:10]), create_partial_response("5-", data[5:])]
+    incorrect = [
+        create_partial_response("5-9", data[5:9]),
+        create_partial_response("5-9", data[5:]),
+        create_partial_response("5-9", data[6:11]),
+        create_partial_response("5-", data[5:10]),
+    ]
+    downloads = [response.download for response in correct + incorrect]
+    observation = await observe_cluster(admin, {"replica-1": admin}, downloads)
+    assert list(_check_fetches(correct, observation)) == []
+    assert len(list(_check_fetches(incorrect, observation))) == len(incorrect)
