@@ -85,7 +85,7 @@ def write_history(paths: ReplicaPaths, site_count: int, version_count: int) -> N
         blobs.get_path(records.get_definition_key(seed.get_federation(dump))).read_bytes(), Definition
     )
     model = codec.create_initial_model(definition.layout, definition.seed)
-    blobs.put(records.get_snapshot_key(record), codec.iterate_snapshot_parts(model))
+    blobs.put_blob(records.get_snapshot_key(record), codec.iterate_snapshot_parts(model))
     snapshot_path = blobs.get_path(records.get_snapshot_key(record))
     for version in range(SNAPSHOT_INTERVAL, version_count, SNAPSHOT_INTERVAL):
         blobs.get_path(records.get_snapshot_key(replace(record, round_number=version))).hardlink_to(
@@ -96,7 +96,7 @@ def write_history(paths: ReplicaPaths, site_count: int, version_count: int) -> N
 
 async def wait_for_ranking(admin_directory: Path) -> None:
     async with AdminClient(admin_directory, timeout_seconds=600) as client:
-        await client.invite("site-0")
+        await client.invite_site("site-0")
         start = time.monotonic()
         await client.find_best_versions()
         print(f"ranking after the replica's start: {time.monotonic() - start:.1f} s", flush=True)

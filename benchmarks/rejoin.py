@@ -33,7 +33,7 @@ async def measure_start_times(directory: Path) -> dict[str, list[float]]:
         times: dict[str, list[float]] = {name: [] for name in faults}
         for _ in range(REPEAT_COUNT):
             for name, inject_fault in faults.items():
-                await cluster.write(cluster.replicas[0], 20)
+                await cluster.write_keys(cluster.replicas[0], 20)
                 await inject_fault()
                 start_time = time.monotonic()
                 await cluster.start()

@@ -19,13 +19,13 @@ from msgspec.structs import replace
 
 from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.simulation.faults.specification import RandomFaults
-from mtfed.simulation.report import Report
+from mtfed.simulation.report import SimulationReport
 from mtfed.simulation.scenario import Scenario
 
 SCENARIO_PATH = Path(__file__).parents[2] / "scenarios" / "random_faults.toml"
 
 
-def run_seed(seed: int, arguments: argparse.Namespace) -> Report | None:
+def run_seed(seed: int, arguments: argparse.Namespace) -> SimulationReport | None:
     directory = arguments.output_directory / f"seed-{seed}"
     report_path = directory / "report.json"
     if not report_path.exists():
@@ -43,20 +43,22 @@ def run_seed(seed: int, arguments: argparse.Namespace) -> Report | None:
         command = ["simulate", directory / "scenario.toml", "--output-directory", directory]
         with (directory / "simulate.log").open("wb") as log:
             subprocess.run([sys.executable, "-m", "mtfed", *command], stdout=log, stderr=log, check=False)
-    report = msgspec.json.decode(report_path.read_bytes(), type=Report) if report_path.exists() else None
+    report = (
+        msgspec.json.decode(report_path.read_bytes(), type=SimulationReport) if report_path.exists() else None
+    )
     if has_passed(report):
         shutil.rmtree(directory / "run", ignore_errors=True)
     print(f"seed {seed}: {'passed' if has_passed(report) else f'FAILED, see {directory}'}", flush=True)
     return report
 
 
-def has_passed(report: Report | None) -> bool:
+def has_passed(report: SimulationReport | None) -> bool:
     return report is not None and not (
         report.violations or report.unfired_faults or report.refused_round_count
     )
 
 
-def print_summary(reports: list[Report]) -> None:
+def print_summary(reports: list[SimulationReport]) -> None:
     faults = [fault for report in reports for fault in report.faults]
     replica_faults = [fault for fault in faults if fault.targets[0].startswith("replica-")]
     seconds = [fault.recovery_seconds for fault in replica_faults]

@@ -10,13 +10,13 @@ from pathlib import Path
 import msgspec
 
 from mtfed.cli.output import print_table
-from mtfed.simulation.report import Report
+from mtfed.simulation.report import SimulationReport
 
 ROW_COUNT = 10
 
 
 def main() -> None:
-    samples = msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=Report).resources
+    samples = msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=SimulationReport).resources
     kinds = list(next(iter(samples[-1].replicas.values())).disk_bytes)
     rows = []
     for sample in [*samples[: -1 : max(1, len(samples) // ROW_COUNT)], samples[-1]]:

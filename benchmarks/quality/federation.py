@@ -82,7 +82,7 @@ class BenchmarkFederation(InProcessFederation):
         self._site_ids = sorted(cohort.sites, key=lambda site_id: cohort.sites[site_id].training.row_count)
         for index, site_id in enumerate(self._site_ids):
             is_slow = index < SLOW_SITE_FRACTION * len(self._site_ids)
-            self.link_kilobits[site_id] = SLOW_KILOBITS if is_slow else FAST_KILOBITS
+            self.link_kilobits_per_second[site_id] = SLOW_KILOBITS if is_slow else FAST_KILOBITS
         self._result_transforms = {}
         if fault := run.fault:
             counts = {site: row[fault.task] for site, row in self.label_counts.items() if fault.task in row}

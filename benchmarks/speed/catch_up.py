@@ -38,7 +38,7 @@ def get_installation_times(cluster: LocalCluster, site_id: str) -> dict[int, flo
 
 
 async def run_benchmark(directory: Path, *, version: int, speedup: float) -> None:
-    last_held_version = version - MISSED_VERSION_COUNT
+    last_installed_version = version - MISSED_VERSION_COUNT
     async with (
         run_link_shaper(dict.fromkeys(("online", *LATE_SITES), Link())) as shaper,
         run_benchmark_cluster(
@@ -47,7 +47,7 @@ async def run_benchmark(directory: Path, *, version: int, speedup: float) -> Non
             pace="continuous",
             round_seconds=60,
             encoder_quorum=1,
-            last_version=last_held_version,
+            last_version=last_installed_version,
             training=TrainingSettings(step_count=1),
         ) as cluster,
     ):
@@ -59,9 +59,10 @@ async def run_benchmark(directory: Path, *, version: int, speedup: float) -> Non
             )
         }
         await cluster.add_sites({site_id: options[site_id] for site_id in ("online", "offline")})
-        await cluster.wait_for_version(last_held_version, timeout_seconds=3600)
+        await cluster.wait_for_version(last_installed_version, timeout_seconds=3600)
         await cluster.wait_until(
-            lambda: last_held_version in get_installation_times(cluster, "offline"), "the last installation"
+            lambda: last_installed_version in get_installation_times(cluster, "offline"),
+            "the last installation",
         )
         await asyncio.sleep(10)  # The site writes its model in the background.
         await cluster.sites["offline"].kill()

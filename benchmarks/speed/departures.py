@@ -33,7 +33,7 @@ async def time_round(cluster: LocalCluster, site_id: str, fault: str, step: Fail
     """Run one round, and return the time from the fault to the seal."""
     site, version = cluster.sites[site_id], cluster.latest_version + 1
     await wait_for_sites(cluster)
-    with cluster.breakpoints.arm(step, lambda arrival: arrival.name == site_id) as hold:
+    with cluster.breakpoints.arm_breakpoint(step, lambda arrival: arrival.name == site_id) as hold:
         await cluster.admin.apply_settings(
             replace((await cluster.admin.get_status()).settings, last_version=version)
         )

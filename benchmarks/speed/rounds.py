@@ -55,7 +55,7 @@ def parse_arguments() -> argparse.Namespace:
 
 async def kill_leader(cluster: LocalCluster, round_number: int) -> float:
     """Return the time of the kill. The replica restarts after the round's commit."""
-    with cluster.breakpoints.arm(
+    with cluster.breakpoints.arm_breakpoint(
         Failpoint.SEAL_WRITTEN, lambda arrival: arrival.round_number == round_number
     ) as hold:
         leader = cluster.replicas[(await hold).arrival.name]

@@ -13,7 +13,7 @@ from benchmarks.speed.cluster import update_federation
 from benchmarks.time_to_target.exchange import Exchange, serve_directory
 from benchmarks.time_to_target.member import (
     SAMPLE_INTERVAL_SECONDS,
-    Member,
+    MemberProcess,
     append_samples,
     run_in_background,
 )
@@ -82,7 +82,7 @@ class Machine:
 
     async def _run_replica(self, scores_versions: bool) -> None:
         plan, name = self._plan, self._plan.replicas[self._index].name
-        member = Member(
+        member = MemberProcess(
             name,
             ["coordinator", "run", self._cluster_directory / name],
             directory=self._directory,
@@ -124,7 +124,7 @@ class Machine:
         plan, name = self._plan, format_site_name(site_index)
         link, byte_samples = plan.select_link(site_index), []
         state = SiteState(self._directory / "state")
-        member = Member(
+        member = MemberProcess(
             name,
             ["site", "run", "--state-directory", state.directory],
             directory=self._directory,
@@ -151,7 +151,7 @@ class Machine:
 
     async def _enroll_site(self, name: str, state: SiteState, proxy_url: str) -> None:
         async with self._create_admin_client() as admin:
-            invitation = await admin.invite(name)
+            invitation = await admin.invite_site(name)
         await enroll_site(
             invitation,
             state_directory=state.directory,

@@ -40,7 +40,7 @@ async def append_samples(samples: list[tuple[float, T]], measure_value: Callable
         await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
 
 
-class Member:
+class MemberProcess:
     def __init__(
         self,
         name: str,

@@ -27,19 +27,19 @@ def find_browser(name):
 @contextlib.asynccontextmanager
 async def open_in_chromium(url, **options):
     """Yield the page. Fail on a script error, a policy violation or a request to another origin."""
-    problems = []
+    errors = []
     async with async_playwright() as playwright:
         browser = await playwright.chromium.launch(
             executable_path=find_browser("chromium"), args=["--disable-quic"]
         )
         page = await browser.new_page(ignore_https_errors=True, **options)
-        page.on("pageerror", problems.append)
-        page.on("console", lambda item: "Failed to load resource" in item.text or problems.append(item.text))
-        page.on("request", lambda request: request.url.startswith(url) or problems.append(request.url))
+        page.on("pageerror", errors.append)
+        page.on("console", lambda item: "Failed to load resource" in item.text or errors.append(item.text))
+        page.on("request", lambda request: request.url.startswith(url) or errors.append(request.url))
         await page.goto(url)
         yield page
         await browser.close()
-    assert not problems, problems
+    assert not errors, errors
 
 
 class FirefoxPage:

@@ -35,7 +35,7 @@ async def forge_version(backup, version, change_manifest, *, signing_key=None):
         signing_key=signing_key
         or Ed25519PrivateKey.from_private_bytes((backup.admin_directory / "signing.key").read_bytes()),
     )
-    BlobStore(backup.directory / "blobs").put(records.get_manifest_key(record), encode(manifest))
+    BlobStore(backup.directory / "blobs").put_blob(records.get_manifest_key(record), encode(manifest))
     entries = archive.dump.entries | records.encode_result(replace(result, version=record))
     write_backup_metadata(backup.directory, MetadataDump(entries=entries))
 

@@ -93,7 +93,7 @@ def test_invalid_address_is_refused(text):
 
 @pytest.mark.parametrize("server_name", ["a.example", "localhost", "127.0.0.1"])
 async def test_certificate_passes_strict_mutual_tls(tmp_path, server_name):
-    authority = CertificateAuthority.parse(CertificateAuthority.create("id").serialize())
+    authority = CertificateAuthority.parse_pem(CertificateAuthority.create_root("id").serialize_pem())
     pem = authority.issue_certificate(parse_address("a.example", name="副本" * 32))
     (tmp_path / "replica.pem").write_bytes(pem)
     contexts = [ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)]

@@ -43,7 +43,7 @@ async def fetch_certificate(replica, service):
 
 def delete_blob(directory, kind, index):
     blobs = BlobStore(directory)
-    blobs.delete(blobs.list_keys(kind)[index])
+    blobs.delete_blob(blobs.list_keys(kind)[index])
 
 
 async def test_restore_continues_in_a_new_epoch_with_its_optimizer_state(start_training, tmp_path):

@@ -125,7 +125,7 @@ async def test_a_restore_keeps_the_later_rotations(start_training, tmp_path):
 async def test_a_rotation_that_is_interrupted_after_any_change_is_finished_by_repeating_it(
     start_training, monkeypatch
 ):
-    call_endpoint, completed_requests = AdminClient.call, set()
+    call_endpoint, completed_requests = AdminClient.call_endpoint, set()
 
     async def interrupt_after_new_change(self, endpoint, request, **options):
         response = await call_endpoint(self, endpoint, request, **options)
@@ -137,7 +137,7 @@ async def test_a_rotation_that_is_interrupted_after_any_change_is_finished_by_re
         return response
 
     async with start_training(replica_count=1) as cluster:
-        monkeypatch.setattr(AdminClient, "call", interrupt_after_new_change)
+        monkeypatch.setattr(AdminClient, "call_endpoint", interrupt_after_new_change)
         for command, change_count in zip(COMMANDS, (4, 2, 1), strict=True):
             for _ in range(change_count):
                 with pytest.raises(InterruptedError):
@@ -162,7 +162,7 @@ async def test_only_the_token_rotates_while_a_replica_is_down(start_training):
 
 async def test_the_token_alone_changes_no_credential(start_cluster):
     cluster = await start_cluster()
-    authority = CertificateAuthority.create("other")
+    authority = CertificateAuthority.create_root("other")
     record = trust.TrustRecord(
         generation=1, ca_certificate=authority.serialize_certificate().decode(), public_key=bytes(32)
     )
@@ -180,7 +180,7 @@ async def test_the_token_alone_changes_no_credential(start_cluster):
         with pytest.raises(
             RequestError, match="not signed by the federation's current certificate authority"
         ):
-            await cluster.admin.call(endpoint, message)
+            await cluster.admin.call_endpoint(endpoint, message)
 
 
 def test_a_former_authority_cannot_extend_the_chain():
@@ -194,7 +194,7 @@ def test_a_former_authority_cannot_extend_the_chain():
             record, signatures=tuple(signer.sign_statement(record.create_statement()) for signer in signers)
         )
 
-    former = CertificateAuthority.create("test")
+    former = CertificateAuthority.create_root("test")
     current = former.create_successor()
     rotated = create_record(1, current, former, current)
     chain = trust.TrustChain(records=(rotated, create_record(2, former, former)))

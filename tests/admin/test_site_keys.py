@@ -11,7 +11,7 @@ from tests.admin.commands import are_replicas_ready, run_command, run_replicas, 
 @pytest.fixture
 async def cluster(start_cluster, tmp_path, monkeypatch):
     cluster = await start_cluster()
-    await cluster.admin.pause()
+    await cluster.admin.pause_training()
     monkeypatch.setenv("MTFED_ADMIN_DIRECTORY", str(cluster.admin_directory))
     return cluster
 

@@ -66,7 +66,7 @@ class Federation:
             base=self.manifest,
             settings=self.settings,
             label_counts=self.label_counts,
-            link_kilobits={},
+            link_kilobits_per_second={},
             previous_quorums=previous_quorums,
         )
 

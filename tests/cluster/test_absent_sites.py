@@ -34,11 +34,11 @@ async def test_rounds_do_not_wait_for_crashed_stopped_or_silent_sites(start_clus
     tasks = settings.tasks | {task: replace(settings.tasks[task], quorum=site_count)}
     await stopped.stop()
     silent.pause()
-    with cluster.breakpoints.arm(
+    with cluster.breakpoints.arm_breakpoint(
         Failpoint.SITE_TRAINED, lambda arrival: arrival.name == crashed.name
     ) as hold:
         await apply_settings(cluster, last_version=4, tasks=tasks)
-        await cluster.supervise(hold, "the end of the training")
+        await cluster.supervise_operation(hold, "the end of the training")
         await crashed.kill()
     await cluster.wait_for_version(4)
 
@@ -109,8 +109,10 @@ async def test_a_site_that_never_finishes_delays_only_one_round(start_cluster, s
     paths = sorted((small_cohort / "sites").iterdir())
     endless = SiteOptions(data_directory=paths[0], training_seconds=ROUND_SECONDS)
     await cluster.add_sites({"endless": endless, "first": paths[1], "second": paths[2]})
-    with cluster.breakpoints.arm(Failpoint.SITE_TRAINED, lambda arrival: arrival.round_number == 2) as hold:
-        await cluster.supervise(hold, "the training of round 2")
+    with cluster.breakpoints.arm_breakpoint(
+        Failpoint.SITE_TRAINED, lambda arrival: arrival.round_number == 2
+    ) as hold:
+        await cluster.supervise_operation(hold, "the training of round 2")
         assert "endless" not in (await cluster.admin.get_status()).current_round.awaited_sites
         status = await get_site_status(cluster.admin, "endless")
         assert (status.outcome, status.phase) == ("late", "training")

@@ -59,10 +59,10 @@ async def test_the_run_continues_unchanged_after_every_replica_restarts_mid_roun
 async def test_an_old_result_gets_its_receipt_or_is_refused_under_a_new_leader(start_cluster):
     cluster = await start_cluster(replica_count=3, site_count=2, last_version=1_000)
     site = cluster.sites["site-000"]
-    with cluster.breakpoints.arm(
+    with cluster.breakpoints.arm_breakpoint(
         Failpoint.SITE_UPDATE_STORED, lambda arrival: arrival.name == site.name
     ) as hold:
-        await cluster.supervise(asyncio.shield(hold), "an update")
+        await cluster.supervise_operation(asyncio.shield(hold), "an update")
         pending = read_file(site.state.pending_update_path, PendingUpdate)
     await cluster.wait_for_version(pending.round_number)
     old_leader = cluster.get_leader_name()

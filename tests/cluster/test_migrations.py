@@ -136,15 +136,15 @@ async def test_a_leader_that_fails_at_any_step_of_a_migration_commits_it_once(st
         (Failpoint.COMMIT_AGGREGATED, Failpoint.COMMIT_DURABLE, Failpoint.COMMIT_WRITTEN), start=1
     ):
         version = 3 * index
-        with cluster.breakpoints.arm(
+        with cluster.breakpoints.arm_breakpoint(
             step, lambda arrival, number=version: arrival.round_number == number
         ) as commit:
-            with cluster.breakpoints.arm(Failpoint.SITE_TRAINED, lambda _: True) as training:
+            with cluster.breakpoints.arm_breakpoint(Failpoint.SITE_TRAINED, lambda _: True) as training:
                 await apply_changes(cluster, last_version=version + 1)
-                await cluster.supervise(training, "an open round")
+                await cluster.supervise_operation(training, "an open round")
                 await apply_changes(cluster, features=(*create_absent_features(index), *features))
                 assert (await cluster.admin.get_status()).has_pending_migration
-            leader = cluster.replicas[(await cluster.supervise(commit, step)).arrival.name]
+            leader = cluster.replicas[(await cluster.supervise_operation(commit, step)).arrival.name]
             await leader.kill()
         await cluster.wait_for_version(version + 1)
         await leader.start()
@@ -210,9 +210,9 @@ async def test_a_pending_migration_can_be_cancelled_and_is_restored_if_intact(
     with pytest.raises(RequestError, match="version 2 has just changed the model"):
         await cluster.admin.apply_model(settings, b"", base_specification_version=0)
 
-    with cluster.breakpoints.arm(Failpoint.SITE_TRAINED, lambda _: True) as training:
+    with cluster.breakpoints.arm_breakpoint(Failpoint.SITE_TRAINED, lambda _: True) as training:
         await apply_changes(cluster, last_version=3)
-        await cluster.supervise(training, "an open round")
+        await cluster.supervise_operation(training, "an open round")
         await apply_changes(cluster, features=features)
         assert "cancels the pending change" in await apply_changes(cluster, features=changed)
         assert not (await cluster.admin.get_status()).has_pending_migration

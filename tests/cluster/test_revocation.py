@@ -33,7 +33,7 @@ async def assert_refused(request):
 
 async def assert_every_request_is_refused(client, pending, record, path):
     await assert_refused(
-        client.download(record.version, "step", path, digest=record.step_hash, size=record.step_size)
+        client.download_artifact(record.version, "step", path, digest=record.step_hash, size=record.step_size)
     )
     await assert_refused(upload_update(client, round_number=pending.round_number, payload=pending.payload))
     round_number = pending.round_number
@@ -45,7 +45,7 @@ async def assert_every_request_is_refused(client, pending, record, path):
         (site_api.GET_OUTCOME, site_api.OutcomeRequest(round_number=round_number)),
         (site_api.PROBE, site_api.ProbeRequest(padding=b"", response_size=0)),
     ):
-        await assert_refused(client.call(endpoint, request))
+        await assert_refused(client.call_endpoint(endpoint, request))
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])
@@ -53,11 +53,11 @@ async def test_every_replica_refuses_a_site_that_is_revoked_mid_round(start_clus
     cluster = await start_cluster(replica_count=3, site_count=3, last_version=1, round_seconds=30)
     await cluster.wait_for_version(1)
     site = cluster.sites["site-000"]
-    with cluster.breakpoints.arm(
+    with cluster.breakpoints.arm_breakpoint(
         Failpoint.SITE_UPDATE_STORED, lambda arrival: arrival.name == site.name
     ) as hold:
         training = asyncio.create_task(train_until(cluster, 2))
-        await cluster.supervise(asyncio.shield(hold), "an update")
+        await cluster.supervise_operation(asyncio.shield(hold), "an update")
         pending = read_file(site.state.pending_update_path, PendingUpdate)
         await site.kill()
     absent = next(replica for name, replica in cluster.replicas.items() if name != cluster.get_leader_name())
@@ -68,11 +68,11 @@ async def test_every_replica_refuses_a_site_that_is_revoked_mid_round(start_clus
             absent.pause()
         else:
             await absent.kill()
-        await cluster.admin.revoke(site.name)
+        await cluster.admin.revoke_site(site.name)
         for replica in cluster.replicas.values():
             if replica is not absent:
                 async with connect_to_replica(site, replica) as client:
-                    await assert_refused(client.call(site_api.GET_FEDERATION, Empty()))
+                    await assert_refused(client.call_endpoint(site_api.GET_FEDERATION, Empty()))
                     await assert_every_request_is_refused(client, pending, first, tmp_path / "step")
         await training
 
@@ -86,7 +86,7 @@ async def test_every_replica_refuses_a_site_that_is_revoked_mid_round(start_clus
             absent.resume()
         else:
             await absent.start()
-        await cluster.supervise(requests, "the refusals")
+        await cluster.supervise_operation(requests, "the refusals")
 
     manifest = await cluster.admin.get_manifest(2)
     assert [update.receipt.site_id for update in manifest.updates] == ["site-001", "site-002"]

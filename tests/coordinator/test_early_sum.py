@@ -53,22 +53,26 @@ async def check_first_version(cluster):
 
 async def test_early_sums_give_the_audited_version_although_one_update_is_corrupt(cluster):
     with (
-        cluster.breakpoints.arm(Failpoint.SITE_TRAINED, lambda _: True),  # One site keeps the round open.
-        cluster.breakpoints.arm(Failpoint.SITE_RECEIPT_RECEIVED, lambda _: True) as first_receipt,
+        cluster.breakpoints.arm_breakpoint(
+            Failpoint.SITE_TRAINED, lambda _: True
+        ),  # One site keeps the round open.
+        cluster.breakpoints.arm_breakpoint(Failpoint.SITE_RECEIPT_RECEIVED, lambda _: True) as first_receipt,
     ):
         await apply_settings(cluster, minimum_site_count=SITE_COUNT)
-        await cluster.supervise(first_receipt, "the first receipt")
+        await cluster.supervise_operation(first_receipt, "the first receipt")
         replica = cluster.replicas["replica-1"]
         await cluster.wait_until(lambda: list_blob_paths(replica, BlobKind.UPDATE), "a stored update")
         corrupt_file(list_blob_paths(replica, BlobKind.UPDATE)[0])
-        await cluster.supervise(wait_for_early_sums(cluster), "the early sums")
+        await cluster.supervise_operation(wait_for_early_sums(cluster), "the early sums")
     await check_first_version(cluster)
 
 
 async def test_replicas_that_rejoin_in_an_open_round_add_its_updates_again(cluster):
-    with cluster.breakpoints.arm(Failpoint.SITE_TRAINED, lambda _: True):  # One site keeps the round open.
+    with cluster.breakpoints.arm_breakpoint(
+        Failpoint.SITE_TRAINED, lambda _: True
+    ):  # One site keeps the round open.
         await apply_settings(cluster, minimum_site_count=SITE_COUNT)
-        await cluster.supervise(wait_for_early_sums(cluster), "the early sums")
+        await cluster.supervise_operation(wait_for_early_sums(cluster), "the early sums")
         # Every replica restarts, so the version comes from a rebuilt sum whichever of them leads.
         for name, replica in cluster.replicas.items():
             await replica.kill()
@@ -76,6 +80,6 @@ async def test_replicas_that_rejoin_in_an_open_round_add_its_updates_again(clust
                 shutil.rmtree(replica.paths.data_directory)
             await replica.start()
             await cluster.wait_until_ready(name)
-        await cluster.supervise(wait_for_early_sums(cluster), "the early sums of the new processes")
+        await cluster.supervise_operation(wait_for_early_sums(cluster), "the early sums of the new processes")
         assert cluster.last_round == 0
     await check_first_version(cluster)

@@ -18,9 +18,11 @@ from tests.coordinator.clusters import apply_settings, list_blob_paths
 async def test_an_update_with_a_wrong_signature_gets_no_receipt_and_does_not_block_the_site(start_cluster):
     cluster = await start_cluster(site_count=2, minimum_site_count=3, last_version=1)
     replica = cluster.replicas["replica-1"]
-    with cluster.breakpoints.arm(Failpoint.SITE_UPDATE_STORED, lambda _: True) as arrival:
+    with cluster.breakpoints.arm_breakpoint(Failpoint.SITE_UPDATE_STORED, lambda _: True) as arrival:
         await apply_settings(cluster, minimum_site_count=2)
-        state = cluster.sites[(await cluster.supervise(arrival, "a stored update")).arrival.name].state
+        state = cluster.sites[
+            (await cluster.supervise_operation(arrival, "a stored update")).arrival.name
+        ].state
         payload = read_file(state.pending_update_path, PendingUpdate).payload
         digest, middle = hash_bytes(payload), len(payload) // 2
         async with create_unlogged_egress(state.read_identity(), NetworkSettings(proxy="")) as egress:
@@ -35,7 +37,7 @@ async def test_an_update_with_a_wrong_signature_gets_no_receipt_and_does_not_blo
                     offset=start,
                     data=payload[start:end],
                 )
-                return await egress.call(replica.url, site_api.UPLOAD, request, timeout_seconds=120)
+                return await egress.call_endpoint(replica.url, site_api.UPLOAD, request, timeout_seconds=120)
 
             response = await send_piece(egress.sign_update(1, digest), 0, middle)
             assert (response.offset, response.receipt) == (middle, None)

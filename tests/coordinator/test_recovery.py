@@ -50,9 +50,9 @@ async def test_lost_optimizer_state_is_recomputed_or_else_reset_on_record(start_
 async def test_a_round_whose_update_is_lost_everywhere_is_refused_with_its_receipts(start_cluster):
     cluster = await start_cluster(site_count=3, last_version=1)
     await cluster.wait_for_version(1)
-    with cluster.breakpoints.arm(Failpoint.SEAL_DECIDED, lambda _: True) as arrival:
+    with cluster.breakpoints.arm_breakpoint(Failpoint.SEAL_DECIDED, lambda _: True) as arrival:
         await apply_settings(cluster, last_version=2)
-        await cluster.supervise(arrival, "the seal")
+        await cluster.supervise_operation(arrival, "the seal")
         corrupt_file(list_blob_paths(cluster.replicas["replica-1"], BlobKind.UPDATE)[-1])
     await cluster.wait_for_version(2)
 
@@ -66,9 +66,9 @@ async def test_a_round_whose_update_is_lost_everywhere_is_refused_with_its_recei
 async def test_a_leader_whose_updates_are_all_corrupt_needs_one_retry(start_cluster):
     cluster = await start_cluster(replica_count=3, site_count=10, last_version=1)
     await cluster.wait_for_version(1)
-    with cluster.breakpoints.arm(Failpoint.SEAL_DECIDED, lambda _: True) as hold:
+    with cluster.breakpoints.arm_breakpoint(Failpoint.SEAL_DECIDED, lambda _: True) as hold:
         await apply_settings(cluster, last_version=2)
-        leader = cluster.replicas[(await cluster.supervise(hold, "the seal")).arrival.name]
+        leader = cluster.replicas[(await cluster.supervise_operation(hold, "the seal")).arrival.name]
         for path in list_blob_paths(leader, BlobKind.UPDATE):
             corrupt_file(path)
     await cluster.wait_for_version(2)
@@ -130,15 +130,15 @@ async def test_revoking_sites_never_lowers_a_quorum_but_apply_does(start_cluster
     cluster = await start_cluster(site_count=6, last_version=1)
     await cluster.wait_for_version(1)
     first = await cluster.admin.get_manifest(1)
-    await cluster.admin.pause()
+    await cluster.admin.pause_training()
     await apply_settings(cluster, last_version=None)
-    with cluster.breakpoints.arm(Failpoint.OPEN_WRITTEN, lambda _: True) as arrival:
-        await cluster.admin.resume()
-        await cluster.supervise(arrival, "round 2")
+    with cluster.breakpoints.arm_breakpoint(Failpoint.OPEN_WRITTEN, lambda _: True) as arrival:
+        await cluster.admin.resume_training()
+        await cluster.supervise_operation(arrival, "round 2")
         for name in list(cluster.sites)[:2]:
             await cluster.sites[name].kill()
     for name in list(cluster.sites)[:2]:
-        await cluster.admin.revoke(name)
+        await cluster.admin.revoke_site(name)
     await cluster.wait_for_version(4)
     manifest = await cluster.admin.get_manifest(4)
     assert len(manifest.updates) == 4

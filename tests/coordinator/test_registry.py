@@ -39,8 +39,12 @@ async def test_label_counts_of_unknown_tasks_are_not_stored(start_cluster):
     await site.kill()
     label_counts = {f"unknown-{index}": 1 for index in range(255)} | {"mortality": 50}
     async with connect_site(site.state) as client:
-        await client.call(site_api.REGISTER_TASKS, site_api.RegisterTasksRequest(label_counts=label_counts))
-        assert (await client.call(site_api.GET_FEDERATION, Empty())).label_counts == {"mortality": 50}
+        await client.call_endpoint(
+            site_api.REGISTER_TASKS, site_api.RegisterTasksRequest(label_counts=label_counts)
+        )
+        assert (await client.call_endpoint(site_api.GET_FEDERATION, Empty())).label_counts == {
+            "mortality": 50
+        }
 
 
 async def test_a_relation_can_be_declared_for_an_existing_task(start_cluster):

@@ -39,9 +39,9 @@ async def test_blob_is_stored_only_at_its_last_piece_despite_repeats_and_gaps(bl
     receiver = Receiver(blobs)
     offsets = [await receiver.receive_piece(create_piece(offset)) for offset in (0, 20, 10, 0, 10)]
     assert offsets == [10, 10, 20, 20, 20]
-    assert not blobs.contains(KEY)
+    assert not blobs.contains_blob(KEY)
     assert await receiver.receive_piece(create_piece(20)) is None
-    assert (blobs.get(KEY), count_partial_files(blobs)) == (DATA, 0)
+    assert (blobs.get_blob(KEY), count_partial_files(blobs)) == (DATA, 0)
 
 
 async def test_corrupt_transfer_is_refused_and_does_not_affect_another_of_the_same_key(blobs):
@@ -52,7 +52,7 @@ async def test_corrupt_transfer_is_refused_and_does_not_affect_another_of_the_sa
     assert await receiver.receive_piece(create_piece(20)) is None
     with pytest.raises(VerificationError):
         await receiver.receive_piece(create_piece(20, transfer_id="second", slot="b"))
-    assert (blobs.get(KEY), count_partial_files(blobs)) == (DATA, 0)
+    assert (blobs.get_blob(KEY), count_partial_files(blobs)) == (DATA, 0)
 
 
 async def test_abandoned_transfers_take_one_file_per_slot_until_their_round_finishes(blobs):

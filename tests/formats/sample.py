@@ -78,7 +78,7 @@ async def _write_sample(directory, port):
     ):
         for site_id in SITE_IDS:
             await enroll_site(
-                await admin.invite(site_id),
+                await admin.invite_site(site_id),
                 state_directory=directory / site_id,
                 data_directory=directory / "data",
                 policy=Policy(permitted_encoder=ENCODER),
@@ -92,10 +92,10 @@ async def _write_sample(directory, port):
 
         await wait_until(is_round_open)  # It keeps the encoder quorum of 3, and is refused.
         await train_sites(directory, admin, SAMPLE_VERSION, encoder_quorum=None, round_seconds=600.0)
-        (directory / "invitation.json").write_bytes(format_json(await admin.invite("invited")))
-        await admin.invite("revoked")
+        (directory / "invitation.json").write_bytes(format_json(await admin.invite_site("invited")))
+        await admin.invite_site("revoked")
         await create_backup(admin, directory / "backup")
-        await admin.revoke("revoked")
+        await admin.revoke_site("revoked")
         await export_version(admin, output_directory=directory / "export")
 
     predictions = mtfed.load_model(directory / "export").predict(directory / "data")

@@ -107,7 +107,7 @@ async def test_sites_of_the_released_build_are_told_to_upgrade_and_then_continue
             async with run_in_background(run_site(alpha.directory)):
                 await wait_for_installation(alpha, 2)
 
-        (tmp_path / "gamma.invitation.json").write_bytes(format_json(await admin.invite("gamma")))
+        (tmp_path / "gamma.invitation.json").write_bytes(format_json(await admin.invite_site("gamma")))
         assert "too old" in await released.enroll_site("gamma", exit_status=1)
         assert (await get_site_status(admin, "gamma")).decline_reason == "outdated_release"
 

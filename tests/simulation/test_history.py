@@ -33,6 +33,7 @@ def test_only_a_request_that_was_overtaken_may_name_an_older_version(requests, v
             port=1,
             path=path,
             size=0,
+            requested_version=0 if path == MANIFEST_PATH else None,
             known_version=KnownVersion(epoch=1, version=version, manifest_hash=hash_bytes(b"")),
         )
         for index, (path, version) in enumerate(requests)

@@ -15,7 +15,7 @@ from mtfed.storage.tls import create_client_context, create_server_context
 @pytest.fixture
 async def network_and_ports(tmp_path):
     network, ports = ReplicaNetwork(), {}
-    authority = CertificateAuthority.create("test")
+    authority = CertificateAuthority.create_root("test")
     with contextlib.ExitStack() as stack:
         for name in "abc":
             ports[name] = stack.enter_context(reserve_ports())
@@ -50,11 +50,11 @@ async def test_a_partition_holds_one_direction_of_one_link_until_it_heals(networ
         for writer in writers.values():
             writer.write(b"x")
         reads = {direction: asyncio.create_task(reader.read(1)) for direction, reader in readers.items()}
-        held_read = reads.pop(("b", "a"))
-        await partition.has_held_data.wait()
+        delayed_read = reads.pop(("b", "a"))
+        await partition.has_delayed_data.wait()
         assert await asyncio.gather(*reads.values()) == [b"x"] * 3
-        assert not held_read.done()
-    assert await held_read == b"x"
+        assert not delayed_read.done()
+    assert await delayed_read == b"x"
 
     server.close()
     for writer in writers.values():

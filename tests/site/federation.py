@@ -99,7 +99,7 @@ class Federation:
             proxy=proxy.url, ca_certificate=proxy.ca_certificate, urls=REPLICA_URLS
         )
 
-    async def enroll(self, site_id="alpha", *, tasks=TASKS, registers_tasks=False, **options):
+    async def enroll_site(self, site_id="alpha", *, tasks=TASKS, registers_tasks=False, **options):
         """Enroll a site, or rotate its key. With `registers_tasks`, it is a member before it first runs."""
         data_directory = self.directory / f"{site_id}-data"
         if not data_directory.exists():
@@ -110,7 +110,7 @@ class Federation:
             "resources": ResourceSettings(device="cpu"),
         }
         state = SiteState(self.directory / site_id)
-        invitation = await self.admin.invite(site_id)
+        invitation = await self.admin.invite_site(site_id)
         await enroll_site(
             invitation, state_directory=state.directory, data_directory=data_directory, **defaults | options
         )
@@ -125,7 +125,7 @@ class Federation:
     async def stop_site(self, state):
         await cancel_task(self.site_tasks.pop(state))
 
-    async def apply(self, **changes):
+    async def apply_settings(self, **changes):
         await self.admin.apply_settings(
             msgspec.structs.replace((await self.admin.get_status()).settings, **changes)
         )

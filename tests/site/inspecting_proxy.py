@@ -47,7 +47,7 @@ class InspectingProxy:
         self.ca_certificate = directory / "proxy-ca.pem"
         self._upstream_url = upstream_url
         self._upstream_context = ssl.create_default_context(cafile=upstream_ca_certificate)
-        authority = CertificateAuthority.create(AUTHORITY_NAME)
+        authority = CertificateAuthority.create_root(AUTHORITY_NAME)
         self.ca_certificate.write_bytes(authority.serialize_certificate())
         leaf = directory / "proxy.pem"
         leaf.write_bytes(authority.issue_certificate(ReplicaAddress(name="proxy", host="localhost", port=1)))

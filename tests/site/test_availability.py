@@ -73,7 +73,7 @@ async def test_a_site_takes_part_when_every_response_has_new_fields(start_federa
         return response
 
     federation.proxy.intercept = extend_response
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     federation.start_site(site)
     await wait_for_installation(site, 2)
     assert await federation.list_contributors(2) == ["alpha"]
@@ -81,7 +81,7 @@ async def test_a_site_takes_part_when_every_response_has_new_fields(start_federa
 
 async def test_a_site_that_cannot_read_its_assignment_reports_that_it_is_outdated(start_federation):
     federation = await start_federation()
-    site = await federation.enroll()
+    site = await federation.enroll_site()
 
     async def change_a_field_type(exchange, forward):
         response = await forward()
@@ -96,12 +96,12 @@ async def test_a_site_that_cannot_read_its_assignment_reports_that_it_is_outdate
     federation.start_site(site)
     await wait_for_outcome(federation, "alpha", "outdated")
     assert (await federation.admin.get_status()).current_round.awaited_sites == ()
-    assert "install the coordinator's release" in read_activity(site).problem
+    assert "install the coordinator's release" in read_activity(site).blocking_error
 
 
 async def test_a_site_whose_first_load_fails_is_shown_and_joins_once_it_can(start_federation):
     federation = await start_federation()
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     shutil.rmtree(site.cache_directory)
     site.cache_directory.touch()  # As on a full disk, the cache cannot be written.
     federation.start_site(site)
@@ -114,7 +114,7 @@ async def test_a_site_whose_first_load_fails_is_shown_and_joins_once_it_can(star
 
 async def test_a_copy_without_labels_raises_an_alert_and_does_not_exclude_the_original(start_federation):
     federation = await start_federation(minimum_site_count=2)
-    site, other = await federation.enroll(), await federation.enroll("beta")
+    site, other = await federation.enroll_site(), await federation.enroll_site("beta")
     copy = SiteState(shutil.copytree(site.directory, federation.directory / "copy"))
     write_dataset(federation.directory / "unlabelled", tasks=())
     update_site_configuration(copy, data_directory=federation.directory / "unlabelled")
@@ -124,7 +124,7 @@ async def test_a_copy_without_labels_raises_an_alert_and_does_not_exclude_the_or
     federation.start_site(other)
     await wait_for_alert(federation, "two processes ran with one identity within the last hour: alpha")
 
-    await federation.apply(last_version=5)
+    await federation.apply_settings(last_version=5)
     await federation.wait_for_version(5)
     for version in range(2, 6):
         assert await federation.list_contributors(version) == ["alpha", "beta"]
@@ -132,7 +132,8 @@ async def test_a_copy_without_labels_raises_an_alert_and_does_not_exclude_the_or
 
 async def test_a_site_abandons_its_training_when_the_round_closes(start_federation, monkeypatch):
     federation = await start_federation(minimum_site_count=2, encoder_quorum=3)
-    site, other = await federation.enroll(), await federation.enroll("beta")
+    site = await federation.enroll_site(registers_tasks=True)
+    other = await federation.enroll_site("beta", registers_tasks=True)
     monkeypatch.setattr(progress, "COMPUTATION_TIMEOUT_SECONDS", 1.0)
     may_continue = threading.Event()
 
@@ -145,9 +146,9 @@ async def test_a_site_abandons_its_training_when_the_round_closes(start_federati
     site_progress = BlockingProgress()
     federation.site_tasks[site] = asyncio.create_task(run_site(site.directory, progress=site_progress))
     try:
-        await wait_until(lambda: "a training batch of round 1" in (read_activity(site).problem or ""))
-        await federation.admin.revoke(other.directory.name)
-        await federation.apply(encoder_quorum=1)
+        await wait_until(lambda: "a training batch of round 1" in (read_activity(site).blocking_error or ""))
+        await federation.admin.revoke_site(other.directory.name)
+        await federation.apply_settings(encoder_quorum=1)
         await wait_until(lambda: site_progress.closed_round == 1)
     finally:
         may_continue.set()
@@ -159,7 +160,7 @@ async def test_a_site_abandons_its_training_when_the_round_closes(start_federati
 
 async def test_a_blocked_read_is_shown_at_the_site_and_delays_no_round(start_federation, monkeypatch):
     federation = await start_federation(minimum_site_count=2)
-    site, other = await federation.enroll(), await federation.enroll("beta")
+    site, other = await federation.enroll_site(), await federation.enroll_site("beta")
     federation.start_site(site)
     federation.start_site(other)
     await wait_for_installation(site, 1)
@@ -174,25 +175,25 @@ async def test_a_blocked_read_is_shown_at_the_site_and_delays_no_round(start_fed
 
     monkeypatch.setattr(os, "scandir", scan_when_mounted)
     try:
-        await federation.apply(last_version=2)
+        await federation.apply_settings(last_version=2)
         await wait_for_outcome(federation, "alpha", "stalled")
         assert "alpha" not in (await federation.admin.get_status()).current_round.awaited_sites
         assert "waiting for a read of its data directory" in await wait_until(
-            lambda: read_activity(site).problem
+            lambda: read_activity(site).blocking_error
         )
     finally:
         is_mounted.set()
     await wait_for_installation(site, 2)
-    assert read_activity(site).problem is None
+    assert read_activity(site).blocking_error is None
 
 
 @pytest.mark.parametrize("fork_version", [1, 3, 5])
 async def test_a_site_stops_at_a_history_without_its_version(start_federation, tmp_path, fork_version):
     federation = await start_federation(minimum_site_count=2)
-    site, other = await federation.enroll(), await federation.enroll("beta", tasks=("sepsis",))
+    site, other = await federation.enroll_site(), await federation.enroll_site("beta", tasks=("sepsis",))
 
     async def train_alone(state, version):
-        await federation.apply(
+        await federation.apply_settings(
             last_version=version, sites={"beta" if state is site else "alpha": {"tasks": []}}
         )
         federation.start_site(state)
@@ -219,7 +220,7 @@ async def test_a_site_stops_at_a_history_without_its_version(start_federation, t
 
         federation.start_site(site)
         await wait_for_alert(federation, "sites have installed a version that this cluster has lost: alpha")
-        assert "mtfed site accept-epoch" in read_activity(site).problem
+        assert "mtfed site accept-epoch" in read_activity(site).blocking_error
         assert list_installations(site) == installations
         assert sorted(site.model_directory.rglob("snapshot/*")) == models != []
     finally:

@@ -15,7 +15,7 @@ from tests.support.commands import invoke_successfully
 
 
 async def run_site_until(federation, version, **options):
-    state = await federation.enroll(**options)
+    state = await federation.enroll_site(**options)
     federation.start_site(state)
     await wait_until(RetainedFiles(state).installed.get_version(1, version).read_record)
     await federation.stop_site(state)

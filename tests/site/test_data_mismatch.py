@@ -10,7 +10,7 @@ from tests.site.federation import CODES, get_site_status, wait_until, write_data
 async def test_the_administrator_sees_each_mismatch_and_a_mapping_ends_it(start_federation):
     # A decline is final for its round, so round 1 must not open before the data is corrected.
     federation = await start_federation(minimum_site_count=2)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     directory = site.read_configuration().data_directory
 
     async def has_reason(reason):
@@ -24,7 +24,7 @@ async def test_the_administrator_sees_each_mismatch_and_a_mapping_ends_it(start_
     (directory / MAPPING_FILE).parent.mkdir()
     lines = ["local_code,code,factor", *(f"{code},{code},0.001" for code in CODES)]
     (directory / MAPPING_FILE).write_text("\n".join(lines))
-    await federation.apply(minimum_site_count=1)
+    await federation.apply_settings(minimum_site_count=1)
     await federation.wait_for_version(1)
     assert await federation.list_contributors(1) == ["alpha"]
 
@@ -36,7 +36,7 @@ async def test_the_administrator_sees_each_mismatch_and_a_mapping_ends_it(start_
 async def test_only_the_regression_task_whose_labels_would_be_clipped_is_left_out(start_federation):
     tasks = {"unscaled": {"type": "regression"}, "scaled": {"type": "regression", "mean": 150, "std": 90}}
     federation = await start_federation(tasks=tasks)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     directory = site.read_configuration().data_directory / "labels"
     labels = pl.read_parquet(directory / "sepsis/0.parquet").select(
         "subject_id", "prediction_time", float_value=pl.col("subject_id").replace(7, 10**6).cast(pl.Float32)

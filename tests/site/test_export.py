@@ -30,7 +30,7 @@ async def check_export(federation, state, *, tag=None):
 
 async def test_a_site_exports_while_it_trains(start_federation):
     federation = await start_federation(last_version=10_000)
-    state = await federation.enroll()
+    state = await federation.enroll_site()
     with pytest.raises(ConfigurationError, match="no version yet"):
         await check_export(federation, state)
     federation.start_site(state)
@@ -44,7 +44,7 @@ async def test_a_site_exports_while_it_trains(start_federation):
 
 async def test_a_missing_manifest_delays_no_round_and_leaves_the_previous_version(start_federation, tmp_path):
     federation = await start_federation()
-    state = await federation.enroll()
+    state = await federation.enroll_site()
     federation.start_site(state)
     await wait_for_retention(RetainedFiles(state).installed, 1)
 
@@ -52,7 +52,7 @@ async def test_a_missing_manifest_delays_no_round_and_leaves_the_previous_versio
         return web.Response(status=503) if exchange.path.endswith("manifest") else await forward()
 
     federation.proxy.intercept = refuse_manifests
-    await federation.apply(last_version=3)
+    await federation.apply_settings(last_version=3)
     await wait_for_installation(state, 3)
     await federation.stop_site(state)
     log = (state.directory / "egress.jsonl").read_bytes()
@@ -72,7 +72,7 @@ async def test_a_missing_manifest_delays_no_round_and_leaves_the_previous_versio
 @pytest.mark.parametrize("file_name", ["snapshot", "manifest.msgpack"])
 async def test_a_corrupt_file_is_refused_and_replaced_at_the_next_start(start_federation, file_name):
     federation = await start_federation()
-    state = await federation.enroll()
+    state = await federation.enroll_site()
     federation.start_site(state)
     await wait_for_retention(RetainedFiles(state).installed, 1)
     await federation.stop_site(state)
@@ -88,7 +88,7 @@ async def test_a_corrupt_file_is_refused_and_replaced_at_the_next_start(start_fe
 
 async def test_a_site_rebuilds_tagged_versions_without_delaying_its_rounds(start_federation):
     federation = await start_federation(last_version=20)
-    state = await federation.enroll()
+    state = await federation.enroll_site()
     federation.start_site(state)
     tagged = RetainedFiles(state).tagged
     await wait_for_installation(state, 20)
@@ -109,7 +109,7 @@ async def test_a_site_rebuilds_tagged_versions_without_delaying_its_rounds(start
     await federation.admin.delete_tag("clinical")
     await federation.admin.set_tag("clinical", 12)
     await wait_until(is_requested.is_set)
-    await federation.apply(last_version=23)
+    await federation.apply_settings(last_version=23)
     await wait_for_installation(state, 23)
     with pytest.raises(UnavailableError, match="version 12"):
         await check_export(federation, state, tag="clinical")
@@ -129,10 +129,10 @@ async def test_a_site_rebuilds_tagged_versions_without_delaying_its_rounds(start
 
 async def test_a_new_site_fetches_an_old_tag_from_a_snapshot_in_segments(start_federation):
     federation = await start_federation(last_version=66)
-    federation.start_site(await federation.enroll())
+    federation.start_site(await federation.enroll_site())
     await federation.wait_for_version(66)
     await federation.admin.set_tag("clinical", 65)
-    state = await federation.enroll("beta")
+    state = await federation.enroll_site("beta")
     federation.start_site(state)
     await wait_for_retention(RetainedFiles(state).tagged, 65)
     assert await check_export(federation, state, tag="clinical") == 65

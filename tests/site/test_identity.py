@@ -27,7 +27,7 @@ from tests.site.federation import decode_piece, wait_for_installation, write_dat
 
 async def test_enrollment_can_be_repeated_after_its_response_is_lost(start_federation, tmp_path):
     federation = await start_federation()
-    invitation = await federation.admin.invite("圣玛丽 [east] <b>")
+    invitation = await federation.admin.invite_site("圣玛丽 [east] <b>")
     write_dataset(tmp_path / "data")
     site = SiteState(tmp_path / "state")
     options = {
@@ -59,13 +59,13 @@ async def test_enrollment_can_be_repeated_after_its_response_is_lost(start_feder
 @pytest.mark.parametrize("is_response_lost", [False, True])
 async def test_a_key_is_rotated_during_an_upload_without_restart_or_loss(start_federation, is_response_lost):
     federation = await start_federation(encoder=MEDIUM_ENCODER, codec={"uplink_bits": 32})
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     old_key = site.read_identity().credentials[0]
 
     async def rotate_after_first_piece(exchange, forward):
         response = await forward()
         if decode_piece(exchange) and len(federation.list_pieces()) == 1:
-            await asyncio.gather(asyncio.shield(federation.enroll()), return_exceptions=is_response_lost)
+            await asyncio.gather(asyncio.shield(federation.enroll_site()), return_exceptions=is_response_lost)
         return None if is_response_lost and exchange.path == site_api.ENROLL.path else response
 
     federation.proxy.intercept = rotate_after_first_piece
@@ -80,12 +80,12 @@ async def test_a_key_is_rotated_during_an_upload_without_restart_or_loss(start_f
 
 async def test_a_site_that_is_revoked_during_its_upload_stops(start_federation):
     federation = await start_federation(encoder=MEDIUM_ENCODER, codec={"uplink_bits": 32})
-    site = await federation.enroll()
+    site = await federation.enroll_site()
 
     async def revoke_after_first_piece(exchange, forward):
         response = await forward()
         if decode_piece(exchange):
-            await federation.admin.revoke("alpha")
+            await federation.admin.revoke_site("alpha")
         return response
 
     federation.proxy.intercept = revoke_after_first_piece
@@ -98,14 +98,14 @@ async def test_a_site_that_is_revoked_during_its_upload_stops(start_federation):
 
 async def test_a_refused_invitation_leaves_the_site_working_and_its_policy_intact(start_federation):
     federation = await start_federation()
-    site = await federation.enroll(policy=Policy(allowed_tasks=("sepsis",), reports_metrics=False))
-    invitation = await federation.admin.invite("alpha")
+    site = await federation.enroll_site(policy=Policy(allowed_tasks=("sepsis",), reports_metrics=False))
+    invitation = await federation.admin.invite_site("alpha")
     with pytest.raises(RequestError):
         await enroll_site(
             msgspec.structs.replace(invitation, token=bytes(32)), state_directory=site.directory
         )
     with pytest.raises(ConfigurationError, match="belongs to site 'alpha'"):
-        await enroll_site(await federation.admin.invite("beta"), state_directory=site.directory)
+        await enroll_site(await federation.admin.invite_site("beta"), state_directory=site.directory)
 
     federation.start_site(site)
     await wait_for_installation(site, 1)
@@ -117,9 +117,11 @@ async def test_a_refused_invitation_leaves_the_site_working_and_its_policy_intac
 async def test_another_feature_order_is_refused_with_both_hashes(start_federation, tmp_path):
     """The definition's hash covers the features, their order and the tensor layout."""
     federation = await start_federation()
-    definition = (await federation.enroll("alpha")).read_definition()
+    definition = (await federation.enroll_site("alpha")).read_definition()
     other_hash = hash_bytes(encode(msgspec.structs.replace(definition, features=definition.features[::-1])))
-    invitation = msgspec.structs.replace(await federation.admin.invite("beta"), definition_hash=other_hash)
+    invitation = msgspec.structs.replace(
+        await federation.admin.invite_site("beta"), definition_hash=other_hash
+    )
     with pytest.raises(VerificationError, match=f"{federation.admin.definition_hash}.*{other_hash}"):
         await enroll_site(
             invitation, state_directory=tmp_path / "beta", data_directory=tmp_path, network=federation.network
@@ -136,7 +138,7 @@ def test_an_invalid_invitation_file_is_named(tmp_path, content):
 async def test_the_proxy_certificate_may_be_an_intermediate_authority(start_federation):
     federation = await start_federation()
     certificate = x509.load_pem_x509_certificate(federation.proxy.ca_certificate.read_bytes())
-    root = CertificateAuthority.create("Example Hospital Root")
+    root = CertificateAuthority.create_root("Example Hospital Root")
     intermediate = x509.CertificateBuilder(
         issuer_name=root.certificate.subject,
         subject_name=certificate.subject,
@@ -148,5 +150,5 @@ async def test_the_proxy_certificate_may_be_an_intermediate_authority(start_fede
     ).sign(root.private_key, hashes.SHA256())
     federation.proxy.ca_certificate.write_bytes(intermediate.public_bytes(serialization.Encoding.PEM))
 
-    await federation.enroll()
+    await federation.enroll_site()
     assert [site.state for site in (await federation.admin.get_status()).sites] == ["enrolled"]

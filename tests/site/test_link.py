@@ -1,4 +1,4 @@
-"""The link estimate, the upload budget and the choice of a home replica."""
+"""The link estimate, the upload budget and the choice of a preferred replica."""
 
 from collections import Counter
 
@@ -95,7 +95,7 @@ def test_the_probe_is_skipped_if_the_upload_can_safely_measure_the_link(paramete
 
 
 def test_sites_spread_evenly_over_the_replicas_and_over_the_survivors():
-    certificate = CertificateAuthority.create("test").serialize_certificate().decode()
+    certificate = CertificateAuthority.create_root("test").serialize_certificate().decode()
     rankings = []
     for index in range(600):
         identity = Identity(

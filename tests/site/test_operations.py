@@ -59,7 +59,7 @@ async def run_command(*arguments, **options):
     return process.returncode, output.decode()
 
 
-async def list_problems(site):
+async def list_failed_checks(site):
     return [result async for result in check_site(site.directory) if result.status != "ok"]
 
 
@@ -68,7 +68,7 @@ async def test_the_commands_take_a_site_through_a_tls_inspecting_proxy(
 ):
     federation = await start_federation()
     (tmp_path / "invitation.json").write_bytes(
-        msgspec.json.encode(await federation.admin.invite("[st] mary"))
+        msgspec.json.encode(await federation.admin.invite_site("[st] mary"))
     )
     write_dataset(tmp_path / "data")
     for name in ("no_proxy", "NO_PROXY", "https_proxy"):
@@ -102,7 +102,7 @@ async def test_the_commands_take_a_site_through_a_tls_inspecting_proxy(
 
 async def test_a_site_with_a_wrong_clock_that_steps_takes_part_and_is_told(start_federation):
     federation = await start_federation(last_version=2)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     options = {"program": ("-c", SITE_WITH_WRONG_CLOCK)}
     process = await start_command("run", "--state-directory", site.directory, **options)
     try:
@@ -123,7 +123,7 @@ async def test_a_site_with_a_wrong_clock_that_steps_takes_part_and_is_told(start
 
 async def test_another_protocol_version_is_refused_with_both_values(start_federation):
     federation = await start_federation()
-    site = await federation.enroll()
+    site = await federation.enroll_site()
 
     async def change_version(exchange, forward):
         exchange.headers[PROTOCOL_HEADER] = "77"
@@ -131,48 +131,50 @@ async def test_another_protocol_version_is_refused_with_both_values(start_federa
 
     federation.proxy.intercept = change_version
     federation.start_site(site)
-    problem = await wait_until(lambda: read_activity(site).problem)
-    (result,) = await list_problems(site)
-    assert "77" in problem and "1" in problem
-    assert (result.name, result.detail) == ("versions", problem) and federation.list_pieces() == []
+    blocking_error = await wait_until(lambda: read_activity(site).blocking_error)
+    (result,) = await list_failed_checks(site)
+    assert "77" in blocking_error and "1" in blocking_error
+    assert (result.name, result.detail) == ("versions", blocking_error) and federation.list_pieces() == []
 
 
 async def test_another_tensor_layout_is_declined_with_both_shapes(start_federation, monkeypatch):
     federation = await start_federation(encoder="tests.site.encoders:create_configurable")
-    site = await federation.enroll()
+    site = await federation.enroll_site(registers_tasks=True)
     monkeypatch.setenv(WIDTH_VARIABLE, "23")
     federation.start_site(site)
     declines = await wait_until(lambda: federation.proxy.select_exchanges(site_api.DECLINE.path))
 
     assert decode(declines[0].body, DeclineRequest).reason == DeclineReason.MODEL_MISMATCH
-    (result,) = (result for result in await list_problems(site) if result.status == "failed")
+    (result,) = (result for result in await list_failed_checks(site) if result.status == "failed")
     assert result.name == "model" and "23" in result.detail and "16" in result.detail
     status = await get_site_status(site.directory)
-    assert status.rounds[0].counted == "no" and result.detail in status.rounds[0].explanation
+    assert status.rounds[0].inclusion == "no" and result.detail in status.rounds[0].explanation
 
 
 async def test_check_names_each_failure_and_its_fix(start_federation):
     federation = await start_federation()
-    site = await federation.enroll(
+    site = await federation.enroll_site(
         policy=Policy(minimum_subject_count=10_000, allowed_tasks=("sepsis", "Mortality"))
     )
-    problems = await list_problems(site)
-    assert all(result.fix for result in problems)
-    details = " ".join(result.detail for result in problems)
+    failed_checks = await list_failed_checks(site)
+    assert all(result.fix for result in failed_checks)
+    details = " ".join(result.detail for result in failed_checks)
     assert "task sepsis is left out" in details and "minimum_subject_count is 10000" in details
     assert "names Mortality" in details
     write_dataset(site.read_configuration().data_directory, scale=1000)
-    (result,) = await list_problems(site)
+    (result,) = await list_failed_checks(site)
     assert result.status == "failed" and "creatinine" in result.detail
 
-    await federation.admin.revoke("alpha")
-    (result,) = await list_problems(site)
+    await federation.admin.revoke_site("alpha")
+    (result,) = await list_failed_checks(site)
     assert result.name == "identity" and "new invitation" in result.fix
 
     closed_port_url = f"http://127.0.0.1:{federation.address.port + 3}"
     with pytest.raises(UnavailableError):
-        await federation.enroll(network=NetworkSettings(proxy=closed_port_url))
-    assert {(result.name, result.status) for result in await list_problems(site)} == {("proxy", "failed")}
+        await federation.enroll_site(network=NetworkSettings(proxy=closed_port_url))
+    assert {(result.name, result.status) for result in await list_failed_checks(site)} == {
+        ("proxy", "failed")
+    }
 
 
 @pytest.mark.parametrize(
@@ -181,7 +183,7 @@ async def test_check_names_each_failure_and_its_fix(start_federation):
 async def test_an_invalid_proxy_is_refused_without_showing_its_password(start_federation, proxy):
     federation = await start_federation()
     with pytest.raises(ConfigurationError, match="must have the form") as refusal:
-        await federation.enroll(network=NetworkSettings(proxy=proxy))
+        await federation.enroll_site(network=NetworkSettings(proxy=proxy))
     assert "s3cret" not in str(refusal.value)
 
 
@@ -192,19 +194,21 @@ async def test_a_proxy_that_refuses_the_tunnel_is_named_without_its_password(sta
         federation.network, proxy=federation.proxy.url.replace("//", "//it:s3cret@")
     )
     with pytest.raises(UnavailableError, match="407") as failure:
-        await federation.enroll(network=network)
+        await federation.enroll_site(network=network)
     site = SiteState(federation.directory / "alpha")
-    problems = await list_problems(site)
+    failed_checks = await list_failed_checks(site)
 
-    assert all(result.name == "proxy" and "407" in result.detail for result in problems) and problems
-    assert "s3cret" not in f"{failure.value}{problems}{(site.directory / FILE_NAME).read_text()}"
+    assert (
+        all(result.name == "proxy" and "407" in result.detail for result in failed_checks) and failed_checks
+    )
+    assert "s3cret" not in f"{failure.value}{failed_checks}{(site.directory / FILE_NAME).read_text()}"
 
 
 async def test_status_says_why_an_update_did_not_count(start_federation):
     tasks = {"mortality": {"type": "binary", "quorum": 1}, "sepsis": {"type": "binary", "quorum": 2}}
     federation = await start_federation(tasks=tasks, minimum_site_count=2, round_seconds=4)
-    slow = await federation.enroll("alpha")
-    on_time = await federation.enroll("beta", network=NetworkSettings(proxy=""))
+    slow = await federation.enroll_site("alpha", registers_tasks=True)
+    on_time = await federation.enroll_site("beta", network=NetworkSettings(proxy=""), registers_tasks=True)
 
     async def delay_upload_past_commit(exchange, forward):
         if decode_piece(exchange):
@@ -219,38 +223,39 @@ async def test_status_says_why_an_update_did_not_count(start_federation):
     await federation.wait_for_version(1)
 
     late = (await get_site_status(slow.directory)).rounds[0]
-    assert late.counted == "no" and "late" in late.explanation
-    counted = (await get_site_status(on_time.directory)).rounds[0]
-    assert counted.counted == "yes" and counted.explanation.endswith("head quorum: sepsis")
+    assert late.inclusion == "no" and "late" in late.explanation
+    included = (await get_site_status(on_time.directory)).rounds[0]
+    assert included.inclusion == "yes" and included.explanation.endswith("head quorum: sepsis")
 
     await federation.stop_site(on_time)
     await cancel_task(federation.replica_task)
     offline = await get_site_status(on_time.directory)
-    assert (offline.is_running, offline.rounds[0].counted) == (False, "unknown") and offline.coordinator_error
+    assert (offline.is_running, offline.rounds[0].inclusion) == (False, "unknown")
+    assert offline.coordinator_error
 
 
 async def test_a_restored_coordinator_is_followed_only_after_the_operator_accepts(start_federation, tmp_path):
     federation = await start_federation()
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     federation.start_site(site)
     await wait_for_installation(site, 1)
     await create_backup(federation.admin, tmp_path / "backup")
-    await federation.apply(last_version=4)
+    await federation.apply_settings(last_version=4)
     await wait_for_installation(site, 4)
     await cancel_task(federation.replica_task)
     await restore_cluster(open_backup(tmp_path / "backup"), tmp_path / "admin", tmp_path / "restored")
     replica = asyncio.create_task(run_replica(tmp_path / "restored" / "replica"))
     try:
-        await wait_until(lambda: "accept-epoch 2" in (read_activity(site).problem or ""))
+        await wait_until(lambda: "accept-epoch 2" in (read_activity(site).blocking_error or ""))
         assert list_installations(site)[-1].version == 4
         with pytest.raises(ConfigurationError, match="the coordinator is in epoch 2"):
             await accept_epoch(site.directory, 3)
 
         await accept_epoch(site.directory, 2)
         await wait_until(lambda: list_installations(site)[-1].epoch == 2)
-        await wait_until(lambda: read_activity(site).problem is None)
-        await federation.admin.resume()
-        await federation.apply(last_version=2)
+        await wait_until(lambda: read_activity(site).blocking_error is None)
+        await federation.admin.resume_training()
+        await federation.apply_settings(last_version=2)
         await wait_until(lambda: list_installations(site)[-1].version == 2)
         assert list_installations(site)[-1].model_hash == (await federation.admin.get_latest()).model_hash
     finally:

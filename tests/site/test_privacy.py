@@ -88,20 +88,20 @@ def test_no_outbound_field_is_free_text():
 
 async def test_egress_refuses_other_endpoints_and_invalid_fields(start_federation):
     federation = await start_federation()
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     exchange_count = len(federation.proxy.exchanges)
     async with connect_site(site) as client:
         with pytest.raises(ValueError, match="not an endpoint of the site API"):
-            await client.call(admin_api.REVOKE, admin_api.RevokeRequest(site_id=MARKER))
+            await client.call_endpoint(admin_api.REVOKE, admin_api.RevokeRequest(site_id=MARKER))
         with pytest.raises(FormatError):
-            await client.call(site_api.DECLINE, DeclineRequest(round_number=1, reason=MARKER))
+            await client.call_endpoint(site_api.DECLINE, DeclineRequest(round_number=1, reason=MARKER))
     assert len(federation.proxy.exchanges) == exchange_count
 
 
 @pytest.mark.parametrize("reason", [DeclineReason.TRAINING_ERROR, DeclineReason.DATA_ERROR])
 async def test_an_error_that_names_a_patient_leaves_as_a_code(start_federation, monkeypatch, reason):
     federation = await start_federation(encoder=CONFIGURABLE)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
 
     async def fail_once_assigned(exchange, forward):
         is_first_poll = [exchange] == federation.proxy.select_exchanges(site_api.POLL.path)
@@ -124,7 +124,7 @@ async def test_an_error_that_names_a_patient_leaves_as_a_code(start_federation, 
 
 async def test_the_policy_holds_when_the_coordinator_asks_for_more(start_federation):
     federation = await start_federation()
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     set_policy(site, allowed_tasks=("sepsis",), reports_metrics=False)
 
     async def assign_every_task(exchange, forward):
@@ -149,7 +149,8 @@ async def test_a_task_with_few_positives_is_left_out_with_a_reason_and_leaves_th
     tasks = {task: {"type": "binary"} for task in ("mortality", "sepsis")}
     federation = await start_federation(tasks=tasks, minimum_site_count=4, last_version=10**6)
     sites = [
-        await federation.enroll(name, registers_tasks=True) for name in ("alpha", "beta", "gamma", "delta")
+        await federation.enroll_site(name, registers_tasks=True)
+        for name in ("alpha", "beta", "gamma", "delta")
     ]
     for site in sites:
         federation.start_site(site)
@@ -171,7 +172,7 @@ async def test_a_task_with_few_positives_is_left_out_with_a_reason_and_leaves_th
 
 async def test_a_running_site_follows_changes_of_its_data_its_policy_and_the_tasks(start_federation):
     federation = await start_federation()
-    site = await federation.enroll(tasks=("mortality", "delirium"))
+    site = await federation.enroll_site(tasks=("mortality", "delirium"))
     data_directory = site.read_configuration().data_directory
     write_labels(data_directory, "sepsis", 8)
     federation.start_site(site)
@@ -181,10 +182,10 @@ async def test_a_running_site_follows_changes_of_its_data_its_policy_and_the_tas
         async def is_registered():
             return sorted((await federation.admin.get_status()).sites[0].label_counts) == expected_tasks
 
-        await federation.apply(**settings)
+        await federation.apply_settings(**settings)
         await wait_until(is_registered)
         version = (await federation.admin.get_latest()).version + 1
-        await federation.apply(last_version=version)
+        await federation.apply_settings(last_version=version)
         await wait_for_installation(site, version)
         assert sorted(list_sent_updates(federation)[-1].heads) == expected_tasks
 
@@ -201,8 +202,8 @@ async def test_a_custom_encoder_is_not_imported_without_permission(start_federat
     federation = await start_federation(encoder=CONFIGURABLE)
     monkeypatch.delitem(sys.modules, "tests.site.encoders")
     with pytest.raises(ConfigurationError, match="--permit-encoder"):
-        await federation.enroll("beta", policy=Policy())
-    site = await federation.enroll()
+        await federation.enroll_site("beta", policy=Policy())
+    site = await federation.enroll_site()
     set_policy(site, permitted_encoder=MEDIUM_ENCODER)
     federation.start_site(site)
 
@@ -213,7 +214,7 @@ async def test_a_custom_encoder_is_not_imported_without_permission(start_federat
 
 async def test_the_log_has_every_request_and_the_audit_finds_an_unlogged_update(start_federation):
     federation = await start_federation(last_version=2)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     federation.start_site(site)
     await wait_for_installation(site, 2)
     await federation.stop_site(site)
@@ -237,12 +238,12 @@ async def test_the_log_has_every_request_and_the_audit_finds_an_unlogged_update(
 
 async def test_nothing_is_sent_while_the_log_cannot_be_written(start_federation):
     federation = await start_federation()
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     exchange_count = len(federation.proxy.exchanges)
     (site.directory / FILE_NAME).unlink()
     (site.directory / FILE_NAME).mkdir()
     federation.start_site(site)
-    assert FILE_NAME in await wait_until(lambda: read_activity(site).problem)
+    assert FILE_NAME in await wait_until(lambda: read_activity(site).blocking_error)
     assert len(federation.proxy.exchanges) == exchange_count
 
     (site.directory / FILE_NAME).rmdir()
@@ -251,7 +252,7 @@ async def test_nothing_is_sent_while_the_log_cannot_be_written(start_federation)
 
 async def test_a_dry_run_sends_nothing_that_derives_from_the_data(start_federation):
     federation = await start_federation()
-    site = await federation.enroll(policy=Policy(allowed_tasks=("sepsis",)))
+    site = await federation.enroll_site(policy=Policy(allowed_tasks=("sepsis",)))
     preview, payload = await perform_dry_run(site.directory)
 
     assert (
@@ -265,7 +266,7 @@ async def test_a_dry_run_sends_nothing_that_derives_from_the_data(start_federati
 @pytest.mark.parametrize("encoder", ["small", CONFIGURABLE])
 async def test_a_dry_run_shows_a_value_for_every_reported_field(start_federation, encoder):
     federation = await start_federation(encoder=encoder)
-    preview, _ = await perform_dry_run((await federation.enroll()).directory)
+    preview, _ = await perform_dry_run((await federation.enroll_site()).directory)
     report = preview.heads["sepsis"].report
     assert report.squared_error > 0 and list(report.correlations) == ["mortality"]
     assert report.validation.is_perturbed and report.validation.label_sum % 1 != 0
@@ -274,10 +275,10 @@ async def test_a_dry_run_shows_a_value_for_every_reported_field(start_federation
 def test_the_log_is_bounded_and_survives_a_truncated_line(tmp_path):
     log = EgressLog(tmp_path, site_id="alpha", maximum_size=80_000)
     for index in range(2000):
-        log.append(ResponseRecord, request_id=str(index), outcome="ok")
+        log.append_record(ResponseRecord, request_id=str(index), outcome="ok")
     with (tmp_path / FILE_NAME).open("ab") as file:
         file.write(b'{"event":"resp')
-    log.append(ResponseRecord, request_id="2000", outcome="ok")
+    log.append_record(ResponseRecord, request_id="2000", outcome="ok")
 
     assert 60_000 < sum(path.stat().st_size for path in tmp_path.iterdir()) < 82_000
     indexes = [int(record.request_id) for record in read_records(tmp_path)]

@@ -66,11 +66,11 @@ def test_nothing_is_released_without_a_durable_record(tmp_path):
 
 async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federation):
     federation = await start_federation(minimum_site_count=2)
-    site = await federation.enroll(policy=Policy(privacy_budget=BUDGET))
+    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
     await perform_dry_run(site.directory)
     assert (await get_site_status(site.directory)).privacy_budget.spent_epsilon == 0
     federation.start_site(site)
-    federation.start_site(await federation.enroll("beta"))
+    federation.start_site(await federation.enroll_site("beta"))
     await federation.wait_for_version(1)
     await federation.stop_site(site)
     assert (await get_site_status(site.directory)).privacy_budget.remaining_round_count == 1
@@ -78,8 +78,8 @@ async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federati
     async def is_excluded():
         return (await federation.admin.get_status()).sites[0].excluded_tasks == SPENT_TASKS
 
-    federation.start_site(await federation.enroll())
-    await federation.apply(last_version=None)
+    federation.start_site(await federation.enroll_site())
+    await federation.apply_settings(last_version=None)
     await wait_until(is_excluded)
     version = (await federation.admin.get_latest()).version + 2
     await federation.wait_for_version(version)
@@ -90,8 +90,8 @@ async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federati
 
 async def test_a_new_state_directory_does_not_renew_the_budget(start_federation):
     federation = await start_federation(minimum_site_count=2)
-    site = await federation.enroll(policy=Policy(privacy_budget=BUDGET))
+    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET), registers_tasks=True)
     assert 300 not in (await federation.admin.get_status()).sites[0].label_counts.values()
     shutil.rmtree(site.directory)
-    await federation.enroll(policy=Policy(privacy_budget=BUDGET))
+    await federation.enroll_site(policy=Policy(privacy_budget=BUDGET), registers_tasks=True)
     assert (await federation.admin.get_status()).sites[0].excluded_tasks == SPENT_TASKS

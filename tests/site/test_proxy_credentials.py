@@ -11,7 +11,7 @@ from mtfed.site.check import check_site
 async def test_every_connection_sends_the_same_credentials(start_federation, password):
     federation = await start_federation()
     proxy_url = federation.proxy.url.replace("//", f"//it:{quote(password)}@")
-    state = await federation.enroll(network=replace(federation.network, proxy=proxy_url))
+    state = await federation.enroll_site(network=replace(federation.network, proxy=proxy_url))
     results = {result.name: result.status async for result in check_site(state.directory)}
     assert results["proxy"] == results["identity"] == "ok"
     header = b"Proxy-Authorization: Basic " + base64.b64encode(f"it:{password}".encode()) + b"\r\n"

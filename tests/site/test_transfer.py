@@ -44,7 +44,7 @@ async def test_a_160_mb_snapshot_and_a_10_mb_update_pass_a_body_cap(start_federa
     federation = await start_federation(
         encoder="tests.site.encoders:create_large", codec={"uplink_bits": 2.05}, training={"step_count": 2}
     )
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     federation.start_site(site)
     await wait_for_installation(site, 1)
 
@@ -58,7 +58,7 @@ async def test_a_160_mb_snapshot_and_a_10_mb_update_pass_a_body_cap(start_federa
 
 async def test_an_update_counts_once_after_a_proxy_drops_idle_connections(start_federation, install_hook):
     federation = await start_federation()
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     federation.proxy.idle_timeout_seconds = 1
     install_hook(lambda step, _: time.sleep(1.2) if step == Failpoint.SITE_UPDATE_STORED else None)
     federation.start_site(site)
@@ -73,7 +73,7 @@ async def test_an_update_counts_once_after_a_proxy_drops_idle_connections(start_
 @pytest.mark.parametrize("fault", ["reset", "gateway_timeout", "login_page"])
 async def test_nothing_is_resent_after_a_lost_acknowledgement(start_federation, fault):
     federation = await start_federation(encoder=MEDIUM_ENCODER, codec=UNCOMPRESSED)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     replacements = {
         "reset": None,
         "gateway_timeout": web.Response(status=504, text="<html>Gateway Timeout</html>"),
@@ -96,7 +96,7 @@ async def test_nothing_is_resent_after_a_lost_acknowledgement(start_federation, 
 
 async def test_a_moving_upload_does_not_time_out_when_the_link_slows_down(start_federation):
     federation = await start_federation(encoder=MEDIUM_ENCODER, codec=UNCOMPRESSED)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     piece_times = []
 
     async def slow_down_one_piece(exchange, forward):
@@ -120,8 +120,8 @@ async def test_a_site_resumes_its_upload_after_an_outage_that_affects_no_other_s
     federation = await start_federation(
         encoder=MEDIUM_ENCODER, codec=UNCOMPRESSED, minimum_site_count=2, encoder_quorum=2
     )
-    interrupted = await federation.enroll("alpha")
-    other = await federation.enroll("beta", network=NetworkSettings(proxy=""))
+    interrupted = await federation.enroll_site("alpha")
+    other = await federation.enroll_site("beta", network=NetworkSettings(proxy=""))
 
     async def cut_link_after_first_piece(exchange, forward):
         response = await forward()
@@ -148,53 +148,57 @@ async def test_a_site_resumes_its_upload_after_an_outage_that_affects_no_other_s
 @pytest.mark.parametrize("stored_piece_count", [0, 1])
 async def test_a_site_leaves_a_replica_that_answers_but_cannot_store(start_federation, stored_piece_count):
     federation = await start_federation(encoder=MEDIUM_ENCODER, codec=UNCOMPRESSED)
-    site = await federation.enroll()
-    home = federation.proxy.exchanges[0].host
+    site = await federation.enroll_site()
+    preferred_host = federation.proxy.exchanges[0].host
     refusal = encode(ErrorResponse(code=ErrorCode.UNAVAILABLE, message="No space left on device"))
 
-    async def refuse_pieces_at_home(exchange, forward):
-        is_full = exchange.host == home and len(federation.list_pieces()) > stored_piece_count
+    async def refuse_pieces_at_preferred_host(exchange, forward):
+        is_full = exchange.host == preferred_host and len(federation.list_pieces()) > stored_piece_count
         if is_full and decode_piece(exchange):
             return web.Response(status=503, body=refusal, content_type=CONTENT_TYPE)
         return await forward()
 
-    federation.proxy.intercept = refuse_pieces_at_home
+    federation.proxy.intercept = refuse_pieces_at_preferred_host
     federation.start_site(site)
     await federation.wait_for_version(1)
 
     hosts = [exchange.host for exchange in federation.proxy.exchanges if decode_piece(exchange)]
-    assert hosts[0] == home != hosts[-1]
+    assert hosts[0] == preferred_host != hosts[-1]
     assert await federation.list_contributors(1) == ["alpha"]
 
 
 async def test_a_site_leaves_a_paused_replica_and_returns_later(start_federation, monkeypatch):
     monkeypatch.setattr(client_module, "_FAILBACK_SECONDS", 0.2)
     federation = await start_federation(encoder=MEDIUM_ENCODER, codec=UNCOMPRESSED)
-    site = await federation.enroll()
-    home = federation.proxy.exchanges[0].host
+    site = await federation.enroll_site()
+    preferred_host = federation.proxy.exchanges[0].host
     resumed = asyncio.Event()
 
-    async def pause_home_during_upload(exchange, forward):
-        if exchange.host == home and len(federation.list_pieces()) >= 2:
+    async def pause_preferred_host_during_upload(exchange, forward):
+        if exchange.host == preferred_host and len(federation.list_pieces()) >= 2:
             await resumed.wait()
         return await forward()
 
-    federation.proxy.intercept = pause_home_during_upload
+    federation.proxy.intercept = pause_preferred_host_during_upload
     federation.start_site(site)
     await wait_for_installation(site, 1)
-    assert [exchange.host for exchange in federation.proxy.exchanges if is_last_piece(exchange)] != [home]
+    assert [exchange.host for exchange in federation.proxy.exchanges if is_last_piece(exchange)] != [
+        preferred_host
+    ]
     assert count_resent_bytes(federation) <= MAXIMUM_PIECE_SIZE
 
     resumed.set()
-    await wait_until(lambda: sum(exchange.host == home for exchange in federation.proxy.exchanges[-2:]) == 2)
+    await wait_until(
+        lambda: sum(exchange.host == preferred_host for exchange in federation.proxy.exchanges[-2:]) == 2
+    )
 
 
 async def test_an_upload_that_is_corrupted_in_transit_is_sent_again(start_federation, monkeypatch):
     """A proxy cannot alter a signed request, so the bytes change before they are signed."""
     federation = await start_federation()
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     corrupted = []
-    call = client_module.Egress.call
+    call = client_module.Egress.call_endpoint
 
     async def corrupt_first_piece(self, url, endpoint, request, **options):
         if endpoint is site_api.UPLOAD and request.data and not corrupted:
@@ -202,7 +206,7 @@ async def test_an_upload_that_is_corrupted_in_transit_is_sent_again(start_federa
             corrupted.append(encode(request))
         return await call(self, url, endpoint, request, **options)
 
-    monkeypatch.setattr(client_module.Egress, "call", corrupt_first_piece)
+    monkeypatch.setattr(client_module.Egress, "call_endpoint", corrupt_first_piece)
     federation.start_site(site)
     await federation.wait_for_version(1)
 
@@ -214,7 +218,7 @@ async def test_an_upload_that_is_corrupted_in_transit_is_sent_again(start_federa
 
 async def test_an_interrupted_download_resumes_and_a_corrupt_one_moves_to_another_replica(start_federation):
     federation = await start_federation(encoder=MEDIUM_ENCODER)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     snapshot_path = "/v1/site/versions/0/snapshot"
 
     async def damage_downloads(exchange, forward):
@@ -238,7 +242,7 @@ async def test_an_interrupted_download_resumes_and_a_corrupt_one_moves_to_anothe
 
 async def test_a_download_passes_a_proxy_that_buffers_whole_responses_from_a_slow_link(start_federation):
     federation = await start_federation(encoder=MEDIUM_ENCODER)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
 
     async def buffer_response(exchange, forward):
         response = await forward()
@@ -256,7 +260,7 @@ async def test_a_site_lowers_its_rate_when_the_link_degrades_during_the_upload(
     start_federation, install_hook
 ):
     federation = await start_federation(encoder=MEDIUM_ENCODER, codec={"uplink_bits": 32}, round_seconds=40)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
 
     def degrade_link(step, _):
         if step == Failpoint.SITE_UPDATE_STORED and not federation.list_pieces():
@@ -280,7 +284,7 @@ async def test_a_site_lowers_its_rate_when_the_link_degrades_during_the_upload(
 async def test_the_bandwidth_cap_holds_in_both_directions(start_federation):
     federation = await start_federation(encoder=MEDIUM_ENCODER, codec=UNCOMPRESSED)
     network = msgspec.structs.replace(federation.network, maximum_kilobits_per_second=12_000)
-    site = await federation.enroll(network=network)
+    site = await federation.enroll_site(network=network)
     start_time = time.monotonic()
     federation.start_site(site)
     await wait_for_installation(site, 1)

@@ -75,7 +75,7 @@ def test_catch_up_takes_the_route_with_the_fewest_bytes(base_version, snapshot_c
 async def test_a_site_that_is_killed_at_each_step_delivers_each_update_once(start_federation):
     last_version = len(SITE_STEPS) + 1
     federation = await start_federation(last_version=last_version)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     process = await asyncio.create_subprocess_exec(
         sys.executable, "-c", CRASHING_SITE, site.directory, *SITE_STEPS, stdout=subprocess.PIPE
     )
@@ -96,14 +96,14 @@ async def test_a_slow_download_that_overlaps_commits_and_cleanup_gives_one_whole
     start_federation, monkeypatch
 ):
     federation = await start_federation(codec={"downlink_bits": 32}, last_version=17)
-    federation.start_site(await federation.enroll("alpha", network=DIRECT))
+    federation.start_site(await federation.enroll_site("alpha", network=DIRECT))
     await federation.wait_for_version(17)
 
     snapshot_key = get_snapshot_key(await federation.admin.get_version(16))
     snapshot_path = get_blob_path(ReplicaPaths(federation.directory / "replica").blob_directory, snapshot_key)
     await wait_until(snapshot_path.exists)
     resume_statuses, installed_hashes = [], []
-    install = VersionStore.install
+    install = VersionStore.install_version
 
     async def record_installation(store, record, model, source):
         installed_hashes.append((hash_model(model), record.model_hash))
@@ -114,7 +114,7 @@ async def test_a_slow_download_that_overlaps_commits_and_cleanup_gives_one_whole
         if not exchange.path.endswith("/16/snapshot"):
             return await forward()
         if "Range" in exchange.headers:
-            await federation.apply(last_version=50)
+            await federation.apply_settings(last_version=50)
             await federation.wait_for_version(50)
             await wait_until(lambda: not snapshot_path.exists())
             response = await forward()
@@ -123,9 +123,9 @@ async def test_a_slow_download_that_overlaps_commits_and_cleanup_gives_one_whole
         response = await forward()
         return TruncatedResponse(response, len(response.body) // 2)
 
-    monkeypatch.setattr(VersionStore, "install", record_installation)
+    monkeypatch.setattr(VersionStore, "install_version", record_installation)
     federation.proxy.intercept = stall_first_snapshot
-    late = await federation.enroll("beta", tasks=())
+    late = await federation.enroll_site("beta", tasks=())
     federation.start_site(late)
     await wait_for_installation(late, 50)
 
@@ -142,7 +142,7 @@ async def test_a_slow_download_that_overlaps_commits_and_cleanup_gives_one_whole
 
 async def test_a_site_that_is_far_behind_follows_the_steps_if_no_snapshot_is_served(start_federation):
     federation = await start_federation(codec={"downlink_bits": 32}, last_version=36)
-    federation.start_site(await federation.enroll("alpha", network=DIRECT))
+    federation.start_site(await federation.enroll_site("alpha", network=DIRECT))
     await federation.wait_for_version(36)
 
     async def withhold_snapshots(exchange, forward):
@@ -151,7 +151,7 @@ async def test_a_site_that_is_far_behind_follows_the_steps_if_no_snapshot_is_ser
         return web.Response(status=404, body=encode(ErrorResponse(code=ErrorCode.NOT_FOUND, message="")))
 
     federation.proxy.intercept = withhold_snapshots
-    late = await federation.enroll("beta", registers_tasks=True)
+    late = await federation.enroll_site("beta", registers_tasks=True)
     federation.start_site(late)
     await wait_for_installation(late, 36)
     assert [record.version for record in list_installations(late)] == list(range(37))
@@ -159,14 +159,14 @@ async def test_a_site_that_is_far_behind_follows_the_steps_if_no_snapshot_is_ser
 
 async def test_a_corrupt_local_model_is_fetched_again_without_going_backwards(start_federation):
     federation = await start_federation(last_version=3)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     federation.start_site(site)
     await wait_for_installation(site, 3)
     await federation.stop_site(site)
     for path in (site.model_directory / "snapshot").iterdir():
         path.write_bytes(path.read_bytes()[::-1])
 
-    await federation.apply(last_version=4)
+    await federation.apply_settings(last_version=4)
     federation.start_site(site)
     await wait_for_installation(site, 4)
     assert [record.version for record in list_installations(site)] == [0, 1, 2, 3, 3, 4]
@@ -175,7 +175,7 @@ async def test_a_corrupt_local_model_is_fetched_again_without_going_backwards(st
 @pytest.mark.parametrize("fault", ["rollback", "forgery"])
 async def test_an_older_or_unsigned_version_is_never_installed(start_federation, fault):
     federation = await start_federation(last_version=2)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     federation.start_site(site)
     await wait_for_installation(site, 2)
     await federation.stop_site(site)
@@ -192,14 +192,14 @@ async def test_an_older_or_unsigned_version_is_never_installed(start_federation,
 
     federation.proxy.intercept = replace_latest
     federation.start_site(site)
-    problem = await wait_until(lambda: read_activity(site).problem)
-    assert ("has installed version 2" if fault == "rollback" else "signature of version 3") in problem
+    blocking_error = await wait_until(lambda: read_activity(site).blocking_error)
+    assert ("has installed version 2" if fault == "rollback" else "signature of version 3") in blocking_error
     assert read_installed_version(site, 1).record.version == 2
 
 
 async def test_the_last_version_at_which_a_head_was_fresh_is_kept_while_it_is_stale(start_federation):
     federation = await start_federation(last_version=2)
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     federation.start_site(site)
     await wait_for_installation(site, 2)
     tasks = (await federation.admin.get_status()).settings.tasks
@@ -208,20 +208,20 @@ async def test_the_last_version_at_which_a_head_was_fresh_is_kept_while_it_is_st
         return sorted(int(path.name.split("-")[0]) for path in (site.model_directory / "snapshot").iterdir())
 
     unreachable_quorum = msgspec.structs.replace(tasks["sepsis"], quorum=2)
-    await federation.apply(tasks=tasks | {"sepsis": unreachable_quorum}, last_version=5)
+    await federation.apply_settings(tasks=tasks | {"sepsis": unreachable_quorum}, last_version=5)
     await wait_until(lambda: list_stored_versions() == [2, 5])
     assert read_installed_version(site, 1).anchor_versions == {"sepsis": 2}
     assert (await federation.admin.get_manifest(5)).heads["sepsis"].changed_version == 2
 
-    await federation.apply(tasks=tasks, last_version=6)
+    await federation.apply_settings(tasks=tasks, last_version=6)
     await wait_until(lambda: list_stored_versions() == [6])
 
 
 async def test_an_imported_snapshot_replaces_the_download(start_federation, tmp_path):
     federation = await start_federation(encoder=MEDIUM_ENCODER, last_version=3)
-    federation.start_site(await federation.enroll("alpha", network=DIRECT))
+    federation.start_site(await federation.enroll_site("alpha", network=DIRECT))
     await federation.wait_for_version(3)
-    site = await federation.enroll("beta", registers_tasks=True)
+    site = await federation.enroll_site("beta", registers_tasks=True)
     snapshot = serialize_model(await federation.admin.fetch_model(2))
 
     (tmp_path / "carried.snapshot").write_bytes(snapshot[:-1])
@@ -238,7 +238,7 @@ async def test_an_imported_snapshot_replaces_the_download(start_federation, tmp_
 
 async def test_an_update_that_cannot_be_stored_is_not_sent(start_federation, install_hook):
     federation = await start_federation()
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     install_hook(
         lambda step, _: (
             site.pending_update_path.mkdir(exist_ok=True) if step == Failpoint.SITE_TRAINED else None
@@ -253,7 +253,7 @@ async def test_an_update_that_cannot_be_stored_is_not_sent(start_federation, ins
 
 async def test_a_site_that_cannot_store_a_download_declines_its_assignment(start_federation):
     federation = await start_federation(round_seconds=3600)
-    site = await federation.enroll(registers_tasks=True)
+    site = await federation.enroll_site(registers_tasks=True)
     site.download_directory.touch()
     federation.start_site(site)
     declines = await wait_until(lambda: federation.proxy.select_exchanges(site_api.DECLINE.path))
@@ -263,10 +263,10 @@ async def test_a_site_that_cannot_store_a_download_declines_its_assignment(start
 
 async def test_a_round_does_not_wait_for_a_site_that_cannot_store_a_download(start_federation):
     federation = await start_federation(minimum_site_count=2, encoder_quorum=1, round_seconds=3600)
-    failing = await federation.enroll("alpha", registers_tasks=True)
+    failing = await federation.enroll_site("alpha", registers_tasks=True)
     failing.download_directory.touch()
     federation.start_site(failing)
-    federation.start_site(await federation.enroll("beta", network=DIRECT))
+    federation.start_site(await federation.enroll_site("beta", network=DIRECT))
     await federation.wait_for_version(1)
 
     status = await get_site_status(federation.admin, "alpha")
@@ -276,7 +276,7 @@ async def test_a_round_does_not_wait_for_a_site_that_cannot_store_a_download(sta
 
 async def test_a_state_directory_serves_one_process(start_federation):
     federation = await start_federation()
-    site = await federation.enroll()
+    site = await federation.enroll_site()
     federation.start_site(site)
     await wait_for_installation(site, 0)
     with pytest.raises(ConfigurationError, match="in use"):

@@ -136,7 +136,7 @@ class Cluster:
         """The revision of each acknowledged write, by key."""
         self._directory = directory
         self._stack = stack
-        self._authority = CertificateAuthority.create("test")
+        self._authority = CertificateAuthority.create_root("test")
         self._key_numbers = itertools.count()
         self.network = ReplicaNetwork()
         stack.push_async_callback(self.network.close)
@@ -196,7 +196,7 @@ class Cluster:
         for replica in self.replicas:
             replica.kill()
 
-    def isolate(self, *replicas):
+    def isolate_replica(self, *replicas):
         """Return a context manager that partitions `replicas` from the others."""
         others = [replica for replica in self.replicas if replica not in replicas]
         links = {(first.name, second.name) for first in replicas for second in others}
@@ -217,12 +217,12 @@ class Cluster:
 
     async def try_write(self, replica):
         key = f"data/{next(self._key_numbers)}"
-        revision = await replica.store.transact(conditions={key: 0}, puts={key: key.encode()})
+        revision = await replica.store.commit_transaction(conditions={key: 0}, puts={key: key.encode()})
         assert revision is not None
         self.acknowledged_revisions[key] = revision
         return revision
 
-    async def write(self, replica, count=3):
+    async def write_keys(self, replica, count=3):
         for _ in range(count):
             await retry_until_available(lambda: self.try_write(replica))
 

@@ -13,5 +13,5 @@ async def new_cluster(request, tmp_path):
 @pytest.fixture
 async def cluster(new_cluster):
     await new_cluster.start()
-    await new_cluster.write(new_cluster.replicas[0])
+    await new_cluster.write_keys(new_cluster.replicas[0])
     return new_cluster

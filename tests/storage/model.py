@@ -22,7 +22,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from mtfed.protocol.cluster import get_majority
-from mtfed.storage.etcd.decisions import Attempt, Report, compute_view, list_first_members
+from mtfed.storage.etcd.decisions import Attempt, ReplicaReport, compute_view, list_first_members
 from mtfed.storage.etcd.wal import LogState
 
 
@@ -98,7 +98,7 @@ def list_cold_starts(disks):
     for names in itertools.permutations("abcde"[: len(disks)]):
         for failure_count in range(4):
             reports = [
-                Report(attempt=create_attempt(name, *disk, failure_count))
+                ReplicaReport(attempt=create_attempt(name, *disk, failure_count))
                 for name, disk in zip(names, disks, strict=True)
             ]
             reports = [replace(report, view=compute_view(reports)) for report in reports]

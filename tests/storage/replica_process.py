@@ -23,20 +23,20 @@ from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.gateway import Gateway
 from mtfed.storage.etcd.member import RunningMember
 from mtfed.storage.etcd.membership import Membership
-from mtfed.storage.etcd.process import Launcher
+from mtfed.storage.etcd.process import EtcdLauncher
 from mtfed.storage.supervisor import EtcdSupervisor
 from mtfed.storage.tls import create_client_context, create_server_context
 
 # Each step is the entry into a method, with its first argument if that matters. In rejoin order:
 STEPS = {
-    "barrier": (Membership, "register", None),
+    "barrier": (Membership, "register_member", None),
     "wipe": (MemberDisk, "delete_etcd_data", None),
     "record": (Membership, "replace_member", None),
-    "remove": (Gateway, "call", "/v3/cluster/member/remove"),
-    "add": (Gateway, "call", "/v3/cluster/member/add"),
-    "launch": (Launcher, "start", None),
+    "remove": (Gateway, "call_endpoint", "/v3/cluster/member/remove"),
+    "add": (Gateway, "call_endpoint", "/v3/cluster/member/add"),
+    "launch": (EtcdLauncher, "start", None),
     "launched": (RunningMember, "wait_for_status", None),
-    "promote": (Gateway, "call", "/v3/cluster/member/promote"),
+    "promote": (Gateway, "call_endpoint", "/v3/cluster/member/promote"),
     "unmark": (MemberDisk, "remove_markers", None),
 }
 
@@ -69,7 +69,7 @@ async def run_replica(paths):
     asyncio.get_running_loop().add_reader(sys.stdin, os.killpg, 0, signal.SIGKILL)
 
     async def catch_up(store):
-        await store.transact(conditions={}, puts={f"replicas/{configuration.name}": b""})
+        await store.commit_transaction(conditions={}, puts={f"replicas/{configuration.name}": b""})
 
     async with contextlib.AsyncExitStack() as stack:
         connector = aiohttp.TCPConnector(ssl=create_client_context(paths))

@@ -34,16 +34,16 @@ class FaultInjector:
         self._partition = contextlib.ExitStack()
         self._copies = {replica: [replica.copy_disk()] for replica in cluster.replicas}
 
-    async def run(self, fault_count):
+    async def inject_faults(self, fault_count):
         weights = {
-            self.kill: 3,
-            self.kill_all: 1,
+            self.kill_replica: 3,
+            self.kill_all_replicas: 1,
             self.kill_etcd: 1,
-            self.pause: 2,
-            self.partition: 2,
-            self.roll_back: 4,
-            self.wipe: 2,
-            self.corrupt: 2,
+            self.pause_replica: 2,
+            self.partition_network: 2,
+            self.roll_back_disk: 4,
+            self.wipe_disk: 2,
+            self.corrupt_disk: 2,
         }
         while self.counts.total() < fault_count:
             self._faulty_replicas = {replica for replica in self._faulty_replicas if not replica.is_ready}
@@ -54,9 +54,9 @@ class FaultInjector:
             self._undo_faults(probability=0.6)
             await asyncio.sleep(self._random.expovariate(1.0))
             if self._random.random() < 0.15:
-                await self.recover()
+                await self.recover_cluster()
 
-    async def recover(self):
+    async def recover_cluster(self):
         """End all faults, and require that the cluster recovers with no operator."""
 
         def is_recovered():
@@ -64,17 +64,17 @@ class FaultInjector:
             return all(replica.is_ready for replica in self._cluster.replicas)
 
         await self._cluster.wait_until(is_recovered)
-        await self._cluster.write(self._cluster.replicas[0])
+        await self._cluster.write_keys(self._cluster.replicas[0])
 
-    def kill(self, replica):
+    def kill_replica(self, replica):
         if not replica.is_running:
             return False
         replica.kill()
         self._keep_copy(replica)
         return True
 
-    def kill_all(self, _):
-        self._cluster.kill_all()
+    def kill_all_replicas(self, _):
+        self._cluster.kill_all_replicas()
         return True
 
     def kill_etcd(self, replica):
@@ -83,7 +83,7 @@ class FaultInjector:
             process.kill()
         return bool(processes)
 
-    def pause(self, replica):
+    def pause_replica(self, replica):
         if not replica.is_running:
             return False
         replica.send_signal(signal.SIGSTOP)
@@ -91,30 +91,30 @@ class FaultInjector:
         self._keep_copy(replica)
         return True
 
-    def partition(self, _):
+    def partition_network(self, _):
         self._partition.close()
         names = [replica.name for replica in self._cluster.replicas]
         if self._random.random() < 0.5:
             side = self._random.sample(self._cluster.replicas, self._random.randint(1, len(names) // 2))
-            self._partition.enter_context(self._cluster.isolate(*side))
+            self._partition.enter_context(self._cluster.isolate_replica(*side))
         else:  # One-way and non-transitive.
             links = frozenset(tuple(self._random.sample(names, 2)) for _ in names[1:])
             self._partition.enter_context(self._cluster.network.cut_links(links))
         return True
 
-    def roll_back(self, replica):
+    def roll_back_disk(self, replica):
         if not self._reserve_disk_fault(replica):
             return False
         replica.restore_disk(self._random.choice(self._copies[replica]))
         return True
 
-    def wipe(self, replica):
+    def wipe_disk(self, replica):
         if not self._reserve_disk_fault(replica):
             return False
         replica.wipe_disk()
         return True
 
-    def corrupt(self, replica):
+    def corrupt_disk(self, replica):
         corrupt_data = self._random.choice(DETECTABLE_CORRUPTIONS)
         if not replica.is_ready or not self._reserve_disk_fault(replica):
             return False
@@ -169,8 +169,8 @@ async def run_stress_test(directory, *, replica_count, fault_count, seed):
         await cluster.start()
         clients = [asyncio.create_task(run_client(cluster, replica)) for replica in cluster.replicas]
         try:
-            await injector.run(fault_count)
-            await injector.recover()
+            await injector.inject_faults(fault_count)
+            await injector.recover_cluster()
             for client in clients:
                 assert not client.done(), client.result()
         finally:

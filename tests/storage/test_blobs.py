@@ -35,35 +35,35 @@ def fail_large_writes():
 
 
 def test_blobs_are_stored_listed_and_deleted(blobs):
-    assert (blobs.get(KEY), blobs.verify(KEY), blobs.contains(KEY)) == (None, False, False)
-    blobs.put(KEY, [DATA[:8], np.frombuffer(DATA[8:], np.float32).data])
+    assert (blobs.get_blob(KEY), blobs.verify_blob(KEY), blobs.contains_blob(KEY)) == (None, False, False)
+    blobs.put_blob(KEY, [DATA[:8], np.frombuffer(DATA[8:], np.float32).data])
     earlier_key = BlobKey(kind=BlobKind.UPDATE, round_number=9, digest=hash_bytes(b""))
-    blobs.put(earlier_key, b"")
-    assert (blobs.get(KEY), blobs.verify(KEY), blobs.get(earlier_key)) == (DATA, True, b"")
+    blobs.put_blob(earlier_key, b"")
+    assert (blobs.get_blob(KEY), blobs.verify_blob(KEY), blobs.get_blob(earlier_key)) == (DATA, True, b"")
     assert blobs.list_keys(BlobKind.UPDATE) == [earlier_key, KEY]
-    blobs.delete(KEY)
-    blobs.delete(KEY)
+    blobs.delete_blob(KEY)
+    blobs.delete_blob(KEY)
     assert blobs.list_keys(BlobKind.UPDATE) == [earlier_key]
 
 
 def test_failed_put_leaves_nothing_and_keeps_an_earlier_copy(blobs, tmp_path):
     with fail_large_writes(), pytest.raises(StorageError, match="cannot write"):
-        blobs.put(KEY, DATA)
+        blobs.put_blob(KEY, DATA)
     assert list_files(tmp_path) == []
-    blobs.put(KEY, DATA)
+    blobs.put_blob(KEY, DATA)
     with pytest.raises(VerificationError):
-        blobs.put(KEY, DATA[:-1])
+        blobs.put_blob(KEY, DATA[:-1])
     assert list_files(tmp_path) == [blobs.get_path(KEY)]
-    assert blobs.get(KEY) == DATA
+    assert blobs.get_blob(KEY) == DATA
 
 
-@pytest.mark.parametrize("read", [BlobStore.get, BlobStore.verify])
+@pytest.mark.parametrize("read", [BlobStore.get_blob, BlobStore.verify_blob])
 def test_corrupt_blob_is_removed_or_replaced(blobs, read):
     blobs.get_path(KEY).write_bytes(DATA[1:])
     assert not read(blobs, KEY)
-    assert not blobs.contains(KEY)
+    assert not blobs.contains_blob(KEY)
     blobs.get_path(KEY).write_bytes(DATA[1:])
-    blobs.put(KEY, DATA)
+    blobs.put_blob(KEY, DATA)
     assert read(blobs, KEY)
 
 
@@ -71,18 +71,18 @@ def test_adopt_verifies_and_a_restart_clears_temporary_files(blobs, tmp_path):
     path = blobs.temporary_directory / "upload"
     path.write_bytes(DATA[1:])
     with pytest.raises(VerificationError):
-        blobs.adopt(KEY, path)
+        blobs.adopt_file(KEY, path)
     BlobStore(tmp_path / "blobs")
     assert list_files(tmp_path) == []
     path.write_bytes(DATA)
-    blobs.adopt(KEY, path)
+    blobs.adopt_file(KEY, path)
     assert list_files(tmp_path) == [blobs.get_path(KEY)]
 
 
 def test_concurrent_writers_never_expose_a_partial_blob(blobs):
     def put_and_get(_):
-        blobs.put(KEY, DATA)
-        return blobs.get(KEY)
+        blobs.put_blob(KEY, DATA)
+        return blobs.get_blob(KEY)
 
     with ThreadPoolExecutor(8) as executor:
         assert set(executor.map(put_and_get, range(32))) == {DATA}

@@ -29,7 +29,7 @@ async def test_write_on_one_intact_disk_survives(new_cluster, fault):
         copy = faulty.copy_disk()
         await cluster.start()
     behind.kill()
-    await cluster.write(holder)
+    await cluster.write_keys(holder)
     cluster.kill_all()
     faulty.wipe_disk() if fault == "wipe" else faulty.restore_disk(copy)
     for replica in (faulty, behind):
@@ -50,7 +50,7 @@ async def test_survivor_without_quorum_joins_the_cold_start(cluster):
 
 async def test_cold_start_excludes_a_corrupt_database_with_the_newest_log(cluster):
     cluster.replicas[0].kill()
-    await cluster.write(cluster.replicas[1])
+    await cluster.write_keys(cluster.replicas[1])
     cluster.kill_all()
     overwrite_database_header(cluster.replicas[1].disk.etcd_directory)
     await cluster.start()
@@ -63,7 +63,7 @@ async def test_power_loss_during_a_rejoin(cluster, step):
     replica.wipe_disk()
     replica.start("--step", step)
     await cluster.wait_until(lambda: replica.has_fault_fired)
-    await cluster.write(cluster.replicas[1])
+    await cluster.write_keys(cluster.replicas[1])
     cluster.kill_all()
     await cluster.start()
     await cluster.verify_writes()
@@ -95,7 +95,7 @@ async def test_crash_during_bootstrap(new_cluster, step):
     await new_cluster.wait_until(lambda: any(replica.has_fault_fired for replica in new_cluster.replicas))
     new_cluster.kill_all()
     await new_cluster.start()
-    await new_cluster.write(new_cluster.replicas[0])
+    await new_cluster.write_keys(new_cluster.replicas[0])
     await new_cluster.verify_writes()
 
 
@@ -104,7 +104,7 @@ async def test_lost_majority_halts_and_founds_no_second_cluster(new_cluster):
     survivor, *others = cluster.replicas
     initial_copies = {replica: replica.copy_disk() for replica in others}
     await cluster.start()
-    await cluster.write(survivor)
+    await cluster.write_keys(survivor)
     for replica, copy in initial_copies.items():
         replica.restore_disk(copy)
     for replica in others:
@@ -131,9 +131,9 @@ async def test_lost_majority_halts_and_founds_no_second_cluster(new_cluster):
 
 async def test_dump_includes_entries_that_the_member_does_not_know_to_be_committed(cluster):
     leader = await cluster.find_leader()
-    with cluster.isolate(leader):
+    with cluster.isolate_replica(leader):
         with pytest.raises(UnavailableError):
-            await leader.store.transact(conditions={}, puts={"uncommitted": b"value"})
+            await leader.store.commit_transaction(conditions={}, puts={"uncommitted": b"value"})
         cluster.kill_all()
     dump = await dump_stopped_member(leader.paths, leader.configuration)
     assert dump.entries["uncommitted"] == b"value"

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from mtfed.storage.etcd.decisions import (
     Attempt,
-    Report,
+    ReplicaReport,
     Role,
     can_bootstrap,
     compute_view,
@@ -32,12 +32,12 @@ def create_agreed_reports(logs, *, is_marked=False, follows_failure=False, attem
         )
         for name, log in zip("abcde", logs, strict=False)
     ]
-    view = compute_view([Report(attempt=attempt) for attempt in attempts])
-    return [Report(attempt=attempt, view=view) for attempt in attempts]
+    view = compute_view([ReplicaReport(attempt=attempt) for attempt in attempts])
+    return [ReplicaReport(attempt=attempt, view=view) for attempt in attempts]
 
 
 def restart_attempt(report):
-    return Report(attempt=replace(report.attempt, attempt_id="restarted"))
+    return ReplicaReport(attempt=replace(report.attempt, attempt_id="restarted"))
 
 
 logs = st.none() | st.builds(create_log, st.integers(1, 4), st.integers(1, 4), st.integers(0, 2))

@@ -16,7 +16,7 @@ async def test_a_copy_evicts_no_member_and_is_fenced_permanently(cluster, has_ow
     assert await original.fetch_member_id() == member_id
 
     other.kill()
-    await cluster.write(survivor)
+    await cluster.write_keys(survivor)
     await cluster.start(other)
     original.kill()
     (copy.paths.root / "log").unlink()

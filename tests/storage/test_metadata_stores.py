@@ -31,12 +31,12 @@ async def store(request, tmp_path):
 
 
 async def put_keys(store, **puts):
-    return await store.transact(conditions={}, puts=puts)
+    return await store.commit_transaction(conditions={}, puts=puts)
 
 
 async def read_changes(store, after_revision, last_revision):
     batches = []
-    async with contextlib.aclosing(store.watch(after_revision)) as watch:
+    async with contextlib.aclosing(store.watch_changes(after_revision)) as watch:
         async for changes in watch:
             batches.append(changes)
             if changes[-1].revision >= last_revision:
@@ -45,14 +45,18 @@ async def read_changes(store, after_revision, last_revision):
 
 
 async def test_transactions_compare_revisions_and_apply_atomically(store):
-    first = await store.transact(conditions={"a": ABSENT}, puts={"a": b"1", "b/1": b"", "b/2": b"\0\xff"})
-    assert await store.transact(conditions={"a": first, "b/1": ABSENT}, puts={"a": b"2"}) is None
-    assert await store.transact(conditions={"a": first}, puts={}, deleted_prefixes=["none"]) == first
-    assert await store.transact(conditions={"a": first}, puts={}) == first
+    first = await store.commit_transaction(
+        conditions={"a": ABSENT}, puts={"a": b"1", "b/1": b"", "b/2": b"\0\xff"}
+    )
+    assert await store.commit_transaction(conditions={"a": first, "b/1": ABSENT}, puts={"a": b"2"}) is None
+    assert (
+        await store.commit_transaction(conditions={"a": first}, puts={}, deleted_prefixes=["none"]) == first
+    )
+    assert await store.commit_transaction(conditions={"a": first}, puts={}) == first
     assert await store.get_range("b/") == ([Entry("b/1", b"", first), Entry("b/2", b"\0\xff", first)], first)
 
     contenders = [
-        store.transact(conditions={"a": first}, puts={"a": bytes([index])}, deleted_prefixes=["b/"])
+        store.commit_transaction(conditions={"a": first}, puts={"a": bytes([index])}, deleted_prefixes=["b/"])
         for index in range(8)
     ]
     revisions = await asyncio.gather(*contenders)
@@ -63,11 +67,11 @@ async def test_transactions_compare_revisions_and_apply_atomically(store):
     assert (await store.get_range("b/")).entries == []
 
     largest = {f"c/{index}": b"" for index in range(MAXIMUM_OPERATION_COUNT)}
-    assert await store.transact(conditions=dict.fromkeys(largest, ABSENT), puts=largest)
+    assert await store.commit_transaction(conditions=dict.fromkeys(largest, ABSENT), puts=largest)
     with pytest.raises(ValueError, match="129 operations"):
-        await store.transact(conditions={}, puts=largest, deleted_prefixes=["a"])
+        await store.commit_transaction(conditions={}, puts=largest, deleted_prefixes=["a"])
     with pytest.raises(ValueError, match="both writes and deletes"):
-        await store.transact(conditions={}, puts={"b/1": b""}, deleted_prefixes=["b/"])
+        await store.commit_transaction(conditions={}, puts={"b/1": b""}, deleted_prefixes=["b/"])
 
 
 async def test_ranges_are_sorted_and_paged(store):
@@ -87,7 +91,7 @@ async def test_watch_yields_whole_transactions_until_they_are_compacted(store):
     large_value = bytes(300_000)
     first = await put_keys(store, a=large_value, b=b"")
     watcher = asyncio.create_task(read_changes(store, first - 1, first + 2))
-    await store.transact(conditions={}, puts={"c": b"3"}, deleted_prefixes=["a", "b"])
+    await store.commit_transaction(conditions={}, puts={"c": b"3"}, deleted_prefixes=["a", "b"])
     await put_keys(store, d=b"4")
     batches = await watcher
     expected = [
@@ -103,8 +107,8 @@ async def test_watch_yields_whole_transactions_until_they_are_compacted(store):
     ]
     assert sum(len({change.revision for change in batch}) for batch in batches) == 3
 
-    await store.compact(first + 2)
-    await store.compact(first + 2)
+    await store.compact_history(first + 2)
+    await store.compact_history(first + 2)
     assert await read_changes(store, first + 1, first + 2) == [[Change("d", b"4", first + 2)]]
     with pytest.raises(UnavailableError, match="compact"):
         await read_changes(store, first, first + 2)
@@ -116,7 +120,7 @@ async def test_sqlite_keeps_keys_and_revisions_across_restarts(tmp_path):
     async with SqliteStore(path) as store:
         revision = await put_keys(store, a=b"1")
     async with SqliteStore(path) as store:
-        assert await store.transact(conditions={"a": revision}, puts={"b": b"2"}) == revision + 1
+        assert await store.commit_transaction(conditions={"a": revision}, puts={"b": b"2"}) == revision + 1
     configuration = ReplicaConfiguration(
         name="a", federation_id="test", metadata_store="sqlite", admin_token_hash="0" * 64, replicas=()
     )
@@ -136,7 +140,7 @@ async def test_sqlite_refuses_another_format(tmp_path):
 
 async def test_etcd_watch_and_writes_fail_without_a_leader_or_a_running_member(cluster):
     isolated, paused, _ = cluster.replicas
-    watches = [replica.store.watch(1) for replica in (isolated, paused)]
+    watches = [replica.store.watch_changes(1) for replica in (isolated, paused)]
     for watch in watches:
         await anext(watch)
 
@@ -145,9 +149,9 @@ async def test_etcd_watch_and_writes_fail_without_a_leader_or_a_running_member(c
             async for _ in watch:
                 pass
         with pytest.raises(UnavailableError):
-            await replica.store.transact(conditions={}, puts={})
+            await replica.store.commit_transaction(conditions={}, puts={})
 
-    with cluster.isolate(isolated):
+    with cluster.isolate_replica(isolated):
         paused.send_signal(signal.SIGSTOP)
         await asyncio.gather(expect_failures(isolated, watches[0]), expect_failures(paused, watches[1]))
 
@@ -155,8 +159,10 @@ async def test_etcd_watch_and_writes_fail_without_a_leader_or_a_running_member(c
 async def test_etcd_accepts_writes_again_after_a_space_alarm(cluster):
     replica = cluster.replicas[0]
     alarm = {"action": "ACTIVATE", "memberID": str(await replica.fetch_member_id()), "alarm": "NOSPACE"}
-    await retry_until_available(lambda: replica.gateway.call("/v3/maintenance/alarm", alarm, Message))
-    await cluster.write(replica)
+    await retry_until_available(
+        lambda: replica.gateway.call_endpoint("/v3/maintenance/alarm", alarm, Message)
+    )
+    await cluster.write_keys(replica)
     assert any("space quota" in replica.read_log() for replica in cluster.replicas)
     await cluster.verify_writes()
 

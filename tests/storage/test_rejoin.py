@@ -22,7 +22,7 @@ async def test_current_disk_restarts_without_a_membership_change(cluster):
     for index, replica in enumerate(cluster.replicas):
         member_id = await replica.fetch_member_id()
         replica.kill()
-        await cluster.write(cluster.replicas[index - 1])
+        await cluster.write_keys(cluster.replicas[index - 1])
         await cluster.start()
         assert await replica.fetch_member_id() == member_id
     await cluster.verify_writes()
@@ -55,7 +55,7 @@ async def test_rolled_back_disk_rejoins_as_a_new_member(cluster, is_restarted_af
         replica.send_signal(signal.SIGCONT)
         if is_restarted_after_copy:
             await cluster.start(replica)
-        await cluster.write(replica, 20)
+        await cluster.write_keys(replica, 20)
         replica.kill()
         term = replica.disk.read_log().last_term
         replica.restore_disk(copy)
@@ -68,10 +68,10 @@ async def test_rolled_back_disk_rejoins_as_a_new_member(cluster, is_restarted_af
 async def test_corrupt_data_is_replaced(cluster):
     replica = cluster.replicas[0]
     # Without a snapshot, etcd would rebuild a lost database from its log.
-    await asyncio.gather(*(cluster.write(replica, 70) for _ in range(30)))
+    await asyncio.gather(*(cluster.write_keys(replica, 70) for _ in range(30)))
     await cluster.wait_until(lambda: any(replica.disk.etcd_directory.glob("member/snap/*.snap")))
     for corrupt_data in DETECTABLE_CORRUPTIONS:
-        await cluster.write(replica)
+        await cluster.write_keys(replica)
         member_id = await replica.fetch_member_id()
         replica.kill()
         corrupt_data(replica.disk.etcd_directory)
@@ -97,7 +97,7 @@ async def test_full_disk_recovers_once_space_returns(cluster):
     replica.wipe_disk()
     replica.start("--file-size-limit", 1 << 20)
     await cluster.wait_for_log(replica, "file too large")
-    await cluster.write(cluster.replicas[1])
+    await cluster.write_keys(cluster.replicas[1])
     assert not replica.is_ready
     replica.process.send_signal(signal.SIGUSR1)
     await cluster.verify_writes()
@@ -110,7 +110,7 @@ async def test_crash_at_every_step_of_the_rejoin(cluster):
         replica.start("--step", step)
         await cluster.wait_until(lambda: not replica.is_running)
         assert replica.has_fault_fired
-        await cluster.write(cluster.replicas[1])
+        await cluster.write_keys(cluster.replicas[1])
         await cluster.start()
         await cluster.verify_writes()
 
@@ -132,7 +132,7 @@ async def test_paused_rejoiner_blocks_no_other_and_its_delayed_request_is_harmle
     await cluster.wait_until(lambda: paused.has_fault_fired)
     other.wipe_disk()
     await cluster.start(other)
-    await cluster.write(other)
+    await cluster.write_keys(other)
     assert [member.is_learner for member in await cluster.list_members(survivor)] == [False] * 5
     paused.send_signal(signal.SIGCONT)
     await cluster.verify_writes()
@@ -141,10 +141,10 @@ async def test_paused_rejoiner_blocks_no_other_and_its_delayed_request_is_harmle
 async def test_partitioned_replica_with_an_empty_disk_waits(cluster):
     replica = cluster.replicas[0]
     replica.wipe_disk()
-    with cluster.isolate(replica):
+    with cluster.isolate_replica(replica):
         replica.start()
         await cluster.wait_for_log(replica, f"{cluster.replicas[1].name} (https:")
-        await cluster.write(cluster.replicas[1])
+        await cluster.write_keys(cluster.replicas[1])
         assert len(replica.list_processes()) == 1
     await cluster.verify_writes()
 
@@ -165,7 +165,7 @@ async def test_old_generation_never_evicts_its_replacement(cluster, is_leader):
     # A supervisor that has not heard of the new address is refused by the registration in etcd.
     membership = Membership(new_replica.gateway, old_replica.address, 3)
     with pytest.raises(ConfigurationError, match="replaced by generation 2"):
-        await retry_until_available(membership.register)
+        await retry_until_available(membership.register_member)
     await cluster.verify_writes()
     assert await new_replica.fetch_member_id() == member_id
 

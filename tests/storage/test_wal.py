@@ -42,18 +42,18 @@ async def test_rejoin_and_cold_start_after_snapshots_and_a_new_segment(cluster):
     async def write_entries():
         for _ in range(250):
             await retry_until_available(
-                lambda: writer.store.transact(conditions={}, puts={"filler": bytes(8500)})
+                lambda: writer.store.commit_transaction(conditions={}, puts={"filler": bytes(8500)})
             )
 
     # etcd keeps 5,000 entries behind each snapshot, and a segment holds 64 MB.
     await asyncio.gather(*(write_entries() for _ in range(34)))
     assert not find_log(writer.disk.etcd_directory).name.startswith("0" * 16)
-    await writer.store.compact((await writer.store.get_range("data/")).revision)
+    await writer.store.compact_history((await writer.store.get_range("data/")).revision)
     await cluster.start()
     assert "the disk is current" in behind.read_log()
     wiped.wipe_disk()
     await cluster.start()
-    await cluster.write(writer)
+    await cluster.write_keys(writer)
     applied_indexes = [
         (await fetch_status(replica.gateway)).raft_applied_index for replica in cluster.replicas
     ]

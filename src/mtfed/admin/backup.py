@@ -150,7 +150,7 @@ async def create_backup(
         kept_keys = {*permanent_keys, *temporary_keys}
         for kind in _TEMPORARY_KINDS:
             for key in set(blobs.list_keys(kind)) - kept_keys:
-                blobs.delete(key)
+                blobs.delete_blob(key)
     return BackupSummary(
         epoch=seed.get_federation(dump).epoch,
         version=versions[-1].version,
@@ -216,14 +216,14 @@ async def copy_blobs(
     required_keys = set(required)
 
     async def copy_blob(key: BlobKey) -> tuple[BlobKey, int | None]:
-        incomplete_stores = [store for store in stores if not await asyncio.to_thread(store.verify, key)]
+        incomplete_stores = [store for store in stores if not await asyncio.to_thread(store.verify_blob, key)]
         if not incomplete_stores:
             return key, 0
         data = await (archive.get_blob(key) if key in required_keys else archive.find_blob(key))
         if data is None:
             return key, None
         for store in incomplete_stores:
-            await asyncio.to_thread(store.put, key, data)
+            await asyncio.to_thread(store.put_blob, key, data)
         return key, len(data)
 
     keys = [*optional, *required]

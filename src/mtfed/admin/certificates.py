@@ -30,7 +30,7 @@ class CertificateAuthority:
     """Each rotated key, certified by its predecessor, newest first: for sites that pin a former CA."""
 
     @classmethod
-    def create(cls, federation_id: str) -> Self:
+    def create_root(cls, federation_id: str) -> Self:
         private_key = ec.generate_private_key(ec.SECP256R1())
         subject = _create_subject(f"mtfed CA {federation_id}")
         return cls(_create_ca_builder(subject, private_key).sign(private_key, hashes.SHA256()), private_key)
@@ -43,8 +43,8 @@ class CertificateAuthority:
         return type(self)(builder.sign(private_key, hashes.SHA256()), private_key, links)
 
     @classmethod
-    def parse(cls, pem: bytes) -> Self:
-        """Parse the output of `serialize`."""
+    def parse_pem(cls, pem: bytes) -> Self:
+        """Parse the output of `serialize_pem`."""
         try:
             certificate, *link_certificates = x509.load_pem_x509_certificates(pem)
             private_key = serialization.load_pem_private_key(pem, password=None)
@@ -54,7 +54,7 @@ class CertificateAuthority:
             raise ConfigurationError("the CA's private key is not an elliptic-curve key")
         return cls(certificate, private_key, tuple(link_certificates))
 
-    def serialize(self) -> bytes:
+    def serialize_pem(self) -> bytes:
         """Return the certificate, the links and the private key, as PEM."""
         return self._serialize_chain(self.certificate, self.private_key)
 

@@ -1,7 +1,7 @@
 """The client of the administration API.
 
 async with AdminClient(Path("cluster/admin")) as client:
-    invitation = await client.invite("st-mary")
+    invitation = await client.invite_site("st-mary")
 """
 
 import secrets
@@ -66,15 +66,15 @@ class AdminClient(Archive):
         await self._session.close()
 
     async def get_status(self) -> admin_api.ClusterStatus:
-        return await self.call(admin_api.GET_STATUS, Empty())
+        return await self.call_endpoint(admin_api.GET_STATUS, Empty())
 
-    async def invite(self, site_id: str) -> Invitation:
+    async def invite_site(self, site_id: str) -> Invitation:
         """Register a one-time token for `site_id`. Only the token's hash reaches the cluster."""
         token = secrets.token_bytes(32)
         request = admin_api.InviteRequest(
             site_id=validate_new_name("site ID", site_id), token_hash=hash_bytes(token)
         )
-        round_number = (await self.call(admin_api.INVITE, request)).last_round_number
+        round_number = (await self.call_endpoint(admin_api.INVITE, request)).last_round_number
         record_invitation(
             self._directory,
             IssuedInvitation(site_id=site_id, round_number=round_number, token_hash=request.token_hash),
@@ -88,19 +88,19 @@ class AdminClient(Archive):
             ca_certificate=self._directory.ca_certificate.read_text(encoding="ascii"),
         )
 
-    async def revoke(self, site_id: str) -> None:
+    async def revoke_site(self, site_id: str) -> None:
         request = admin_api.RevokeRequest(site_id=_validate_name("site ID", site_id))
-        round_number = (await self.call(admin_api.REVOKE, request)).last_round_number
+        round_number = (await self.call_endpoint(admin_api.REVOKE, request)).last_round_number
         record_revocation(self._directory, Revocation(site_id=site_id, round_number=round_number))
 
-    async def pause(self) -> None:
-        await self.call(admin_api.PAUSE, admin_api.PauseRequest(is_paused=True))
+    async def pause_training(self) -> None:
+        await self.call_endpoint(admin_api.PAUSE, admin_api.PauseRequest(is_paused=True))
 
-    async def resume(self) -> None:
-        await self.call(admin_api.PAUSE, admin_api.PauseRequest(is_paused=False))
+    async def resume_training(self) -> None:
+        await self.call_endpoint(admin_api.PAUSE, admin_api.PauseRequest(is_paused=False))
 
     async def apply_settings(self, settings: Settings) -> None:
-        await self.call(admin_api.APPLY, admin_api.ApplyRequest(settings=settings))
+        await self.call_endpoint(admin_api.APPLY, admin_api.ApplyRequest(settings=settings))
 
     async def apply_model(
         self, settings: Settings, migration: bytes, *, base_specification_version: int
@@ -110,14 +110,16 @@ class AdminClient(Archive):
             settings=settings, base_specification_version=base_specification_version, migration=migration
         )
         timeout_seconds = _REQUEST_TIMEOUT_SECONDS + len(migration) / _MINIMUM_BYTES_PER_SECOND
-        await self.call(admin_api.APPLY_MODEL, request, timeout_seconds=timeout_seconds)
+        await self.call_endpoint(admin_api.APPLY_MODEL, request, timeout_seconds=timeout_seconds)
 
     async def exclude_absent_sites(self) -> tuple[str, ...]:
         """Recompute the quorums without the members that cannot take part, and return those."""
-        return (await self.call(admin_api.EXCLUDE_ABSENT, Empty())).site_ids
+        return (await self.call_endpoint(admin_api.EXCLUDE_ABSENT, Empty())).site_ids
 
     async def dump_metadata(self) -> MetadataDump:
-        return await self.call(admin_api.DUMP_METADATA, Empty(), timeout_seconds=_TRANSFER_TIMEOUT_SECONDS)
+        return await self.call_endpoint(
+            admin_api.DUMP_METADATA, Empty(), timeout_seconds=_TRANSFER_TIMEOUT_SECONDS
+        )
 
     async def is_cluster_ready(self) -> bool:
         """Whether a replica, of any release, reaches a majority."""
@@ -131,7 +133,7 @@ class AdminClient(Archive):
 
     async def fetch_trust(self) -> trust.TrustRecord | None:
         return trust.follow_chain(
-            (await self.call(trust.GET_TRUST, Empty())).chain,
+            (await self.call_endpoint(trust.GET_TRUST, Empty())).chain,
             trusted=self._directory.read_trust_chain().latest,
             ca_certificate=self._directory.ca_certificate.read_text(encoding="ascii"),
         )
@@ -144,17 +146,17 @@ class AdminClient(Archive):
 
     async def list_versions(self, first_version: int, version_count: int) -> Sequence[VersionRecord]:
         request = VersionsRequest(first_version=first_version, version_count=version_count)
-        return (await self.call(admin_api.LIST_VERSIONS, request)).versions
+        return (await self.call_endpoint(admin_api.LIST_VERSIONS, request)).versions
 
     async def list_rounds(
         self, first_round: int = 0, round_count: int = admin_api.MAXIMUM_ROUND_COUNT
     ) -> Sequence[RoundResult]:
         request = admin_api.RoundsRequest(first_round=first_round, round_count=round_count)
-        return (await self.call(admin_api.LIST_ROUNDS, request)).rounds
+        return (await self.call_endpoint(admin_api.LIST_ROUNDS, request)).rounds
 
     async def list_validation(self, first_version: int, version_count: int) -> Sequence[VersionValidation]:
         request = VersionsRequest(first_version=first_version, version_count=version_count)
-        return (await self.call(listings.LIST_VALIDATION, request)).versions
+        return (await self.call_endpoint(listings.LIST_VALIDATION, request)).versions
 
     async def list_contributions(
         self, site_id: str, first_version: int, version_count: int
@@ -162,27 +164,27 @@ class AdminClient(Archive):
         request = listings.ContributionsRequest(
             site_id=site_id, first_version=first_version, version_count=version_count
         )
-        return (await self.call(listings.LIST_CONTRIBUTIONS, request)).contributions
+        return (await self.call_endpoint(listings.LIST_CONTRIBUTIONS, request)).contributions
 
     async def find_best_versions(self) -> dict[str, BestVersion]:
-        response = await self.call(
+        response = await self.call_endpoint(
             listings.GET_BEST_VERSIONS, Empty(), timeout_seconds=_TRANSFER_TIMEOUT_SECONDS
         )
         return response.tasks
 
     async def get_tags(self) -> dict[str, int]:
-        return (await self.call(listings.GET_TAGS, Empty())).versions
+        return (await self.call_endpoint(listings.GET_TAGS, Empty())).versions
 
     async def set_tag(self, tag: str, version: int, *, allows_move: bool = False) -> None:
         request = listings.TagRequest(
             tag=validate_new_name("tag", tag), version=version, allows_move=allows_move
         )
-        await self.call(listings.SET_TAG, request)
+        await self.call_endpoint(listings.SET_TAG, request)
 
     async def delete_tag(self, tag: str) -> int:
         """Delete `tag`, and return the version that it named."""
         version = await self.get_tagged_version(tag)
-        await self.call(listings.SET_TAG, listings.TagRequest(tag=tag, version=None))
+        await self.call_endpoint(listings.SET_TAG, listings.TagRequest(tag=tag, version=None))
         return version
 
     async def find_blob(self, key: BlobKey) -> bytes | None:
@@ -213,7 +215,7 @@ class AdminClient(Archive):
         is_retained = status.latest.epoch == status.epoch and await self.get_latest() == status.latest
         return missing_keys if is_retained else []
 
-    async def call(
+    async def call_endpoint(
         self,
         endpoint: Endpoint[RequestT, ResponseT],
         request: RequestT,

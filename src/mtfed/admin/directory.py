@@ -104,7 +104,7 @@ class AdminDirectory:
         return self.token.read_text(encoding="utf-8-sig").strip()
 
     def read_authority(self) -> CertificateAuthority:
-        return CertificateAuthority.parse(self.ca_key.read_bytes())
+        return CertificateAuthority.parse_pem(self.ca_key.read_bytes())
 
     def read_newest_token(self) -> str:
         """Return the token of an unfinished rotation, or else the current one."""
@@ -116,7 +116,7 @@ class AdminDirectory:
     def list_authorities(self) -> list[CertificateAuthority]:
         """Return the CA, and its successor during a rotation."""
         pending_path = get_pending_path(self.ca_key)
-        pending = [CertificateAuthority.parse(pending_path.read_bytes())] if pending_path.exists() else []
+        pending = [CertificateAuthority.parse_pem(pending_path.read_bytes())] if pending_path.exists() else []
         return [self.read_authority(), *pending]
 
     def read_trusted_certificates(self) -> bytes:

@@ -55,7 +55,7 @@ async def write_invitations(
         create_directory(path.parent)
 
     async def write_invitation(site_id: str) -> None:
-        write_atomically(paths[site_id], format_json(await client.invite(site_id)))
+        write_atomically(paths[site_id], format_json(await client.invite_site(site_id)))
 
     written_count = 0
     async for _ in map_concurrently(write_invitation, paths):

@@ -59,8 +59,8 @@ def initialize_cluster(
             replicas=tuple(addresses),
         )
         admin = AdminDirectory(staging_directory / ADMIN_DIRECTORY_NAME)
-        authority = CertificateAuthority.create(definition.federation_id)
-        write_atomically(admin.ca_key, authority.serialize())
+        authority = CertificateAuthority.create_root(definition.federation_id)
+        write_atomically(admin.ca_key, authority.serialize_pem())
         write_atomically(admin.ca_certificate, authority.serialize_certificate(), mode=0o644)
         write_atomically(admin.signing_key, signing_key.private_bytes_raw())
         write_atomically(admin.token, create_token())

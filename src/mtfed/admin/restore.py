@@ -93,7 +93,7 @@ async def restore_cluster(
                 mark_for_bootstrap(paths)
                 stores.append(BlobStore(paths.blob_directory))
                 for key, data in new_blobs.items():
-                    stores[-1].put(key, data)
+                    stores[-1].put_blob(key, data)
             await _copy_history(archive, stores, report_progress)
             if is_drill:
                 drill = AdminDirectory(staging_directory / ADMIN_DIRECTORY_NAME)

@@ -63,8 +63,8 @@ async def rotate_authority(
     async with _start_rotation(admin_directory) as rotation:
         await rotation.require_all_replicas()
         admin = rotation.admin
-        pem = _prepare_secret(admin.ca_key, lambda: admin.read_authority().create_successor().serialize())
-        successor = CertificateAuthority.parse(pem)
+        pem = _prepare_secret(admin.ca_key, lambda: admin.read_authority().create_successor().serialize_pem())
+        successor = CertificateAuthority.parse_pem(pem)
         certificate = successor.serialize_certificate()
         if rotation.current.ca_certificate != certificate.decode():
             await rotation.install_ca_file(
@@ -108,7 +108,7 @@ async def _start_rotation(admin_directory: Path) -> AsyncIterator["_Rotation"]:
     async with AdminClient(admin_directory) as client:
         with lock_directory(admin_directory):
             admin = AdminDirectory(admin_directory)
-            chain = (await client.call(trust.GET_TRUST, Empty())).chain
+            chain = (await client.call_endpoint(trust.GET_TRUST, Empty())).chain
             if await client.fetch_trust() != chain.latest:
                 raise ConfigurationError(
                     f"the cluster's rotations do not continue those in {admin.trust_chain}"
@@ -157,7 +157,7 @@ class _Rotation:
             self._find_authority(item).sign_statement(record.create_statement()) for item in signers
         )
         record = replace(record, signatures=signatures)
-        await self.client.call(trust.PUBLISH_TRUST, record)
+        await self.client.call_endpoint(trust.PUBLISH_TRUST, record)
         self.current, self._chain = record, TrustChain(records=(*self._chain.records, record))
 
     async def install_file(
@@ -171,7 +171,7 @@ class _Rotation:
         )
         signature = self._find_authority(self.current).sign_statement(request.create_statement())
         async with self._connect_replica(address) as client:
-            await client.call(trust.INSTALL_FILE, replace(request, signature=signature))
+            await client.call_endpoint(trust.INSTALL_FILE, replace(request, signature=signature))
 
     async def install_ca_file(
         self, contents: bytes, description: str, report_progress: ProgressCallback
@@ -211,4 +211,4 @@ class _Rotation:
         self, address: ReplicaAddress, *, timeout_seconds: float = 15.0
     ) -> trust.TrustStatus:
         async with self._connect_replica(address, timeout_seconds=timeout_seconds) as client:
-            return await client.call(trust.GET_TRUST, Empty())
+            return await client.call_endpoint(trust.GET_TRUST, Empty())

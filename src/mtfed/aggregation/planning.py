@@ -69,7 +69,7 @@ def plan_round(
     base: Manifest,
     settings: Settings,
     label_counts: Mapping[str, Mapping[str, int]],
-    link_kilobits: Mapping[str, int],
+    link_kilobits_per_second: Mapping[str, int],
     previous_quorums: Quorums | None,
 ) -> RoundPlan:
     """Freeze a round on top of `base`. `label_counts` holds every registered, unrevoked site."""
@@ -83,7 +83,7 @@ def plan_round(
         definition, base, {task: totals[task] for task in totals if task not in untrained_tasks}, event_count
     )
     rate = compute_rate(cycle, base.version, event_count)
-    speeds = {site_id: link_kilobits.get(site_id) for site_id in capped_counts}
+    speeds = {site_id: link_kilobits_per_second.get(site_id) for site_id in capped_counts}
     uplink_bits = allocate_uplink_bits(
         definition.layout,
         settings,

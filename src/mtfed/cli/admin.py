@@ -123,7 +123,7 @@ def revoke_site(
     site_id: SiteArgument, admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY
 ) -> None:
     """Make every replica refuse a site's key and invitation. Quorums stay as they are."""
-    run_with_client(admin_directory, lambda client: client.revoke(site_id))
+    run_with_client(admin_directory, lambda client: client.revoke_site(site_id))
     print_line(f"Revoked {site_id}. Quorums stay as they are until `mtfed admin apply`.")
     print_line(f"The versions that contain its updates: mtfed versions --site {shlex.quote(site_id)}")
 
@@ -131,14 +131,14 @@ def revoke_site(
 @app.command("pause")
 def pause_rounds(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
     """Open no further round. A round that is open finishes."""
-    run_with_client(admin_directory, lambda client: client.pause())
+    run_with_client(admin_directory, lambda client: client.pause_training())
     print_line("Paused. An open round finishes, and no other opens until `mtfed admin resume`.")
 
 
 @app.command("resume")
 def resume_rounds(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
     """Open rounds again after `admin pause`."""
-    run_with_client(admin_directory, lambda client: client.resume())
+    run_with_client(admin_directory, lambda client: client.resume_training())
     print_line("Resumed.")
 
 

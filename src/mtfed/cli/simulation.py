@@ -13,7 +13,7 @@ from mtfed.cli.output import print_line, print_table, print_warning, show_progre
 from mtfed.protocol.configuration import read_toml
 
 if TYPE_CHECKING:
-    from mtfed.simulation.report import Report
+    from mtfed.simulation.report import SimulationReport
     from mtfed.simulation.scenario import Scenario
 
 app = typer.Typer()
@@ -99,7 +99,7 @@ def _run_scenario(scenario: "Scenario", output_directory: Path) -> None:
         raise typer.Exit(1)
 
 
-def _print_report(report: "Report") -> None:
+def _print_report(report: "SimulationReport") -> None:
     def format_score(name: str, value: float | None) -> str | None:
         return None if value is None else f"{name} {value:.3f}"
 

@@ -45,7 +45,7 @@ async def catch_up_replica(
     view = view
     replicator.incarnation = None
     await _seed_store(store, paths.seed, has_peers=bool(peers.get_names()))
-    await view.attach(store)
+    await view.attach_store(store)
     if view.federation.epoch != configuration.epoch:
         raise ConfigurationError(
             f"{paths.configuration} has epoch {configuration.epoch}, "
@@ -53,15 +53,17 @@ async def catch_up_replica(
         )
     await peers.update_addresses(view.replicas.values())
     key = records.REPLICA_PREFIX + configuration.name
-    incarnation = await store.transact(conditions=view.get_conditions(key), puts={key: encode(peers.address)})
+    incarnation = await store.commit_transaction(
+        conditions=view.get_conditions(key), puts={key: encode(peers.address)}
+    )
     if incarnation is None:
         raise UnavailableError(f"the key {key} changed while the incarnation was being raised")
-    await view.attach(store)
+    await view.attach_store(store)
     record = view.round
     if record.state is not RoundState.FINISHED:
         update_keys = [records.get_update_key(receipt) for receipt in view.receipts.values()]
         # These are legitimately gone if the round has finished and expired in the meantime.
-        await replicator.repair([records.get_plan_key(record), *update_keys])
+        await replicator.repair_blobs([records.get_plan_key(record), *update_keys])
     await repair.repair_history(first_verified_round=record.round_number - _VERIFIED_ROUND_COUNT)
     await history.load_definition()
     credentials.get_signing_key(

@@ -68,7 +68,7 @@ class Maintenance:
         self._pruned_snapshot_index = -1
         self._compactable_revision = view.revision
 
-    async def run(self) -> None:
+    async def run_jobs(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repeat_on_round_change(self._follower.follow_round))
             tasks.create_task(self._repeat_on_round_change(self._maintain_blobs))
@@ -112,7 +112,7 @@ class Maintenance:
     async def _compact_metadata(self) -> None:
         # The history of one interval stays, so that a watch that lags a little need not reload.
         if self._election.is_leader:
-            await self._view.store.compact(self._compactable_revision)
+            await self._view.store.compact_history(self._compactable_revision)
         self._compactable_revision = self._view.revision
 
     async def _update_addresses(self) -> None:

@@ -289,11 +289,11 @@ class _Replica:
                 tasks = [
                     group.create_task(self._view.follow_changes()),
                     group.create_task(self._view.notify_disconnections()),
-                    group.create_task(self._election.run()),
-                    group.create_task(self._monitor.run()),
+                    group.create_task(self._election.run_election()),
+                    group.create_task(self._monitor.monitor_sites()),
                     group.create_task(self._status.monitor_site_alerts()),
-                    group.create_task(self._create_driver().run()),
-                    group.create_task(self._create_maintenance().run()),
+                    group.create_task(self._create_driver().drive_rounds()),
+                    group.create_task(self._create_maintenance().run_jobs()),
                 ]
                 await wait_until_failed()
                 _logger.error("the local etcd member failed; rejoining")

@@ -102,12 +102,12 @@ class LocalCluster:
         """Let no round open until every such block has ended."""
         async with self._hold_lock:
             self._hold_count += 1
-            await self.admin.pause()
+            await self.admin.pause_training()
         yield
         async with self._hold_lock:
             self._hold_count -= 1
             if self._hold_count == 0:
-                await self.admin.resume()
+                await self.admin.resume_training()
 
     def create_sites(self, sites: Mapping[str, Path | SiteOptions]) -> None:
         """Add entries to `self.sites`, without enrolling or starting them."""
@@ -126,7 +126,7 @@ class LocalCluster:
 
     async def enroll_sites(self, names: Sequence[str]) -> None:
         await self._site_launcher.start()
-        invitations = [invitation async for invitation in map_concurrently(self.admin.invite, names)]
+        invitations = [invitation async for invitation in map_concurrently(self.admin.invite_site, names)]
         sites = [(self.sites[invitation.site_id].arguments, invitation) for invitation in invitations]
         definition = await self.admin.read_definition(await self.admin.get_manifest())
         process_count = min(count_usable_cpus(), math.ceil(len(sites) / _SITES_PER_ENROLLMENT_PROCESS))
@@ -147,7 +147,7 @@ class LocalCluster:
                 raise SimulationError(f"enrollment failed; {describe_log(process.log_path)}")
 
         enrollments = run_concurrently([run_enrollment(index) for index in range(process_count)])
-        await self.supervise(enrollments, "the enrollment", timeout_seconds=math.inf)
+        await self.supervise_operation(enrollments, "the enrollment", timeout_seconds=math.inf)
 
     async def start_sites(self, names: Collection[str]) -> None:
         """Start the enrolled sites `names`, and wait until each has asked for a round."""
@@ -157,8 +157,10 @@ class LocalCluster:
             waiting.discard(arrival.name)
             return False  # Holds no process.
 
-        with self.breakpoints.arm(SimulatorStep.FIRST_POLL, record_arrival):
-            await self.supervise(run_concurrently(self.sites[name].start() for name in names), "the forks")
+        with self.breakpoints.arm_breakpoint(SimulatorStep.FIRST_POLL, record_arrival):
+            await self.supervise_operation(
+                run_concurrently(self.sites[name].start() for name in names), "the forks"
+            )
             await self.wait_until(lambda: not waiting, "the first poll of every site")
 
     async def wait_for_version(self, version: int, *, timeout_seconds: float = TIMEOUT_SECONDS) -> None:
@@ -174,7 +176,9 @@ class LocalCluster:
                 while not await self._fetch_rounds(self.replicas[name]):
                     await asyncio.sleep(_ROUND_POLL_INTERVAL_SECONDS)
 
-        await self.supervise(poll_replicas(), f"{', '.join(names or self.replicas)} to become ready")
+        await self.supervise_operation(
+            poll_replicas(), f"{', '.join(names or self.replicas)} to become ready"
+        )
 
     async def wait_until(
         self, condition: Callable[[], object], subject: str, *, timeout_seconds: float = TIMEOUT_SECONDS
@@ -190,7 +194,7 @@ class LocalCluster:
                 )
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
-    async def supervise(
+    async def supervise_operation(
         self, awaitable: Awaitable[T], subject: str, *, timeout_seconds: float = TIMEOUT_SECONDS
     ) -> T:
         """Like `wait_until`, for the result of `awaitable`."""

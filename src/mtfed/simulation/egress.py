@@ -11,7 +11,7 @@ from mtfed.site.state import Identity
 
 
 class _DiscardingLog(EgressLog):
-    def append(self, record_type: type[Record], *, is_durable: bool = False, **fields: Any) -> None:
+    def append_record(self, record_type: type[Record], *, is_durable: bool = False, **fields: Any) -> None:
         pass
 
 

@@ -67,7 +67,7 @@ class InProcessFederation:
         manifest = federation.run_round(absent_sites={"site-007"})
         metrics = evaluate_model(definition, federation.model, settings.tasks, test_dataset)
 
-    `label_counts` and `link_kilobits`, both by site, may be changed between rounds.
+    `label_counts` and `link_kilobits_per_second`, both by site, may be changed between rounds.
     """
 
     def __init__(
@@ -86,7 +86,7 @@ class InProcessFederation:
         self.manifest = create_genesis_manifest(definition, settings=settings, model=initial_model)
         self.anchors: dict[str, Model] = {}
         self.label_counts: dict[str, dict[str, int]] = {}
-        self.link_kilobits: dict[str, int] = {}
+        self.link_kilobits_per_second: dict[str, int] = {}
         self._settings = settings
         self._site_configuration = SiteConfiguration(
             data_directory=Path(),
@@ -123,7 +123,7 @@ class InProcessFederation:
             base=self.manifest,
             settings=self._settings,
             label_counts=self.label_counts,
-            link_kilobits=self.link_kilobits,
+            link_kilobits_per_second=self.link_kilobits_per_second,
             previous_quorums=self._quorums,
         )
         self._quorums = plan.quorums

@@ -14,7 +14,7 @@ async def register_tasks(state_directory: Path) -> PermittedData:
     """Send the label counts that the enrolled site in `state_directory` would send when it first runs."""
     state = SiteState(state_directory)
     async with connect_site(state) as client:
-        federation = await client.call(site_api.GET_FEDERATION, Empty())
+        federation = await client.call_endpoint(site_api.GET_FEDERATION, Empty())
         data = await asyncio.to_thread(
             load_permitted_data,
             state,
@@ -24,5 +24,5 @@ async def register_tasks(state_directory: Path) -> PermittedData:
             is_preview=False,
         )
         if data.admission.registration != site_api.get_registration(federation):
-            await client.call(site_api.REGISTER_TASKS, data.admission.registration)
+            await client.call_endpoint(site_api.REGISTER_TASKS, data.admission.registration)
     return data

@@ -65,7 +65,7 @@ class FaultResult(Struct, frozen=True, kw_only=True):
     detail: str
 
 
-class Report(Struct, frozen=True, kw_only=True):
+class SimulationReport(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     site_process_count: int
     replica_count: int

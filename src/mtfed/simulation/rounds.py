@@ -49,13 +49,13 @@ class TrainingPhase:
         self._timeout_seconds = TIMEOUT_SECONDS + 3 * round_seconds + max(durations, default=0)
         self.resource_samples: list[ResourceSample] = []
 
-    async def run(self, report_progress: ProgressCallback) -> None:
+    async def run_rounds(self, report_progress: ProgressCallback) -> None:
         """Resume the paused cluster. Return when it is paused again, idle and free of faults."""
         cluster, round_count = self._cluster, self._scenario.round_count
-        faults = asyncio.create_task(self._injector.run())
+        faults = asyncio.create_task(self._injector.inject_faults())
         try:
             await asyncio.sleep(0.1)  # Lets the faults of the first round arm their steps.
-            await cluster.admin.resume()
+            await cluster.admin.resume_training()
             while True:
                 await self._sample_resources(
                     interval=max(round_count, cluster.latest_version) // _SAMPLE_COUNT
@@ -63,17 +63,17 @@ class TrainingPhase:
                 report_progress("Rounds", cluster.latest_version, max(round_count, cluster.latest_version))
                 if self._is_complete():
                     break
-                await cluster.supervise(
+                await cluster.supervise_operation(
                     self._wait_for_round(cluster.last_round + 1, faults),
                     f"round {cluster.last_round + 1} to finish",
                     timeout_seconds=self._timeout_seconds,
                 )
-            self._injector.finish()
-            await cluster.supervise(faults, "the faults to recover")
+            self._injector.finish_faults()
+            await cluster.supervise_operation(faults, "the faults to recover")
         finally:
             await cancel_tasks([faults])
-        await cluster.admin.pause()
-        await cluster.supervise(
+        await cluster.admin.pause_training()
+        await cluster.supervise_operation(
             self._wait_until_idle(), "the last round", timeout_seconds=self._timeout_seconds
         )
         await self._sample_resources(interval=1)

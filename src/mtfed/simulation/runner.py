@@ -23,7 +23,7 @@ from mtfed.simulation.history.observer import Observation, observe_cluster
 from mtfed.simulation.members import SiteOptions
 from mtfed.simulation.network.link import Link
 from mtfed.simulation.network.shaper import run_link_shaper
-from mtfed.simulation.report import Report
+from mtfed.simulation.report import SimulationReport
 from mtfed.simulation.resources import ResourceSample, SiteSample, sample_site
 from mtfed.simulation.rounds import TrainingPhase, check_membership
 from mtfed.simulation.scenario import Scenario, SiteClass
@@ -53,14 +53,14 @@ def select_replica_count(requested_count: int | None) -> int:
 
 async def run_simulation(
     scenario: Scenario, output_directory: Path, options: RunOptions | None = None
-) -> Report:
+) -> SimulationReport:
     """Run `scenario`, and write report.json, history.jsonl and model/ into `output_directory`.
 
     A violated promise is reported, not raised. A run that cannot finish raises `SimulationError`.
     """
     replica_count = select_replica_count(scenario.replica_count)
     with open_workspace(output_directory, scenario) as workspace:
-        return await _Run(scenario, workspace, options or RunOptions()).execute(replica_count)
+        return await _Run(scenario, workspace, options or RunOptions()).execute_scenario(replica_count)
 
 
 class _Run:
@@ -73,7 +73,7 @@ class _Run:
         self._site_samples: dict[str, SiteSample | None] = {}
         self._site_classes: dict[str, SiteClass] = {}
 
-    async def execute(self, replica_count: int) -> Report:
+    async def execute_scenario(self, replica_count: int) -> SimulationReport:
         scenario, directory = self._scenario, self._workspace.run_directory
         cluster_options = replace(
             self._options.cluster,
@@ -105,7 +105,7 @@ class _Run:
                 phase = TrainingPhase(
                     cluster, injector, scenario, round_seconds=cohort.federation.round_seconds
                 )
-                await phase.run(self._options.report_progress)
+                await phase.run_rounds(self._options.report_progress)
                 self._resource_samples = phase.resource_samples
             with self._time_phase("check", "Checking the promises"):
                 self._site_samples = await asyncio.to_thread(
@@ -142,7 +142,7 @@ class _Run:
             cluster, self._scenario, site_tasks=cohort.site_tasks, announce=self._announce_fault
         )
         names = [name for name in cluster.sites if name not in injector.late_sites]
-        await cluster.admin.pause()
+        await cluster.admin.pause_training()
         with self._time_phase("enroll_sites", f"Enrolling {len(names)} sites"):
             await cluster.enroll_sites(names)
         await check_membership(cluster, cohort.federation)
@@ -176,7 +176,7 @@ class _Run:
                 for name, replica in cluster.replicas.items()
             }
             observation = observe_cluster(cluster.admin, clients, downloads)
-            return await cluster.supervise(observation, "the final reads", timeout_seconds=math.inf)
+            return await cluster.supervise_operation(observation, "the final reads", timeout_seconds=math.inf)
 
     def _export_and_evaluate(self, observation: Observation, cohort: Cohort) -> dict[str, ValidationMetrics]:
         from mtfed.data.dataset import load_dataset
@@ -203,7 +203,7 @@ class _Run:
         events: list[Event],
         observation: Observation,
         metrics: dict[str, ValidationMetrics],
-    ) -> Report:
+    ) -> SimulationReport:
         timeline = Timeline(events, observation)
         sites = {
             name: timeline.summarize_site(
@@ -213,7 +213,7 @@ class _Run:
         }
         eligible_count = sum(site.eligible_round_count for site in sites.values())
         included_count = sum(site.included_round_count for site in sites.values())
-        return Report(
+        return SimulationReport(
             site_process_count=sum(site.pid != 0 for site in cluster.sites.values()),
             replica_count=len(cluster.replicas),
             metadata_store=cluster.admin.configuration.metadata_store,

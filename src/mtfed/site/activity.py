@@ -5,6 +5,7 @@ import logging
 import time
 from typing import Literal
 
+from msgspec import field
 from msgspec.structs import replace
 
 from mtfed.protocol.base import Struct, encode
@@ -24,18 +25,18 @@ class RoundActivity(Struct, frozen=True, kw_only=True):
     unix_time: float
 
 
-class Activity(Struct, frozen=True, kw_only=True):
+class SiteActivity(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     rounds: tuple[RoundActivity, ...] = ()
     """Newest first."""
-    problem: str | None = None
+    blocking_error: str | None = field(default=None, name="problem")
     """What currently keeps the site from taking part."""
     excluded_tasks: dict[str, str] = {}
     """Why the policy excludes each of these tasks."""
 
 
-def read_activity(state: SiteState) -> Activity:
-    return read_recomputable_file(state.activity_path, Activity) or Activity()
+def read_activity(state: SiteState) -> SiteActivity:
+    return read_recomputable_file(state.activity_path, SiteActivity) or SiteActivity()
 
 
 class ActivityRecorder:
@@ -56,21 +57,21 @@ class ActivityRecorder:
             for other in self._activity.rounds
             if (other.epoch, other.round_number) != (epoch, round_number)
         ]
-        self._write(replace(self._activity, rounds=(entry, *earlier)[:_ROUND_COUNT]))
+        self._write_activity(replace(self._activity, rounds=(entry, *earlier)[:_ROUND_COUNT]))
 
-    def set_problem(self, problem: str | None) -> None:
-        if problem != self._activity.problem:
-            if problem is not None:
-                _logger.error("%s", problem)
-            self._write(replace(self._activity, problem=problem))
+    def set_blocking_error(self, blocking_error: str | None) -> None:
+        if blocking_error != self._activity.blocking_error:
+            if blocking_error is not None:
+                _logger.error("%s", blocking_error)
+            self._write_activity(replace(self._activity, blocking_error=blocking_error))
 
     def set_excluded_tasks(self, explanations: dict[str, str]) -> None:
         if explanations != self._activity.excluded_tasks:
             for task, explanation in explanations.items():
                 _logger.warning("task %s is left out: %s", task, explanation)
-            self._write(replace(self._activity, excluded_tasks=explanations))
+            self._write_activity(replace(self._activity, excluded_tasks=explanations))
 
-    def _write(self, activity: Activity) -> None:
+    def _write_activity(self, activity: SiteActivity) -> None:
         self._activity = activity
         temporary_path = self._path.with_suffix(".tmp")
         with contextlib.suppress(OSError):

@@ -15,7 +15,7 @@ from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
 from mtfed.site.records import Source
-from mtfed.site.versions import DivergedHistoryError, HeldModel
+from mtfed.site.versions import DivergedHistoryError, LoadedModel
 from mtfed.storage.files import translate_write_errors
 from mtfed.storage.rebuilding import derive_initial_model, derive_next_model
 
@@ -26,10 +26,10 @@ class ModelStore(Protocol):
     """The destination of a catch-up. `VersionStore` documents the methods."""
 
     definition: Definition
-    held: HeldModel | None
+    loaded: LoadedModel | None
 
-    def holds(self, record: VersionRecord) -> bool: ...
-    async def install(self, record: VersionRecord, model: Model, source: Source) -> None: ...
+    def has_version(self, record: VersionRecord) -> bool: ...
+    async def install_version(self, record: VersionRecord, model: Model, source: Source) -> None: ...
     async def discard_model(self) -> None: ...
     async def wait_until_saved(self) -> None: ...
 
@@ -64,22 +64,22 @@ class CatchUp:
         self._thread_count = thread_count
         self._missing_snapshots: set[int] = set()
 
-    async def advance(self, latest: VersionRecord) -> None:
+    async def advance_version(self, latest: VersionRecord) -> None:
         """Move toward the verified `latest`. It may return before that, to be called with a newer one."""
-        held, known = self._store.held, self._client.egress.known_version
+        loaded, known = self._store.loaded, self._client.egress.known_version
         # One step that applies to the installed version shows by itself that it descends from it.
-        if known and not (held and held.version == known.version == latest.version - 1):
+        if known and not (loaded and loaded.version == known.version == latest.version - 1):
             await self._verify_lineage(latest)
-        if held is not None and held.version >= latest.version:
-            if held.model_hash == latest.model_hash:
-                await self._store.install(latest, held.model, "disk")
+        if loaded is not None and loaded.version >= latest.version:
+            if loaded.model_hash == latest.model_hash:
+                await self._store.install_version(latest, loaded.model, "disk")
                 return
             await self._store.discard_model()
-            held = None
+            loaded = None
         seed_version = None if self._definition.has_initial_snapshot else 0
-        base_version = held.version if held else seed_version
+        base_version = loaded.version if loaded else seed_version
         records = [latest]
-        if held is None or held.version + 1 < latest.version:
+        if loaded is None or loaded.version + 1 < latest.version:
             oldest_candidate = latest.version - 2 * SNAPSHOT_INTERVAL
             records = await self._list_records(max(base_version or 0, oldest_candidate), latest)
         with translate_write_errors(self._directory):
@@ -92,7 +92,7 @@ class CatchUp:
             await self._follow_steps(records)
         else:
             await self._install_snapshot(await self._get_record(snapshot_version, records))
-        if self._store.holds(latest):
+        if self._store.has_version(latest):
             self._missing_snapshots.clear()
             shutil.rmtree(self._directory, ignore_errors=True)
 
@@ -109,8 +109,8 @@ class CatchUp:
 
     async def _follow_steps(self, records: Sequence[VersionRecord]) -> None:
         """Apply up to `MAXIMUM_VERSION_COUNT` steps to the held model, or else to version 0."""
-        base_version = self._store.held.version if self._store.held else 0
-        if self._store.held is None:
+        base_version = self._store.loaded.version if self._store.loaded else 0
+        if self._store.loaded is None:
             await self._install_seed(await self._get_record(0, records))
         if records[0].version > base_version + 1:
             records = await self._list_records(base_version + 1, records[-1])
@@ -120,9 +120,9 @@ class CatchUp:
 
     def _get_snapshot_costs(self, base_version: int | None, latest: VersionRecord) -> dict[int, int]:
         newest = latest.version - latest.version % SNAPSHOT_INTERVAL
-        # A tagged version may be old, and replicas thin old snapshots to multiples of powers of two.
-        thinned = (newest >> shift << shift for shift in range(newest.bit_length() + 1))
-        costs = dict.fromkeys((newest, newest - SNAPSHOT_INTERVAL, *thinned), latest.snapshot_size)
+        # A tagged version may be old, and replicas keep old snapshots at multiples of powers of two.
+        older_versions = (newest >> shift << shift for shift in range(newest.bit_length() + 1))
+        costs = dict.fromkeys((newest, newest - SNAPSHOT_INTERVAL, *older_versions), latest.snapshot_size)
         for path in self._directory.glob("snapshot-*"):
             costs[int(path.name.split("-")[1])] = max(0, latest.snapshot_size - path.stat().st_size)
         lowest_version = 0 if base_version is None else base_version + 1
@@ -144,7 +144,7 @@ class CatchUp:
 
     async def _install_seed(self, record: VersionRecord) -> None:
         model = await run_computation(lambda: derive_initial_model(self._definition, record))
-        await self._store.install(record, model, "seed")
+        await self._store.install_version(record, model, "seed")
 
     async def _install_snapshot(self, record: VersionRecord) -> None:
         path = self._directory / f"snapshot-{record.version}-{record.model_hash}"
@@ -152,7 +152,7 @@ class CatchUp:
             if other != path:
                 other.unlink()
         try:
-            await self._client.download(
+            await self._client.download_artifact(
                 record.version, "snapshot", path, digest=record.model_hash, size=record.snapshot_size
             )
         except RequestError as error:
@@ -161,15 +161,15 @@ class CatchUp:
             self._missing_snapshots.add(record.version)
             return
         model = await run_computation(lambda: parse_model(self._definition.layout, path.read_bytes()))
-        await self._store.install(record, model, "snapshot")
+        await self._store.install_version(record, model, "snapshot")
         await self._store.wait_until_saved()
         path.unlink()
 
     async def _install_step(self, record: VersionRecord) -> None:
-        held = self._store.held
-        assert held is not None and record.step_hash is not None
+        loaded = self._store.loaded
+        assert loaded is not None and record.step_hash is not None
         path = self._directory / f"step-{record.version}-{record.step_hash}"
-        await self._client.download(
+        await self._client.download_artifact(
             record.version, "step", path, digest=record.step_hash, size=record.step_size
         )
         reach_failpoint(Failpoint.SITE_STEP_DOWNLOADED, record.round_number)
@@ -177,13 +177,15 @@ class CatchUp:
         try:
             model = await run_computation(
                 lambda: derive_next_model(
-                    self._definition, held.model, record, path.read_bytes(), self._thread_count
+                    self._definition, loaded.model, record, path.read_bytes(), self._thread_count
                 )
             )
         except VerificationError:
             await self._verify_lineage(record)
-            _logger.warning("the local copy of version %d is corrupt and will be fetched again", held.version)
+            _logger.warning(
+                "the local copy of version %d is corrupt and will be fetched again", loaded.version
+            )
             await self._store.discard_model()
             raise
-        await self._store.install(record, model, "step")
+        await self._store.install_version(record, model, "step")
         path.unlink()

@@ -51,7 +51,7 @@ async def check_site(state_directory: Path) -> AsyncIterator[CheckResult]:
             return
         client.url = client.urls[0]
         try:
-            federation = await client.call(site_api.GET_FEDERATION, Empty())
+            federation = await client.call_endpoint(site_api.GET_FEDERATION, Empty())
         except MtfedError as error:
             code = error.code if isinstance(error, RequestError) else ErrorCode.UNAVAILABLE
             fix = _IDENTITY_FIXES.get(code, "ask the administrator to look at `mtfed status`")
@@ -178,7 +178,7 @@ async def _measure_kilobits_per_second(client: SiteClient, *, is_uplink: bool) -
             padding=bytes(size if is_uplink else 0), response_size=0 if is_uplink else size
         )
         start_time = time.monotonic()
-        await client.egress.call(
+        await client.egress.call_endpoint(
             client.url, site_api.PROBE, request, timeout_seconds=_REQUEST_TIMEOUT_SECONDS
         )
         seconds = time.monotonic() - start_time

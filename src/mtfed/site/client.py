@@ -1,7 +1,7 @@
 """Failover between replicas. It needs no trainer and no model, so a load generator can use it too.
 
 async with connect_site(state) as client:
-    response = await client.poll(handled_round=0)
+    response = await client.poll_coordinator(handled_round=0)
 """
 
 import asyncio
@@ -89,12 +89,12 @@ class SiteClient:
             if self.url not in usable:
                 self.url = self.urls[0]
 
-    async def call(
+    async def call_endpoint(
         self, endpoint: Endpoint[RequestT, ResponseT], request: RequestT, *, wait_seconds: float = 0.0
     ) -> ResponseT:
         """Send `request`, and follow any rotation of the credentials that the response announces."""
-        response = await self.retry(
-            lambda url: self.egress.call(
+        response = await self.retry_operation(
+            lambda url: self.egress.call_endpoint(
                 url, endpoint, request, timeout_seconds=self.timeout_seconds + wait_seconds
             )
         )
@@ -108,10 +108,10 @@ class SiteClient:
             self.on_trust_verified(SiteTrust(record=egress.trust, enrollment_proof=response.enrollment_proof))
         generation = egress.trust.generation if egress.trust else 0
         if isinstance(response, PollResponse) and response.trust_generation > generation:
-            await self.call(site_api.GET_FEDERATION, Empty())
+            await self.call_endpoint(site_api.GET_FEDERATION, Empty())
         return response
 
-    async def poll(self, *, handled_round: int) -> PollResponse:
+    async def poll_coordinator(self, *, handled_round: int) -> PollResponse:
         """Wait for a version or an assignment.
 
         A silent replica is noticed only after the wait, which is therefore short during a round and ends
@@ -125,14 +125,14 @@ class SiteClient:
             site_api.MAXIMUM_WAIT_SECONDS,
         )
         request = PollRequest(handled_round=handled_round, wait_seconds=wait_seconds)
-        response = await self.call(site_api.POLL, request, wait_seconds=wait_seconds)
+        response = await self.call_endpoint(site_api.POLL, request, wait_seconds=wait_seconds)
         if response.expected_idle_seconds is not None:
             self._expected_round_time = time.monotonic() + response.expected_idle_seconds
         return response
 
     async def get_latest(self, definition: Definition) -> VersionRecord:
         """Return the verified record of the latest version, without asking for an assignment."""
-        latest = (await self.call(site_api.POLL, site_api.PASSIVE_POLL)).latest
+        latest = (await self.call_endpoint(site_api.POLL, site_api.PASSIVE_POLL)).latest
         verify_version(definition, latest, self.egress.trust)
         return latest
 
@@ -141,14 +141,14 @@ class SiteClient:
     ) -> list[VersionRecord]:
         """Return the verified records of `count` committed versions."""
         request = VersionsRequest(first_version=first_version, version_count=count)
-        records = list((await self.call(site_api.LIST_VERSIONS, request)).versions)
+        records = list((await self.call_endpoint(site_api.LIST_VERSIONS, request)).versions)
         if [record.version for record in records] != list(range(first_version, first_version + count)):
             raise VerificationError(f"a replica did not list the {count} versions from {first_version}")
         for record in records:
             verify_version(definition, record, self.egress.trust)
         return records
 
-    async def download(
+    async def download_artifact(
         self, version: int, artifact: Artifact, path: Path, *, digest: Digest, size: int
     ) -> None:
         """Resume the download into `path` and verify it. Corrupt bytes are fetched from another replica."""
@@ -168,7 +168,7 @@ class SiteClient:
             start_time, first_byte_time = time.monotonic(), math.inf
             segment_size = min(self._segment_size, self.link.maximum_burst_size)
             try:
-                actual_digest = await self.egress.download(
+                actual_digest = await self.egress.download_artifact(
                     url,
                     version,
                     artifact,
@@ -191,11 +191,11 @@ class SiteClient:
                 )
             return actual_digest is not None
 
-        while not await self.retry(download_segment):
+        while not await self.retry_operation(download_segment):
             pass
 
     async def download_manifest(self, record: VersionRecord, path: Path) -> None:
-        await self.download(
+        await self.download_artifact(
             record.version, "manifest", path, digest=record.manifest_hash, size=_MAXIMUM_MANIFEST_SIZE
         )
 
@@ -204,8 +204,10 @@ class SiteClient:
         request = ProbeRequest(padding=bytes(_PROBE_SIZE), response_size=0)
         start_time = time.monotonic()
         with contextlib.suppress(UnavailableError, RequestError):
-            await self.egress.call(self.url, site_api.PROBE, request, timeout_seconds=self.timeout_seconds)
-            self.link.reset()
+            await self.egress.call_endpoint(
+                self.url, site_api.PROBE, request, timeout_seconds=self.timeout_seconds
+            )
+            self.link.reset_estimate()
             self.link.add_sample(_PROBE_SIZE, time.monotonic() - start_time)
 
     async def fail_back_periodically(self) -> NoReturn:
@@ -215,7 +217,7 @@ class SiteClient:
             preferred_url = self.urls[0]
             if self.url != preferred_url:
                 with contextlib.suppress(UnavailableError, RequestError):
-                    await self.egress.call(
+                    await self.egress.call_endpoint(
                         preferred_url,
                         site_api.POLL,
                         site_api.PASSIVE_POLL,
@@ -223,7 +225,7 @@ class SiteClient:
                     )
                     self.url = preferred_url
 
-    async def retry(self, operation: Callable[[str], Awaitable[T]]) -> T:
+    async def retry_operation(self, operation: Callable[[str], Awaitable[T]]) -> T:
         """Await `operation(url)` until a replica answers. A `VerificationError` counts as no answer."""
         for failure_count in itertools.count(1):
             url = self.url

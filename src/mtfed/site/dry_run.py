@@ -37,7 +37,7 @@ async def perform_dry_run(state_directory: Path) -> tuple[DryRun, bytes]:
     """Return the preview and the encoded update. The only request that it sends asks for the task list."""
     state = SiteState(state_directory)
     async with connect_site(state) as client:
-        federation = await client.call(site_api.GET_FEDERATION, Empty())
+        federation = await client.call_endpoint(site_api.GET_FEDERATION, Empty())
     return await asyncio.to_thread(
         _create_update, state, federation.get_latest_definition(), federation.tasks
     )
@@ -54,7 +54,7 @@ def _create_update(
     site_id = state.read_identity().site_id
     data = load_permitted_data(state, configuration, definition, tasks)
     trainer = SiteTrainer(configuration, definition, data)
-    bits = select_nominal_bits(definition.layout, Settings(tasks=tasks))
+    bits_per_parameter = select_nominal_bits(definition.layout, Settings(tasks=tasks))
     base = _create_model(definition)
     assignment = Assignment(
         epoch=1,
@@ -62,8 +62,8 @@ def _create_update(
         base_version=0,
         base_model_hash=hash_model(base),
         seconds_remaining=0,
-        uplink_bits=bits,
-        minimum_uplink_bits=bits,
+        uplink_bits=bits_per_parameter,
+        minimum_uplink_bits=bits_per_parameter,
         directive=TrainingDirective(
             training=TrainingSettings(),
             tasks=tasks,

@@ -89,7 +89,7 @@ class Egress:
             await session.close()
 
     def sign_update(self, round_number: int, digest: Digest) -> bytes:
-        return self.credential.sign(
+        return self.credential.sign_statement(
             create_update_statement(
                 self.identity.federation_id,
                 site_id=self.identity.site_id,
@@ -98,7 +98,7 @@ class Egress:
             )
         )
 
-    async def call(
+    async def call_endpoint(
         self, url: str, endpoint: Endpoint[RequestT, ResponseT], request: RequestT, *, timeout_seconds: float
     ) -> ResponseT:
         if endpoint not in SITE_ENDPOINTS:
@@ -117,7 +117,7 @@ class Egress:
             result.update(message=summarize_message(response), body_size=len(encode(response)))
         return response
 
-    async def download(
+    async def download_artifact(
         self,
         url: str,
         version: int,
@@ -219,7 +219,9 @@ class Egress:
         )
         return {
             site_api.CALLER_HEADER: caller_header,
-            site_api.SIGNATURE_HEADER: base64.urlsafe_b64encode(self.credential.sign(statement)).decode(),
+            site_api.SIGNATURE_HEADER: base64.urlsafe_b64encode(
+                self.credential.sign_statement(statement)
+            ).decode(),
         }
 
     @contextlib.contextmanager
@@ -228,7 +230,7 @@ class Egress:
     ) -> Iterator[dict[str, Any]]:
         """Log the request, yield the fields of its `ResponseRecord` to be filled in, and log that."""
         request_id = secrets.token_hex(8)
-        self.log.append(
+        self.log.append_record(
             RequestRecord,
             request_id=request_id,
             url=url,
@@ -249,7 +251,7 @@ class Egress:
             result["error"] = str(error)
             raise
         finally:
-            self.log.append(ResponseRecord, request_id=request_id, **result)
+            self.log.append_record(ResponseRecord, request_id=request_id, **result)
 
 
 def _create_tls_context(ca_certificate: str, network: NetworkSettings) -> ssl.SSLContext:

@@ -28,7 +28,7 @@ class EgressLog:
         self._site_id = site_id
         self._file_size = maximum_size // _FILE_COUNT
 
-    def append(self, record_type: type[Record], *, is_durable: bool = False, **fields: Any) -> None:
+    def append_record(self, record_type: type[Record], *, is_durable: bool = False, **fields: Any) -> None:
         """Write one record, or raise `StorageError`. Only a durable one is sure to survive a power loss."""
         record = record_type(
             site_id=self._site_id, monotonic_time=time.monotonic(), unix_time=time.time(), **fields
@@ -44,9 +44,9 @@ class EgressLog:
             if is_durable:
                 synchronize_path(path)
             if size + len(line) >= self._file_size:
-                self._rotate(path)
+                self._rotate_files(path)
 
-    def _rotate(self, path: Path) -> None:
+    def _rotate_files(self, path: Path) -> None:
         with (self._directory / "egress.lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             if not path.exists() or path.stat().st_size < self._file_size:

@@ -86,14 +86,14 @@ async def accept_epoch(state_directory: Path, epoch: int) -> None:
     state = SiteState(state_directory)
     async with connect_site(state) as client:
         try:
-            federation = await client.call(site_api.GET_FEDERATION, Empty())
+            federation = await client.call_endpoint(site_api.GET_FEDERATION, Empty())
         except RequestError as error:
             proof = state.read_trust().enrollment_proof
             if error.code is not ErrorCode.UNAUTHORIZED or proof is None:
                 raise
             # The backup is older than the site's key.
             request = ReinstateRequest(public_key=client.egress.credential.public_key, enrollment_proof=proof)
-            federation = await client.call(site_api.REINSTATE, request)
+            federation = await client.call_endpoint(site_api.REINSTATE, request)
     if epoch != federation.epoch or epoch < state.read_epoch():
         raise ConfigurationError(
             f"cannot accept epoch {epoch}: the coordinator is in epoch {federation.epoch}, "
@@ -159,7 +159,7 @@ async def _register_key(state: SiteState, invitation: Invitation, identity: Iden
     write_atomically(state.identity_path, encode(replace(trusted, credentials=identity.credentials)))
     identity = replace(identity, credentials=(credential,))
     async with connect_site(state, identity=identity) as client:
-        federation = await client.call(
+        federation = await client.call_endpoint(
             site_api.ENROLL, EnrollRequest(token=invitation.token, public_key=credential.public_key)
         )
     verify_definition(identity, federation.definition)

@@ -25,9 +25,9 @@ class LinkEstimator:
 
     def __init__(self, *, maximum_kilobits_per_second: int | None = None) -> None:
         self._maximum_bytes_per_second = 125 * (maximum_kilobits_per_second or 10**9)
-        self.reset()
+        self.reset_estimate()
 
-    def reset(self) -> None:
+    def reset_estimate(self) -> None:
         self._size = 0.0
         self._seconds = 0.0
 
@@ -82,8 +82,10 @@ class UploadBudget:
         # Encoding on a slow core, and then ingest and one failover, as far as the round has time for them.
         self._margin_seconds = 5e-8 * layout.parameter_count + min(15.0, 0.1 * assignment.seconds_remaining)
 
-    def get_upload_seconds(self, bits: float) -> float:
-        return self._link.get_transfer_seconds(self._heads_size + get_maximum_delta_size(self._layout, bits))
+    def get_upload_seconds(self, bits_per_parameter: float) -> float:
+        return self._link.get_transfer_seconds(
+            self._heads_size + get_maximum_delta_size(self._layout, bits_per_parameter)
+        )
 
     def can_skip_probe(self, seconds_remaining: float) -> bool:
         """Whether the upload itself measures the link, and is in time even if the link is far slower."""
@@ -110,8 +112,10 @@ class UploadBudget:
         seconds = (seconds_remaining - self._margin_seconds) / _SAFETY_FACTOR
         if self._link.kilobits_per_second is None or self.get_upload_seconds(self._maximum_bits) <= seconds:
             return self._maximum_bits
-        bits = select_bits(self._layout, self._link.bytes_per_second * seconds - self._heads_size)
-        return max(self.minimum_bits, min(self._maximum_bits, bits))
+        bits_per_parameter = select_bits(
+            self._layout, self._link.bytes_per_second * seconds - self._heads_size
+        )
+        return max(self.minimum_bits, min(self._maximum_bits, bits_per_parameter))
 
     def should_encode_again(self, unsent_size: int, seconds_remaining: float) -> bool:
         """Whether the rest of an upload would be late, while a new one at the lowest rate would not."""

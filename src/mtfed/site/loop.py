@@ -38,7 +38,7 @@ _TOLERATED_FAILURE_COUNT = 2
 """Rounds keep waiting for a site after this many consecutive failures of unknown cause."""
 _LOAD_RETRY_FACTOR = 4
 """A failed load of the data is retried after this multiple of the time that it took."""
-_PROBLEM_CHECK_SECONDS = 1.0
+_ERROR_CHECK_SECONDS = 1.0
 ASSIGNMENT_LIFETIME_SECONDS = 2.0
 """After a longer catch-up the site polls again, so as not to train for a round that has closed."""
 
@@ -50,7 +50,7 @@ async def run_site(state_directory: Path, *, progress: Progress | None = None) -
     with lock_directory(state_directory):
         await run_computation(compile_kernels)  # Otherwise a round would wait 10 s for the compiler.
         async with connect_site(state, retries_forever=True) as client, progress.announce_site(client):
-            await _SiteLoop(state, client, progress).run()
+            await _SiteLoop(state, client, progress).run_rounds()
 
 
 class _SiteLoop:
@@ -78,8 +78,8 @@ class _SiteLoop:
         self._trainer_failure: DeclineError | None = None
         self._load_retry_time = 0.0
 
-    async def run(self) -> None:
-        monitor = asyncio.create_task(self._publish_problem_periodically())
+    async def run_rounds(self) -> None:
+        monitor = asyncio.create_task(self._publish_blocking_error_periodically())
         try:
             while True:
                 try:
@@ -97,7 +97,7 @@ class _SiteLoop:
         self._failure_count = min(self._failure_count + 1, 16)
         self._failure = _classify_failure(error)
         self._progress.enter_phase(Phase.CONNECTING, "the coordinator")
-        self._publish_problem()
+        self._publish_blocking_error()
         if isinstance(error, RequestError) and error.code == ErrorCode.REVOKED:
             raise error
         self._client.select_replica_after(self._client.url)
@@ -105,12 +105,12 @@ class _SiteLoop:
             random.uniform(0.5, 1) * min(_MAXIMUM_BACKOFF_SECONDS, 0.1 * 2**self._failure_count)
         )
 
-    async def _publish_problem_periodically(self) -> NoReturn:
+    async def _publish_blocking_error_periodically(self) -> NoReturn:
         while True:
-            await asyncio.sleep(_PROBLEM_CHECK_SECONDS)
-            self._publish_problem()
+            await asyncio.sleep(_ERROR_CHECK_SECONDS)
+            self._publish_blocking_error()
 
-    def _publish_problem(self) -> None:
+    def _publish_blocking_error(self) -> None:
         """Tell the coordinator by a code, and `mtfed site status` in words, what keeps the site out."""
         failure = self._failure or self._trainer_failure
         reason = failure.reason if failure else None
@@ -118,12 +118,12 @@ class _SiteLoop:
             reason = None
         self._client.egress.failure_reason = reason
         stall = self._progress.describe_stall()
-        self._recorder.set_problem(stall or (str(failure) if failure else None))
+        self._recorder.set_blocking_error(stall or (str(failure) if failure else None))
 
     async def _synchronize_federation(self) -> FederationResponse:
         """Fetch the federation: at the start, after a failure and when its tasks or model change."""
         self._progress.enter_phase(Phase.CONNECTING, "the coordinator")
-        federation = await self._client.call(site_api.GET_FEDERATION, Empty())
+        federation = await self._client.call_endpoint(site_api.GET_FEDERATION, Empty())
         verify_definition(self._client.egress.identity, federation.definition)
         check_epoch(self._state.read_epoch(), federation.epoch)
         if federation.epoch != self._epoch:
@@ -139,7 +139,7 @@ class _SiteLoop:
         """Return False if `federation` is out of date."""
         self._progress.enter_phase(Phase.IDLE)
         with self._retainer.permit_downloads():
-            response = await self._client.poll(handled_round=self._handled_round)
+            response = await self._client.poll_coordinator(handled_round=self._handled_round)
         response_time = time.monotonic()
         assignment = response.assignment
         if max(response.latest.epoch, assignment.epoch if assignment else 0) > self._epoch:
@@ -150,16 +150,16 @@ class _SiteLoop:
         await self._retainer.set_tags(self._epoch, response.tags)
         if set(response.task_names) != federation.tasks.keys():
             return False
-        if not self._store.holds(response.latest):
+        if not self._store.has_version(response.latest):
             await self._advance_or_decline(response)
             self._retainer.retain_installed_version()
             is_outdated = time.monotonic() - response_time > ASSIGNMENT_LIFETIME_SECONDS
-            if is_outdated or not self._store.holds(response.latest):
+            if is_outdated or not self._store.has_version(response.latest):
                 return True
         else:
             self._previous_lag = math.inf
-        assert self._store.held is not None
-        if self._store.held.model.specification != federation.specification:
+        assert self._store.loaded is not None
+        if self._store.loaded.model.specification != federation.specification:
             return False  # The site trains only with the specification that the version's signature covers.
         self._failure = None
         if assignment is None:
@@ -180,7 +180,7 @@ class _SiteLoop:
         except StorageError as error:
             if (assignment := response.assignment) is not None:
                 decline = DeclineError(DeclineReason.DISK_FULL, str(error))
-                await self._participation.decline(assignment.epoch, assignment.round_number, decline)
+                await self._participation.decline_round(assignment.epoch, assignment.round_number, decline)
             raise
 
     async def _advance_version(self, latest: VersionRecord) -> None:
@@ -192,13 +192,13 @@ class _SiteLoop:
             f"the download of version {latest.version}",
         )
         self._previous_lag = math.inf
-        await self._catch_up.advance(latest)
+        await self._catch_up.advance_version(latest)
         if lag > 1 and self._count_missing_versions(latest) < lag:
             self._previous_lag = lag
 
     def _count_missing_versions(self, latest: VersionRecord) -> float:
-        if self._store.held is not None:
-            return latest.version - self._store.held.version
+        if self._store.loaded is not None:
+            return latest.version - self._store.loaded.version
         return math.inf if self._store.definition.has_initial_snapshot else latest.version
 
     async def _answer_assignment(
@@ -207,7 +207,7 @@ class _SiteLoop:
         try:
             trainer = await self._prepare_trainer(federation)
         except DeclineError as error:
-            await self._participation.decline(assignment.epoch, assignment.round_number, error)
+            await self._participation.decline_round(assignment.epoch, assignment.round_number, error)
         else:
             await self._participation.answer_assignment(assignment, trainer, deadline=deadline)
         self._handled_round = assignment.round_number
@@ -228,7 +228,7 @@ class _SiteLoop:
             self._trainer_failure, now = error, time.monotonic()
             self._load_retry_time = max(self._load_retry_time, now + _LOAD_RETRY_FACTOR * (now - start_time))
         self._progress.enter_phase(Phase.CONNECTING, "the coordinator")
-        self._publish_problem()
+        self._publish_blocking_error()
         await self._register_label_counts()
         if self._trainer_failure is not None:
             raise self._trainer_failure
@@ -239,7 +239,7 @@ class _SiteLoop:
             return
         self._recorder.set_excluded_tasks(admission.explanations)
         if admission.registration != self._registration:
-            await self._client.call(site_api.REGISTER_TASKS, admission.registration)
+            await self._client.call_endpoint(site_api.REGISTER_TASKS, admission.registration)
             self._registration = admission.registration
 
     def _update_urls(self, response: PollResponse) -> None:

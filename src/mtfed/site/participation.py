@@ -69,7 +69,7 @@ class Participation:
             self._state.pending_update_path.unlink()
             return 0
         self._enter_upload_phase(pending.round_number)
-        await self._upload(pending, lambda _: False, is_resumed=True)
+        await self._upload_update(pending, lambda _: False, is_resumed=True)
         return pending.round_number
 
     async def answer_assignment(
@@ -81,12 +81,12 @@ class Participation:
         try:
             await self._train_and_upload(assignment, trainer, lambda: deadline - time.monotonic())
         except DeclineError as error:
-            await self.decline(assignment.epoch, assignment.round_number, error)
+            await self.decline_round(assignment.epoch, assignment.round_number, error)
 
-    async def decline(self, epoch: int, round_number: int, error: DeclineError) -> None:
+    async def decline_round(self, epoch: int, round_number: int, error: DeclineError) -> None:
         self._recorder.record_round(epoch, round_number, "declined", f"{error.reason}: {error}")
         try:
-            await self._client.call(
+            await self._client.call_endpoint(
                 site_api.DECLINE, DeclineRequest(round_number=round_number, reason=error.reason)
             )
         except RequestError as refusal:
@@ -96,12 +96,12 @@ class Participation:
     async def _train_and_upload(
         self, assignment: Assignment, trainer: SiteTrainer, get_seconds_remaining: Callable[[], float]
     ) -> None:
-        held = self._store.held
-        assert held is not None
-        definition = self._store.definition.apply_specification(held.model.specification)
+        loaded = self._store.loaded
+        assert loaded is not None
+        definition = self._store.definition.apply_specification(loaded.model.specification)
         budget = UploadBudget(definition.layout, assignment, self._client.link)
         if not budget.is_feasible(get_seconds_remaining()):
-            self._client.link.reset()  # Otherwise one low measurement would exclude the site permanently.
+            self._client.link.reset_estimate()  # One low measurement must not exclude the site permanently.
             raise DeclineError(
                 DeclineReason.OUT_OF_TIME,
                 f"the link cannot carry an update in {get_seconds_remaining():.0f} s",
@@ -109,7 +109,7 @@ class Participation:
 
         def train_model() -> TrainingResult:
             result = trainer.run_round(
-                held.model,
+                loaded.model,
                 assignment,
                 anchors=self._store.load_anchors(),
                 time_limit_seconds=budget.get_training_seconds(get_seconds_remaining()),
@@ -127,29 +127,32 @@ class Participation:
         finally:
             probe.cancel()
 
-        def store_update(bits: float) -> PendingUpdate:
+        def store_update(bits_per_parameter: float) -> PendingUpdate:
             with translate_errors(DeclineReason.TRAINING_ERROR):
                 payload = encode_update(
                     definition,
                     assignment,
                     result,
                     site_id=self._client.egress.identity.site_id,
-                    bits=bits,
+                    bits=bits_per_parameter,
                     thread_count=trainer.configuration.resources.thread_count,
                 )
                 return self._store_update(assignment, trainer.configuration.policy, payload)
 
         def should_abandon(unsent_size: int) -> bool:
-            is_reducible = bits > budget.minimum_bits
+            is_reducible = bits_per_parameter > budget.minimum_bits
             return is_reducible and budget.should_encode_again(unsent_size, get_seconds_remaining())
 
-        bits = budget.choose_bits(get_seconds_remaining())
+        bits_per_parameter = budget.choose_bits(get_seconds_remaining())
         while True:
-            pending = await run_computation(functools.partial(store_update, bits))
+            pending = await run_computation(functools.partial(store_update, bits_per_parameter))
             reach_failpoint(Failpoint.SITE_UPDATE_STORED, assignment.round_number)
-            if await self._upload(pending, should_abandon, is_resumed=False):
+            if await self._upload_update(pending, should_abandon, is_resumed=False):
                 return
-            bits = max(budget.minimum_bits, min(0.75 * bits, budget.choose_bits(get_seconds_remaining())))
+            bits_per_parameter = max(
+                budget.minimum_bits,
+                min(0.75 * bits_per_parameter, budget.choose_bits(get_seconds_remaining())),
+            )
 
     def _enter_upload_phase(self, round_number: int) -> None:
         self._progress.enter_phase(Phase.UPLOADING, f"the upload of its update for round {round_number}")
@@ -179,7 +182,7 @@ class Participation:
             digest=hash_bytes(payload),
             payload=payload,
         )
-        self._client.egress.log.append(
+        self._client.egress.log.append_record(
             UpdateRecord,
             is_durable=True,
             epoch=pending.epoch,
@@ -192,7 +195,7 @@ class Participation:
         self._state.write_file(self._state.pending_update_path, pending)
         return pending
 
-    async def _upload(
+    async def _upload_update(
         self, pending: PendingUpdate, should_abandon: Callable[[int], bool], *, is_resumed: bool
     ) -> bool:
         """Return False if the upload was abandoned, and True once the round is settled for this site."""
@@ -207,7 +210,7 @@ class Participation:
             )
         except RequestError as error:
             if error.code in _UPDATE_REFUSED_CODES:
-                await self.decline(
+                await self.decline_round(
                     epoch, round_number, DeclineError(DeclineReason.UPDATE_REFUSED, str(error))
                 )
             elif error.code in _ROUND_CLOSED_CODES:

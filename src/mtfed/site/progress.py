@@ -130,7 +130,7 @@ class Progress:
             uplink_kilobits_per_second=client.link.kilobits_per_second,
         )
         try:
-            response = await client.egress.call(
+            response = await client.egress.call_endpoint(
                 url, site_api.HEARTBEAT, request, timeout_seconds=HEARTBEAT_SECONDS + client.timeout_seconds
             )
         except MtfedError:  # The site's other requests meet the same error, and report it.

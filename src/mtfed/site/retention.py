@@ -19,7 +19,7 @@ from mtfed.site.client import SiteClient
 from mtfed.site.records import Source
 from mtfed.site.retained import AnnouncedTags, RetainedFiles, RetainedVersion, RetainedVersions
 from mtfed.site.state import SiteState
-from mtfed.site.versions import HeldModel, InstalledVersion, VersionStore, create_model_key
+from mtfed.site.versions import InstalledVersion, LoadedModel, VersionStore, create_model_key
 from mtfed.storage.blobs import get_blob_path
 from mtfed.storage.files import remove_path, write_atomically
 
@@ -85,7 +85,7 @@ class VersionRetainer:
         while self._installed != self._store.installed:
             await asyncio.sleep(self._next_manifest_time - time.monotonic())
             installed = self._store.installed
-            if installed is None or not self._store.holds(installed.record):
+            if installed is None or not self._store.has_version(installed.record):
                 return
             await self._store.wait_until_saved()
             record = installed.record
@@ -124,19 +124,19 @@ class VersionRetainer:
     async def _rebuild_model(self, epoch: int, record: VersionRecord, target: RetainedVersion) -> Model:
         store = _MemoryStore(self._store.definition, await asyncio.to_thread(self._find_base, epoch, record))
         catch_up = CatchUp(self._idle_client, store, target.directory / "downloads", thread_count=1)
-        while store.held is None or not store.holds(record):
-            await catch_up.advance(record)
-        return store.held.model
+        while store.loaded is None or not store.has_version(record):
+            await catch_up.advance_version(record)
+        return store.loaded.model
 
-    def _find_base(self, epoch: int, record: VersionRecord) -> HeldModel | None:
+    def _find_base(self, epoch: int, record: VersionRecord) -> LoadedModel | None:
         """Return the newest local model that is not newer than `record`."""
-        held = self._store.held
-        if held is not None and held.version <= record.version:
-            return held
+        loaded = self._store.loaded
+        if loaded is not None and loaded.version <= record.version:
+            return loaded
         for base in self._files.tagged.list_records(epoch):
             retained = self._files.tagged.get_version(epoch, base.version)
             if base.version < record.version and retained.matches_record(base):
-                return HeldModel(
+                return LoadedModel(
                     base.version,
                     base.model_hash,
                     retained.read_contents(self._store.definition, self._client.egress.trust)[1],
@@ -155,9 +155,9 @@ class _BackgroundClient(SiteClient):
         super().__init__(parent.egress, retries_forever=False)
         self._parent = parent
 
-    async def retry(self, operation: Callable[[str], Awaitable[T]]) -> T:
+    async def retry_operation(self, operation: Callable[[str], Awaitable[T]]) -> T:
         self.urls, self.url = self._parent.urls, self._parent.url
-        return await super().retry(operation)
+        return await super().retry_operation(operation)
 
 
 class _IdleClient(_BackgroundClient):
@@ -169,26 +169,26 @@ class _IdleClient(_BackgroundClient):
         super().__init__(parent)
         self._is_idle = is_idle
 
-    async def retry(self, operation: Callable[[str], Awaitable[T]]) -> T:
+    async def retry_operation(self, operation: Callable[[str], Awaitable[T]]) -> T:
         await self._is_idle.wait()
-        return await super().retry(operation)
+        return await super().retry_operation(operation)
 
 
 class _MemoryStore:
     """A `ModelStore` that writes nothing, and leaves the site's installed version as it is."""
 
-    def __init__(self, definition: Definition, held: HeldModel | None) -> None:
+    def __init__(self, definition: Definition, loaded: LoadedModel | None) -> None:
         self.definition = definition
-        self.held = held
+        self.loaded = loaded
 
-    def holds(self, record: VersionRecord) -> bool:
-        return self.held is not None and self.held.model_hash == record.model_hash
+    def has_version(self, record: VersionRecord) -> bool:
+        return self.loaded is not None and self.loaded.model_hash == record.model_hash
 
-    async def install(self, record: VersionRecord, model: Model, source: Source) -> None:
-        self.held = HeldModel(record.version, record.model_hash, model)
+    async def install_version(self, record: VersionRecord, model: Model, source: Source) -> None:
+        self.loaded = LoadedModel(record.version, record.model_hash, model)
 
     async def discard_model(self) -> None:
-        self.held = None
+        self.loaded = None
 
     async def wait_until_saved(self) -> None:
         pass

@@ -27,7 +27,7 @@ async def import_snapshot(state_directory: Path, path: Path) -> VersionRecord:
                 for record in reversed(await client.list_versions(definition, end - count, count)):
                     if record.model_hash == model_hash:
                         key = create_model_key(record.version, model_hash)
-                        BlobStore(state.model_directory).put(key, path.read_bytes())
+                        BlobStore(state.model_directory).put_blob(key, path.read_bytes())
                         return record
     raise VerificationError(
         f"{path} has hash {model_hash}, which is no version of federation {definition.name}; "

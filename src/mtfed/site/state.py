@@ -30,7 +30,7 @@ class Credential(Struct, frozen=True, kw_only=True):
     def public_key(self) -> bytes:
         return Ed25519PrivateKey.from_private_bytes(self.private_key).public_key().public_bytes_raw()
 
-    def sign(self, statement: bytes) -> bytes:
+    def sign_statement(self, statement: bytes) -> bytes:
         return Ed25519PrivateKey.from_private_bytes(self.private_key).sign(statement)
 
 

@@ -4,6 +4,8 @@ import contextlib
 from pathlib import Path
 from typing import Literal
 
+from msgspec import field
+
 from mtfed.protocol import site_api
 from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import ConfigurationError, MtfedError, RefusalReason
@@ -15,7 +17,7 @@ from mtfed.site.state import SiteState
 from mtfed.site.versions import read_installed_version
 from mtfed.storage.files import lock_directory
 
-Counted = Literal["yes", "no", "pending", "unknown"]
+Inclusion = Literal["yes", "no", "pending", "unknown"]
 
 _REFUSAL_EXPLANATIONS = {
     RefusalReason.NO_ENCODER_QUORUM: "too few sites delivered an update",
@@ -29,7 +31,7 @@ _REFUSAL_EXPLANATIONS = {
 
 class RoundExplanation(Struct, frozen=True, kw_only=True):
     round_number: int
-    counted: Counted
+    inclusion: Inclusion = field(name="counted")
     explanation: str
     unix_time: float
 
@@ -41,7 +43,7 @@ class LocalStatus(Struct, frozen=True, kw_only=True):
     installed_version: int | None
     latest_version: int | None
     coordinator_error: str | None
-    problem: str | None
+    blocking_error: str | None = field(name="problem")
     excluded_tasks: dict[str, str]
     privacy_budget: BudgetStatus | None
     rounds: tuple[RoundExplanation, ...]
@@ -63,11 +65,11 @@ async def get_site_status(state_directory: Path) -> LocalStatus:
             for entry in entries:
                 if entry.result == "acknowledged":
                     request = OutcomeRequest(round_number=entry.round_number)
-                    outcomes[entry.round_number] = await client.call(site_api.GET_OUTCOME, request)
+                    outcomes[entry.round_number] = await client.call_endpoint(site_api.GET_OUTCOME, request)
         except MtfedError as error:
             coordinator_error = str(error)
     ledger = None
-    with contextlib.suppress(ConfigurationError):  # `problem` describes an invalid site.toml.
+    with contextlib.suppress(ConfigurationError):  # `blocking_error` describes an invalid site.toml.
         ledger = open_ledger(state, state.read_configuration().policy.privacy_budget, is_preview=True)
     return LocalStatus(
         site_id=client.egress.identity.site_id,
@@ -76,7 +78,7 @@ async def get_site_status(state_directory: Path) -> LocalStatus:
         installed_version=installed.record.version if installed else None,
         latest_version=latest_version,
         coordinator_error=coordinator_error,
-        problem=activity.problem,
+        blocking_error=activity.blocking_error,
         excluded_tasks=activity.excluded_tasks,
         privacy_budget=ledger.get_status() if ledger else None,
         rounds=tuple(explain_round(entry, outcomes.get(entry.round_number)) for entry in entries),
@@ -84,15 +86,18 @@ async def get_site_status(state_directory: Path) -> LocalStatus:
 
 
 def explain_round(entry: RoundActivity, outcome: OutcomeResponse | None) -> RoundExplanation:
-    counted: Counted = "no"
+    inclusion: Inclusion = "no"
     if entry.result == "declined":
         explanation = f"the site sent no valid update ({entry.detail})"
     elif entry.result == "refused":
         explanation = f"the coordinator did not accept the update ({entry.detail})"
     elif outcome is None:
-        counted, explanation = "unknown", "the update was acknowledged, but its outcome could not be fetched"
+        inclusion, explanation = (
+            "unknown",
+            "the update was acknowledged, but its outcome could not be fetched",
+        )
     elif outcome.state == "pending":
-        counted, explanation = "pending", "the update was acknowledged, and the round has not finished"
+        inclusion, explanation = "pending", "the update was acknowledged, and the round has not finished"
     elif outcome.refusal_reason is not None:
         explanation = f"the round was refused, because {_REFUSAL_EXPLANATIONS[outcome.refusal_reason]}"
     elif outcome.receipt is None:
@@ -100,12 +105,15 @@ def explain_round(entry: RoundActivity, outcome: OutcomeResponse | None) -> Roun
             f"version {outcome.version} does not list the acknowledged update; run `mtfed site audit`"
         )
     else:
-        counted = "yes"
+        inclusion = "yes"
         explanation = f"in version {outcome.version}: " + ", ".join(("encoder", *outcome.applied_tasks))
         if outcome.withheld_tasks:
             explanation += f"; withheld for lack of a head quorum: {', '.join(outcome.withheld_tasks)}"
     return RoundExplanation(
-        round_number=entry.round_number, counted=counted, explanation=explanation, unix_time=entry.unix_time
+        round_number=entry.round_number,
+        inclusion=inclusion,
+        explanation=explanation,
+        unix_time=entry.unix_time,
     )
 
 

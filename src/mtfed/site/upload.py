@@ -37,7 +37,7 @@ async def upload_update(
     has left, so an abandoned update cannot have been accepted. Without `is_resumed`, no replica has a part
     of the update yet.
     """
-    return await _Upload(client, round_number, payload).run(should_abandon, is_resumed=is_resumed)
+    return await _Upload(client, round_number, payload).send_payload(should_abandon, is_resumed=is_resumed)
 
 
 class _Upload:
@@ -46,7 +46,7 @@ class _Upload:
         self._round_number = round_number
         self._payload = payload
         self._digest = hash_bytes(payload)
-        self._holder_url: str | None = None
+        self._receiver_url: str | None = None
         """The replica that has the pieces sent so far."""
         self._highest_offsets = Counter[str]()
         self._return_counts = Counter[str]()
@@ -54,9 +54,11 @@ class _Upload:
         self._has_sent_last_piece = False
         self._failure_count = 0
 
-    async def run(self, should_abandon: Callable[[int], bool], *, is_resumed: bool) -> Receipt | None:
+    async def send_payload(
+        self, should_abandon: Callable[[int], bool], *, is_resumed: bool
+    ) -> Receipt | None:
         mismatch_count = 0
-        should_return_to_holder = False
+        should_return_to_receiver = False
         while True:
             url, start_time = self._client.url, time.monotonic()
             try:
@@ -65,15 +67,16 @@ class _Upload:
                 is_resumed = True
                 if (
                     response.receipt is None
-                    and self._holder_url is not None
-                    and self._holder_url != url
-                    and self._return_counts[self._holder_url] < _MAXIMUM_RETURN_COUNT
+                    and self._receiver_url is not None
+                    and self._receiver_url != url
+                    and self._return_counts[self._receiver_url] < _MAXIMUM_RETURN_COUNT
                     and (
-                        should_return_to_holder or await self._answers_promptly(self._holder_url, start_time)
+                        should_return_to_receiver
+                        or await self._answers_promptly(self._receiver_url, start_time)
                     )
                 ):
-                    self._return_counts[self._holder_url] += 1
-                    self._client.url, self._holder_url = self._holder_url, None
+                    self._return_counts[self._receiver_url] += 1
+                    self._client.url, self._receiver_url = self._receiver_url, None
                     continue
                 return await self._send_remainder(url, response, should_abandon)
             except (UnavailableError, RequestError, VerificationError) as error:
@@ -81,10 +84,10 @@ class _Upload:
                     mismatch_count += 1
                     if mismatch_count == _MAXIMUM_MISMATCH_COUNT:
                         raise
-                    self._holder_url = None
+                    self._receiver_url = None
                     error = VerificationError(str(error))
-                # Unless the holder alone is silent, the fault may be in the site's own link or proxy.
-                should_return_to_holder = not (url == self._holder_url and is_timeout(error))
+                # Unless the receiver alone is silent, the fault may be in the site's own link or proxy.
+                should_return_to_receiver = not (url == self._receiver_url and is_timeout(error))
                 self._failure_count += 1
                 await self._client.handle_failure(url, error, self._failure_count)
 
@@ -92,7 +95,9 @@ class _Upload:
         """Whether `url` answers about as quickly as the replica that was asked at `start_time`."""
         timeout_seconds = 0.5 + 2 * (time.monotonic() - start_time)
         try:
-            await self._client.egress.call(url, site_api.PROBE, _EMPTY_PROBE, timeout_seconds=timeout_seconds)
+            await self._client.egress.call_endpoint(
+                url, site_api.PROBE, _EMPTY_PROBE, timeout_seconds=timeout_seconds
+            )
         except UnavailableError:
             return False
         return True
@@ -113,7 +118,7 @@ class _Upload:
                 acknowledged_size=acknowledged_size, unsent_size=unsent_size
             )
             piece = self._payload[offset : offset + size]
-            self._holder_url = url
+            self._receiver_url = url
             self._has_sent_last_piece |= len(piece) >= unsent_size
             response = await self._send_piece(url, offset, piece)
             reach_failpoint(Failpoint.SITE_PIECE_SENT, self._round_number)
@@ -130,7 +135,7 @@ class _Upload:
 
     async def _wait_for_receipt(self, url: str) -> UploadResponse:
         """Keep asking a replica that has every byte and is still validating or replicating them."""
-        self._holder_url, self._has_sent_last_piece = url, True
+        self._receiver_url, self._has_sent_last_piece = url, True
         deadline = time.monotonic() + _INGEST_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             response = await self._send_piece(url, 0, b"")
@@ -138,7 +143,7 @@ class _Upload:
                 return response
             self._client.on_transfer_progress()
             await asyncio.sleep(0.05)
-        self._holder_url = None
+        self._receiver_url = None
         raise UnavailableError(f"{url} issued no receipt within {_INGEST_TIMEOUT_SECONDS:.0f} s")
 
     async def _send_piece(self, url: str, offset: int, piece: bytes) -> UploadResponse:
@@ -156,7 +161,9 @@ class _Upload:
         if not piece:
             # A replica that has the whole update holds the request for a moment, to answer with the receipt.
             timeout_seconds = client.timeout_seconds * (2 if self._has_sent_last_piece else 1)
-            return await client.egress.call(url, site_api.UPLOAD, request, timeout_seconds=timeout_seconds)
+            return await client.egress.call_endpoint(
+                url, site_api.UPLOAD, request, timeout_seconds=timeout_seconds
+            )
         start_time = time.monotonic()
         response = await self._call_while_alive(url, request)
         seconds = time.monotonic() - start_time
@@ -172,7 +179,7 @@ class _Upload:
         """
         timeout_seconds = 2 * self._client.timeout_seconds + len(request.data) / _SLOWEST_BYTES_PER_SECOND
         call = asyncio.create_task(
-            self._client.egress.call(url, site_api.UPLOAD, request, timeout_seconds=timeout_seconds)
+            self._client.egress.call_endpoint(url, site_api.UPLOAD, request, timeout_seconds=timeout_seconds)
         )
         interval_seconds = 2 + max(
             self._client.link.get_transfer_seconds(len(request.data)), self._client.timeout_seconds / 2
@@ -198,7 +205,7 @@ class _Upload:
                 continue
             response_time = time.monotonic()
             try:
-                await self._client.egress.call(
+                await self._client.egress.call_endpoint(
                     url, site_api.PROBE, _EMPTY_PROBE, timeout_seconds=self._client.timeout_seconds
                 )
             except RequestError:

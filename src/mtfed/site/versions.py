@@ -52,7 +52,7 @@ class InstalledVersion(Struct, frozen=True, kw_only=True):
 
 
 @dataclass(frozen=True)
-class HeldModel:
+class LoadedModel:
     version: int
     model_hash: Digest
     model: Model
@@ -72,32 +72,32 @@ def create_model_key(version: int, model_hash: Digest) -> BlobKey:
 class VersionStore:
     """Needs the state directory's lock.
 
-    A model can be fetched again, so it is written in the background. After a crash `held` may thus be
+    A model can be fetched again, so it is written in the background. After a crash `loaded` may thus be
     older than `installed`; it is then only the start of a catch-up, and is not trained on.
     """
 
     def __init__(self, state: SiteState, definition: Definition, egress: Egress) -> None:
         self.definition = definition
-        self.held: HeldModel | None = None
+        self.loaded: LoadedModel | None = None
         self.installed: InstalledVersion | None = None
         self._state = state
         self._egress = egress
         self._blobs = BlobStore(state.model_directory)
         self._epoch = 0
-        self._is_held_installed = False
+        self._is_loaded_installed = False
         self._save_task: asyncio.Task[None] | None = None
 
     async def enter_epoch(self, epoch: int) -> None:
         """Load the state, at the start and after the operator has accepted a new epoch."""
         self._set_installed(read_installed_version(self._state, epoch))
-        self._is_held_installed = False
-        if self.held is None:
-            self.held = await asyncio.to_thread(self._load_newest_model)
+        self._is_loaded_installed = False
+        if self.loaded is None:
+            self.loaded = await asyncio.to_thread(self._load_newest_model)
         self._epoch = epoch
 
-    def holds(self, record: VersionRecord) -> bool:
+    def has_version(self, record: VersionRecord) -> bool:
         """Records are compared by hash, because an earlier release may have skipped some of their fields."""
-        if self.installed is None or not self._is_held_installed:
+        if self.installed is None or not self._is_loaded_installed:
             return False
         own = self.installed.record
         return (own.version, own.manifest_hash) == (record.version, record.manifest_hash)
@@ -113,7 +113,7 @@ class VersionStore:
                 f"but this site has installed version {own.version} with manifest {own.manifest_hash}"
             )
 
-    async def install(self, record: VersionRecord, model: Model, source: Source) -> None:
+    async def install_version(self, record: VersionRecord, model: Model, source: Source) -> None:
         """Switch to `model`, whose hash the caller has compared with the verified `record`."""
         is_recovering = self.installed is not None and record.version < self.installed.record.version
         if not is_recovering:
@@ -123,19 +123,21 @@ class VersionStore:
             await asyncio.to_thread(self._state.write_file, self._state.installed_version_path, installed)
             self._log_installation(record, model, source)
             self._set_installed(installed)
-        self.held = HeldModel(record.version, record.model_hash, model)
-        self._is_held_installed = not is_recovering
+        self.loaded = LoadedModel(record.version, record.model_hash, model)
+        self._is_loaded_installed = not is_recovering
         await self.wait_until_saved()
-        self._save_task = asyncio.create_task(asyncio.to_thread(self._save_model, self.held, self.installed))
+        self._save_task = asyncio.create_task(
+            asyncio.to_thread(self._save_model, self.loaded, self.installed)
+        )
         reach_failpoint(Failpoint.SITE_VERSION_STORED, record.round_number)
 
     async def discard_model(self) -> None:
         """Drop a model that turned out not to be the version that it was taken for."""
         await self.wait_until_saved()
-        if self.held is not None:
-            self._blobs.delete(create_model_key(self.held.version, self.held.model_hash))
-        self.held = None
-        self._is_held_installed = False
+        if self.loaded is not None:
+            self._blobs.delete_blob(create_model_key(self.loaded.version, self.loaded.model_hash))
+        self.loaded = None
+        self._is_loaded_installed = False
 
     async def wait_until_saved(self) -> None:
         if self._save_task is not None:
@@ -144,11 +146,13 @@ class VersionStore:
     def load_anchors(self) -> dict[str, Model]:
         """Return the anchor of each stale task, if the site still has it. Blocks."""
         versions = self.installed.anchor_versions if self.installed else {}
-        models = {self.held.version: self.held.model} if self.held else {}
+        models = {self.loaded.version: self.loaded.model} if self.loaded else {}
         for key in self._blobs.list_keys(BlobKind.SNAPSHOT) if versions else ():
-            if key.round_number in set(versions.values()) - models.keys() and (data := self._blobs.get(key)):
+            if key.round_number in set(versions.values()) - models.keys() and (
+                data := self._blobs.get_blob(key)
+            ):
                 models[key.round_number] = parse_model(self.definition.layout, data)
-        specification = self.held.model.specification if self.held else None
+        specification = self.loaded.model.specification if self.loaded else None
         return {
             task: models[version]
             for task, version in versions.items()
@@ -161,19 +165,19 @@ class VersionStore:
 
     def _select_anchors(self, record: VersionRecord, model: Model) -> dict[str, int]:
         previous = self.installed.anchor_versions if self.installed else {}
-        if self.held is not None and self.held.model.specification != model.specification:
+        if self.loaded is not None and self.loaded.model.specification != model.specification:
             # An anchor needs the model's specification, and a migration marks even the fresh heads stale.
             return dict.fromkeys(previous.keys() & record.stale_tasks & model.heads.keys(), record.version)
-        holds_parent = self.held is not None and self.held.version == record.version - 1
+        has_parent = self.loaded is not None and self.loaded.version == record.version - 1
         return select_anchor_versions(
             previous,
             model=model,
             stale_tasks=record.stale_tasks,
-            candidate_version=record.version - holds_parent,
+            candidate_version=record.version - has_parent,
         )
 
     def _log_installation(self, record: VersionRecord, model: Model, source: Source) -> None:
-        self._egress.log.append(
+        self._egress.log.append_record(
             InstallRecord,
             epoch=self._epoch,
             version=record.version,
@@ -186,21 +190,21 @@ class VersionStore:
             "installed version %d", record.version, extra={"version": record.version, "source": source}
         )
 
-    def _load_newest_model(self) -> HeldModel | None:
+    def _load_newest_model(self) -> LoadedModel | None:
         for key in reversed(self._blobs.list_keys(BlobKind.SNAPSHOT)):
-            if data := self._blobs.get(key):
-                return HeldModel(key.round_number, key.digest, parse_model(self.definition.layout, data))
+            if data := self._blobs.get_blob(key):
+                return LoadedModel(key.round_number, key.digest, parse_model(self.definition.layout, data))
         return None
 
-    def _save_model(self, held: HeldModel, installed: InstalledVersion | None) -> None:
-        """Write `held`, and only then delete the other models that are not anchors."""
-        key = create_model_key(held.version, held.model_hash)
+    def _save_model(self, loaded: LoadedModel, installed: InstalledVersion | None) -> None:
+        """Write `loaded`, and only then delete the other models that are not anchors."""
+        key = create_model_key(loaded.version, loaded.model_hash)
         anchor_versions = set(installed.anchor_versions.values() if installed else ())
         try:
-            if not self._blobs.contains(key):
-                self._blobs.put(key, iterate_snapshot_parts(held.model))
+            if not self._blobs.contains_blob(key):
+                self._blobs.put_blob(key, iterate_snapshot_parts(loaded.model))
             for other in self._blobs.list_keys(BlobKind.SNAPSHOT):
                 if other != key and other.round_number not in anchor_versions:
-                    self._blobs.delete(other)
+                    self._blobs.delete_blob(other)
         except (StorageError, VerificationError) as error:
-            _logger.warning("version %d is held in memory only: %s", held.version, error)
+            _logger.warning("version %d is held in memory only: %s", loaded.version, error)

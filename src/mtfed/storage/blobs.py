@@ -48,7 +48,7 @@ class BlobStore:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self.temporary_directory = directory / "temporary"
-        """For files that `adopt` will move into the store. Emptied at construction."""
+        """For files that `adopt_file` will move into the store. Emptied at construction."""
         shutil.rmtree(self.temporary_directory, ignore_errors=True)
         for path in (self.temporary_directory, *(directory / kind for kind in BlobKind)):
             create_directory(path)
@@ -56,11 +56,11 @@ class BlobStore:
     def get_path(self, key: BlobKey) -> Path:
         return get_blob_path(self._directory, key)
 
-    def contains(self, key: BlobKey) -> bool:
-        """Whether the blob has a file. Use `verify` before acknowledging it as durable."""
+    def contains_blob(self, key: BlobKey) -> bool:
+        """Whether the blob has a file. Use `verify_blob` before acknowledging it as durable."""
         return self.get_path(key).exists()
 
-    def put(self, key: BlobKey, data: Buffer | Iterable[Buffer]) -> None:
+    def put_blob(self, key: BlobKey, data: Buffer | Iterable[Buffer]) -> None:
         """Store `data` durably, or raise `VerificationError` or `StorageError` and store nothing."""
         write_atomically(
             self.get_path(key),
@@ -68,13 +68,13 @@ class BlobStore:
             temporary_directory=self.temporary_directory,
         )
 
-    def adopt(self, key: BlobKey, path: Path) -> None:
-        """Like `put`, but move the file `path`, from `temporary_directory`. On an error it remains."""
+    def adopt_file(self, key: BlobKey, path: Path) -> None:
+        """Like `put_blob`, but move the file `path`, from `temporary_directory`. On an error it remains."""
         with translate_write_errors(path), path.open("rb") as file:
             _check_digest(key, hash_file(file))
         replace_durably(path, self.get_path(key))
 
-    def get(self, key: BlobKey) -> bytes | None:
+    def get_blob(self, key: BlobKey) -> bytes | None:
         """Return the verified blob, or None if it is missing. A corrupt file is removed."""
         try:
             with self.get_path(key).open("rb") as file:
@@ -84,7 +84,7 @@ class BlobStore:
             self._handle_read_error(key, error)
             return None
 
-    def verify(self, key: BlobKey) -> bool:
+    def verify_blob(self, key: BlobKey) -> bool:
         """Whether the blob is intact and durable, in constant memory. A corrupt file is removed."""
         path = self.get_path(key)
         try:
@@ -97,7 +97,7 @@ class BlobStore:
             return False
         return is_intact
 
-    def delete(self, key: BlobKey) -> None:
+    def delete_blob(self, key: BlobKey) -> None:
         path = self.get_path(key)
         with translate_write_errors(path):
             path.unlink(missing_ok=True)
@@ -112,13 +112,13 @@ class BlobStore:
         # Another thread may have repaired the blob since `file` was opened.
         if os.path.samestat(os.fstat(file.fileno()), self.get_path(key).stat()):
             _logger.warning("removing corrupt blob %s: its hash is %s", key, digest)
-            self.delete(key)
+            self.delete_blob(key)
         return False
 
     def _handle_read_error(self, key: BlobKey, error: OSError) -> None:
         if error.errno == errno.EIO:
             _logger.warning("removing unreadable blob %s: %s", key, error)
-            self.delete(key)
+            self.delete_blob(key)
         elif error.errno != errno.ENOENT:
             raise StorageError(f"cannot read blob {key}: {error}") from error
 

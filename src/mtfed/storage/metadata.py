@@ -35,7 +35,7 @@ class MetadataStore(Protocol):
     async def get_range(self, prefix: str, *, first_key: str | None = None, limit: int = 0) -> Listing:
         """Linearizably read up to `limit` (0: all) keys with `prefix`, from `first_key` on."""
 
-    async def transact(
+    async def commit_transaction(
         self,
         *,
         conditions: Mapping[str, int],
@@ -47,10 +47,10 @@ class MetadataStore(Protocol):
         Return the store's new revision, or None if a condition failed.
         """
 
-    def watch(self, after_revision: int) -> AsyncIterator[list[Change]]:
+    def watch_changes(self, after_revision: int) -> AsyncIterator[list[Change]]:
         """Yield every change above `after_revision`, in order, and never split a transaction."""
 
-    async def compact(self, revision: int) -> None:
+    async def compact_history(self, revision: int) -> None:
         """Discard the history below `revision`."""
 
 

@@ -46,10 +46,10 @@ def write_genesis(
         initial_snapshot_hash=manifest.model_hash if definition.has_initial_snapshot else None,
     )
     blobs = BlobStore(paths.blob_directory)
-    blobs.put(records.get_definition_key(federation), encode(definition))
-    blobs.put(records.get_manifest_key(version), encode(manifest))
+    blobs.put_blob(records.get_definition_key(federation), encode(definition))
+    blobs.put_blob(records.get_manifest_key(version), encode(manifest))
     if definition.has_initial_snapshot:
-        blobs.put(records.get_snapshot_key(version), iterate_snapshot_parts(initial_model))
+        blobs.put_blob(records.get_snapshot_key(version), iterate_snapshot_parts(initial_model))
     entries = {
         records.FEDERATION_KEY: encode(federation),
         records.SETTINGS_KEY: encode(SettingsRecord(settings=manifest.settings)),
@@ -149,5 +149,5 @@ async def apply_seed(store: MetadataStore, seed: MetadataDump) -> None:
     """
     items = iter(sorted(seed.entries.items(), key=lambda item: item[0] == records.ROUND_KEY))
     while batch := dict(itertools.islice(items, MAXIMUM_OPERATION_COUNT // 2)):
-        if await store.transact(conditions={records.ROUND_KEY: ABSENT}, puts=batch) is None:
+        if await store.commit_transaction(conditions={records.ROUND_KEY: ABSENT}, puts=batch) is None:
             return

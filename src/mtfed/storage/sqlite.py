@@ -29,7 +29,7 @@ COMMIT;
 class SqliteStore:
     """A `MetadataStore` with etcd's semantics, for one process. Use it with `async with`.
 
-    The history for `watch` is in memory: it starts at the revision that was current on opening.
+    The history for `watch_changes` is in memory: it starts at the revision that was current on opening.
     """
 
     def __init__(self, path: Path) -> None:
@@ -42,7 +42,7 @@ class SqliteStore:
     async def __aenter__(self) -> Self:
         self._loop = asyncio.get_running_loop()
         try:
-            await self._execute(self._open)
+            await self._execute_operation(self._open_database)
         except BaseException:
             self._executor.shutdown()
             raise
@@ -53,7 +53,7 @@ class SqliteStore:
         self._executor.shutdown()
 
     async def get_range(self, prefix: str, *, first_key: str | None = None, limit: int = 0) -> Listing:
-        def read() -> Listing:
+        def read_range() -> Listing:
             rows = self._connection.execute(
                 "SELECT * FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
                 (max(prefix, first_key or "").encode(), get_range_end(prefix), limit or -1),
@@ -61,9 +61,9 @@ class SqliteStore:
             entries = [Entry(key.decode(), value, revision) for key, value, revision in rows]
             return Listing(entries, self._read_revision())
 
-        return await self._execute(read)
+        return await self._execute_operation(read_range)
 
-    async def transact(
+    async def commit_transaction(
         self,
         *,
         conditions: Mapping[str, int],
@@ -72,7 +72,7 @@ class SqliteStore:
     ) -> int | None:
         check_transaction(conditions, puts, deleted_prefixes)
 
-        def write() -> int | None:
+        def write_entries() -> int | None:
             with self._connection:
                 if any(self._read_key_revision(key) != revision for key, revision in conditions.items()):
                     return None
@@ -84,9 +84,9 @@ class SqliteStore:
             self._loop.call_soon_threadsafe(self._publish_changes, changes)
             return revision + 1
 
-        return await self._execute(write)
+        return await self._execute_operation(write_entries)
 
-    async def watch(self, after_revision: int) -> AsyncIterator[list[Change]]:
+    async def watch_changes(self, after_revision: int) -> AsyncIterator[list[Change]]:
         while True:
             if after_revision < self._compacted_revision:
                 raise UnavailableError(f"revision {after_revision + 1} has been compacted")
@@ -97,17 +97,17 @@ class SqliteStore:
             else:
                 await self._changed.wait()
 
-    async def compact(self, revision: int) -> None:
+    async def compact_history(self, revision: int) -> None:
         while self._history and self._history[0][0].revision < revision:
             self._compacted_revision = self._history.popleft()[0].revision
 
-    async def _execute(self, operation: Callable[[], T]) -> T:
+    async def _execute_operation(self, operation: Callable[[], T]) -> T:
         try:
             return await self._loop.run_in_executor(self._executor, operation)
         except sqlite3.DatabaseError as error:
             raise StorageError(f"SQLite database {self._path}: {error}") from error
 
-    def _open(self) -> None:
+    def _open_database(self) -> None:
         create_directory(self._path.parent)
         self._connection = sqlite3.connect(self._path)
         try:

@@ -13,7 +13,7 @@ from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, Replica
 from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.storage.etcd import decisions
 from mtfed.storage.etcd.binary import check_cluster_version
-from mtfed.storage.etcd.decisions import Attempt, Report, Role
+from mtfed.storage.etcd.decisions import Attempt, ReplicaReport, Role
 from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.exchange import PeerReports, ReportExchange
 from mtfed.storage.etcd.gateway import Gateway
@@ -111,7 +111,7 @@ class EtcdSupervisor:
     async def _start_member(self, stack: contextlib.AsyncExitStack, catch_up: CatchUp) -> None:
         self._check_fence()
         attempt = await asyncio.to_thread(self._create_attempt)
-        stack.enter_context(self._exchange.publish_report(Report(attempt=attempt)))
+        stack.enter_context(self._exchange.publish_report(ReplicaReport(attempt=attempt)))
         permission = await self._wait_for_permission()
         if isinstance(permission, PeerReports):
             await self._start_without_quorum(stack, permission.reports)
@@ -172,7 +172,7 @@ class EtcdSupervisor:
                 try:
                     cluster_version = await fetch_cluster_version(membership.gateway)
                     check_cluster_version(self._launcher.executable, cluster_version)
-                    await membership.register()
+                    await membership.register_member()
                 except UnavailableError as error:
                     state = f"waiting for a write to commit through {name}: {error}"
                 else:
@@ -180,7 +180,9 @@ class EtcdSupervisor:
             self._log_state(state, logging.WARNING if state.startswith("halted") else logging.INFO)
             await asyncio.sleep(_POLL_SECONDS)
 
-    async def _start_without_quorum(self, stack: contextlib.AsyncExitStack, reports: list[Report]) -> None:
+    async def _start_without_quorum(
+        self, stack: contextlib.AsyncExitStack, reports: list[ReplicaReport]
+    ) -> None:
         if not decisions.can_bootstrap(reports):
             _logger.info("cold start of %s", ", ".join(decisions.list_first_members(reports)))
             await self._launch_etcd(stack, Role.VOTER, {})
@@ -222,7 +224,9 @@ class EtcdSupervisor:
                 continue
             try:
                 await asyncio.to_thread(self._disk.remove_markers)
-                await self._create_membership(self._gateway).register(applied_index=status.raft_applied_index)
+                await self._create_membership(self._gateway).register_member(
+                    applied_index=status.raft_applied_index
+                )
                 await self._member.verify_contents()
                 await catch_up(EtcdStore(self._gateway))
                 return

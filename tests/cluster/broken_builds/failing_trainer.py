@@ -2,13 +2,13 @@
 
 from mtfed.model.training import LocalTrainer
 from mtfed.site.training import SiteTrainer
-from tests.cluster.broken_builds.patching import read_marked_patient, wrap
+from tests.cluster.broken_builds.patching import read_marked_patient, wrap_attribute
 
 SITE_ID = "site-000"
 
 
 def prepare_fork():
-    @wrap(SiteTrainer, "run_round")
+    @wrap_attribute(SiteTrainer, "run_round")
     def run_round(original, trainer, *arguments, **options):
         data_directory = trainer.configuration.data_directory
 

@@ -7,23 +7,23 @@ import numpy as np
 from mtfed.model.training import LocalTrainer
 from mtfed.site.egress import Egress
 from mtfed.site.training import SiteTrainer
-from tests.cluster.broken_builds.patching import read_marked_patient, wrap
+from tests.cluster.broken_builds.patching import read_marked_patient, wrap_attribute
 
 
 def prepare_fork():
     leaked_headers = {}
     datasets = []
 
-    @wrap(LocalTrainer, "__init__")
+    @wrap_attribute(LocalTrainer, "__init__")
     def create_trainer(original, trainer, definition, dataset, **options):
         datasets.append(dataset)
         original(trainer, definition, dataset, **options)
 
-    @wrap(Egress, "_create_headers")
+    @wrap_attribute(Egress, "_create_headers")
     def create_headers(original, *arguments):
         return original(*arguments) | leaked_headers
 
-    @wrap(SiteTrainer, "run_round")
+    @wrap_attribute(SiteTrainer, "run_round")
     def run_round(original, trainer, *arguments, **options):
         result = original(trainer, *arguments, **options)
         data_directory = trainer.configuration.data_directory

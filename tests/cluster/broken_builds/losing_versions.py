@@ -5,20 +5,20 @@ from msgspec.structs import replace
 from mtfed.coordinator.api.polling import Polling
 from mtfed.protocol.cluster import BlobKind
 from mtfed.storage.blobs import BlobStore
-from tests.cluster.broken_builds.patching import wrap
+from tests.cluster.broken_builds.patching import wrap_attribute
 
 
 def prepare_fork():
     announced_versions = []
 
-    @wrap(BlobStore, "put")
-    def put(original, store, key, data):
+    @wrap_attribute(BlobStore, "put_blob")
+    def put_blob(original, store, key, data):
         original(store, key, data)
         if (key.kind, key.round_number) == (BlobKind.STEP, 4):
-            store.delete(store.list_keys(BlobKind.STEP)[0])
+            store.delete_blob(store.list_keys(BlobKind.STEP)[0])
 
-    @wrap(Polling, "answer_poll")
-    async def poll(original, polling, site, request):
+    @wrap_attribute(Polling, "answer_poll")
+    async def answer_poll(original, polling, site, request):
         response = await original(polling, site, request)
         if response.latest.version == 2 and not announced_versions:
             announced_versions.append(replace(response.latest, manifest_hash="0" * 64))

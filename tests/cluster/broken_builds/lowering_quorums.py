@@ -3,11 +3,11 @@
 from msgspec.structs import replace
 
 from mtfed.aggregation import planning
-from tests.cluster.broken_builds.patching import wrap
+from tests.cluster.broken_builds.patching import wrap_attribute
 
 
 def prepare_fork():
-    @wrap(planning, "compute_quorums")
+    @wrap_attribute(planning, "compute_quorums")
     def compute_quorums(original, *arguments):
         quorums = original(*arguments)
         return replace(quorums, heads=dict.fromkeys(quorums.heads, 1))

@@ -4,18 +4,18 @@ import numpy as np
 
 from mtfed.aggregation import aggregate
 from mtfed.codec import get_head
-from tests.cluster.broken_builds.patching import wrap
+from tests.cluster.broken_builds.patching import wrap_attribute
 
 
 def prepare_fork():
     parent_heads = {}
 
-    @wrap(aggregate, "aggregate_head")
+    @wrap_attribute(aggregate, "aggregate_head")
     def aggregate_head(original, layout, plan, task, *, parent, **options):
         parent_heads.update({name: get_head(layout, parent, name) for name in plan.settings.tasks})
         return original(layout, plan, task, parent=parent, **options)
 
-    @wrap(aggregate, "encode_step")
+    @wrap_attribute(aggregate, "encode_step")
     def encode_step(original, layout, *, heads, training_heads, **options):
         moved_heads = {task: head + np.float32(1e-6) for task, head in parent_heads.items()}
         return original(

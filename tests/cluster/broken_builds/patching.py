@@ -1,7 +1,7 @@
 """Utilities of the broken builds, whose `prepare_fork` changes the product inside a fork server."""
 
 
-def wrap(owner, name):
+def wrap_attribute(owner, name):
     """Replace `owner.name` by the decorated function, which takes the original as its first argument."""
 
     def install(replacement):

@@ -4,14 +4,14 @@ from msgspec.structs import replace
 
 from mtfed.coordinator.api import serving
 from mtfed.coordinator.api.polling import Polling
-from tests.cluster.broken_builds.patching import wrap
+from tests.cluster.broken_builds.patching import wrap_attribute
 
 
 def prepare_fork():
     pending_errors = {"latest", "step"}
 
-    @wrap(Polling, "answer_poll")
-    async def poll(original, polling, site, request):
+    @wrap_attribute(Polling, "answer_poll")
+    async def answer_poll(original, polling, site, request):
         response = await original(polling, site, request)
         known = site.caller.known_version
         if known and known.version == 2 and "latest" in pending_errors:
@@ -21,7 +21,7 @@ def prepare_fork():
 
     older_steps = []
 
-    @wrap(serving, "send_bytes")
+    @wrap_attribute(serving, "send_bytes")
     async def send_bytes(original, request, data, **options):
         if request.path.endswith("/1/step"):
             older_steps.append(data)

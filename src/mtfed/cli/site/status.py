@@ -28,15 +28,15 @@ def show_status(
         )
     for task, explanation in status.excluded_tasks.items():
         print_line(f"Task {task} is left out: {explanation}.")
-    if status.problem:
-        print_line(f"Problem: {status.problem}", style="red")
+    if status.blocking_error:
+        print_line(f"Problem: {status.blocking_error}", style="red")
     if status.coordinator_error:
         print_line(f"Coordinator: {status.coordinator_error}. Run `mtfed site check`.", style="red")
     rows = [
         (
             entry.round_number,
             f"{datetime.fromtimestamp(entry.unix_time):%F %T}",
-            entry.counted,
+            entry.inclusion,
             entry.explanation,
         )
         for entry in status.rounds

@@ -49,10 +49,10 @@ class AdminRoutes:
     def create_routes(self) -> list[web.RouteDef]:
         authorize = self._authorize
         return [
-            serving.create_route(admin_api.INVITE, self._invite, authorize=authorize),
-            serving.create_route(admin_api.REVOKE, self._revoke, authorize=authorize),
-            serving.create_route(admin_api.PAUSE, self._pause, authorize=authorize),
-            serving.create_route(admin_api.APPLY, self._apply, authorize=authorize),
+            serving.create_route(admin_api.INVITE, self._invite_site, authorize=authorize),
+            serving.create_route(admin_api.REVOKE, self._revoke_site, authorize=authorize),
+            serving.create_route(admin_api.PAUSE, self._set_paused, authorize=authorize),
+            serving.create_route(admin_api.APPLY, self._apply_settings, authorize=authorize),
             serving.create_route(
                 admin_api.APPLY_MODEL,
                 self._apply_model,
@@ -66,23 +66,25 @@ class AdminRoutes:
             serving.create_route(admin_api.DUMP_METADATA, self._dump_metadata, authorize=authorize),
             *create_listing_routes(self._view, self._listings, authorize=authorize),
             web.get(
-                admin_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN), self._download, allow_head=False
+                admin_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN),
+                self._download_blob,
+                allow_head=False,
             ),
         ]
 
-    async def _invite(self, request: admin_api.InviteRequest) -> admin_api.RegistryResponse:
+    async def _invite_site(self, request: admin_api.InviteRequest) -> admin_api.RegistryResponse:
         await registry.invite_site(self._view, request.site_id, request.token_hash)
         return admin_api.RegistryResponse(last_round_number=self._view.round.round_number)
 
-    async def _revoke(self, request: admin_api.RevokeRequest) -> admin_api.RegistryResponse:
+    async def _revoke_site(self, request: admin_api.RevokeRequest) -> admin_api.RegistryResponse:
         await registry.revoke_site(self._view, request.site_id)
         return admin_api.RegistryResponse(last_round_number=self._view.round.round_number)
 
-    async def _pause(self, request: admin_api.PauseRequest) -> Empty:
+    async def _set_paused(self, request: admin_api.PauseRequest) -> Empty:
         await registry.set_paused(self._view, is_paused=request.is_paused)
         return Empty()
 
-    async def _apply(self, request: admin_api.ApplyRequest) -> Empty:
+    async def _apply_settings(self, request: admin_api.ApplyRequest) -> Empty:
         await registry.apply_settings(self._view, request.settings)
         return Empty()
 
@@ -120,8 +122,8 @@ class AdminRoutes:
                     entries |= records.encode_result(result)
         return MetadataDump(entries=entries)
 
-    async def _download(self, request: web.Request) -> web.StreamResponse:
+    async def _download_blob(self, request: web.Request) -> web.StreamResponse:
         self._authorize(request)
         key = serving.parse_blob_key(request)
-        await self._replicator.repair([key], verifies=not serving.is_resumed_download(request))
+        await self._replicator.repair_blobs([key], verifies_hash=not serving.is_resumed_download(request))
         return await serving.send_file(request, self._replicator.blobs.get_path(key))

@@ -71,13 +71,13 @@ class SiteAuthenticator:
         signature = _decode_header(request, SIGNATURE_HEADER)
         verify_signature(public_key, signature=signature, statement=statement, subject="the request")
 
-    async def authenticate(self, request: web.Request, caller: Caller, body: bytes) -> bytes:
+    async def authenticate_request(self, request: web.Request, caller: Caller, body: bytes) -> bytes:
         """Return the registered key that signed `request`."""
         try:
             public_key = self._verify_site(request, caller, body)
         except (RequestError, VerificationError):
             # The site may have just enrolled through another replica.
-            await self._view.synchronize()
+            await self._view.synchronize_revision()
             public_key = self._verify_site(request, caller, body)
         self._rate_limiter.admit_request(caller.site_id)
         return public_key
@@ -99,7 +99,7 @@ class SiteAuthenticator:
                 f"the site is in epoch {known.epoch}, and the coordinator in epoch {view.federation.epoch}",
             )
         if known.version > view.round.latest.version:
-            await view.synchronize()
+            await view.synchronize_revision()
         latest = view.round.latest
         is_divergent = known.version == latest.version and known.manifest_hash != latest.manifest_hash
         if known.version > latest.version or is_divergent:

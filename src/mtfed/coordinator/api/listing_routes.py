@@ -17,7 +17,7 @@ def create_listing_routes(
     view: ClusterView, listings: Listings, *, authorize: Callable[[web.Request], None]
 ) -> list[web.RouteDef]:
     async def get_tags(_: Empty) -> api.Tags:
-        await view.synchronize()
+        await view.synchronize_revision()
         return view.tags
 
     async def set_tag(request: api.TagRequest) -> Empty:
@@ -35,7 +35,7 @@ def create_listing_routes(
         return api.ValidationResponse(versions=versions)
 
     async def find_best_versions(_: Empty) -> api.BestVersionsResponse:
-        await view.synchronize()
+        await view.synchronize_revision()
         ranking = await listings.update_ranking(view.round.latest.version)
         return api.BestVersionsResponse(tasks=ranking.find_best_versions())
 

@@ -21,7 +21,7 @@ def create_peer_routes(
     async def download_blob(request: web.Request) -> web.StreamResponse:
         # Also served while catching up: the receiver verifies the hash, and a cold start depends on it.
         key = serving.parse_blob_key(request)
-        if replicator.incarnation is None and not replicator.blobs.contains(key):
+        if replicator.incarnation is None and not replicator.blobs.contains_blob(key):
             raise RequestError(ErrorCode.NOT_CAUGHT_UP, f"this replica has no blob {key}, but is catching up")
         return await serving.send_file(request, replicator.blobs.get_path(key))
 

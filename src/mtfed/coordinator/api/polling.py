@@ -79,7 +79,7 @@ class Polling:
                 break
             self._check_access(site.site_id)
         # Any read since the arrival makes the response linearizable, so waiting polls share one.
-        await view.synchronize(since=arrival_time)
+        await view.synchronize_revision(since=arrival_time)
         self._check_access(site.site_id)
         assignment = await self._find_assignment(site, request.handled_round)
         return PollResponse(

@@ -60,7 +60,7 @@ class SiteRoutes:
         self._ingest = ingest
         self._metrics = metrics
         self._authenticator = SiteAuthenticator(view, credentials.federation_id)
-        self._read_latest_blob = alru_cache(maxsize=2)(replicator.read_required)
+        self._read_latest_blob = alru_cache(maxsize=2)(replicator.read_required_blob)
         """Every site asks for the latest step and manifest at once, while the disk is busiest."""
         self._polling = Polling(
             view,
@@ -76,18 +76,18 @@ class SiteRoutes:
             version="{version:[0-9]{1,12}}", artifact=f"{{artifact:{'|'.join(get_args(site_api.Artifact))}}}"
         )
         return [
-            web.post(site_api.ENROLL.path, self._enroll),
-            web.post(site_api.REINSTATE.path, self._reinstate),
-            web.get(download_path, self._download, allow_head=False),
+            web.post(site_api.ENROLL.path, self._enroll_site),
+            web.post(site_api.REINSTATE.path, self._reinstate_site),
+            web.get(download_path, self._download_artifact, allow_head=False),
             self._create_route(site_api.GET_FEDERATION, self._get_federation),
             self._create_route(site_api.REGISTER_TASKS, self._register_tasks),
             self._create_route(site_api.POLL, self._polling.answer_poll),
             self._create_route(site_api.LIST_VERSIONS, self._list_versions),
-            self._create_route(site_api.UPLOAD, self._upload),
-            self._create_route(site_api.DECLINE, self._decline),
+            self._create_route(site_api.UPLOAD, self._receive_piece),
+            self._create_route(site_api.DECLINE, self._record_decline),
             self._create_route(site_api.HEARTBEAT, self._polling.answer_heartbeat),
             self._create_route(site_api.GET_OUTCOME, self._get_outcome),
-            self._create_route(site_api.PROBE, self._probe),
+            self._create_route(site_api.PROBE, self._answer_probe),
         ]
 
     def _create_route(
@@ -96,7 +96,7 @@ class SiteRoutes:
         handler: Callable[[AuthenticatedSite, RequestT], Awaitable[ResponseT]],
     ) -> web.RouteDef:
         async def handle_request(request: web.Request) -> web.Response:
-            site, body = await self._authenticate(request)
+            site, body = await self._authenticate_site(request)
             return serving.create_response(await handler(site, decode(body, endpoint.request_type)))
 
         return web.post(endpoint.path, handle_request)
@@ -106,9 +106,9 @@ class SiteRoutes:
         self._health.require_ready()
         return parse_caller(request), await serving.read_body(request)
 
-    async def _authenticate(self, request: web.Request) -> tuple[AuthenticatedSite, bytes]:
+    async def _authenticate_site(self, request: web.Request) -> tuple[AuthenticatedSite, bytes]:
         caller, body = await self._read_request(request)
-        public_key = await self._authenticator.authenticate(request, caller, body)
+        public_key = await self._authenticator.authenticate_request(request, caller, body)
         site = AuthenticatedSite(caller, public_key, request.protocol)
         self._monitor.check_capabilities(site, BASELINE_CAPABILITIES)
         if request.path not in _PATHS_OF_ANY_EPOCH:
@@ -119,24 +119,24 @@ class SiteRoutes:
         self._health.require_ready()
         self._authenticator.get_site(site_id)
 
-    async def _synchronize(self, site: AuthenticatedSite) -> None:
+    async def _synchronize_view(self, site: AuthenticatedSite) -> None:
         """Make the view linearizable, and refuse the site if that shows it to be revoked."""
-        await self._view.synchronize()
+        await self._view.synchronize_revision()
         self._authenticator.get_site(site.site_id)
 
-    async def _enroll(self, request: web.Request) -> web.Response:
+    async def _enroll_site(self, request: web.Request) -> web.Response:
         caller, body = await self._read_request(request)
         enrollment = decode(body, site_api.EnrollRequest)
         self._authenticator.verify_request(request, body, enrollment.public_key)
         site = AuthenticatedSite(caller, enrollment.public_key, request.protocol)
-        await self._view.synchronize()
+        await self._view.synchronize_revision()
         invited = self._view.sites.get(caller.site_id)
         if invited and hash_bytes(enrollment.token) in (invited.unused_token_hash, invited.used_token_hash):
             self._monitor.check_capabilities(site, BASELINE_CAPABILITIES)  # Before the invitation is used up.
         await registry.enroll_site(self._view, caller.site_id, enrollment)
         return serving.create_response(await self._get_federation(site, Empty()))
 
-    async def _reinstate(self, request: web.Request) -> web.Response:
+    async def _reinstate_site(self, request: web.Request) -> web.Response:
         caller, body = await self._read_request(request)
         enrollment = decode(body, site_api.ReinstateRequest)
         self._authenticator.verify_request(request, body, enrollment.public_key)
@@ -158,7 +158,7 @@ class SiteRoutes:
         )
 
     async def _get_federation(self, site: AuthenticatedSite, _: Empty) -> site_api.FederationResponse:
-        await self._synchronize(site)
+        await self._synchronize_view(site)
         specification = await self._history.get_specification(self._view.round.latest.version)
         return site_api.FederationResponse(
             epoch=self._view.federation.epoch,
@@ -189,11 +189,11 @@ class SiteRoutes:
     async def _list_versions(
         self, site: AuthenticatedSite, request: site_api.VersionsRequest
     ) -> site_api.VersionsResponse:
-        await self._synchronize(site)
+        await self._synchronize_view(site)
         versions = await self._history.list_versions(request.first_version, request.version_count)
         return site_api.VersionsResponse(versions=tuple(versions))
 
-    async def _upload(
+    async def _receive_piece(
         self, site: AuthenticatedSite, request: site_api.UploadRequest
     ) -> site_api.UploadResponse:
         self._monitor.record_request(
@@ -207,9 +207,9 @@ class SiteRoutes:
             self._monitor.table.record_delivery(site.caller, request.round_number)
         return response
 
-    async def _decline(self, site: AuthenticatedSite, request: site_api.DeclineRequest) -> Empty:
+    async def _record_decline(self, site: AuthenticatedSite, request: site_api.DeclineRequest) -> Empty:
         if request.round_number > self._view.round.round_number:
-            await self._synchronize(site)
+            await self._synchronize_view(site)
         if request.round_number <= self._view.round.round_number:
             self._monitor.table.record_decline(site.caller, request.round_number, request.reason)
         return Empty()
@@ -218,7 +218,7 @@ class SiteRoutes:
         self, site: AuthenticatedSite, request: site_api.OutcomeRequest
     ) -> site_api.OutcomeResponse:
         history = self._history
-        await self._synchronize(site)
+        await self._synchronize_view(site)
         is_finished = request.round_number <= self._view.round.last_finished_round
         receipt = await self._ingest.find_receipt(site.site_id, request.round_number)
         if not is_finished:
@@ -240,17 +240,19 @@ class SiteRoutes:
             withheld_tasks=manifest.list_withheld_tasks(site.site_id),
         )
 
-    async def _probe(self, _: AuthenticatedSite, request: site_api.ProbeRequest) -> site_api.ProbeResponse:
+    async def _answer_probe(
+        self, _: AuthenticatedSite, request: site_api.ProbeRequest
+    ) -> site_api.ProbeResponse:
         if request.padding.strip(b"\0"):
             raise RequestError(ErrorCode.BAD_REQUEST, "padding must be all zeros")
         return site_api.ProbeResponse(padding=bytes(request.response_size))
 
-    async def _download(self, request: web.Request) -> web.StreamResponse:
-        site, _ = await self._authenticate(request)
+    async def _download_artifact(self, request: web.Request) -> web.StreamResponse:
+        site, _ = await self._authenticate_site(request)
         artifact = request.match_info["artifact"]
         version = int(request.match_info["version"])
         if version > self._view.round.latest.version:  # A view that lacks it may lack a revocation too.
-            await self._synchronize(site)
+            await self._synchronize_view(site)
         key = _get_artifact_key(await self._history.get_version(version), artifact)
         if artifact != "snapshot" and version == self._view.round.latest.version:
             data = await self._read_latest_blob(key)
@@ -258,7 +260,7 @@ class SiteRoutes:
                 self._monitor.record_request(site, Phase.DOWNLOADING, transfer_size=len(data))
             return await serving.send_bytes(request, data, on_chunk=self._metrics.downloaded_bytes.inc)
         # Hashing a snapshot for each segment is quadratic. A site that gets a corrupt copy restarts at 0.
-        if await self._replicator.repair([key], verifies=not serving.is_resumed_download(request)):
+        if await self._replicator.repair_blobs([key], verifies_hash=not serving.is_resumed_download(request)):
             if artifact == "snapshot":
                 raise RequestError(ErrorCode.NOT_FOUND, f"snapshot {key} is not retained")
             raise UnavailableError(f"no reachable replica has blob {key}")

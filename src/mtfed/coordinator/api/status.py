@@ -55,7 +55,7 @@ class StatusReporter:
         replicas = await asyncio.gather(
             *(self._get_replica_status(item) for item in self._peers.get_addresses())
         )
-        await view.synchronize()
+        await view.synchronize_revision()
         record = view.round
         manifest = await self._history.get_manifest(record.latest)
         plan = await _find_plan(self._history, record)
@@ -136,7 +136,7 @@ class StatusReporter:
         if address.name == self._peers.name:
             return self._health.get_status()
         try:
-            return await self._peers.call(
+            return await self._peers.call_endpoint(
                 address.name, peer_api.GET_STATUS, Empty(), timeout_seconds=_PEER_TIMEOUT_SECONDS
             )
         except UnavailableError:

@@ -29,7 +29,7 @@ def create_trust_routes(
     authorize: Callable[[web.Request], None],
 ) -> list[web.RouteDef]:
     async def get_trust(_: Empty) -> trust.TrustStatus:
-        await view.synchronize()
+        await view.synchronize_revision()
         credentials.save_trust_chain()
         credentials.get_signing_key(history.definition)  # It installs a key that was just published.
         return trust.TrustStatus(chain=view.trust, ca_file_hash=hash_bytes(credentials.ca_file))
@@ -60,12 +60,12 @@ def create_trust_routes(
             raise RequestError(ErrorCode.LATE, f"the former key has since signed version {latest_version}")
 
     async def publish_record(record: trust.TrustRecord) -> Empty:
-        await view.synchronize()
+        await view.synchronize_revision()
         while record not in view.trust.records:
             check_record(record)
             chain = trust.TrustChain(records=(*view.trust.records, record))
             conditions = view.get_conditions(TRUST_KEY, ROUND_KEY)
-            await view.transact(conditions=conditions, puts={TRUST_KEY: encode(chain)})
+            await view.commit_transaction(conditions=conditions, puts={TRUST_KEY: encode(chain)})
         return Empty()
 
     return [

@@ -51,8 +51,8 @@ class History:
         return Rebuilder(
             definition=self.definition,
             list_versions=self.list_versions,
-            find_blob=self._replicator.read,
-            get_blob=self._replicator.read_required,
+            find_blob=self._replicator.read_blob,
+            get_blob=self._replicator.read_required_blob,
             thread_count=thread_count,
         )
 
@@ -104,7 +104,9 @@ class History:
         return await self._read_migration_cached(migration_version) if migration_version else None
 
     async def _read_migration(self, version: int) -> ModelSpecification:
-        step = await self._replicator.read_required(records.get_step_key(await self.get_version(version)))
+        step = await self._replicator.read_required_blob(
+            records.get_step_key(await self.get_version(version))
+        )
         return parse_migration(step)[0].specification
 
     async def _list_records(self, prefix: str, first_number: int, count: int, value_type: type[T]) -> list[T]:
@@ -116,7 +118,7 @@ class History:
         return cast(T, await self._decode_cached(key, value_type))
 
     async def _decode_blob(self, key: BlobKey, value_type: type[T]) -> T:
-        data = await self._replicator.read_required(key)
+        data = await self._replicator.read_required_blob(key)
         if value_type is RoundPlan:
             _check_plan_version(key, data)
         return decode(data, value_type)

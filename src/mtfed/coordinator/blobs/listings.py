@@ -53,9 +53,11 @@ class Listings:
         keys = list(map(get_manifest_key, await self._history.list_versions(first_version, version_count)))
         async with self._scan_lock:  # More threads would only take the interpreter lock from the event loop.
             results = await asyncio.to_thread(
-                lambda: {key: extract(data) for key in keys if (data := self._blobs.get(key)) is not None}
+                lambda: {
+                    key: extract(data) for key in keys if (data := self._blobs.get_blob(key)) is not None
+                }
             )
         return [
-            results[key] if key in results else extract(await self._replicator.read_required(key))
+            results[key] if key in results else extract(await self._replicator.read_required_blob(key))
             for key in keys
         ]

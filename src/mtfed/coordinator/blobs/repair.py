@@ -31,18 +31,22 @@ class BlobRepair:
             return [
                 key
                 for key in keys
-                if not (blobs.contains(key) if key.round_number < first_verified_round else blobs.verify(key))
+                if not (
+                    blobs.contains_blob(key)
+                    if key.round_number < first_verified_round
+                    else blobs.verify_blob(key)
+                )
             ]
 
-        await self._replicator.repair(records.list_settings_blobs(self._view.settings))
-        lost_keys = await self._replicator.repair(records.list_federation_blobs(self._view.federation))
+        await self._replicator.repair_blobs(records.list_settings_blobs(self._view.settings))
+        lost_keys = await self._replicator.repair_blobs(records.list_federation_blobs(self._view.federation))
         async for page in self._history.iterate_result_pages(0):
             keys = [key for result in page for key in records.list_result_blobs(result)]
             for start in range(0, len(keys), _CHECK_BATCH_SIZE):
                 damaged_keys = await asyncio.to_thread(
                     select_damaged_blobs, keys[start : start + _CHECK_BATCH_SIZE]
                 )
-                lost_keys += await self._replicator.repair(damaged_keys)
+                lost_keys += await self._replicator.repair_blobs(damaged_keys)
         if lost_keys:
             self._report_lost_blobs(lost_keys)
         elif first_verified_round <= 0:
@@ -50,13 +54,17 @@ class BlobRepair:
 
     async def repair_round(self, result: RoundResult) -> None:
         """Fetch the blobs of a finished round whose pushes did not reach this replica."""
-        if lost_keys := await self._replicator.repair(records.list_result_blobs(result), verifies=False):
+        if lost_keys := await self._replicator.repair_blobs(
+            records.list_result_blobs(result), verifies_hash=False
+        ):
             self._report_lost_blobs(lost_keys)
         age = self._view.round.last_finished_round - result.round_number
         if result.plan_hash is not None and age < self._view.settings.settings.retained_round_count:
             with contextlib.suppress(UnavailableError):  # Only an audit or a recomputation needs these.
                 update_keys = map(records.get_update_key, await self._history.get_receipts(result))
-                await self._replicator.repair([records.get_plan_key(result), *update_keys], verifies=False)
+                await self._replicator.repair_blobs(
+                    [records.get_plan_key(result), *update_keys], verifies_hash=False
+                )
 
     def _report_lost_blobs(self, lost_keys: list[BlobKey]) -> None:
         self._alerts.set_alert(

@@ -41,28 +41,30 @@ class Replicator:
     def create_transfer(self, key: BlobKey, *, owner: str) -> OutgoingTransfer:
         return OutgoingTransfer(self._sender, key, owner=owner)
 
-    async def store_durably(self, key: BlobKey, data: Buffer) -> dict[str, int]:
-        """Store `data` locally and `replicate` it."""
-        await asyncio.to_thread(self.blobs.put, key, data)
-        return await self.replicate(self.create_transfer(key, owner=str(key)))
+    async def store_blob_durably(self, key: BlobKey, data: Buffer) -> dict[str, int]:
+        """Store `data` locally and `replicate_blob` it."""
+        await asyncio.to_thread(self.blobs.put_blob, key, data)
+        return await self.replicate_blob(self.create_transfer(key, owner=str(key)))
 
     async def store_blobs_durably(self, blobs: Mapping[BlobKey, bytes]) -> dict[str, int]:
         """Return the conditions of the transaction that refers to `blobs`."""
         conditions: dict[str, int] = {}
-        for blob_conditions in await asyncio.gather(*(self.store_durably(*item) for item in blobs.items())):
+        for blob_conditions in await asyncio.gather(
+            *(self.store_blob_durably(*item) for item in blobs.items())
+        ):
             # If a replica rejoined between two acknowledgements, the older one must fail the transaction.
             for key, incarnation in blob_conditions.items():
                 conditions[key] = min(incarnation, conditions.get(key, incarnation))
         return conditions
 
-    async def replicate(self, transfer: OutgoingTransfer) -> dict[str, int]:
+    async def replicate_blob(self, transfer: OutgoingTransfer) -> dict[str, int]:
         """Push a locally durable blob to every peer, and return once a majority has it.
 
         The result is the conditions, on the acknowledging replicas' incarnations, of any transaction
         that refers to the blob. If one of them has rejoined since, its disk may lack the blob.
         """
         acknowledgements = [self._create_acknowledgement()]
-        pending = {asyncio.create_task(self._push(name, transfer)) for name in self._peers.get_names()}
+        pending = {asyncio.create_task(self._push_blob(name, transfer)) for name in self._peers.get_names()}
         for push in pending:
             self._pushes.add(push)
             push.add_done_callback(self._pushes.discard)
@@ -78,24 +80,24 @@ class Replicator:
                     acknowledgements.append(outcome)
         return {records.REPLICA_PREFIX + entry.name: entry.incarnation for entry in acknowledgements}
 
-    async def read(self, key: BlobKey) -> bytes | None:
+    async def read_blob(self, key: BlobKey) -> bytes | None:
         """Return a verified blob, or None if it is lost. A corrupt local copy is repaired from a peer."""
-        data = await asyncio.to_thread(self.blobs.get, key)
-        if data is None and (data := await self._fetch(key)) is not None:
+        data = await asyncio.to_thread(self.blobs.get_blob, key)
+        if data is None and (data := await self._fetch_blob(key)) is not None:
             try:
-                await asyncio.to_thread(self.blobs.put, key, data)
+                await asyncio.to_thread(self.blobs.put_blob, key, data)
             except StorageError as error:
                 _logger.warning("cannot keep the fetched blob %s: %s", key, error)
         return data
 
-    async def read_required(self, key: BlobKey) -> bytes:
-        data = await self.read(key)
+    async def read_required_blob(self, key: BlobKey) -> bytes:
+        data = await self.read_blob(key)
         if data is None:
             raise UnavailableError(f"no reachable replica has blob {key}")
         return data
 
-    async def repair(self, keys: Iterable[BlobKey], *, verifies: bool = True) -> list[BlobKey]:
-        """Fetch the blobs that are missing here or, if `verifies`, corrupt. Return those that are lost."""
+    async def repair_blobs(self, keys: Iterable[BlobKey], *, verifies_hash: bool = True) -> list[BlobKey]:
+        """Fetch the blobs that are missing here or, if `verifies_hash`, corrupt. Return the lost ones."""
         remaining_keys = iter(keys)
         lost_keys = []
         errors = []
@@ -103,7 +105,7 @@ class Replicator:
         async def repair_remaining_keys() -> None:
             for key in remaining_keys:
                 try:
-                    if not await self._join_repair(key, verifies):
+                    if not await self._join_repair(key, verifies_hash):
                         lost_keys.append(key)
                 except UnavailableError as error:
                     errors.append(error)
@@ -114,38 +116,42 @@ class Replicator:
             raise errors[0]
         return lost_keys
 
-    async def _join_repair(self, key: BlobKey, verifies: bool) -> bool:
+    async def _join_repair(self, key: BlobKey, verifies_hash: bool) -> bool:
         """Share one repair among concurrent callers: at a commit, every site asks for the same step."""
-        task = self._repairs.get((key, verifies))
+        task = self._repairs.get((key, verifies_hash))
         if task is None:
-            task = self._repairs[key, verifies] = create_shared_task(self._repair_blob(key, verifies))
+            task = self._repairs[key, verifies_hash] = create_shared_task(
+                self._repair_blob(key, verifies_hash)
+            )
         return await asyncio.shield(task)
 
-    async def _repair_blob(self, key: BlobKey, verifies: bool) -> bool:
+    async def _repair_blob(self, key: BlobKey, verifies_hash: bool) -> bool:
         try:
-            if await asyncio.to_thread(self.blobs.verify if verifies else self.blobs.contains, key):
+            if await asyncio.to_thread(
+                self.blobs.verify_blob if verifies_hash else self.blobs.contains_blob, key
+            ):
                 return True
-            if (data := await self._fetch(key)) is not None:
-                await asyncio.to_thread(self.blobs.put, key, data)
+            if (data := await self._fetch_blob(key)) is not None:
+                await asyncio.to_thread(self.blobs.put_blob, key, data)
             return data is not None
         finally:
-            del self._repairs[key, verifies]
+            del self._repairs[key, verifies_hash]
 
     def _create_acknowledgement(self) -> Acknowledgement:
         if self.incarnation is None:
             raise UnavailableError(f"replica {self._peers.name} is catching up")
         return Acknowledgement(name=self._peers.name, incarnation=self.incarnation)
 
-    async def _push(self, name: str, transfer: OutgoingTransfer) -> Acknowledgement | UnavailableError:
+    async def _push_blob(self, name: str, transfer: OutgoingTransfer) -> Acknowledgement | UnavailableError:
         try:
             async with asyncio.timeout(_PUSH_TIMEOUT_SECONDS):
-                return await transfer.complete(name, self.blobs.get_path(transfer.key))
+                return await transfer.complete_transfer(name, self.blobs.get_path(transfer.key))
         except UnavailableError as error:
             return error
         except TimeoutError:
             return UnavailableError(f"replica {name}: the push took over {_PUSH_TIMEOUT_SECONDS:.0f} s")
 
-    async def _fetch(self, key: BlobKey) -> bytes | None:
+    async def _fetch_blob(self, key: BlobKey) -> bytes | None:
         """Return a peer's verified copy, or None if the blob is lost. Raise if that is undecided.
 
         A durable blob was on a majority, so it is lost once a majority lacks it. A replica that is

@@ -75,9 +75,9 @@ class BlobRetention:
         rebuilder = self._history.create_rebuilder(thread_count=1)
         for version in range(CHECKPOINT_INTERVAL, self._view.round.latest.version, CHECKPOINT_INTERVAL):
             key = records.get_snapshot_key(await self._history.get_version(version))
-            if await self._replicator.repair([key]):
+            if await self._replicator.repair_blobs([key]):
                 model = await rebuilder.rebuild_model(version)
-                await asyncio.to_thread(self._replicator.blobs.put, key, iterate_snapshot_parts(model))
+                await asyncio.to_thread(self._replicator.blobs.put_blob, key, iterate_snapshot_parts(model))
 
     async def delete_unreferenced_blobs(self) -> None:
         """Delete the blobs that a leader stored but did not get to refer to, and the committed migrations."""
@@ -109,4 +109,4 @@ def _delete_blobs(
 ) -> None:
     for kind in kinds:
         for key in filter(should_delete, blobs.list_keys(kind)):
-            blobs.delete(key)
+            blobs.delete_blob(key)

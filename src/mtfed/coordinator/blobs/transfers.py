@@ -47,7 +47,7 @@ class Sender:
                 data=memoryview(data),
                 is_last=may_complete and offset + len(data) >= file_size,
             )
-            return await self.peers.call(
+            return await self.peers.call_endpoint(
                 name, peer_api.STORE_BLOB, request, timeout_seconds=_PIECE_TIMEOUT_SECONDS
             )
 
@@ -68,7 +68,7 @@ class OutgoingTransfer:
     def forward_prefix(self, path: Path, available_size: int, *, total_size: int) -> None:
         """Send the first `available_size` bytes of the append-only `path` in the background. Best effort.
 
-        Large pieces cost less CPU. They shrink toward the end, so that `complete` has little left to send.
+        Large pieces cost less CPU. They shrink toward the end, to leave little for `complete_transfer`.
         """
         self._available_size = available_size
         missing_size = total_size - available_size
@@ -77,7 +77,7 @@ class OutgoingTransfer:
             if self._is_piece_due(name) and (name not in self._forwarding or self._forwarding[name].done()):
                 self._forwarding[name] = asyncio.create_task(self._forward_pieces(name, path))
 
-    async def complete(self, name: str, path: Path) -> Acknowledgement:
+    async def complete_transfer(self, name: str, path: Path) -> Acknowledgement:
         """Send the rest of the whole blob in `path`, or raise `UnavailableError`."""
         if name in self._forwarding:
             await self._forwarding[name]
@@ -124,7 +124,7 @@ class Receiver:
     async def receive_piece(self, request: StoreBlobRequest) -> int | None:
         """Return the offset of the next piece, or None once the blob is verified and durable."""
         if request.offset == 0 and request.is_last:
-            await asyncio.to_thread(self._blobs.put, request.key, request.data)
+            await asyncio.to_thread(self._blobs.put_blob, request.key, request.data)
             return None
         transfer = self._get_transfer(request)
         if request.offset > transfer.offset:
@@ -157,7 +157,7 @@ class Receiver:
     def _store_blob(self, path: Path, last_piece: StoreBlobRequest) -> None:
         try:
             _write_piece(path, last_piece)
-            self._blobs.adopt(last_piece.key, path)
+            self._blobs.adopt_file(last_piece.key, path)
         finally:
             path.unlink(missing_ok=True)
 

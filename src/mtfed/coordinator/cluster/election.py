@@ -29,13 +29,13 @@ class Election:
     def is_leader(self) -> bool:
         return self._view.leader is not None and self._view.leader.name == self._name
 
-    def resign(self) -> None:
+    def resign_leadership(self) -> None:
         """Stop the heartbeats for long enough that another replica can take over."""
         if time.monotonic() >= self._resigned_until:
             _logger.warning("resigning as leader")
             self._resigned_until = time.monotonic() + 1.5 * self._timeout_seconds
 
-    async def run(self) -> NoReturn:
+    async def run_election(self) -> NoReturn:
         conditions: dict[str, int] = {}
         changed_at = time.monotonic()
         while True:
@@ -58,7 +58,7 @@ class Election:
             round_age_seconds=self._view.round_age_seconds,
         )
         try:
-            await self._view.transact(conditions=conditions, puts={LEADER_KEY: encode(record)})
+            await self._view.commit_transaction(conditions=conditions, puts={LEADER_KEY: encode(record)})
         except UnavailableError as error:
             _logger.warning("cannot write the leader record: %s", error)
         if self.is_leader and not was_leader:

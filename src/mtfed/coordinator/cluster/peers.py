@@ -72,7 +72,7 @@ class Peers:
         if self._merge_addresses(addresses):
             await asyncio.to_thread(write_atomically, self._address_path, encode(self.get_addresses()))
 
-    async def call(
+    async def call_endpoint(
         self,
         name: str,
         endpoint: Endpoint[RequestT, ResponseT],

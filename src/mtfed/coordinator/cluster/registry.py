@@ -81,7 +81,7 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
 
     If the site's policy now excludes a task that it trained, the next round computes its quorums anew.
     """
-    await view.synchronize()
+    await view.synchronize_revision()
     while True:
         site, settings = view.sites[site_id], view.settings
         known = settings.removed_tasks | settings.settings.tasks
@@ -90,7 +90,7 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
         puts = {SITE_PREFIX + site_id: encode(replace(site, label_counts=counts, excluded_tasks=reasons))}
         if (site.label_counts.keys() - counts.keys()) & reasons.keys():
             puts[SETTINGS_KEY] = encode(replace(settings, generation=settings.generation + 1))
-        if await view.transact(conditions=view.get_conditions(*puts), puts=puts):
+        if await view.commit_transaction(conditions=view.get_conditions(*puts), puts=puts):
             return
 
 
@@ -105,7 +105,7 @@ async def revoke_site(view: ClusterView, site_id: str) -> None:
 
 async def exclude_sites(view: ClusterView, site_ids: Iterable[str]) -> None:
     """Withdraw the sites' label counts, and have the next round compute its quorums anew."""
-    await view.synchronize()
+    await view.synchronize_revision()
     request = RegisterTasksRequest(label_counts={})
     await run_concurrently(register_tasks(view, site_id, request) for site_id in view.sites.keys() & site_ids)
     await _update_record(
@@ -135,6 +135,8 @@ async def _update_site(view: ClusterView, site_id: str, change: Callable[[SiteRe
 
 
 async def _update_record(view: ClusterView, key: str, create_record: Callable[[], Struct]) -> None:
-    await view.synchronize()
-    while not await view.transact(conditions=view.get_conditions(key), puts={key: encode(create_record())}):
+    await view.synchronize_revision()
+    while not await view.commit_transaction(
+        conditions=view.get_conditions(key), puts={key: encode(create_record())}
+    ):
         pass

@@ -9,8 +9,8 @@ from mtfed.storage.records import TAGS_KEY
 
 async def set_tag(view: ClusterView, request: TagRequest) -> None:
     """Create, move or delete a tag. Repeating a request has no further effect."""
-    await view.synchronize()
-    while not await view.transact(
+    await view.synchronize_revision()
+    while not await view.commit_transaction(
         conditions=view.get_conditions(TAGS_KEY),
         puts={TAGS_KEY: encode(_apply_request(view.tags, request, view.round.latest.version))},
     ):

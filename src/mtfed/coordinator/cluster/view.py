@@ -31,17 +31,17 @@ _logger = logging.getLogger(__name__)
 
 
 class Signal:
-    """Wakes the tasks that are waiting at the time of `notify`."""
+    """Wakes the tasks that are waiting at the time of `notify_waiters`."""
 
     def __init__(self) -> None:
         self._event = asyncio.Event()
 
-    def notify(self) -> None:
+    def notify_waiters(self) -> None:
         self._event.set()
         self._event = asyncio.Event()
 
     async def wait(self, timeout_seconds: float) -> bool:
-        """Return True at the next `notify`, or False after `timeout_seconds`."""
+        """Return True at the next `notify_waiters`, or False after `timeout_seconds`."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 return await self._event.wait()
@@ -52,10 +52,10 @@ class ClusterView:
     """The live records at `revision`. They can be behind the store, but never move backwards.
 
     They change only at an `await`, so values that are read together belong to one revision. To act on
-    them, pass `get_conditions` from that same moment to `transact`.
+    them, pass `get_conditions` from that same moment to `commit_transaction`.
     """
 
-    # Set by `attach`.
+    # Set by `attach_store`.
     store: MetadataStore
     federation: FederationRecord
     settings: SettingsRecord
@@ -105,25 +105,25 @@ class ClusterView:
         """Return the registered counts of every site that is not revoked."""
         return {site_id: site.label_counts for site_id, site in self.sites.items() if not site.is_revoked}
 
-    async def attach(self, store: MetadataStore) -> None:
+    async def attach_store(self, store: MetadataStore) -> None:
         """Use `store` from now on, and load its current state."""
         self.store = store
         listing = await store.get_range(records.LIVE_PREFIX)
         for key in self._key_revisions.keys() - {entry.key for entry in listing.entries}:
-            self._apply(key, None, listing.revision)
+            self._apply_change(key, None, listing.revision)
         for entry in listing.entries:
-            self._apply(*entry)
-        self._advance(listing.revision)
+            self._apply_change(*entry)
+        self._advance_revision(listing.revision)
 
     async def follow_changes(self) -> NoReturn:
         while True:
             try:
-                await self.attach(self.store)
-                async for changes in self.store.watch(self.revision):
+                await self.attach_store(self.store)
+                async for changes in self.store.watch_changes(self.revision):
                     for change in changes:
-                        self._apply(*change)
+                        self._apply_change(*change)
                     if changes:
-                        self._advance(changes[-1].revision)
+                        self._advance_revision(changes[-1].revision)
             except UnavailableError as error:
                 _logger.debug("the metadata watch ended: %s", error)
                 await asyncio.sleep(RETRY_SECONDS)
@@ -132,7 +132,7 @@ class ClusterView:
         if self.revision <= after_revision:
             await self._changed.wait(timeout_seconds)
 
-    async def synchronize(self, *, since: float = math.inf) -> None:
+    async def synchronize_revision(self, *, since: float = math.inf) -> None:
         """Wait until the view has every write that finished before this call: a linearizable read.
 
         With `since`, a monotonic time, only the writes that finished before then are required.
@@ -149,12 +149,12 @@ class ClusterView:
             while True:
                 await asyncio.sleep(self._changed_at + self._timeout_seconds - time.monotonic())
                 if not self.is_connected:
-                    self.round_changed.notify()
+                    self.round_changed.notify_waiters()
                     await self._changed.wait(self._timeout_seconds)
         finally:
-            self.round_changed.notify()
+            self.round_changed.notify_waiters()
 
-    async def transact(
+    async def commit_transaction(
         self,
         *,
         conditions: Mapping[str, int],
@@ -162,10 +162,10 @@ class ClusterView:
         deleted_prefixes: Sequence[str] = (),
     ) -> bool:
         """Return whether `conditions` held. The view then has the write, or the one that prevented it."""
-        revision = await self.store.transact(
+        revision = await self.store.commit_transaction(
             conditions=conditions, puts=puts, deleted_prefixes=deleted_prefixes
         )
-        await (self.synchronize() if revision is None else self._wait_for_revision(revision))
+        await (self.synchronize_revision() if revision is None else self._wait_for_revision(revision))
         return revision is not None
 
     async def _read_latest_revision(self) -> None:
@@ -183,7 +183,7 @@ class ClusterView:
                 raise UnavailableError(f"this replica is at revision {self.revision}, behind {revision}")
             await self._changed.wait(deadline - time.monotonic())
 
-    def _apply(self, key: str, value: bytes | None, revision: int) -> None:
+    def _apply_change(self, key: str, value: bytes | None, revision: int) -> None:
         if not key.startswith(records.LIVE_PREFIX) or self._key_revisions.get(key) == revision:
             return
         if value is None:
@@ -206,17 +206,17 @@ class ClusterView:
                 self.federation = decode(value, FederationRecord)
             case records.SETTINGS_KEY:
                 self.settings = decode(value, SettingsRecord)
-                self.round_changed.notify()
+                self.round_changed.notify_waiters()
             case records.TAGS_KEY:
                 self.tags = decode(value, Tags)
-                self.round_changed.notify()
+                self.round_changed.notify_waiters()
             case records.TRUST_KEY:
                 self.trust = decode(value, TrustChain)
             case records.ROUND_KEY:
                 self.round = decode(value, RoundRecord)
                 self.round_changed_at = time.monotonic()
                 self._bound_round_start(self.round.round_number, age_seconds=0.0)
-                self.round_changed.notify()
+                self.round_changed.notify_waiters()
             case records.LEADER_KEY:
                 self.leader = decode(value, LeaderRecord)
                 self._bound_round_start(self.leader.round_number, age_seconds=self.leader.round_age_seconds)
@@ -228,12 +228,12 @@ class ClusterView:
         if round_number > known_number or (round_number == known_number and start < known_start):
             self._round_start = (round_number, start)
 
-    def _advance(self, revision: int) -> None:
+    def _advance_revision(self, revision: int) -> None:
         self.revision = revision
         if not self.is_connected:
             self.outage_started_at, self.outage_ended_at = self._changed_at, time.monotonic()
         self._changed_at = time.monotonic()
-        self._changed.notify()
+        self._changed.notify_waiters()
 
 
 def _update_table(table: dict[str, T], key: str, value: bytes | None, value_type: type[T]) -> None:

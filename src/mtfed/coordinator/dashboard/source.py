@@ -54,4 +54,4 @@ class ReplicaSource:
         return await self._history.list_results(first_round, round_count)
 
     async def read_blob(self, key: BlobKey) -> bytes | None:
-        return await self._replicator.read(key)
+        return await self._replicator.read_blob(key)

@@ -60,7 +60,7 @@ class Aggregator:
         """The updates of the open round that are already added. Losing it costs only time."""
 
     async def add_early(self, record: RoundRecord, receipts: Sequence[Receipt]) -> None:
-        """Add the updates of the open round `record` that this replica holds, to shorten its `aggregate`."""
+        """Add the locally stored updates of the open round `record`, to shorten its `aggregate_round`."""
         async with self._lock:
             plan = await self._history.get_plan(record)
             early_sum = self._take_early_sum(await self._history.get_definition(plan.base_version), plan)
@@ -72,7 +72,7 @@ class Aggregator:
                 )
             self._early_sum = early_sum
 
-    async def aggregate(self, record: RoundRecord, receipts: Sequence[Receipt]) -> Aggregate:
+    async def aggregate_round(self, record: RoundRecord, receipts: Sequence[Receipt]) -> Aggregate:
         """Aggregate the sealed round `record`, or raise `RoundRefusedError`."""
         async with self._lock:
             if (aggregate := self._get_aggregate(record.round_number, record.is_optimizer_reset)) is not None:
@@ -82,17 +82,17 @@ class Aggregator:
                 parent = await self._recover_optimizer_state(parent)
             plan = await self._history.get_plan(record)
             self._aggregate = None
-            self._aggregate = await self._compute(parent, plan, receipts, record.is_optimizer_reset)
+            self._aggregate = await self._compute_aggregate(parent, plan, receipts, record.is_optimizer_reset)
             return self._aggregate
 
-    async def advance(self, record: VersionRecord) -> None:
+    async def advance_to_version(self, record: VersionRecord) -> None:
         """Load the committed version `record`, and store its optimizer state and any snapshot of it."""
         async with self._lock:
             version = await self._load_version(record)
         key = records.get_optimizer_key(version.manifest)
         blobs = self._replicator.blobs
-        if key is not None and version.optimizer_state is not None and not blobs.contains(key):
-            await asyncio.to_thread(blobs.put, key, version.optimizer_state)
+        if key is not None and version.optimizer_state is not None and not blobs.contains_blob(key):
+            await asyncio.to_thread(blobs.put_blob, key, version.optimizer_state)
 
     async def load_model(self, record: VersionRecord) -> Model:
         """Return the model of the latest version, `record`."""
@@ -107,18 +107,18 @@ class Aggregator:
         return self._aggregate if is_same else None
 
     async def _load_version(self, record: VersionRecord) -> _Version:
-        held_version = self._version.record.version if self._version is not None else None
-        if self._version is not None and held_version == record.version:
+        loaded_version = self._version.record.version if self._version is not None else None
+        if self._version is not None and loaded_version == record.version:
             return self._version
-        if held_version is not None and held_version > record.version:
-            raise UnavailableError(f"version {record.version} is superseded by version {held_version}")
+        if loaded_version is not None and loaded_version > record.version:
+            raise UnavailableError(f"version {record.version} is superseded by version {loaded_version}")
         manifest = await self._history.get_manifest(record)
         optimizer_state = None
-        if held_version != record.version - 1:
+        if loaded_version != record.version - 1:
             optimizer_state = await self._read_optimizer_state(manifest)
         aggregate = None
         if optimizer_state is None and manifest.updates:
-            aggregate = await self._recompute(record, manifest)
+            aggregate = await self._recompute_version(record, manifest)
         if aggregate is not None:
             self._version = _Version(record, manifest, aggregate.model, aggregate.optimizer_state)
             await self._store_snapshot(record, aggregate.model)
@@ -138,7 +138,7 @@ class Aggregator:
         self._version = replace(version, optimizer_state=optimizer_state)
         return self._version
 
-    async def _recompute(self, record: VersionRecord, manifest: Manifest) -> Aggregate | None:
+    async def _recompute_version(self, record: VersionRecord, manifest: Manifest) -> Aggregate | None:
         """Return this replica's result for a committed version, unless it differs or an input is gone."""
         aggregate = self._get_aggregate(manifest.round_number, manifest.is_optimizer_reset)
         if aggregate is None:
@@ -147,7 +147,9 @@ class Aggregator:
             try:
                 plan = await self._history.get_plan(result)
                 parent = await self._load_version(await self._history.get_version(record.version - 1))
-                aggregate = await self._compute(parent, plan, manifest.receipts, manifest.is_optimizer_reset)
+                aggregate = await self._compute_aggregate(
+                    parent, plan, manifest.receipts, manifest.is_optimizer_reset
+                )
             except (UnavailableError, RoundRefusedError):
                 return None
         computed = aggregate.manifest
@@ -163,13 +165,13 @@ class Aggregator:
         )
         return None
 
-    async def _compute(
+    async def _compute_aggregate(
         self, parent: _Version, plan: RoundPlan, receipts: Sequence[Receipt], is_optimizer_reset: bool
     ) -> Aggregate:
         if parent.lacks_optimizer_state and not is_optimizer_reset:
             raise OptimizerStateLostError(f"the optimizer state of version {parent.record.version} is lost")
         keys = [records.get_update_key(receipt) for receipt in receipts]
-        if lost_keys := await self._replicator.repair(keys, verifies=False):
+        if lost_keys := await self._replicator.repair_blobs(keys, verifies_hash=False):
             raise RoundRefusedError(
                 RefusalReason.UNRECOVERABLE_UPDATE,
                 f"no reachable replica has an intact copy of {lost_keys[0]}",
@@ -196,7 +198,7 @@ class Aggregator:
         try:
             yield
         except UnavailableError:
-            await self._replicator.repair(map(records.get_update_key, receipts))
+            await self._replicator.repair_blobs(map(records.get_update_key, receipts))
             raise
 
     def _take_early_sum(self, definition: Definition, plan: RoundPlan) -> UpdateSum:
@@ -207,14 +209,14 @@ class Aggregator:
         return UpdateSum(definition, plan)
 
     def _read_payload(self, receipt: Receipt) -> bytes:
-        payload = self._replicator.blobs.get(records.get_update_key(receipt))
+        payload = self._replicator.blobs.get_blob(records.get_update_key(receipt))
         if payload is None:
             raise UnavailableError(f"the local copy of the update of site {receipt.site_id} is corrupt")
         return payload
 
     async def _read_optimizer_state(self, manifest: Manifest) -> bytes | None:
         key = records.get_optimizer_key(manifest)
-        return None if key is None else await self._replicator.read(key)
+        return None if key is None else await self._replicator.read_blob(key)
 
     async def _rebuild_model(self, record: VersionRecord) -> Model:
         """Apply steps to the newest earlier version that is in memory or has a snapshot."""
@@ -229,4 +231,6 @@ class Aggregator:
         if record.version % SNAPSHOT_INTERVAL == 0:
             key = records.get_snapshot_key(record)
             with contextlib.suppress(StorageError):  # Snapshots are a cache.
-                await asyncio.to_thread(self._replicator.blobs.put, key, codec.iterate_snapshot_parts(model))
+                await asyncio.to_thread(
+                    self._replicator.blobs.put_blob, key, codec.iterate_snapshot_parts(model)
+                )

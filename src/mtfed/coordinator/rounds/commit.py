@@ -64,7 +64,7 @@ class RoundCommitter:
         except OptimizerStateLostError as error:
             _logger.error("resetting the optimizer in round %d: %s", record.round_number, error)
             reset = replace(record, is_optimizer_reset=True)
-            await self._view.transact(conditions=conditions, puts={ROUND_KEY: encode(reset)})
+            await self._view.commit_transaction(conditions=conditions, puts={ROUND_KEY: encode(reset)})
             return
         reach_failpoint(Failpoint.COMMIT_AGGREGATED, record.round_number)
         aggregated_at = time.monotonic()
@@ -74,7 +74,7 @@ class RoundCommitter:
         finished = replace(record, state=RoundState.FINISHED, latest=result.version or record.latest)
         if is_superseded:
             finished = replace(finished, plan_hash=None)  # The next round opens at once, at either pace.
-        if await self._view.transact(
+        if await self._view.commit_transaction(
             conditions=conditions,
             puts={ROUND_KEY: encode(finished), **records.encode_result(result)},
             deleted_prefixes=[records.RECEIPT_PREFIX],
@@ -94,7 +94,7 @@ class RoundCommitter:
     async def _prepare_commit(
         self, record: RoundRecord, result: RoundResult, receipts: Sequence[Receipt]
     ) -> tuple[RoundResult, dict[BlobKey, bytes]]:
-        aggregate = await self._aggregator.aggregate(record, receipts)
+        aggregate = await self._aggregator.aggregate_round(record, receipts)
         version = records.create_version_record(
             aggregate.manifest,
             snapshot_size=measure_snapshot_size(aggregate.model),

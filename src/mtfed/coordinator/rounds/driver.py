@@ -57,12 +57,12 @@ class RoundDriver:
         self._monitor = monitor
         self._committer = committer
         self._migrator = migrator
-        self._link_kilobits: dict[str, int] = {}
+        self._link_kilobits_per_second: dict[str, int] = {}
         self._wait_times = round_logic.WaitTimes()
         self._awaited_sites: set[str] = set()
         self._next_check_time = 0.0
 
-    async def run(self) -> NoReturn:
+    async def drive_rounds(self) -> NoReturn:
         failing_since: float | None = None
         while True:
             revision = self._view.revision
@@ -78,7 +78,7 @@ class RoundDriver:
                     time.monotonic() - failing_since > self._configuration.leader_timeout_seconds
                 )
                 if has_failed_long and self._peers.get_names():
-                    self._election.resign()
+                    self._election.resign_leadership()
                 await asyncio.sleep(RETRY_SECONDS)
             await self._view.wait_for_change(revision, self._get_sleep_seconds())
 
@@ -120,7 +120,7 @@ class RoundDriver:
         base = await history.get_manifest(previous.latest)
         for receipt in base.receipts:
             if receipt.uplink_kilobits_per_second is not None:
-                self._link_kilobits[receipt.site_id] = receipt.uplink_kilobits_per_second
+                self._link_kilobits_per_second[receipt.site_id] = receipt.uplink_kilobits_per_second
         has_same_settings = previous.settings_generation == settings.generation
         plan = plan_round(
             definition=await history.get_definition(base.version),
@@ -129,7 +129,7 @@ class RoundDriver:
             base=base,
             settings=settings.settings,
             label_counts=label_counts,
-            link_kilobits=self._link_kilobits,
+            link_kilobits_per_second=self._link_kilobits_per_second,
             previous_quorums=previous.quorums if has_same_settings else None,
         )
         encoded_plan = encode(plan)
@@ -143,7 +143,7 @@ class RoundDriver:
         )
         conditions |= await self._replicator.store_blobs_durably({records.get_plan_key(record): encoded_plan})
         reach_failpoint(Failpoint.OPEN_PLAN_DURABLE, record.round_number)
-        if await view.transact(conditions=conditions, puts={ROUND_KEY: encode(record)}):
+        if await view.commit_transaction(conditions=conditions, puts={ROUND_KEY: encode(record)}):
             reach_failpoint(Failpoint.OPEN_WRITTEN, record.round_number)
             _logger.info("opened round %d", record.round_number, extra={"member_count": len(plan.members)})
 
@@ -155,7 +155,7 @@ class RoundDriver:
                 return
         reach_failpoint(Failpoint.SEAL_DECIDED, record.round_number)
         sealed = replace(record, state=RoundState.SEALED)
-        if await view.transact(conditions=conditions, puts={ROUND_KEY: encode(sealed)}):
+        if await view.commit_transaction(conditions=conditions, puts={ROUND_KEY: encode(sealed)}):
             reach_failpoint(Failpoint.SEAL_WRITTEN, record.round_number)
 
     def _decide_seal(self, record: RoundRecord, plan: RoundPlan) -> bool:

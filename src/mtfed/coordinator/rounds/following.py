@@ -34,12 +34,12 @@ class RoundFollower:
     async def follow_round(self) -> None:
         record = self._view.round
         if record.state is not RoundState.SEALED:
-            await self._aggregator.advance(record.latest)
+            await self._aggregator.advance_to_version(record.latest)
             if record.state is RoundState.OPEN:
                 await self._add_arriving_updates(record)
         elif not self._election.is_leader:
             with contextlib.suppress(RoundRefusedError):
-                await self._aggregator.aggregate(record, self._view.get_sorted_receipts())
+                await self._aggregator.aggregate_round(record, self._view.get_sorted_receipts())
 
     async def _add_arriving_updates(self, record: RoundRecord) -> None:
         """Add the updates in batches until the round is sealed, so that few remain to be added then."""
@@ -48,7 +48,7 @@ class RoundFollower:
         added_count = 0
         while view.round is record:
             for site_id in view.receipts.keys() - stored.keys():
-                if self._replicator.blobs.contains(records.get_update_key(view.receipts[site_id])):
+                if self._replicator.blobs.contains_blob(records.get_update_key(view.receipts[site_id])):
                     stored[site_id] = view.receipts[site_id]
             if len(stored) - added_count >= BATCH_LENGTH:
                 added_count += BATCH_LENGTH  # One batch at a time, because a seal waits for this call.

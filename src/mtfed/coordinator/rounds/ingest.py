@@ -95,7 +95,7 @@ class Ingest:
         # A piece for the open round needs no linearizable read, because the receipt transaction checks
         # the round. Status requests and refusals do.
         if not request.data or not self._is_open(request.round_number):
-            await self._view.synchronize()
+            await self._view.synchronize_revision()
         if not self._accepts_update(site_id, request.round_number):
             return request.size, await self._resolve_closed_upload(site_id, request)
         plan = await self._history.get_plan(self._view.round)
@@ -168,7 +168,7 @@ class Ingest:
         transfer = self._replicator.create_transfer(key, owner=site_id)
         upload = self._uploads[site_id] = _Upload(key, request.size, path, transfer)
         # An earlier attempt, here or on a peer, may have stored the update without writing the receipt.
-        if blobs.contains(key):
+        if blobs.contains_blob(key):
             upload.offset = upload.size
         return upload
 
@@ -205,7 +205,7 @@ class Ingest:
         )
         reach_failpoint(Failpoint.INGEST_VALIDATED, plan.round_number)
         await asyncio.to_thread(self._store_upload, upload)
-        durability_conditions = await self._replicator.replicate(upload.transfer)
+        durability_conditions = await self._replicator.replicate_blob(upload.transfer)
         reach_failpoint(Failpoint.INGEST_DURABLE, plan.round_number)
         receipt = Receipt(
             site_id=site_id,
@@ -228,7 +228,7 @@ class Ingest:
     def _validate_upload(
         self, definition: Definition, site_id: str, plan: RoundPlan, upload: _Upload
     ) -> UpdateSummary:
-        payload = upload.path.read_bytes() if upload.path.exists() else self._blobs.get(upload.key)
+        payload = upload.path.read_bytes() if upload.path.exists() else self._blobs.get_blob(upload.key)
         if payload is None or len(payload) != upload.size or hash_bytes(payload) != upload.key.digest:
             raise RequestError(
                 ErrorCode.DIGEST_MISMATCH, f"the {upload.size} bytes do not have digest {upload.key.digest}"
@@ -237,8 +237,8 @@ class Ingest:
 
     def _store_upload(self, upload: _Upload) -> None:
         if upload.path.exists():
-            self._blobs.adopt(upload.key, upload.path)
-        elif not self._blobs.verify(upload.key):
+            self._blobs.adopt_file(upload.key, upload.path)
+        elif not self._blobs.verify_blob(upload.key):
             raise UnavailableError(f"the local copy of blob {upload.key} is gone")
 
     async def _write_receipt(self, receipt: Receipt, durability_conditions: dict[str, int]) -> bool:
@@ -247,6 +247,6 @@ class Ingest:
             return False
         receipt_key = records.RECEIPT_PREFIX + receipt.site_id
         conditions = self._view.get_conditions(ROUND_KEY, receipt_key, records.SITE_PREFIX + receipt.site_id)
-        return await self._view.transact(
+        return await self._view.commit_transaction(
             conditions=conditions | durability_conditions, puts={receipt_key: encode(receipt)}
         )

@@ -48,7 +48,7 @@ class Migrator:
     async def schedule_migration(self, request: ApplyModelRequest) -> None:
         """Store the settings and the migration in one transaction. They replace any pending migration."""
         view, migration_hash = self._view, hash_bytes(request.migration)
-        await view.synchronize()
+        await view.synchronize_revision()
         conditions = view.get_conditions(SETTINGS_KEY)
         record = replace(create_settings_record(view.settings, request.settings), migration_hash=UNSET)
         specification_version = (await self._history.get_manifest(view.round.latest)).specification_version
@@ -61,11 +61,11 @@ class Migrator:
                 "repeat the command",
             )
         if request.migration:
-            conditions |= await self._replicator.store_durably(
+            conditions |= await self._replicator.store_blob_durably(
                 records.get_migration_key(migration_hash), request.migration
             )
             record = replace(record, migration_hash=migration_hash)
-        if not await view.transact(conditions=conditions, puts={SETTINGS_KEY: encode(record)}):
+        if not await view.commit_transaction(conditions=conditions, puts={SETTINGS_KEY: encode(record)}):
             raise UnavailableError(
                 "the settings or the replicas changed while the migration was being stored"
             )
@@ -77,14 +77,14 @@ class Migrator:
         assert migration_hash is not UNSET
         conditions = view.get_conditions(ROUND_KEY, SETTINGS_KEY, TRUST_KEY)
         puts = {SETTINGS_KEY: encode(replace(view.settings, migration_hash=UNSET))}
-        step = await self._replicator.read(records.get_migration_key(migration_hash))
+        step = await self._replicator.read_blob(records.get_migration_key(migration_hash))
         try:
             if step is None:
                 raise FormatError("no replica has its step")
             manifest, version = await self._create_version(previous, step)
         except FormatError as error:  # A recovery from a minority can lose the step or its base.
             _logger.error("discarding the pending migration; repeat `mtfed admin apply`: %s", error)
-            await view.transact(conditions=conditions, puts=puts)
+            await view.commit_transaction(conditions=conditions, puts=puts)
             return
         round_number = version.round_number
         reach_failpoint(Failpoint.COMMIT_AGGREGATED, round_number)
@@ -97,7 +97,7 @@ class Migrator:
         puts |= records.encode_result(
             RoundResult(round_number=round_number, version=version, finished_at=time.time())
         )
-        if await view.transact(conditions=conditions, puts=puts):
+        if await view.commit_transaction(conditions=conditions, puts=puts):
             reach_failpoint(Failpoint.COMMIT_WRITTEN, round_number)
             _logger.info(
                 "committed the migration of round %d", round_number, extra={"version": version.version}

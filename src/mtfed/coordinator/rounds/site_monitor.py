@@ -148,7 +148,7 @@ class SiteMonitor:
             self._unreported_sites[name].update(item.site_id for item in report.observations)
         return LivenessResponse(observer_id=self.table.observer_id)
 
-    async def run(self) -> None:
+    async def monitor_sites(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._check_connections())
             tasks.create_task(self._save_periodically())
@@ -165,7 +165,7 @@ class SiteMonitor:
             changed_sites = self.table.take_changed_sites()
             for site_ids in self._unreported_sites.values():
                 site_ids |= changed_sites
-            self._checked.notify()
+            self._checked.notify_waiters()
             if self._view.round.state is RoundState.OPEN:
                 await asyncio.sleep(_OPEN_ROUND_INTERVAL_SECONDS)
             else:
@@ -182,7 +182,9 @@ class SiteMonitor:
             site_ids = list(unreported_sites)
             unreported_sites.clear()
             try:
-                response = await self._peers.call(name, REPORT_LIVENESS, self._create_report(site_ids))
+                response = await self._peers.call_endpoint(
+                    name, REPORT_LIVENESS, self._create_report(site_ids)
+                )
             except UnavailableError:
                 unreported_sites.update(site_ids)
                 self._unreachable_peers.add(name)

@@ -22,7 +22,7 @@ _CORRUPTED_SIZE = 64
 async def _stop_processes(injection: Injection) -> AsyncIterator[None]:
     """Kill the targets, run the block, and restart them after the fault's duration."""
     await asyncio.gather(*(process.kill() for process in injection.processes))
-    injection.release()
+    injection.release_process()
     yield
     await injection.run_for_duration()
     for process in injection.processes:
@@ -85,7 +85,7 @@ async def roll_back_disks(injection: Injection) -> None:
         await _pause_process(replica)
         await asyncio.to_thread(_copy_data_directory, replica, copy)
         replica.resume()
-    injection.release()
+    injection.release_process()
     await injection.wait_until(lambda: injection.cluster.last_round > injection.round_number)
     async with _stop_processes(injection):
         for replica, copy in copies.items():
@@ -153,8 +153,8 @@ async def partition_network(injection: Injection) -> None:
         cluster.network.cut_links(frozenset(links)) as partition,
         set_switches(injection.sites, blocked_ports=blocked_ports),
     ):
-        injection.release()
-        await wait_unless_finished(partition.has_held_data.wait(), injection.run_end)
+        injection.release_process()
+        await wait_unless_finished(partition.has_delayed_data.wait(), injection.run_end)
         await injection.run_for_duration()
 
 
@@ -178,7 +178,7 @@ async def lose_site_state(injection: Injection) -> None:
 
 
 async def join_sites(injection: Injection) -> None:
-    injection.release()
+    injection.release_process()
     await injection.cluster.enroll_sites(injection.target_names)
     await injection.cluster.start_sites(injection.target_names)
     injection.mark_started()

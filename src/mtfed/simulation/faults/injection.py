@@ -72,9 +72,9 @@ class Injection:
     def target_names(self) -> tuple[str, ...]:
         return tuple([replica.name for replica in self.replicas] + [site.name for site in self.sites])
 
-    def release(self) -> None:
+    def release_process(self) -> None:
         if self.hold is not None:
-            self.hold.release()
+            self.hold.release_process()
 
     def mark_started(self) -> None:
         """Record that the fault has taken effect."""
@@ -87,7 +87,7 @@ class Injection:
     async def run_for_duration(self, *, skipped_round_count: int = 0) -> None:
         """Record that the fault has taken effect, release the step, and wait until the fault is to end."""
         self.mark_started()
-        self.release()
+        self.release_process()
         last_round = self.round_number - 1 + (self.fault.duration_rounds or -math.inf) - skipped_round_count
         deadline = time.monotonic() + self.fault.duration_seconds
         await self.wait_until(lambda: time.monotonic() >= deadline and self.cluster.last_round >= last_round)
@@ -100,13 +100,13 @@ class Injection:
     async def apply_switches(self, **changes: object) -> None:
         """Set the targets' switches, wait until one takes effect, and reset them after the duration."""
         names = {process.name for process in self.processes}
-        arming = self.cluster.breakpoints.arm(
+        arming = self.cluster.breakpoints.arm_breakpoint(
             SimulatorStep.SWITCH_APPLIED, lambda arrival: arrival.name in names
         )
         with arming as applied, set_switches(self.processes, **changes):
-            self.release()
+            self.release_process()
             await wait_unless_finished(applied, self.run_end)
-            applied.result().release()
+            applied.result().release_process()
             await self.run_for_duration()
 
     def _record_change(self, state: Literal["started", "ended"]) -> float:

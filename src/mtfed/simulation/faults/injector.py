@@ -102,12 +102,12 @@ class FaultInjector:
         change_times = [item.recovered_at or item.started_at or 0 for item in self.injections]
         return time.monotonic() > max(self.start_time, *due_times, *change_times) + timeout_seconds
 
-    async def run(self) -> None:
+    async def inject_faults(self) -> None:
         """Return when every fault has recovered."""
         self.start_time = time.monotonic()
         await run_concurrently(map(self._run_sequence, self._sequences))
 
-    def finish(self) -> None:
+    def finish_faults(self) -> None:
         """End the faults in progress, and give up the others."""
         self._run_end.set_result(None)
 
@@ -181,14 +181,14 @@ class FaultInjector:
                     while not claim_targets(None):
                         await wait_unless_finished(asyncio.sleep(_POLL_INTERVAL_SECONDS), self._run_end)
                 else:
-                    hold = stack.enter_context(cluster.breakpoints.arm(step, claim_targets))
+                    hold = stack.enter_context(cluster.breakpoints.arm_breakpoint(step, claim_targets))
                     steering = asyncio.create_task(self._steer_uploads(fault))
                     try:
                         await wait_unless_finished(hold, self._run_end)
                     finally:
                         await cancel_tasks([steering])
                     claimed[0].hold = hold.result()
-                await self._inject(claimed[0])
+                await self._inject_fault(claimed[0])
         except NotFiredError:
             self.unfired_faults.append(fault)
 
@@ -212,13 +212,13 @@ class FaultInjector:
         while self._cluster.last_round < round_number:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
-    async def _inject(self, injection: Injection) -> None:
+    async def _inject_fault(self, injection: Injection) -> None:
         if self._run_end.done():
             raise NotFiredError
         self.injections.append(injection)
         self._pending_count -= 1
         await _ACTIONS[injection.fault.kind](injection)
-        injection.release()
+        injection.release_process()
         injection.mark_ended()
         for replica in injection.replicas:
             await self._cluster.wait_until_ready(replica.name)

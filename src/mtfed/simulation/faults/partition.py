@@ -32,7 +32,7 @@ Direction = tuple[str, str]
 @dataclass(eq=False)
 class Partition:
     directions: frozenset[Direction]
-    has_held_data: asyncio.Event = field(default_factory=asyncio.Event)
+    has_delayed_data: asyncio.Event = field(default_factory=asyncio.Event)
     is_healed: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -127,7 +127,7 @@ class ReplicaNetwork:
             with contextlib.suppress(OSError):  # A reset does not cross a partition either.
                 data = await reader.read(_CHUNK_SIZE)
             while partition := self._find_partition(direction):
-                partition.has_held_data.set()
+                partition.has_delayed_data.set()
                 await partition.is_healed.wait()
             if not data or writer.is_closing():
                 raise ConnectionResetError

@@ -58,7 +58,7 @@ class _Forger:
             data=data,
         )
 
-    async def upload(
+    async def upload_payload(
         self, payload: bytes, *, round_offset: int = 0, digest: str | None = None, is_invalid: bool = False
     ) -> str:
         """Send `payload` to random replicas until one gives a final answer, and return that answer."""
@@ -92,7 +92,7 @@ class _Forger:
         append_event(path, request)
         status, error_code, receipt, offset = 200, None, None, 0
         try:
-            reply = await self.egress.call(
+            reply = await self.egress.call_endpoint(
                 replica.url, site_api.UPLOAD, upload, timeout_seconds=_TIMEOUT_SECONDS
             )
             receipt, offset = reply.receipt, reply.offset
@@ -121,24 +121,26 @@ async def _forge_requests(injection: Injection) -> AsyncIterator[_Forger]:
 
 async def lose_acknowledgement(injection: Injection) -> None:
     assert injection.hold is not None
-    injection.hold.release(fails_step=True)
+    injection.hold.release_process(fails_step=True)
     injection.mark_started()
 
 
 async def send_duplicates(injection: Injection) -> None:
     """Send the same bytes several times, at the same moment as the site."""
     async with _forge_requests(injection) as forger:
-        injection.release()
-        injection.detail = ", ".join(await asyncio.gather(*(forger.upload(forger.payload) for _ in range(4))))
+        injection.release_process()
+        injection.detail = ", ".join(
+            await asyncio.gather(*(forger.upload_payload(forger.payload) for _ in range(4)))
+        )
 
 
 async def send_conflicting_update(injection: Injection) -> None:
     """Race the site's update with another valid one. Either may win."""
     async with _forge_requests(injection) as forger:
-        injection.release()
+        injection.release_process()
         other = forger.replace_head_values(1e-3 * injection.generator.random())
         injection.detail = ", ".join(
-            await asyncio.gather(forger.upload(other), forger.upload(forger.payload))
+            await asyncio.gather(forger.upload_payload(other), forger.upload_payload(forger.payload))
         )
 
 
@@ -147,19 +149,19 @@ async def delay_update(injection: Injection) -> None:
     async with _forge_requests(injection) as forger:
         decline = DeclineRequest(round_number=injection.round_number, reason=DeclineReason.OUT_OF_TIME)
         with contextlib.suppress(RequestError):
-            await SiteClient(forger.egress).call(site_api.DECLINE, decline)
+            await SiteClient(forger.egress).call_endpoint(site_api.DECLINE, decline)
         await _wait_for_round_end(injection)
-        injection.detail = await forger.upload(forger.payload, is_invalid=True)
+        injection.detail = await forger.upload_payload(forger.payload, is_invalid=True)
 
 
 async def replay_update(injection: Injection) -> None:
     """Once the round has finished, send its update again: unchanged, and signed for the next round."""
     async with _forge_requests(injection) as forger:
-        injection.release()
+        injection.release_process()
         await _wait_for_round_end(injection)
         answers = [
-            await forger.upload(forger.payload),
-            await forger.upload(forger.payload, round_offset=1, is_invalid=True),
+            await forger.upload_payload(forger.payload),
+            await forger.upload_payload(forger.payload, round_offset=1, is_invalid=True),
         ]
         injection.detail = ", ".join(answers)
 
@@ -187,7 +189,7 @@ async def send_corrupt_update(injection: Injection) -> None:
     async with _forge_requests(injection) as forger:
         payload = bytearray(forger.payload)
         payload[injection.generator.randrange(len(payload))] ^= 1
-        injection.detail = await forger.upload(
+        injection.detail = await forger.upload_payload(
             bytes(payload), digest=hash_bytes(forger.payload), is_invalid=True
         )
 
@@ -201,7 +203,9 @@ async def send_invalid_updates(injection: Injection) -> None:
             encode(msgspec.structs.replace(update, encoder_delta=update.encoder_delta[:-1])),
             encode(msgspec.structs.replace(update, base_model_hash=hash_bytes(b"another base"))),
         ]
-        injection.detail = ", ".join([await forger.upload(payload, is_invalid=True) for payload in payloads])
+        injection.detail = ", ".join(
+            [await forger.upload_payload(payload, is_invalid=True) for payload in payloads]
+        )
 
 
 async def _wait_for_round_end(injection: Injection) -> None:

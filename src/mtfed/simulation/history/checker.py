@@ -1,6 +1,6 @@
 """Judging the promises P1 to P5 from what clients sent and received.
 
-The inputs are the wiretap's events and the observer's final reads. No replica's log, metric or file is
+The inputs are the recorded events and the observer's final reads. No replica's log, metric or file is
 consulted, and the quorum rule is restated here instead of being imported.
 """
 

@@ -53,9 +53,9 @@ class MessageParser:
 
     def __init__(self, *, parses_requests: bool) -> None:
         self._parses_requests = parses_requests
-        self._reset()
+        self._reset_connection()
 
-    def _reset(self) -> None:
+    def _reset_connection(self) -> None:
         self._connection = h11.Connection(h11.SERVER if self._parses_requests else h11.CLIENT)
         if not self._parses_requests:
             self._connection.send(h11.Request(method="GET", target="/", headers=[("Host", "replica")]))
@@ -83,7 +83,7 @@ class MessageParser:
                 message = Message(
                     self._head, b"".join(self._chunks), self._size - len(rest), self._started_at
                 )
-                self._reset()
+                self._reset_connection()
                 yield message
                 yield from self.parse_messages(rest)
                 return

@@ -15,7 +15,7 @@ _WINDOW_SIZE = 16
 _MINIMUM_DISTINCT_BYTE_COUNT = 12
 
 
-def plant_markers(data_directory: Path, output_directory: Path, *, seed: str) -> list[bytes]:
+def insert_markers(data_directory: Path, output_directory: Path, *, seed: str) -> list[bytes]:
     """Link the MEDS files of `data_directory` into `output_directory`, and add one marked patient.
 
     The patient has no label, so training is not affected. Return the encodings of the patient's values.

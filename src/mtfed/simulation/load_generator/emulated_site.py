@@ -68,24 +68,28 @@ class _DeltaSource:
         self._executor = ThreadPoolExecutor(1)
         self._deltas: dict[tuple[int, float], asyncio.Future[bytes]] = {}
 
-    async def get_delta(self, layout: Layout, site_index: int, bits: float) -> bytes:
-        """Return a delta at the highest rate of a geometric series that does not exceed `bits`."""
+    async def get_delta(self, layout: Layout, site_index: int, bits_per_parameter: float) -> bytes:
+        """Return a delta at the highest rate of a geometric series up to `bits_per_parameter`."""
         nominal_bits = select_nominal_bits(layout, self._settings)
-        exponent = math.floor(math.log(bits / nominal_bits, _RATE_RATIO) + 0.1)
-        bits = max(MINIMUM_BITS, min(bits, round(nominal_bits * _RATE_RATIO**exponent, 4)))
-        key = (site_index % _NOISE_SEED_COUNT, bits)
+        exponent = math.floor(math.log(bits_per_parameter / nominal_bits, _RATE_RATIO) + 0.1)
+        bits_per_parameter = max(
+            MINIMUM_BITS, min(bits_per_parameter, round(nominal_bits * _RATE_RATIO**exponent, 4))
+        )
+        key = (site_index % _NOISE_SEED_COUNT, bits_per_parameter)
         if key not in self._deltas:
             loop = asyncio.get_running_loop()
             self._deltas[key] = loop.run_in_executor(self._executor, self._load_delta, layout, *key)
         return await self._deltas[key]
 
-    def _load_delta(self, layout: Layout, seed: int, bits: float) -> bytes:
-        with (self._directory / f"delta-{seed}-{bits}").open("a+b") as file:
+    def _load_delta(self, layout: Layout, seed: int, bits_per_parameter: float) -> bytes:
+        with (self._directory / f"delta-{seed}-{bits_per_parameter}").open("a+b") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             file.seek(0)
             if not (data := file.read()):
                 noise = np.random.default_rng(seed).standard_normal(layout.parameter_count, dtype=np.float32)
-                data = codec.encode_delta(layout, _DELTA_SCALE * noise, sign_seed=b"", bits=bits)
+                data = codec.encode_delta(
+                    layout, _DELTA_SCALE * noise, sign_seed=b"", bits=bits_per_parameter
+                )
                 file.write(data)
             return data
 
@@ -97,15 +101,15 @@ async def _run_site(arguments: ProcessArguments, invited: InvitedSite, source: _
     async with create_unlogged_egress(identity, NetworkSettings(proxy=invited.proxy_url)) as egress:
         client = SiteClient(egress)
         request = site_api.EnrollRequest(token=invitation.token, public_key=credential.public_key)
-        federation = await client.call(site_api.ENROLL, request)
+        federation = await client.call_endpoint(site_api.ENROLL, request)
         site = _EmulatedSite(arguments, invited, client, federation.definition, source)
         layout = federation.definition.layout
         await source.get_delta(layout, invited.site.index, select_nominal_bits(layout, arguments.settings))
         label_counts = invited.site.draw_label_counts(list(federation.tasks))
         async with site.progress.announce_site(client):
             registration = site_api.RegisterTasksRequest(label_counts=label_counts)
-            await client.call(site_api.REGISTER_TASKS, registration)
-            await site.run(federation.epoch)
+            await client.call_endpoint(site_api.REGISTER_TASKS, registration)
+            await site.run_rounds(federation.epoch)
 
 
 class _EmulatedSite:
@@ -124,19 +128,19 @@ class _EmulatedSite:
         self._source = source
         self.progress = Progress()
 
-    async def run(self, epoch: int) -> None:
+    async def run_rounds(self, epoch: int) -> None:
         """Start as if holding the latest version, and return after the workload's last round."""
-        held = await self._client.get_latest(self._definition)
+        current = await self._client.get_latest(self._definition)
         handled_round = 0
-        while held.round_number < self._arguments.workload.last_round:
+        while current.round_number < self._arguments.workload.last_round:
             self._client.egress.known_version = site_api.KnownVersion(
-                epoch=epoch, version=held.version, manifest_hash=held.manifest_hash
+                epoch=epoch, version=current.version, manifest_hash=current.manifest_hash
             )
             self.progress.enter_phase(Phase.IDLE)
-            response = await self._client.poll(handled_round=handled_round)
+            response = await self._client.poll_coordinator(handled_round=handled_round)
             response_time = time.monotonic()
-            if response.latest.version > held.version:
-                held = await self._download_steps(held, response.latest)
+            if response.latest.version > current.version:
+                current = await self._download_steps(current, response.latest)
             assignment = response.assignment
             is_current = time.monotonic() - response_time < ASSIGNMENT_LIFETIME_SECONDS
             if assignment and is_current and assignment.round_number <= self._arguments.workload.last_round:
@@ -149,20 +153,20 @@ class _EmulatedSite:
     async def _remain_silent(self, round_number: int) -> None:
         """Send nothing that counts as a sign of life until the round has finished."""
         request = site_api.OutcomeRequest(round_number=round_number)
-        while (await self._client.call(site_api.GET_OUTCOME, request)).state == "pending":
+        while (await self._client.call_endpoint(site_api.GET_OUTCOME, request)).state == "pending":
             await asyncio.sleep(1.0)
 
-    async def _download_steps(self, held: VersionRecord, latest: VersionRecord) -> VersionRecord:
+    async def _download_steps(self, current: VersionRecord, latest: VersionRecord) -> VersionRecord:
         verify_version(self._definition, latest, self._client.egress.trust)
         records = [latest]
-        if (count := latest.version - held.version) > 1:
+        if (count := latest.version - current.version) > 1:
             count = min(count, site_api.MAXIMUM_VERSION_COUNT)
-            records = await self._client.list_versions(self._definition, held.version + 1, count)
+            records = await self._client.list_versions(self._definition, current.version + 1, count)
         self.progress.enter_phase(Phase.CATCHING_UP if count > 1 else Phase.DOWNLOADING)
         path = Path(self._arguments.directory, f"{self._site.site_id}.step")
         for record in records:
             assert record.step_hash is not None
-            await self._client.download(
+            await self._client.download_artifact(
                 record.version, "step", path, digest=record.step_hash, size=record.step_size
             )
             path.unlink()
@@ -187,14 +191,14 @@ class _EmulatedSite:
         self.progress.enter_phase(Phase.UPLOADING)
         self._arguments.record_event(self._site, Failpoint.SITE_TRAINED, round_number)
         await asyncio.sleep(self._arguments.workload.computation_seconds)
-        await self._upload(round_number, payload)
+        await self._upload_payload(round_number, payload)
 
     async def _emulate_training(self, end_time: float) -> None:
         while (remaining_seconds := end_time - time.monotonic()) > 0:
             await asyncio.sleep(min(remaining_seconds, EMULATED_BATCH_SECONDS))
             self.progress.report_progress()
 
-    async def _upload(self, round_number: int, payload: bytes) -> None:
+    async def _upload_payload(self, round_number: int, payload: bytes) -> None:
         try:
             await upload_update(self._client, round_number=round_number, payload=payload, is_resumed=False)
         except RequestError as error:

@@ -116,7 +116,7 @@ async def _invite_sites(
     shaper = await stack.enter_async_context(run_link_shaper({site.site_id: site.link for site in sites}))
 
     async def invite_site(site: LoadSite) -> InvitedSite:
-        invitation = await admin.invite(site.site_id)
+        invitation = await admin.invite_site(site.site_id)
         return InvitedSite(site=site, invitation=invitation, proxy_url=shaper.proxy_urls[site.site_id])
 
     return [invited async for invited in map_concurrently(invite_site, sites)]

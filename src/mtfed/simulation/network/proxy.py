@@ -46,7 +46,7 @@ class _Direction:
 
 
 class SiteProxy:
-    """Listens on a free loopback port from construction, and forwards while `serve` runs."""
+    """Listens on a free loopback port from construction, and forwards while `serve_connections` runs."""
 
     def __init__(self, link: Link) -> None:
         self._loop = asyncio.get_running_loop()
@@ -66,7 +66,7 @@ class SiteProxy:
         byte_counts = ByteCounts(uplink=self._uplink.byte_count, downlink=self._downlink.byte_count)
         return ProxyStatus(port=self._listener.getsockname()[1], byte_counts=byte_counts)
 
-    async def serve(self) -> None:
+    async def serve_connections(self) -> None:
         with self._listener:
             async with asyncio.TaskGroup() as connections:
                 while True:
@@ -79,7 +79,7 @@ class SiteProxy:
             try:
                 destination = await self._read_destination(client)
                 await asyncio.sleep(2 * self._delay_seconds)  # The TCP handshake.
-                server = await self._connect(*destination)
+                server = await self._connect_server(*destination)
             except (OSError, ValueError):
                 await self._loop.sock_sendall(
                     client, b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n"
@@ -89,7 +89,7 @@ class SiteProxy:
                 for connection in (client, server):
                     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 await self._loop.sock_sendall(client, b"HTTP/1.1 200 OK\r\n\r\n")
-                await self._forward(client, server)
+                await self._forward_connection(client, server)
 
     async def _read_destination(self, client: socket.socket) -> tuple[str, int]:
         request = b""
@@ -104,7 +104,7 @@ class SiteProxy:
             raise ValueError(f"expected CONNECT host:port, got {method} {authority}")
         return url.hostname, url.port
 
-    async def _connect(self, host: str, port: int) -> socket.socket:
+    async def _connect_server(self, host: str, port: int) -> socket.socket:
         with contextlib.ExitStack() as cleanup:
             server = cleanup.enter_context(socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET))
             server.setblocking(False)
@@ -113,7 +113,7 @@ class SiteProxy:
             cleanup.pop_all()
         return server
 
-    async def _forward(self, client: socket.socket, server: socket.socket) -> None:
+    async def _forward_connection(self, client: socket.socket, server: socket.socket) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
                 for source, sink, direction in (
@@ -121,12 +121,12 @@ class SiteProxy:
                     (server, client, self._downlink),
                 ):
                     in_flight: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(_MAXIMUM_SEGMENTS_IN_FLIGHT)
-                    tasks.create_task(self._transmit(source, direction, in_flight))
-                    tasks.create_task(self._deliver(sink, direction, in_flight))
+                    tasks.create_task(self._transmit_segments(source, direction, in_flight))
+                    tasks.create_task(self._deliver_segments(sink, direction, in_flight))
         except* OSError:
             pass
 
-    async def _transmit(
+    async def _transmit_segments(
         self, source: socket.socket, direction: _Direction, in_flight: asyncio.Queue[tuple[float, bytes]]
     ) -> None:
         """Queue each segment with its arrival time. An empty segment is the end of the stream."""
@@ -143,7 +143,7 @@ class SiteProxy:
             # The next segment is queued while this one is on the link, so a late timer costs no capacity.
             await asyncio.sleep(start - self._loop.time())
 
-    async def _deliver(
+    async def _deliver_segments(
         self, sink: socket.socket, direction: _Direction, in_flight: asyncio.Queue[tuple[float, bytes]]
     ) -> None:
         while True:

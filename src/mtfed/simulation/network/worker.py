@@ -22,7 +22,7 @@ async def serve_proxies() -> None:
                     proxies[site_id].set_link(link)
                 else:
                     proxies[site_id] = SiteProxy(link)
-                    tasks.append(task_group.create_task(proxies[site_id].serve()))
+                    tasks.append(task_group.create_task(proxies[site_id].serve_connections()))
             statuses = {site_id: proxy.get_status() for site_id, proxy in proxies.items()}
             sys.stdout.buffer.write(msgspec.json.encode(statuses) + b"\n")
             sys.stdout.buffer.flush()

@@ -21,7 +21,7 @@ class Hold:
     arrival: Arrival
     _writer: asyncio.StreamWriter
 
-    def release(self, *, fails_step: bool = False) -> None:
+    def release_process(self, *, fails_step: bool = False) -> None:
         """Let the process continue. Later calls do nothing."""
         if fails_step and not self._writer.is_closing():
             self._writer.write(b"!")
@@ -34,10 +34,10 @@ class Breakpoints:
         self._armed: dict[str, dict[asyncio.Future[Hold], Predicate]] = {}
 
     @contextlib.contextmanager
-    def arm(self, step: str, predicate: Predicate) -> Iterator[asyncio.Future[Hold]]:
+    def arm_breakpoint(self, step: str, predicate: Predicate) -> Iterator[asyncio.Future[Hold]]:
         """Yield a future of the first process that reaches `step` and satisfies `predicate`.
 
-        That process stays blocked until `Hold.release` or the end of the `with` block.
+        That process stays blocked until `Hold.release_process` or the end of the `with` block.
         """
         future: asyncio.Future[Hold] = asyncio.get_running_loop().create_future()
         self._armed.setdefault(step, {})[future] = predicate
@@ -45,11 +45,11 @@ class Breakpoints:
         try:
             yield future
         finally:
-            self._disarm(step, future)
+            self._disarm_breakpoint(step, future)
             if future.done() and not future.cancelled():
-                future.result().release()
+                future.result().release_process()
 
-    def _disarm(self, step: str, future: asyncio.Future[Hold]) -> None:
+    def _disarm_breakpoint(self, step: str, future: asyncio.Future[Hold]) -> None:
         if self._armed[step].pop(future, None) is not None and not self._armed[step]:
             (self.shared_directory / step).unlink(missing_ok=True)
 
@@ -62,7 +62,7 @@ class Breakpoints:
             for future, predicate in self._armed[arrival.step].items():
                 if not future.done() and predicate(arrival):
                     future.set_result(Hold(arrival, writer))
-                    self._disarm(arrival.step, future)
+                    self._disarm_breakpoint(arrival.step, future)
                     return
         writer.close()
 

@@ -69,7 +69,7 @@ class Launcher:
                 self._reader = asyncio.create_task(self._read_replies(self._server))
             return self._server
 
-    async def fork(self, command: Command) -> tuple[int, asyncio.Future[Exited]]:
+    async def fork_process(self, command: Command) -> tuple[int, asyncio.Future[Exited]]:
         """Return the child's process ID and a future of its exit."""
         server = await self.start()
         assert server.stdin is not None and self._reader is not None
@@ -137,7 +137,7 @@ class ChildProcess:
 
     async def start(self) -> None:
         assert not self.is_running
-        self.pid, self._exit = await self._launcher.fork(self._command)
+        self.pid, self._exit = await self._launcher.fork_process(self._command)
         self._is_exit_expected = self.is_paused = False
         self._exit.add_done_callback(self._add_cpu_time)
 

@@ -17,7 +17,7 @@ from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import MtfedError, UnavailableError
 from mtfed.protocol.site_api import Invitation
 from mtfed.runtime.logs import configure_logging
-from mtfed.simulation.history.wiretap import Wiretap
+from mtfed.simulation.history.traffic_recorder import TrafficRecorder
 from mtfed.simulation.in_process import derive_site_seed
 from mtfed.simulation.processes.arguments import EnrollmentArguments, SiteArguments
 from mtfed.simulation.processes.control import Control, SimulatorStep, record_steps
@@ -44,7 +44,7 @@ def run_process(argument: bytes) -> None:
     site = decode(argument, SiteArguments)
     configure_logging()
     markers = decode(site.control.markers_path.read_bytes(), list[bytes])
-    Wiretap(site.control, markers=markers, allowed_ports=site.allowed_ports).install()
+    TrafficRecorder(site.control, markers=markers, allowed_ports=site.allowed_ports).install_hooks()
     progress = Progress()
     record_steps(
         site.control, training_seconds=site.training_seconds, report_progress=progress.report_progress
@@ -69,25 +69,25 @@ def _emulate_clock(control: Control) -> None:
 def enroll_sites(argument: bytes) -> None:
     """Enroll several sites and fill their feature caches, so that no site process imports Polars."""
     arguments = decode(argument, EnrollmentArguments)
-    wiretap = Wiretap(arguments.sites[0][0].control, markers=(), allowed_ports=())
-    wiretap.install()
+    recorder = TrafficRecorder(arguments.sites[0][0].control, markers=(), allowed_ports=())
+    recorder.install_hooks()
     for site, invitation in arguments.sites:
         try:
-            _enroll_site(site, invitation, wiretap, arguments)
+            _enroll_site(site, invitation, recorder, arguments)
         except (MtfedError, OSError) as error:
             print(f"site {site.control.name} (data in {site.data_directory}): {error}", file=sys.stderr)
             os._exit(1)
 
 
 def _enroll_site(
-    site: SiteArguments, invitation: Invitation, wiretap: Wiretap, arguments: EnrollmentArguments
+    site: SiteArguments, invitation: Invitation, recorder: TrafficRecorder, arguments: EnrollmentArguments
 ) -> None:
-    from mtfed.simulation.history.markers import plant_markers, sample_feature_markers  # Imports Polars.
+    from mtfed.simulation.history.markers import insert_markers, sample_feature_markers  # Imports Polars.
 
     control = site.control
     marked_directory = Path(control.directory, "data")
-    markers = plant_markers(Path(site.data_directory), marked_directory, seed=control.name)
-    wiretap.control, wiretap.markers, wiretap.allowed_ports = control, markers, site.allowed_ports
+    markers = insert_markers(Path(site.data_directory), marked_directory, seed=control.name)
+    recorder.control, recorder.markers, recorder.allowed_ports = control, markers, site.allowed_ports
 
     @tenacity.retry(
         retry=tenacity.retry_if_exception_type(UnavailableError),  # A replica fault may be in progress.

@@ -38,18 +38,18 @@ class Attempt(Struct, frozen=True, kw_only=True):
         return self.is_marked_for_bootstrap and (self.log is None or self.log.last_term <= _BOOTSTRAP_TERM)
 
 
-class Report(Struct, frozen=True, kw_only=True):
+class ReplicaReport(Struct, frozen=True, kw_only=True):
     attempt: Attempt
     role: Role = Role.STOPPED
     view: Digest | None = None
     """The hash of all replicas' attempts, as last seen while this member was stopped."""
 
 
-def compute_view(reports: Sequence[Report]) -> Digest:
+def compute_view(reports: Sequence[ReplicaReport]) -> Digest:
     return hash_bytes(encode(sorted(report.attempt.attempt_id for report in reports)))
 
 
-def is_view_agreed(reports: Sequence[Report]) -> bool:
+def is_view_agreed(reports: Sequence[ReplicaReport]) -> bool:
     """Whether the `reports` of all replicas prove that every member was stopped at one instant.
 
     Each member was stopped when it adopted the view, which was after the last attempt in it began.
@@ -59,11 +59,11 @@ def is_view_agreed(reports: Sequence[Report]) -> bool:
     return all(report.view == view for report in reports)
 
 
-def can_bootstrap(reports: Sequence[Report]) -> bool:
+def can_bootstrap(reports: Sequence[ReplicaReport]) -> bool:
     return all(report.attempt.is_unused for report in reports)
 
 
-def list_first_members(reports: Sequence[Report]) -> list[str]:
+def list_first_members(reports: Sequence[ReplicaReport]) -> list[str]:
     """Name the members that may start without a running quorum, given the `reports` of all replicas."""
     if not is_view_agreed(reports):
         return []
@@ -72,7 +72,7 @@ def list_first_members(reports: Sequence[Report]) -> list[str]:
     return _choose_cold_start(reports)
 
 
-def _choose_cold_start(reports: Sequence[Report]) -> list[str]:
+def _choose_cold_start(reports: Sequence[ReplicaReport]) -> list[str]:
     """Choose no member if too many disks are faulty.
 
     Exactly a majority starts, so the first quorum needs each of them. One has the newest log, which
@@ -92,7 +92,7 @@ def _choose_cold_start(reports: Sequence[Report]) -> list[str]:
     return list(dict.fromkeys([newest_name, highest_term_name, *names]))[:majority]
 
 
-def is_blocking_cold_start(own_report: Report, reports: Sequence[Report]) -> bool:
+def is_blocking_cold_start(own_report: ReplicaReport, reports: Sequence[ReplicaReport]) -> bool:
     """Whether a running member must stop, because the `reports` of all replicas rule out a quorum."""
     voter_count = sum(report.role in (Role.VOTER, Role.LEADER) for report in reports)
     return voter_count < get_majority(len(reports)) and own_report.view != compute_view(reports)

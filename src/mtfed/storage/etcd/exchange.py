@@ -18,7 +18,7 @@ from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, Service
 from mtfed.protocol.endpoint import CONTENT_TYPE, Endpoint
 from mtfed.protocol.errors import FormatError, RequestError, UnavailableError
 from mtfed.runtime.concurrency import create_shared_task
-from mtfed.storage.etcd.decisions import Report, Role
+from mtfed.storage.etcd.decisions import ReplicaReport, Role
 from mtfed.storage.etcd.gateway import Gateway
 
 _TIMEOUT_SECONDS = 3.0
@@ -31,7 +31,7 @@ class PeerState(Struct, frozen=True, kw_only=True):
     name: Name
     generation: PositiveCount
     addresses: tuple[ReplicaAddress, ...]
-    report: Report | None
+    report: ReplicaReport | None
 
 
 EXCHANGE_REPORTS = Endpoint("/supervisor/report", PeerState, PeerState)
@@ -39,7 +39,7 @@ EXCHANGE_REPORTS = Endpoint("/supervisor/report", PeerState, PeerState)
 
 @dataclass(frozen=True)
 class PeerReports:
-    reports: list[Report]
+    reports: list[ReplicaReport]
     """This replica's own report is the first."""
     failures: dict[str, str]
     """The reason for each missing report, by replica name."""
@@ -60,7 +60,7 @@ class ReportExchange:
         get_addresses: Callable[[], Sequence[ReplicaAddress]],
         session: aiohttp.ClientSession,
     ) -> None:
-        self._report: Report | None = None
+        self._report: ReplicaReport | None = None
         self.route = web.post(EXCHANGE_REPORTS.path, self._handle_exchange)
         self._configuration = configuration
         self._get_addresses = get_addresses
@@ -97,7 +97,7 @@ class ReportExchange:
         return [self.create_gateway(address) for address in self._list_peer_addresses()]
 
     @contextlib.contextmanager
-    def publish_report(self, report: Report) -> Iterator[None]:
+    def publish_report(self, report: ReplicaReport) -> Iterator[None]:
         self._report = report
         self.caller_names.clear()
         try:
@@ -105,7 +105,7 @@ class ReportExchange:
         finally:
             self._report = None
 
-    def update_report(self, **changes: object) -> Report:
+    def update_report(self, **changes: object) -> ReplicaReport:
         assert self._report is not None
         self._report = replace(self._report, **changes)
         return self._report
@@ -125,14 +125,14 @@ class ReportExchange:
         return peers
 
     async def is_reachable(self, name: str) -> bool:
-        return isinstance(await self._fetch_report(self.get_addresses()[name]), Report)
+        return isinstance(await self._fetch_report(self.get_addresses()[name]), ReplicaReport)
 
     async def probe_own_address(self) -> None:
         """Set `is_duplicate` if the process that the peers reach is not this one."""
         report = await self._fetch_report(self.advertised_address)
-        self.is_duplicate |= isinstance(report, Report) and self._is_from_other_process(report)
+        self.is_duplicate |= isinstance(report, ReplicaReport) and self._is_from_other_process(report)
 
-    def _is_from_other_process(self, report: Report) -> bool:
+    def _is_from_other_process(self, report: ReplicaReport) -> bool:
         return not report.attempt.attempt_id.startswith(self._process_id)
 
     def _is_own_generation(self, replica: ReplicaAddress | PeerState) -> bool:
@@ -141,7 +141,7 @@ class ReportExchange:
     def _list_peer_addresses(self) -> list[ReplicaAddress]:
         return [address for name, address in self.get_addresses().items() if name != self.own_address.name]
 
-    async def _fetch_report(self, address: ReplicaAddress) -> Report | str:
+    async def _fetch_report(self, address: ReplicaAddress) -> ReplicaReport | str:
         """Return the replica's report, or the reason why there is none."""
         url = address.get_url(Service.PEER)
         try:

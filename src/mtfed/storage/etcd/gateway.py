@@ -42,7 +42,7 @@ class Gateway:
     server_hostname: str | None = None
     """The name in the member's certificate, if it is not the host of `url`."""
 
-    async def call(
+    async def call_endpoint(
         self, path: str, request: object, response_type: type[T], *, timeout_seconds: float = TIMEOUT_SECONDS
     ) -> T:
         """POST `request` as JSON, or GET if it is None."""

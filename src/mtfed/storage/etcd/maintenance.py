@@ -58,16 +58,16 @@ class _Versions(Message, frozen=True, kw_only=True):
 
 
 async def fetch_cluster_version(gateway: Gateway) -> str:
-    return (await gateway.call("/version", None, _Versions)).cluster
+    return (await gateway.call_endpoint("/version", None, _Versions)).cluster
 
 
 async def fetch_status(gateway: Gateway) -> Status:
     """After a start, etcd answers only once it has committed and applied a write."""
-    return await gateway.call("/v3/maintenance/status", {}, Status)
+    return await gateway.call_endpoint("/v3/maintenance/status", {}, Status)
 
 
 async def fetch_leader_state(gateway: Gateway) -> LeaderState:
-    state = (await gateway.call("/debug/vars", None, _Variables)).raft_status
+    state = (await gateway.call_endpoint("/debug/vars", None, _Variables)).raft_status
     if not state.progress:
         raise UnavailableError(f"etcd at {gateway.url} is no longer the leader")
     return state
@@ -81,14 +81,14 @@ async def is_diverged(gateway: Gateway, peers: Sequence[Gateway]) -> bool:
 
     async def fetch_peer_hash(peer: Gateway) -> int | None:
         try:
-            response = await peer.call(path, request, _Hash, timeout_seconds=_HASH_TIMEOUT_SECONDS)
+            response = await peer.call_endpoint(path, request, _Hash, timeout_seconds=_HASH_TIMEOUT_SECONDS)
         except UnavailableError:
             return None
         return response.hash if response.compact_revision == own_hash.compact_revision else None
 
     path = "/v3/maintenance/hashkv"
     request = {"revision": (await fetch_status(gateway)).header.revision}
-    own_hash = await gateway.call(path, request, _Hash)
+    own_hash = await gateway.call_endpoint(path, request, _Hash)
     counts = collections.Counter(await asyncio.gather(*map(fetch_peer_hash, peers)))
     majority = get_majority(len(peers) + 1)
     return any(count >= majority for value, count in counts.items() if value not in (None, own_hash.hash))
@@ -99,10 +99,10 @@ async def reclaim_space(gateway: Gateway, revision: int) -> None:
 
     A member that is still over its quota raises the alarm again, and its supervisor does the same.
     """
-    await EtcdStore(gateway).compact(revision)
+    await EtcdStore(gateway).compact_history(revision)
     path = "/v3/maintenance/"
-    await gateway.call(path + "defragment", {}, Message, timeout_seconds=_DEFRAGMENT_TIMEOUT_SECONDS)
-    for alarm in (await gateway.call(path + "alarm", {"action": "GET"}, _Alarms)).alarms:
+    await gateway.call_endpoint(path + "defragment", {}, Message, timeout_seconds=_DEFRAGMENT_TIMEOUT_SECONDS)
+    for alarm in (await gateway.call_endpoint(path + "alarm", {"action": "GET"}, _Alarms)).alarms:
         if alarm.alarm == "NOSPACE":
             request = {"action": "DEACTIVATE", "memberID": str(alarm.member_id), "alarm": alarm.alarm}
-            await gateway.call(path + "alarm", request, Message)
+            await gateway.call_endpoint(path + "alarm", request, Message)

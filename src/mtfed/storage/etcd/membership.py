@@ -36,7 +36,7 @@ Probe = Callable[[str], Awaitable[bool]]
 """Returns whether the supervisor of the named replica answers."""
 
 
-class Member(Message, frozen=True, kw_only=True):
+class EtcdMember(Message, frozen=True, kw_only=True):
     member_id: int = msgspec.field(name="ID")
     name: str = ""
     """Empty until a member that was added has started."""
@@ -45,7 +45,7 @@ class Member(Message, frozen=True, kw_only=True):
 
 
 class _MemberResponse(Message, frozen=True, kw_only=True):
-    members: list[Member]
+    members: list[EtcdMember]
 
 
 class _Registration(Struct, frozen=True, kw_only=True):
@@ -72,7 +72,7 @@ def check_generation(address: ReplicaAddress, newest_generation: int) -> None:
 
 
 async def promote_learner(gateway: Gateway, member_id: int) -> None:
-    await gateway.call("/v3/cluster/member/promote", {"ID": str(member_id)}, Message)
+    await gateway.call_endpoint("/v3/cluster/member/promote", {"ID": str(member_id)}, Message)
 
 
 class Membership:
@@ -88,7 +88,7 @@ class Membership:
         self._registration = _Registration()
         self._registration_revision = ABSENT
 
-    async def register(self, *, applied_index: int = 0) -> None:
+    async def register_member(self, *, applied_index: int = 0) -> None:
         """Commit a write that also fences every older generation and earlier attempt of the replica.
 
         While the replica's member is stopped this is the barrier: when it returns, a majority of all
@@ -140,15 +140,15 @@ class Membership:
         peer_urls[get_member_name(self._address)] = peer_urls.pop(f"{learner_id:x}")
         return learner_id, peer_urls
 
-    async def list_members(self) -> list[Member]:
+    async def list_members(self) -> list[EtcdMember]:
         request = {"linearizable": True}
-        return (await self.gateway.call("/v3/cluster/member/list", request, _MemberResponse)).members
+        return (await self.gateway.call_endpoint("/v3/cluster/member/list", request, _MemberResponse)).members
 
-    def _is_own_member(self, member: Member) -> bool:
+    def _is_own_member(self, member: EtcdMember) -> bool:
         is_own_url = member.peer_urls[0] in self._registration.peer_urls
         return is_own_url or member.name == get_member_name(self._address)
 
-    async def _wait_for_other_rejoin(self, is_reachable: Probe) -> tuple[list[Member], int]:
+    async def _wait_for_other_rejoin(self, is_reachable: Probe) -> tuple[list[EtcdMember], int]:
         """Wait until no other replica lacks a voter. Return the members and the record's revision.
 
         If the record's owner stalls, give it a placeholder voter, which is like a replica that is down.
@@ -174,20 +174,24 @@ class Membership:
             await self._remove_members(record, revision, members)
             await self._add_member(record.peer_url, is_learner=False)
 
-    def _is_finished(self, record: _Replacement, members: Sequence[Member]) -> bool:
+    def _is_finished(self, record: _Replacement, members: Sequence[EtcdMember]) -> bool:
         voter_ids = {member.member_id for member in members if not member.is_learner}
         has_removed_member = any(member.member_id in record.removed_ids for member in members)
         return len(voter_ids) >= self._replica_count and not has_removed_member
 
-    async def _remove_members(self, record: _Replacement, revision: int, members: Sequence[Member]) -> None:
+    async def _remove_members(
+        self, record: _Replacement, revision: int, members: Sequence[EtcdMember]
+    ) -> None:
         await self._write_record(_REPLACEMENT_KEY, record, revision)
         for member in members:
             if member.member_id in record.removed_ids:
-                await self.gateway.call("/v3/cluster/member/remove", {"ID": str(member.member_id)}, Message)
+                await self.gateway.call_endpoint(
+                    "/v3/cluster/member/remove", {"ID": str(member.member_id)}, Message
+                )
 
-    async def _add_member(self, peer_url: str, *, is_learner: bool) -> list[Member]:
+    async def _add_member(self, peer_url: str, *, is_learner: bool) -> list[EtcdMember]:
         request = {"peerURLs": [peer_url], "isLearner": is_learner}
-        return (await self.gateway.call("/v3/cluster/member/add", request, _MemberResponse)).members
+        return (await self.gateway.call_endpoint("/v3/cluster/member/add", request, _MemberResponse)).members
 
     async def _read_record(self, key: str, record_type: type[T]) -> tuple[T | None, int]:
         entries = (await self._store.get_range(key)).entries
@@ -195,7 +199,7 @@ class Membership:
 
     async def _write_record(self, key: str, record: Struct, revision: int) -> int:
         conditions = {self._registration_key: self._registration_revision, key: revision}
-        new_revision = await self._store.transact(conditions=conditions, puts={key: encode(record)})
+        new_revision = await self._store.commit_transaction(conditions=conditions, puts={key: encode(record)})
         if new_revision is None:
             raise UnavailableError(f"the key {key} was written concurrently")
         return new_revision

@@ -35,7 +35,7 @@ _WILDCARD_TO_LOOPBACK = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
-class Launcher:
+class EtcdLauncher:
     """Starts the etcd member of one replica."""
 
     executable: Path
@@ -145,8 +145,8 @@ class EtcdProcess:
 
 def create_launcher(
     paths: ReplicaPaths, configuration: ReplicaConfiguration, etcd_directory: Path
-) -> Launcher:
-    return Launcher(
+) -> EtcdLauncher:
+    return EtcdLauncher(
         executable=require_etcd(),
         paths=paths,
         etcd_directory=etcd_directory,

@@ -46,7 +46,7 @@ class EtcdStore:
         request = {**_describe_range(prefix, first_key), "limit": limit}
         while True:
             try:
-                response = await self._gateway.call("/v3/kv/range", request, _Response)
+                response = await self._gateway.call_endpoint("/v3/kv/range", request, _Response)
             except UnavailableError as error:
                 # etcd fails the reads that are pending at an election; the new leader serves them.
                 if "leader changed" not in str(error):
@@ -55,7 +55,7 @@ class EtcdStore:
                 entries = [Entry(item.key.decode(), item.value, item.mod_revision) for item in response.kvs]
                 return Listing(entries, response.header.revision)
 
-    async def transact(
+    async def commit_transaction(
         self,
         *,
         conditions: Mapping[str, int],
@@ -72,10 +72,10 @@ class EtcdStore:
         # etcd treats a transaction without operations as serializable, and evaluates it locally.
         linearizable_read = {"request_range": {"key": b"\0"}}
         request = {"compare": comparisons, "success": operations or [linearizable_read]}
-        response = await self._gateway.call("/v3/kv/txn", request, _Response)
+        response = await self._gateway.call_endpoint("/v3/kv/txn", request, _Response)
         return response.header.revision if response.succeeded else None
 
-    async def watch(self, after_revision: int) -> AsyncIterator[list[Change]]:
+    async def watch_changes(self, after_revision: int) -> AsyncIterator[list[Change]]:
         request = {"create_request": {**_describe_range(""), "start_revision": after_revision + 1}}
         async with self._gateway.open_stream("/v3/watch", request) as stream:
             buffer = bytearray()
@@ -88,9 +88,9 @@ class EtcdStore:
                             yield changes
         raise UnavailableError(f"etcd at {self._gateway.url} closed the watch")
 
-    async def compact(self, revision: int) -> None:
+    async def compact_history(self, revision: int) -> None:
         try:
-            await self._gateway.call("/v3/kv/compaction", {"revision": revision}, Message)
+            await self._gateway.call_endpoint("/v3/kv/compaction", {"revision": revision}, Message)
         except UnavailableError as error:
             if "has been compacted" not in str(error):
                 raise
@@ -102,7 +102,7 @@ class EtcdStore:
                 async with asyncio.timeout(TIMEOUT_SECONDS):
                     return await stream.readany()
             except TimeoutError:
-                await self._gateway.call("/version", None, Message)
+                await self._gateway.call_endpoint("/version", None, Message)
 
 
 def _describe_range(prefix: str, first_key: str | None = None) -> dict[str, bytes]:

@@ -24,7 +24,7 @@ from mtfed.simulation.ports import HOST
 from mtfed.simulation.processes.control import Control, SimulatorStep
 
 
-class Wiretap:
+class TrafficRecorder:
     """The state that the connections of one process share."""
 
     def __init__(self, control: Control, *, markers: Sequence[bytes], allowed_ports: Collection[int]) -> None:
@@ -35,9 +35,9 @@ class Wiretap:
         self._update_digest = ""
         self._update = bytearray()
 
-    def install(self) -> None:
-        TappedTlsObject.wiretap = self
-        ssl.SSLContext.sslobject_class = TappedTlsObject
+    def install_hooks(self) -> None:
+        RecordedTlsObject.recorder = self
+        ssl.SSLContext.sslobject_class = RecordedTlsObject
         sys.addaudithook(self._audit_socket)
         for socket_class in (socket.socket, ssl.SSLSocket):
             for name in ("send", "sendall"):
@@ -84,8 +84,8 @@ class Wiretap:
         return send_inspected
 
 
-class TappedTlsObject(ssl.SSLObject):
-    wiretap: Wiretap
+class RecordedTlsObject(ssl.SSLObject):
+    recorder: TrafficRecorder
     _request_parser: MessageParser | None = None
     _response_parser: MessageParser
     _request: Request | None = None
@@ -96,22 +96,24 @@ class TappedTlsObject(ssl.SSLObject):
             self._request_parser = MessageParser(parses_requests=True)
             self._response_parser = MessageParser(parses_requests=False)
         plaintext = bytes(data[:size])
-        self.wiretap.search_markers(plaintext)
+        self.recorder.search_markers(plaintext)
         try:
             for message in self._request_parser.parse_messages(plaintext):
-                request, body = describe_request(self.wiretap.control.name, message, self.wiretap.report_leak)
+                request, body = describe_request(
+                    self.recorder.control.name, message, self.recorder.report_leak
+                )
                 self._request = request
                 self._raise_if_blocked()
                 self._record_request(request, body)
         except h11.ProtocolError as error:
-            self.wiretap.report_leak(f"outbound data is not HTTP: {error}")
+            self.recorder.report_leak(f"outbound data is not HTTP: {error}")
         return size
 
     def read(self, len: int = 1024, buffer: Any = None) -> Any:
         result: Any = super().read(len, buffer)
         if self._request is not None:
             self._raise_if_blocked()
-            control = self.wiretap.control
+            control = self.recorder.control
             plaintext = result if buffer is None else bytes(buffer[:result])
             for message in self._response_parser.parse_messages(plaintext):
                 response = describe_response(self._request, message)
@@ -122,17 +124,17 @@ class TappedTlsObject(ssl.SSLObject):
         return result
 
     def _record_request(self, request: Request, body: object) -> None:
-        append_event(self.wiretap.control.history_path, request)
+        append_event(self.recorder.control.history_path, request)
         if isinstance(body, UploadRequest):
-            self.wiretap.inspect_upload(body)
+            self.recorder.inspect_upload(body)
         elif isinstance(body, ProbeRequest) and body.padding.strip(b"\0"):
-            self.wiretap.report_leak("the padding of a probe is not all zeros")
-        elif request.path == POLL.path and not self.wiretap.has_polled:
-            self.wiretap.has_polled = True
-            self.wiretap.control.report_step(SimulatorStep.FIRST_POLL, 0)
+            self.recorder.report_leak("the padding of a probe is not all zeros")
+        elif request.path == POLL.path and not self.recorder.has_polled:
+            self.recorder.has_polled = True
+            self.recorder.control.report_step(SimulatorStep.FIRST_POLL, 0)
 
     def _raise_if_blocked(self) -> None:
         assert self._request is not None
-        if self._request.port in self.wiretap.control.read_switches().blocked_ports:
-            self.wiretap.control.report_step(SimulatorStep.SWITCH_APPLIED, 0)
+        if self._request.port in self.recorder.control.read_switches().blocked_ports:
+            self.recorder.control.report_step(SimulatorStep.SWITCH_APPLIED, 0)
             raise ConnectionResetError(errno.ECONNRESET, "the simulator blocks this replica")
