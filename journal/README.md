@@ -14,22 +14,47 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [lending](lending.md) | Helping a scarce task with related heads |
 | | [stale-protection](stale-protection.md) | Keeping a stale head accurate while the encoder moves |
 | | [faulty-sites](faulty-sites.md) | Limiting what one faulty site costs |
+| | [training-round](training-round.md) | The training round |
+| | [pooled-baselines](pooled-baselines.md) | Pooled baselines that tune themselves |
+| | [validation-reports](validation-reports.md) | Validation metrics from sites that have one positive, or none |
+| | [encoder-checks](encoder-checks.md) | Checking a custom encoder |
+| | [model-migrations](model-migrations.md) | Changing the model of a running federation |
+| Privacy | [subject-exposure](subject-exposure.md) | Keeping one subject out of an update |
+| | [differential-privacy](differential-privacy.md) | Differential privacy as a site policy |
 | Data | [features](features.md) | Features from MEDS events |
 | | [csv-import](csv-import.md) | Ambiguous dates and numbers in CSV exports |
 | | [synthetic-cohort](synthetic-cohort.md) | The generator behind the quality figures |
+| | [hospital-cohorts](hospital-cohorts.md) | Synthetic cohorts that resemble hospitals |
+| | [event-cache](event-cache.md) | Computing features from events |
+| | [data-inspection](data-inspection.md) | Refusing data that does not fit the schema |
+| | [daily-append](daily-append.md) | Adding a daily export |
 | Speed | [baseline](baseline.md) | The first complete commit, and its figures |
 | | [codec](codec.md) | Rotation, quantization and entropy coding |
 | | [replication-traffic](replication-traffic.md) | Moving updates between replicas |
 | | [accumulation](accumulation.md) | Adding updates on arrival, or after the seal |
 | | [replica-cpu](replica-cpu.md) | The event loop at 1,000 sites, and CPU time |
 | | [export](export.md) | Export at ten times the size |
+| | [codec-allocation](codec-allocation.md) | A rate per block, and rates without settings |
+| | [codec-low-rank](codec-low-rank.md) | Low-rank updates for custom encoders |
+| | [thousand-sites](thousand-sites.md) | 1,000 sites with 0.4 MB updates |
+| | [time-to-target](time-to-target.md) | Time to target with 240 real sites |
 | Coordinator | [coordinator](coordinator.md) | State and leadership |
 | | [safe-rejoin](safe-rejoin.md) | Starting an etcd member on an old or empty disk |
 | | [backup-and-restore](backup-and-restore.md) | Backup, restore and recovery |
 | | [audit](audit.md) | What the audit checks, and where it runs |
 | | [dashboard](dashboard.md) | A quick dashboard over a year of versions |
+| | [liveness](liveness.md) | Whom a round waits for |
+| | [wire-evolution](wire-evolution.md) | Mixed releases on the wire |
+| | [credential-rotation](credential-rotation.md) | Rotating the authority, the signing key and the token |
+| | [etcd-failures-and-copies](etcd-failures-and-copies.md) | Unknown etcd failures, and copied replicas |
+| | [restore-side-effects](restore-side-effects.md) | What a restore must not undo or touch |
+| | [long-histories](long-histories.md) | Export and restore after a year of versions |
+| | [version-listings](version-listings.md) | Listing, ranking and tagging a year of versions |
 | Site | [site-state](site-state.md) | What a site makes durable, and its memory |
 | | [site-transfers](site-transfers.md) | Timeouts, link estimates and downloads |
+| | [site-export](site-export.md) | Exporting at a site |
+| | [site-comparison](site-comparison.md) | Did joining help, and recalibration |
+| | [installation](installation.md) | Installing by role |
 | Simulation | [simulator-processes](simulator-processes.md) | 1,000 real site processes on one machine |
 | | [link-shaping](link-shaping.md) | Link shaping and the load generator |
 | | [fault-injection](fault-injection.md) | Injecting faults without root |
