@@ -203,7 +203,7 @@ async def test_a_custom_encoder_is_not_imported_without_permission(start_federat
     monkeypatch.delitem(sys.modules, "tests.site.encoders")
     with pytest.raises(ConfigurationError, match="--permit-encoder"):
         await federation.enroll_site("beta", policy=Policy())
-    site = await federation.enroll_site()
+    site = await federation.enroll_site(registers_tasks=True)
     set_policy(site, permitted_encoder=MEDIUM_ENCODER)
     federation.start_site(site)
 
