@@ -126,3 +126,13 @@ def test_an_interrupt_cancels_the_sites_that_are_not_yet_written(tmp_path, monke
         synthesize_cohort(tmp_path / "cohort", site_count=1000, subject_count=80_000)
     assert len(written_indexes) < 1000
     assert not list((tmp_path / "cohort").glob("*"))
+
+
+def test_site_with_an_extreme_case_mix_passes_the_unit_check(tmp_path):
+    cohort = SyntheticCohort("holdout", 1, 240, 120_000)
+    cohort.write_description(tmp_path)
+    cohort.write_site(tmp_path, 76)
+    tasks = read_toml(tmp_path / "federation.toml", FederationConfiguration).tasks
+    features = read_features(tmp_path / "features.csv")
+    assert load_dataset(tmp_path / "site-076", features=features, tasks=tasks).row_count
+    assert "LAB//ALT" in pl.read_csv(tmp_path / "site-076/metadata/code_mapping.csv")["code"]
