@@ -12,7 +12,7 @@ only the chosen ones were built.
 | Download it with the step | It adds to every round's sync time, in proportion to the number of sites |
 | **Download it after the installation** | It overlaps training. A site that stops just then exports the previous version, with a warning |
 
-A token bucket of 32 kbit/s bounds the cost at `pace = "continuous"`. The model is a hard link, so the last complete version
+A token bucket of 32 kbit/s ([later 8](time-to-target.md)) bounds the cost at `pace = "continuous"`. The model is a hard link, so the last complete version
 survives the store's deletion without a copy or a lock.
 
 | Tagged versions | Result |
