@@ -43,6 +43,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [backup-and-restore](backup-and-restore.md) | Backup, restore and recovery |
 | | [audit](audit.md) | What the audit checks, and where it runs |
 | | [dashboard](dashboard.md) | A quick dashboard over a year of versions |
+| | [coordinator-structure](coordinator-structure.md) | The coordinator's packages and dependencies |
 | | [liveness](liveness.md) | Whom a round waits for |
 | | [wire-evolution](wire-evolution.md) | Mixed releases on the wire |
 | | [credential-rotation](credential-rotation.md) | Rotating the authority, the signing key and the token |
