@@ -141,6 +141,20 @@ def test_the_detection_of_a_shift_does_not_depend_on_the_unit_of_the_labels(std)
     assert get_cycle_start(federation) > 0
 
 
+def test_a_gradual_rise_of_the_loss_while_the_model_changes_starts_no_cycle(federation):
+    for index in range(20):
+        run_rounds(federation, 1, loss_factor=1 + 0.004 * index)
+    assert get_cycle_start(federation) == 0
+
+
+def test_sites_that_join_late_do_not_raise_the_rate_of_fine_tuning():
+    definition, genesis = replace(DEFINITION, is_pretrained=True), Federation().manifest
+    cycle = plan_cycle(definition, genesis, {"common": 100}, 10**4)
+    base = replace(genesis, version=2, learning_state=replace(genesis.learning_state, cycle=cycle))
+    next_cycle = plan_cycle(definition, base, {"common": 1000}, 10**4)
+    assert (next_cycle.base_version, next_cycle.peak_rate) == (2, cycle.peak_rate)
+
+
 def test_one_round_with_a_high_loss_starts_no_cycle(federation):
     run_rounds(federation, 1, loss_factor=2)
     run_rounds(federation, 6)

@@ -49,6 +49,10 @@ _FALL_STANDARD_ERROR_FRACTION = 0.25
 """This fraction of each score's standard error is subtracted from its decrease."""
 _REFERENCE_RATE = 0.1
 """In each round, a reference loss moves this fraction of the way toward a lower loss."""
+_MAXIMUM_RISE_RATE = 0.2
+"""It moves at most this fraction of the way toward a higher loss."""
+_RISE_RATE_GAIN = 10
+"""With this gain, that fraction starts to fall at seven times the half-rate age."""
 _SHIFT_ROUND_COUNT = 2
 """A cycle starts after this many consecutive rounds in which a loss exceeds its threshold."""
 _SHIFT_FRACTION = 0.02
@@ -67,12 +71,14 @@ def plan_cycle(
     annealing = _compute_annealing(base.version - cycle.base_version, event_count)
     cycle = _track_scores(cycle, base)
     if annealing < _REFERENCE_ANNEALING:
-        cycle = _track_losses(cycle, base)
+        cycle = _track_losses(cycle, base, annealing)
     has_grown = any(
         count > _GROWTH_FACTOR * cycle.label_counts.get(task, 0) for task, count in label_counts.items()
     )
     if has_grown or cycle.shifted_round_count >= _SHIFT_ROUND_COUNT:
         peak_rate = max(RESTART_PEAK_RATE, cycle.peak_rate * annealing)
+        if definition.is_pretrained and annealing >= _REFERENCE_ANNEALING:
+            peak_rate = cycle.peak_rate  # Sites that join a few rounds late must not erase the weights.
         return Cycle(base_version=base.version, peak_rate=peak_rate, label_counts=label_counts)
     # A task that is removed, or has never met its quorum, starts a cycle when it trains again.
     trained_counts = {task: count for task, count in cycle.label_counts.items() if task in label_counts}
@@ -138,8 +144,13 @@ def _track_scores(cycle: Cycle, base: Manifest) -> Cycle:
     return replace(cycle, best_scores=best_scores)
 
 
-def _track_losses(cycle: Cycle, base: Manifest) -> Cycle:
-    """Compare the validation losses in `base` with their references, which only decrease."""
+def _track_losses(cycle: Cycle, base: Manifest, annealing: float) -> Cycle:
+    """Compare the validation losses in `base` with their references.
+
+    A reference follows a rising loss while the model still changes. A gradual rise is then overfitting,
+    which a new cycle would make worse. Later it can only be a change of the data.
+    """
+    rise_rate = min(_RISE_RATE_GAIN * math.sqrt(annealing), _MAXIMUM_RISE_RATE)
     references, is_shifted = {}, False
     for task, head in base.heads.items():
         summary, reference = head.parent_validation, cycle.reference_losses.get(task)
@@ -148,7 +159,7 @@ def _track_losses(cycle: Cycle, base: Manifest) -> Cycle:
             loss = summary.loss / (base.settings.tasks[task].std ** 2 if summary.log_loss is None else 1)
             reference = loss if reference is None else reference
             is_shifted |= loss > reference + _compute_shift_threshold(summary, reference)
-            reference += _REFERENCE_RATE * min(loss - reference, 0)
+            reference += (rise_rate if loss > reference else _REFERENCE_RATE) * (loss - reference)
         if reference is not None:
             references[task] = reference
     shifted_round_count = cycle.shifted_round_count + 1 if is_shifted else 0
