@@ -51,8 +51,8 @@ _REFERENCE_RATE = 0.1
 """In each round, a reference loss moves this fraction of the way toward a lower loss."""
 _MAXIMUM_RISE_RATE = 0.2
 """It moves at most this fraction of the way toward a higher loss."""
-_RISE_RATE_GAIN = 10
-"""With this gain, that fraction starts to fall at seven times the half-rate age."""
+_CONVERGED_AGE = 70
+"""After this round of a cycle, that fraction falls with the square of the round's number."""
 _SHIFT_ROUND_COUNT = 2
 """A cycle starts after this many consecutive rounds in which a loss exceeds its threshold."""
 _SHIFT_FRACTION = 0.02
@@ -71,7 +71,7 @@ def plan_cycle(
     annealing = _compute_annealing(base.version - cycle.base_version, event_count)
     cycle = _track_scores(cycle, base)
     if annealing < _REFERENCE_ANNEALING:
-        cycle = _track_losses(cycle, base, annealing)
+        cycle = _track_losses(cycle, base)
     has_grown = any(
         count > _GROWTH_FACTOR * cycle.label_counts.get(task, 0) for task, count in label_counts.items()
     )
@@ -144,13 +144,13 @@ def _track_scores(cycle: Cycle, base: Manifest) -> Cycle:
     return replace(cycle, best_scores=best_scores)
 
 
-def _track_losses(cycle: Cycle, base: Manifest, annealing: float) -> Cycle:
+def _track_losses(cycle: Cycle, base: Manifest) -> Cycle:
     """Compare the validation losses in `base` with their references.
 
     A reference follows a rising loss while the model still changes. A gradual rise is then overfitting,
     which a new cycle would make worse. Later it can only be a change of the data.
     """
-    rise_rate = min(_RISE_RATE_GAIN * math.sqrt(annealing), _MAXIMUM_RISE_RATE)
+    rise_rate = _MAXIMUM_RISE_RATE / max((base.version - cycle.base_version) / _CONVERGED_AGE, 1) ** 2
     references, is_shifted = {}, False
     for task, head in base.heads.items():
         summary, reference = head.parent_validation, cycle.reference_losses.get(task)
