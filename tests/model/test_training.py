@@ -263,9 +263,21 @@ def test_metrics_can_be_turned_off_without_changing_the_deltas(trained):
     assert np.array_equal(concatenate_deltas(result), concatenate_deltas(train_round(trainer, model)))
 
 
-def test_correlations_over_ten_rows_are_suppressed(trained):
+def test_a_subject_with_300_rows_has_the_weight_of_three_subjects_in_correlations(trained):
     definition, _, model = trained
-    trainer = create_trainer(definition, SiteDataset.split_at(create_dataset(20), 10))
+    correlations = []
+    for row_count in (3, 300):
+        dataset = create_dataset(72).select_rows(np.r_[np.zeros(row_count, int), 1:72])
+        trainer = create_trainer(definition, SiteDataset.split_at(dataset, dataset.row_count))
+        correlations.append(train_round(trainer, model).heads["level"].report.correlations)
+    assert correlations[0] and correlations[0] == correlations[1]
+
+
+@pytest.mark.parametrize("rows_per_subject", [1, 5])
+def test_correlations_over_ten_subjects_are_suppressed(trained, rows_per_subject):
+    definition, _, model = trained
+    dataset = create_dataset(20).select_rows(np.arange(10).repeat(rows_per_subject))
+    trainer = create_trainer(definition, SiteDataset.split_at(dataset, dataset.row_count))
     reports = get_reports(train_round(trainer, model))
     assert reports and not any(report.correlations for report in reports.values())
 

@@ -124,7 +124,7 @@ class LocalTrainer:
                 )
             heads = TrainingHeads(list(tasks.values()), learning_rate=directive.training.head_learning_rate)
             encoder_delta = self._train_encoder(inputs, heads, generator, cache)
-            reports = self._create_reports(inputs, embeddings, squared_errors)
+            reports = self._create_reports(inputs, sample.rows, embeddings, squared_errors)
         if len(sample.rows) >= _LARGE_SAMPLE_SIZE:
             release_free_memory()
         return TrainingResult(
@@ -198,7 +198,7 @@ class LocalTrainer:
         )
 
     def _create_reports(
-        self, inputs: LocalRound, embeddings: Tensor, squared_errors: Mapping[str, float]
+        self, inputs: LocalRound, rows: Rows, embeddings: Tensor, squared_errors: Mapping[str, float]
     ) -> dict[str, TaskReport]:
         validation, correlations = {}, {}
         if self._reports_metrics:
@@ -209,9 +209,10 @@ class LocalTrainer:
                 self._dataset.validation,
                 secret_seed=self._secret_seed if self._minimum_subject_count else None,
             )
-            if len(embeddings) >= MINIMUM_CELL_COUNT:
+            subjects, indexes = np.unique(self._dataset.training.subject_ids[rows], return_inverse=True)
+            if len(subjects) >= MINIMUM_CELL_COUNT:
                 correlations = correlate_heads(
-                    inputs.base, sorted(inputs.directive.tasks), embeddings.numpy()
+                    inputs.base, sorted(inputs.directive.tasks), embeddings.numpy(), indexes
                 )
         return {
             name: TaskReport(

@@ -12,7 +12,7 @@ from mtfed.model.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.metrics import Values
 from mtfed.model.noise import KeyedNoise, derive_key
-from mtfed.model.sampling import compute_row_weights
+from mtfed.model.sampling import Rows, compute_row_weights
 from mtfed.model.task_types import ValidationRows, create_task_type
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationReport
@@ -21,7 +21,7 @@ MAXIMUM_VALIDATION_ROW_COUNT = 4096
 """This limit applies to each task. It bounds the time that a large site spends on validation in a round."""
 
 MINIMUM_CELL_COUNT = 11
-"""Correlations over fewer rows do not leave a site."""
+"""Correlations over fewer subjects do not leave a site."""
 
 _VARYING_NOISE_FRACTION = 0.2
 """The noise that changes with the model, relative to the constant noise."""
@@ -96,17 +96,22 @@ def create_validation_report(
 
 
 def correlate_heads(
-    model: Model, task_names: Sequence[str], embeddings: Vector
+    model: Model, task_names: Sequence[str], embeddings: Vector, subject_indexes: Rows
 ) -> dict[str, dict[str, float]]:
-    """Return the correlations between the heads' outputs, to two decimals. Constant heads are omitted."""
+    """Return the correlations between the heads' outputs, to two decimals. Constant heads are omitted.
+
+    Without `compute_row_weights`, the result would reveal the outputs of a subject with many rows.
+    """
     names = [name for name in task_names if name in model.heads]
     if not names:
         return {}
     outputs = embeddings.astype(np.float64) @ np.stack([model.heads[name][:-1] for name in names], axis=1)
-    deviations = outputs.std(axis=0)
+    weights = compute_row_weights(subject_indexes)
+    outputs -= weights @ outputs
+    deviations = np.sqrt(weights @ outputs**2)
     indexes = np.flatnonzero(deviations > 1e-9)
-    scores = (outputs - outputs.mean(axis=0))[:, indexes] / deviations[indexes]
-    matrix = (scores.T @ scores / len(scores)).round(2).tolist()
+    scores = outputs[:, indexes] / deviations[indexes]
+    matrix = (weights * scores.T @ scores).round(2).tolist()
     names = [names[index] for index in indexes]
     return {
         name: {other: value for other, value in zip(names, row, strict=True) if other != name}
