@@ -28,7 +28,7 @@ from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
 from mtfed.site.training import DeclineError, SiteTrainer, apply_policy
 
 VERSION_COUNT = 8
-PARTS = ("encoder", "encoder_cosine", "head", "training_head")
+PARTS = ("encoder", "encoder_cosine", "head", "training_head", "correlations")
 
 
 class Experiment:
@@ -147,6 +147,8 @@ if __name__ == "__main__":
     parser.add_argument("--round-count", type=int, default=1000, help=f"at least {VERSION_COUNT}")
     parser.add_argument("--process-count", type=int, default=1)
     options = parser.parse_args()
+    if options.round_count < VERSION_COUNT:
+        parser.error(f"--round-count is {options.round_count}; it must be at least {VERSION_COUNT}")
     torch.set_num_threads(1)
     experiment = Experiment(options)
     print(f"{experiment.population.row_count:,} candidates")

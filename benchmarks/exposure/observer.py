@@ -35,6 +35,9 @@ class Observer:
         self._input_norms, self._embedding_norms = map(
             _compute_whitened_norms, (self._inputs, self._embeddings)
         )
+        self._head_names = [task, *sorted(models[-1].heads.keys() - {task})]
+        weights = np.stack([models[-1].heads[name][:-1] for name in self._head_names], axis=1)
+        self._correlations = _predict_correlations(self._embeddings @ weights)
 
     def sum_updates(self, updates: Sequence[Update]) -> dict[str, np.ndarray]:
         """Return the sum over the rounds of each part. The encoder's is its effect on the task, by input."""
@@ -51,6 +54,8 @@ class Observer:
                 sums["head"] += parse_head_delta(layout, head.delta)[:-1]
                 sums["training_head"] += parse_head_delta(layout, head.training_delta)[:-1]
                 sums["squared_error"] += head.report.squared_error or 0.0
+        correlations = updates[-1].heads[self._task].report.correlations  # They are constant for one model.
+        sums["correlations"] = np.array([correlations.get(name, 1.0) for name in self._head_names])
         return sums
 
     def score_candidates(self, sums: dict[str, np.ndarray]) -> dict[str, np.ndarray]:
@@ -63,10 +68,18 @@ class Observer:
             "training_head": self._embeddings
             @ sums["training_head"]
             / np.linalg.norm(self._embeddings, axis=1),
+            "correlations": -np.linalg.norm(self._correlations - sums["correlations"], axis=1),
         }
 
     def score_code(self, sums: dict[str, np.ndarray], code: int) -> float:
         return float(np.linalg.norm(sums["encoder"].reshape(len(self._definition.features), -1)[code]))
+
+
+def _predict_correlations(outputs: np.ndarray) -> np.ndarray:
+    """Return, for each candidate, the first column's correlations at a site with 80% of its rows from it."""
+    covariance = np.cov(outputs.T)
+    variances = covariance.diagonal() + 0.8 * outputs**2
+    return (covariance[0] + 0.8 * outputs * outputs[:, :1]) / np.sqrt(variances * variances[:, :1])
 
 
 def _compute_whitened_norms(centered: np.ndarray) -> np.ndarray:
