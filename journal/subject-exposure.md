@@ -74,3 +74,48 @@ measured. They are the first design to revisit. A site with a privacy budget als
 
 Doubling the batches until each class has 11 subjects conditions the sample on its labels. Adding 11 random subjects of a
 class, and dividing each draw by its expected count, is unbiased and needs no loop.
+
+## Independent check
+
+A reviewer who wrote none of the code repeated the benchmark with "small" on two new cohorts of 12 sites: `hospital-holdout`
+with seed 41 (10,000 candidates) and `sparse` with seed 42 (5,000). **The published figures hold, and so does the miss.**
+Each cell is the top-1% rate in training / left out after 10 rounds, for the delta statistic with the largest difference.
+The default has 40 trials, and the other policies 20.
+
+| Case | `hospital-holdout`, default | `sparse`, default | `sparse`, off | `sparse`, ε = 3 |
+|---|---|---|---|---|
+| `one_positive` | Not run | No update | 100% / 0% | 0% / 0% |
+| `regression_outlier` | 15% / 0% | 32% / 0% | 100% / 0% | 5% / 0% |
+| `hourly_rows` | 5% / 0% | 15% / 0% | 65% / 0% | 5% / 0% |
+| `unique_code` | 20% / 0% | 22% / 0% | 25% / 0% | 10% / 0% |
+| `eleven_positives` | 20% / 0% | 32% / 0% | 40% / 0% | 5% / 0% |
+| Its membership AUROC: positives, negatives | .91, .61 | .91, .59 | .90, .59 | .58, .53 |
+| AUROC of the unique code's presence | .50 | .50 | 1.00 | .54 |
+
+The remaining figures are from `hospital-holdout`, mostly by scripts that are not committed.
+
+**The benchmark had missed a leak in the metadata.** `correlations` gave every row the same weight. From one update's 12
+correlations, a subject with 300 rows ranked in the top 1% in 35 of 40 trials (median rank 1), and in none when left out.
+With `compute_row_weights` in `correlate_heads`, it did in none. That change's effect on accuracy was not measured. The
+benchmark now has this statistic.
+
+| Question | Result |
+|---|---|
+| Is the control right? | Yes. The two sites differ in one subject, and have the same subject and class counts. Random non-members in place of the members give a membership AUROC of .49 to .50. |
+| Do 1,000 rounds add to 12? | No. In 2 trials of each of 4 cases, no membership AUROC rose by over .005. The rank by the encoder improved in 2 trials, at best from 463 to 166, and worsened in 6. |
+| Is a simple observer stronger? | Not clearly. Matching each candidate's own gradient has an AUROC of .78 against .93 (10 trials). Standardizing each candidate's score over other sites has .93 against .92 (30 trials). |
+| Are diagnoses recovered? | Partly. Taking as many of the largest diagnosis weights as the target has diagnoses finds 35 of 49 for an only positive without a minimum (3 left out), and 34 of 153 for one of 11 positives under the default (10 left out). |
+
+Limits of the method: the sites have one task and no validation rows, the model is constant after round 8, and the 300
+rows are copies. The binary cases share their targets, so the table's rows are not independent. Choosing the statistic
+with the largest difference turns noise into about 5% / 0%.
+
+### Differential privacy
+
+| Claim | Check |
+|---|---|
+| Sensitivity 1 | 120 removals of a subject from a 6-task site with 300 subjects and 1,126 rows, with random loss weights and parameters scaled by 1e-6 to 1e12, changed the sums by at most 1.00006. |
+| The accounting | The exact δ of the Gaussian mechanism at the total cost is 1.8e-7 to 2.2e-7 for ε = 1, 3 and 8, under the stated 1e-6. |
+| Fresh noise | Two releases of 100,000 equal values have a correlation of .0005, and 0.998 of the stated standard deviation. |
+| A durable ledger | By reading: the file and its directory are flushed under a lock before a noisy value is returned. |
+| No other release | By reading, three exceptions, now in docs/privacy.md. A task without a training subject is not registered. Error codes are exact tests against the coordinator's schema. Thresholds over all subjects decide whether untimed and placeholder-dated events are ignored, so one subject can change others' features. |
