@@ -9,9 +9,16 @@ FAILURE_VARIABLE = "MTFED_TEST_FAILURE"
 WIDTH_VARIABLE = "MTFED_TEST_WIDTH"
 
 
-def _create_network(input_size, width):
+class FullRankLinear(nn.Linear):
+    """The random signs of its weights give its gradient full rank, so factors cannot encode its delta."""
+
+    def forward(self, inputs):
+        return nn.functional.linear(inputs, self.weight.abs() - 0.5 / self.in_features**0.5, self.bias)
+
+
+def _create_network(input_size, width, hidden_layer_type=nn.Linear):
     return nn.Sequential(
-        nn.Flatten(), nn.Linear(input_size, width), nn.Linear(width, width), nn.Linear(width, 8)
+        nn.Flatten(), nn.Linear(input_size, width), hidden_layer_type(width, width), nn.Linear(width, 8)
     )
 
 
@@ -22,7 +29,7 @@ def create_medium(*, code_count, channel_count):
 
 def create_large(*, code_count, channel_count):
     """40M parameters."""
-    return _create_network(code_count * channel_count, 6300)
+    return _create_network(code_count * channel_count, 6300, FullRankLinear)
 
 
 def create_configurable(*, code_count, channel_count):

@@ -74,7 +74,7 @@ class FaultInjector:
         return True
 
     def kill_all_replicas(self, _):
-        self._cluster.kill_all_replicas()
+        self._cluster.kill_all()
         return True
 
     def kill_etcd(self, replica):

@@ -10,7 +10,7 @@ from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.storage.etcd.membership import Membership
 from tests.storage.cluster import retry_until_available
-from tests.storage.corruption import DETECTABLE_CORRUPTIONS, alter_database_values
+from tests.storage.corruption import DETECTABLE_CORRUPTIONS, alter_database_values, truncate_log
 from tests.storage.replica_process import STEPS
 from tests.storage.stress import run_stress_test
 from tests.support.system import is_alive
@@ -65,8 +65,18 @@ async def test_rolled_back_disk_rejoins_as_a_new_member(cluster, is_restarted_af
     assert await replica.fetch_member_id() != member_id
 
 
+async def test_a_leader_whose_log_is_truncated_loses_no_write(cluster):
+    # The next leader has seen no acknowledgement from it, so it may restart in place, as a slow follower.
+    leader = await cluster.find_leader()
+    await cluster.write_keys(leader, 70)
+    leader.kill()
+    truncate_log(leader.disk.etcd_directory)
+    await cluster.start()
+    await cluster.verify_writes()
+
+
 async def test_corrupt_data_is_replaced(cluster):
-    replica = cluster.replicas[0]
+    replica = await cluster.find_follower()
     # Without a snapshot, etcd would rebuild a lost database from its log.
     await asyncio.gather(*(cluster.write_keys(replica, 70) for _ in range(30)))
     await cluster.wait_until(lambda: any(replica.disk.etcd_directory.glob("member/snap/*.snap")))
