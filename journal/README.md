@@ -38,6 +38,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [codec-low-rank](codec-low-rank.md) | Low-rank updates for custom encoders |
 | | [thousand-sites](thousand-sites.md) | 1,000 sites with 0.4 MB updates |
 | | [time-to-target](time-to-target.md) | Time to target with 240 real sites |
+| | [speed-of-0.1.0](speed-of-0.1.0.md) | The speed figures of release 0.1.0 |
 | Coordinator | [coordinator](coordinator.md) | State and leadership |
 | | [safe-rejoin](safe-rejoin.md) | Starting an etcd member on an old or empty disk |
 | | [backup-and-restore](backup-and-restore.md) | Backup, restore and recovery |

@@ -57,6 +57,13 @@ on unchanged data, and restarts on evidence. On a cohort of 2,000 subjects, the 
 scores fall, and a shift is looked for only after the decay. A threshold of 0.1 standard errors lowered the rate on privacy
 noise alone; it is 0.25.
 
+"40m" at 8 sites lost up to .028 in 100 versions, with five tasks at their worst in versions 50 to 52. That suggests a cycle
+started by a slowly rising loss; the run's rates were not inspected, and "small" on such a cohort started none. References now
+follow a gradual rise for 70 rounds. The "40m" run was not repeated.
+
+Doubling the cycle's length was worse at 240 sites: -11 against -6 on `default` at round 30, and 5 lower on `nonlinear`. A task
+exponent of .6 or 1, more dropout, and a weaker prior did not help there either.
+
 **Lending.** Narrowing a head's prior by its measured affinity fed back: the rare task at 24 sites fell to -40, against -10
 without lending. Only declared relations narrow it now. A correlation measured on 100 labels cost an unrelated task .015, so
 measurements are shrunk by their label count.
