@@ -4,7 +4,7 @@ The simulator emulates power loss, full disks and partitions, and its checker wa
 This check used real faults on separate machines. A model that had written none of the product code wrote its
 clients and its checking script, which are tied to those machines and are not in the repository.
 Runs 1 to 3 came before the exact sum and the larger pieces. [Runs 4 to 6](#repeated-after-the-optimizations)
-cover those, and 5 and 6 used the final source.
+cover those, and 5 and 6 used the final source of 0.1.0. [Runs 7 to 11](#release-020) cover 0.2.0.
 
 ## Set-up
 
@@ -191,3 +191,92 @@ Two guesses about the miss with 3 replicas and 1,000 sites were wrong:
 
 During ingest each replica stays at 1.5 to 1.7 cores, which suggests a saturated event loop. That was not profiled.
 The generator may contribute: without the limit, emulated 1 Mbps sites took 46 s to upload, and the real one 28 s.
+
+## Release 0.2.0
+
+A third model, which had written none of the product code, wrote new scripts. They are not in the repository.
+
+### Method
+
+Every site ran as `mtfed site run` inside a wrapper that records the plaintext of each TLS connection and each
+socket's port, so the record no longer trusts `egress.jsonl`. One real site had a privacy budget, from run 8 on. Twelve
+scripted sites (2 with `40m`) sent conflicting updates to all replicas at once, and replayed, corrupt, non-finite and
+wrongly based ones. An observer read "latest" from every replica about 8 times a second, and downloaded old artifacts.
+The deadline was the default 510 s, so that a round that waits for an absent site cannot hide. Rates were 1 to 1.5 bits.
+
+Throughout, an administrator moved tags and ran `admin apply`: codes added, removed and reordered, and `small` to
+another encoder and back. A replica killed or paused itself at 40% of a migration's commit steps, before 25% of the
+responses to `apply`, and at a few random steps of ordinary rounds. Sites were killed, paused, copied, kept away,
+excluded and deprived of their models; one stayed away for most of each run. On one machine, replicas were also killed
+(one, a minority, all, only etcd), paused (a minority, a majority), wiped, rolled back, corrupted and copied.
+
+| Promise | Required besides the rules of runs 1 to 6 |
+|---|---|
+| P2 | A least-squares fit writes each fresh head and training head as its parent plus the captured deltas of exactly its listed updates, none above its weight |
+| P3 | The specification changes only in a version without updates. "Latest" is linearizable across machines too, with 0.2 s for their clocks |
+| P4 | The training head is also bit-identical exactly when the head is stale. A migration changes no head that it keeps |
+| P5 | Every captured field is in the tables of `docs/privacy.md`, every string is a name, a digest or a documented code, and every header and port is known. No outbound 8 bytes equal one of about 200,000 markers per site: subject IDs, event times, pairs of values and, from run 8, feature rows. The site with a budget sends no report |
+| Model changes | The acknowledged `apply` commands and the migrations are the same sequence |
+| Tags | Three sites export the same bytes for a tag as the coordinator |
+| Liveness | No process exits by itself, a replica's copy is fenced, and every site contributes again at the end |
+
+The judging script imports nothing from `mtfed`; the rebuild, the scripted deltas and the feature markers use it. In each
+run it reported the same four edits to the record as before. The encoder's aggregation is recomputed only by
+`mtfed audit`. Partial downloads are not compared.
+
+### Results
+
+| Run | Commit | Replicas | Faults | Versions | Migrations | Acknowledged updates | Reads of "latest" | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 7 | About 1b6e2a7 | 3 | 43 | 106 | 7 | 1,664 | 9,454 | 2 undocumented fields |
+| 8 | Before c917816 | 5 | 43 | 73 | 6 | 1,135 | 11,952 | 0 |
+| 9 | 92db2b1 | 3 | 70 | 103 | 10 | 1,539 | 12,266 | 0 |
+| 10 | 4eb9323 | 5 | 37 | 62 | 5 | 947 | 9,627 | 0 |
+| 11 | 4eb9323 | 3, 5, 3 | 9 shared, and 9, 10, 8 on sites | 142, 153, 83 | 7, 7, 4 | 3,129, 3,350, 590 | 11,154, 13,811, 5,453 | 0 |
+
+Runs 7 to 10 had 6 real sites on one machine. Run 11 had three federations of 12, 12 and 7 real sites on 9 machines,
+with 40 ms between two groups of replicas; the third changed to `40m`. Its shared faults were 6 power losses (two of
+one replica, one returning wiped; two of all replicas, once with a rolled-back disk; two of a machine with 9 sites) and 3
+partitions of 9 to 10 s (between the groups; one replica with those sites; one-way). The faults at protocol steps were
+inactive in it, by a mistake in the set-up, so only runs 7 to 10 aim a failover at a migration. An attempt before it
+received none of the shared faults, and was stopped without being judged.
+
+In run 11 one `site audit` exited 1, rightly: it named 4 updates that were not in the site's log, and the capture shows
+that the site's running copy had sent all 4. A copy can therefore win a round, although only one update is applied.
+
+Runs 8 and 9 also rotated the signing key, the token and the authority in turn, 7 and 12 times. Two versions followed
+within 3.4 to 4.5 s of a site's crash, and within 13.5 to 17.4 s of its pause. The product's campaign ran at 92db2b1.
+The long run of 2,000 rounds was not repeated.
+
+Found:
+
+1. **Run 7: `docs/privacy.md` lacked `training_delta` and `report.squared_error`.** Both had been added by run 8.
+2. **The product's checker reported a correct tagged download as a P3 violation.** It compared a bounded range with the
+   rest of the file. Fixed in c917816, whose test runs it across three migrations with killed leaders and a tag.
+3. **It reported a P4 violation once a site's privacy budget was spent**, because it kept the site in the quorums. Fixed
+   there too. A first fix for tagged downloads exempted all of them from the rule that a site never goes back; the test
+   with a site that forgets its version then failed, so only requests for versions up to the site's own are exempt.
+
+Seen and left:
+
+- One site's new policy exclusion recomputes every task's quorum, also one that earlier revocations had left high.
+- `admin exclude-absent` can fail with "running sites may still be reconnecting" while replicas keep restarting.
+- The `metadata_store` alert appeared briefly while replicas restarted.
+- The scripted sites' random deltas raised validation alerts, so these runs say nothing about model quality.
+
+### Upgrade from 0.1.0
+
+A real 63de519 federation (3 etcd replicas, 10 sites, 24,000 synthetic subjects, seed 7, `small`) was stopped at version
+30, with 9 of 10 receipts in the open round, and upgraded by the changelog's steps, apart from the service file and
+`exclude-absent`. The round was refused with its 9 receipts listed, the running old sites showed as `outdated`, and all
+continued after their upgrade. The audits of the cluster, of two sites, of the old backup, of its drill and of a new
+backup into its directory passed. The old backup exports the same `model.safetensors`, and the old export's metrics
+differ between the releases by at most 1.8e-7.
+
+| Test set, one seed | Version 30 | 31 | 40 | 50 |
+|---|---|---|---|---|
+| Mean of AUROC and R² over 14 tasks | 0.7735 | 0.7819 | 0.7877 | 0.7883 |
+
+The largest fall of any task in versions 31 to 50 was 0.0028 AUROC (`drug_reaction`), and 0.0027 when the same stored
+state was upgraded to 92db2b1. The minimum per class removed 8 of the 60 pairs of site and task. That left
+`icu_transfer` with one site, so its head stayed stale; `status` said so, and its AUROC still rose.
