@@ -2,9 +2,13 @@
 
 import itertools
 from collections.abc import Mapping
-from statistics import fmean, median
+from statistics import fmean
 
-from mtfed.protocol.learning import TaskReport, TaskSettings
+import numpy as np
+
+from mtfed.aggregation.linear_algebra import compute_dot, normalize_vector
+from mtfed.codec import Vector
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 
@@ -32,28 +36,19 @@ def plan_affinity(base: Manifest, tasks: Mapping[str, TaskSettings]) -> dict[str
     return affinity
 
 
-def update_affinity(
-    plan: RoundPlan, reports: Mapping[str, Mapping[str, TaskReport]]
-) -> dict[str, dict[str, float]]:
-    """Move each pair toward the median of its output correlations in `reports`, by task and site.
+def update_affinity(plan: RoundPlan, fresh_heads: Mapping[str, Vector]) -> dict[str, dict[str, float]]:
+    """Move each pair of `fresh_heads` toward the cosine of their weights.
 
-    A pair keeps its value in a round without a report. It stays near its prior while one of its tasks
-    has few labels.
+    A pair stays near its prior while one of its tasks has few labels.
     """
     affinity = {task: dict(row) for task, row in plan.learning_state.affinity.items()}
-    for first, second in itertools.combinations(affinity, 2):
-        correlations = [
-            report.correlations[other]
-            for task, other in ((first, second), (second, first))
-            for report in reports.get(task, {}).values()
-            if other in report.correlations
-        ]
-        if not correlations:
-            continue
+    directions = {task: normalize_vector(head[:-1].astype(np.float64)) for task, head in fresh_heads.items()}
+    for first, second in itertools.combinations(directions, 2):
+        cosine = compute_dot(directions[first], directions[second])
         declared = get_declared_affinity(plan.settings.tasks, first, second)
         label_count = min(plan.total_label_counts[first], plan.total_label_counts[second])
         prior_count = UNDECLARED_LABEL_COUNT if declared is None else DECLARATION_LABEL_COUNT
-        target = fmean([median(correlations), declared or 0.0], weights=[label_count, prior_count])
+        target = fmean([cosine, declared or 0.0], weights=[label_count, prior_count])
         value = affinity[first][second]
         affinity[first][second] = affinity[second][first] = value + AFFINITY_RATE * (target - value)
     return affinity

@@ -7,29 +7,24 @@ are bit-exact on any CPU. `exp`, `log` and vectorized sums affect only the learn
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import update_affinity
-from mtfed.aggregation.heads import FreshHead, aggregate_head
+from mtfed.aggregation.heads import FreshHead, measure_embedding_norm, update_heads
 from mtfed.aggregation.metrics import summarize_validation
-from mtfed.aggregation.optimizer import EncoderStep, Transform, create_optimizer
+from mtfed.aggregation.optimizer import Transform, compute_encoder_step, create_optimizer
 from mtfed.aggregation.planning import compute_quorums
-from mtfed.aggregation.state import copy_state, parse_state
-from mtfed.aggregation.update_sum import HeadUpdates, ReadPayload, UpdateSum
-from mtfed.aggregation.weights import compute_clipped_weights, compute_site_weight
-from mtfed.codec import (
-    Model,
-    apply_step,
-    derive_sign_seed,
-    encode_step,
-    hash_model,
-)
+from mtfed.aggregation.schedule import advance_cycle
+from mtfed.aggregation.sums import ReadPayload, RoundSums, UpdateSum, list_task_sites
+from mtfed.aggregation.weights import compute_site_weight, normalize_weights
+from mtfed.codec import UNCHANGED_STEP, Model, apply_step, derive_sign_seed, encode_step, hash_model
 from mtfed.protocol.base import Buffer, Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import FormatError, RefusalReason, RoundRefusedError
+from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import HeadRecord, IncludedUpdate, Manifest
-from mtfed.protocol.rounds import PLAN_VERSION, Receipt, RoundPlan
+from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.settings import Settings
 
 
@@ -38,7 +33,8 @@ class Aggregate:
     manifest: Manifest
     step: bytes
     model: Model
-    optimizer_state: Buffer
+    optimizer_state: Buffer | None
+    """None after a validation round, so that the next cycle starts without momentum."""
 
 
 def create_genesis_manifest(definition: Definition, *, settings: Settings, model: Model) -> Manifest:
@@ -84,62 +80,74 @@ def aggregate_round(
     """
     if (plan.base_version, plan.base_model_hash) != (parent_manifest.version, parent_manifest.model_hash):
         raise ValueError(f"version {parent_manifest.version} is not the base of round {plan.round_number}")
-    if plan.format_version != PLAN_VERSION:
-        raise FormatError(f"the plan has format version {plan.format_version}, expected {PLAN_VERSION}")
-    layout = definition.layout
-    updates = _weigh_updates(plan, receipts)
-    update_sum = early_sum or UpdateSum(definition, plan)
-    mean_delta, head_updates = update_sum.finish(receipts, read_payload, thread_count=thread_count)
-    clip_factors = update_sum.compute_clip_factors(receipts)
-    fresh_heads = {
-        task: aggregate_head(
-            layout, plan, task, updates=site_updates, clip_factors=clip_factors, parent=parent
-        )
-        for task, site_updates in head_updates.items()
-        if len(site_updates) >= plan.quorums.heads[task]
-    }
+    layout, updates = definition.layout, _weigh_updates(plan, receipts)
+    task_sites = list_task_sites(plan, receipts)
+    update_sum = early_sum if early_sum and early_sum.is_subset(receipts) else UpdateSum(layout, plan)
+    update_sum.add_updates(receipts, read_payload)
+    sums = update_sum.decode_sums(
+        task for task, sites in task_sites.items() if len(sites) >= plan.quorums.heads[task]
+    )
 
-    parent_state = parse_state(optimizer_state)
-    validation, validation_state = summarize_validation(plan, head_updates, parent_state.validation)
-    transforms = optimizer_factory(plan)
-    state = copy_state(
-        parent_state,
-        tensor_names=[name for transform in transforms for name in transform.state_names],
-        parameter_count=layout.parameter_count,
-        validation=validation_state,
-    )
-    encoder_step = EncoderStep(
-        layout=layout,
-        parent=parent.encoder,
-        delta=mean_delta,
-        parent_factors=[1.0] * len(layout.tensors),
-        thread_count=thread_count,
-    )
-    for transform in transforms:
-        transform.transform_step(encoder_step, state.tensors)
-    step = encode_step(
-        layout,
-        encoder_delta=encoder_step.delta,
-        parent_factors=encoder_step.parent_factors,
-        heads={task: head.head for task, head in fresh_heads.items()},
-        training_heads={task: head.training_head for task, head in fresh_heads.items()},
-        sign_seed=derive_sign_seed(definition.seed, plan.round_number, "downlink"),
-        bits=plan.downlink_bits,
-        thread_count=thread_count,
-    )
-    del mean_delta, encoder_step  # Frees one model-sized array before `apply_step` allocates the next.
+    # From here on, no site's values are read. The label counts are those that the plan has published.
+    counts = {
+        task: {site_id: plan.members[site_id].label_counts[task] for site_id in task_sites[task]}
+        for task in sums.tasks
+    }
+    delivered = {task: sum(counts[task].values()) / plan.total_label_counts[task] for task in counts}
+    step, state, fresh_heads = UNCHANGED_STEP, None, {}
+    if plan.code is not None:
+        fresh_heads = update_heads(layout, plan, parent, sums.tasks, delivered)
+        encoder_step, state = compute_encoder_step(
+            optimizer_factory(plan),
+            layout=layout,
+            subspace=plan.code.subspace,
+            parent=parent.encoder,
+            sums=sums,
+            optimizer_state=optimizer_state,
+            thread_count=thread_count,
+        )
+        step = encode_step(
+            layout,
+            subspace=plan.code.subspace,
+            coefficients=encoder_step.delta,
+            parent_factors=encoder_step.parent_factors,
+            heads={task: head.head for task, head in fresh_heads.items()},
+            training_heads={task: head.training_head for task, head in fresh_heads.items()},
+            sign_seed=derive_sign_seed(definition.seed, plan.round_number, "downlink"),
+            bits=plan.downlink_bits,
+            thread_count=thread_count,
+        )
     model = apply_step(layout, parent, step, thread_count=thread_count)
 
     changed_versions = _list_changed_versions(parent_manifest, parent)
-    head_records = {
-        task: HeadRecord(
-            quorum=quorum,
-            is_stale=True,
+    head_records = {}
+    for task, site_ids in task_sites.items():
+        record = HeadRecord(
+            quorum=plan.quorums.heads[task],
+            is_stale=task not in sums.tasks,
             changed_version=changed_versions.get(task, 0),
-            withheld_sites=tuple(sorted(head_updates.get(task, ()))),
         )
-        for task, quorum in sorted(plan.quorums.heads.items())
-    } | {task: head.record for task, head in fresh_heads.items()}
+        if record.is_stale:
+            head_records[task] = replace(record, withheld_sites=tuple(site_ids))
+            continue
+        validation = summarize_validation(
+            plan.settings.tasks[task], sums.tasks[task], coverage=delivered[task]
+        )
+        record = replace(record, site_weights=normalize_weights(counts[task]), parent_validation=validation)
+        head_records[task] = (
+            replace(
+                record, changed_version=plan.base_version + 1, lending_tasks=fresh_heads[task].lending_tasks
+            )
+            if task in fresh_heads
+            else replace(record, is_converged=True)
+        )
+    learning_state = replace(
+        _advance_training_state(plan, sums, fresh_heads),
+        cycle=advance_cycle(plan, sums.tasks, {task: sum(counts[task].values()) for task in counts}),
+        removed_heads={
+            task: version for task, version in changed_versions.items() if task not in plan.settings.tasks
+        },
+    )
     manifest = Manifest(
         epoch=plan.epoch,
         version=plan.base_version + 1,
@@ -147,20 +155,17 @@ def aggregate_round(
         parent_hash=parent_hash,
         definition_hash=parent_manifest.definition_hash,
         specification=parent_manifest.specification,
-        model_hash=hash_model(model),
+        model_hash=parent_manifest.model_hash if model is parent else hash_model(model),
         step_hash=hash_bytes(step),
-        optimizer_state_hash=hash_bytes(state.data),
+        optimizer_state_hash=None if state is None else hash_bytes(state),
         is_optimizer_reset=optimizer_state is None and parent_manifest.optimizer_state_hash is not None,
         settings=plan.settings,
         encoder_quorum=plan.quorums.encoder,
         updates=updates,
-        heads={
-            task: replace(record, parent_validation=validation.get(task))
-            for task, record in head_records.items()
-        },
-        learning_state=_advance_learning_state(plan, head_updates, fresh_heads, changed_versions),
+        heads=head_records,
+        learning_state=learning_state,
     )
-    return Aggregate(manifest=manifest, step=step, model=model, optimizer_state=state.data)
+    return Aggregate(manifest=manifest, step=step, model=model, optimizer_state=state)
 
 
 def _weigh_updates(plan: RoundPlan, receipts: Sequence[Receipt]) -> tuple[IncludedUpdate, ...]:
@@ -174,9 +179,7 @@ def _weigh_updates(plan: RoundPlan, receipts: Sequence[Receipt]) -> tuple[Includ
             f"{len(receipts)} of {len(plan.members)} sites delivered an update; "
             f"the encoder quorum is {plan.quorums.encoder}",
         )
-    site_weights = {site_id: compute_site_weight(plan, receipt) for site_id, receipt in by_site.items()}
-    norms = {site_id: receipt.summary.encoder_norm for site_id, receipt in by_site.items()}
-    weights = compute_clipped_weights(site_weights, norms, plan.settings.aggregation.clip_factor)
+    weights = normalize_weights({site_id: compute_site_weight(plan, by_site[site_id]) for site_id in by_site})
     return tuple(
         IncludedUpdate(receipt=by_site[site_id], weight=weights[site_id]) for site_id in sorted(by_site)
     )
@@ -193,22 +196,19 @@ def _list_changed_versions(manifest: Manifest, model: Model) -> dict[str, int]:
     return {task: recorded.get(task) or 1 for task in model.heads}
 
 
-def _advance_learning_state(
-    plan: RoundPlan,
-    head_updates: HeadUpdates,
-    fresh_heads: Mapping[str, FreshHead],
-    changed_versions: Mapping[str, int],
+def _advance_training_state(
+    plan: RoundPlan, sums: RoundSums, fresh_heads: Mapping[str, FreshHead]
 ) -> LearningState:
-    reports = {
-        task: {site_id: update.report for site_id, update in head_updates[task].items()}
-        for task in fresh_heads
-    }
-    return LearningState(
-        cycle=plan.learning_state.cycle,
-        squared_errors=plan.learning_state.squared_errors
-        | {task: head.squared_error for task, head in fresh_heads.items() if head.squared_error},
-        affinity=update_affinity(plan, reports),
-        removed_heads={
-            task: version for task, version in changed_versions.items() if task not in plan.settings.tasks
-        },
+    """Return what the next training round needs. The entries of a stale head stay as they are."""
+    state = replace(plan.learning_state, loss_scales=UNSET)
+    if plan.code is None:
+        return state
+    return replace(
+        state,
+        squared_errors=state.squared_errors
+        | {task: head.squared_error for task, head in fresh_heads.items()},
+        affinity=update_affinity(plan, {task: head.head for task, head in fresh_heads.items()}),
+        tasks=(state.tasks or {}) | {task: head.state for task, head in fresh_heads.items()},
+        embedding_norm=measure_embedding_norm(plan, sums.tasks) or UNSET,
+        expected_rms=sums.expected_rms,
     )

@@ -1,126 +1,175 @@
-"""Masked aggregation: a head learns only from the sites that label its task, and only at quorum."""
+"""A head's step, from the sum of its sites' terms. See journal/summed-heads.md.
+
+The sum has the gradient over all rows, so the head's fixed point is that of pooled training, however the
+subjects are split. It also has the curvature along the bias and a few *probes*: the head itself and its
+last steps. The step is a Newton step in their span, and a gradient step outside it.
+
+Inside this module, embeddings are divided by their mean norm, and weights are multiplied by it.
+"""
 
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
-from mtfed.aggregation.affinity import select_lending_tasks
+from mtfed.aggregation.lending import Prior, create_prior
+from mtfed.aggregation.linear_algebra import (
+    clip_eigenvalues,
+    compute_dot,
+    invert_matrix,
+    multiply_arrays,
+    orthonormalize_vectors,
+)
 from mtfed.aggregation.schedule import compute_head_rate
-from mtfed.aggregation.updates import measure_head_norm, parse_head_delta
-from mtfed.aggregation.weights import compute_clip_factors, estimate_event_counts, normalize_weights
+from mtfed.aggregation.terms import (
+    BIAS_INPUT,
+    ERROR_LIMIT,
+    NOISE_SCALE,
+    NORM_FACTOR,
+    PROBE_COUNT,
+    Doubles,
+    Terms,
+)
 from mtfed.codec import Model, Vector, get_head, get_training_head
 from mtfed.protocol.definition import Layout
-from mtfed.protocol.manifest import HeadRecord
-from mtfed.protocol.rounds import HeadUpdate, RoundPlan
+from mtfed.protocol.learning import TaskSettings, TaskState
+from mtfed.protocol.rounds import RoundPlan
+
+WARMUP_ROUND_COUNT = 2
+"""A new head equals its training head for this many rounds. Newton's method diverges from further away."""
 
 _MINIMUM_SQUARED_ERROR = 1e-4
 """The sites divide by a task's squared error, so it must be positive."""
-_ERROR_MEDIAN_FACTOR = 1e4
-"""A rare outcome's median squared error is that of a site without positives, so it is a loose bound."""
-_MINIMUM_COMPARABLE_SITE_COUNT = 4
+_DAMPING = 0.03
+"""The addition to the Hessian's diagonal, relative to its mean eigenvalue."""
+_NOISE_DAMPING = 6.0
+"""A further addition, relative to the noise in the gradient."""
+_TRACE_FRACTION = 0.25
+"""Outside the probes, no direction is assumed to have more than this fraction of the remaining curvature."""
+_MEAN_SHRINKAGE = 1.5
 
 
 @dataclass(frozen=True, kw_only=True)
 class FreshHead:
-    record: HeadRecord
     head: Vector
     training_head: Vector
-    squared_error: float | None
+    state: TaskState
+    squared_error: float
+    lending_tasks: tuple[str, ...]
 
 
-def aggregate_head(
+def get_units(task: TaskSettings, squared_error: float | None) -> tuple[float, float]:
+    """Return the divisors of a row's error and of its curvature, which bring both to at most about 1."""
+    return (1.0, 0.5) if task.type == "binary" else (ERROR_LIMIT * math.sqrt(squared_error or 1), 4.0)
+
+
+def create_probes(head: Vector, state: TaskState) -> Doubles:
+    """Return `PROBE_COUNT` rows, each of which is orthonormal or zero."""
+    size = len(head) - 1
+    steps = [np.frombuffer(step, np.int8).astype(np.float64) for step in state.steps if len(step) == size]
+    vectors = [head[:-1].astype(np.float64), *steps, *[np.zeros(size)] * PROBE_COUNT]
+    return orthonormalize_vectors(vectors[:PROBE_COUNT])
+
+
+def update_heads(
+    layout: Layout, plan: RoundPlan, parent: Model, sums: Mapping[str, Terms], delivered: Mapping[str, float]
+) -> dict[str, FreshHead]:
+    """Return the next state of each head in `sums`. `delivered` has the fraction of each task's subjects."""
+    pooled_row = sum(
+        (sums[task]["head"]["bias_curvatures"] for task in sorted(sums)), np.zeros(layout.head_size)
+    )
+    pooled_mean = BIAS_INPUT * pooled_row[:-1] / max(pooled_row[-1], 2 * NOISE_SCALE)
+    return {
+        task: _update_head(layout, plan, parent, task, terms, pooled_mean, delivered[task])
+        for task, terms in sums.items()
+    }
+
+
+def measure_embedding_norm(plan: RoundPlan, sums: Mapping[str, Terms]) -> float | None:
+    """Return the mean norm of the embeddings. The noise counts as a few subjects at the previous norm."""
+    previous = plan.learning_state.embedding_norm or None
+    if not sums:
+        return previous
+    prior_count = NOISE_SCALE / NORM_FACTOR
+    norm_sum = math.fsum(float(terms["head"]["norm_sum"]) for terms in sums.values()) / NORM_FACTOR
+    count = math.fsum(max(float(terms["subject_count"]), 0) for terms in sums.values())
+    return (previous or 1) * min(max((norm_sum + prior_count) / (count + prior_count), 0.25), 4)
+
+
+def _update_head(
     layout: Layout,
     plan: RoundPlan,
-    task: str,
-    *,
-    updates: Mapping[str, HeadUpdate],
-    clip_factors: Mapping[str, float],
     parent: Model,
+    task: str,
+    terms: Terms,
+    pooled_mean: Doubles,
+    delivered_fraction: float,
 ) -> FreshHead:
-    """Return the next state of a head that has its quorum.
-
-    `updates` and `clip_factors` are by site. A site's head deltas are scaled like its encoder delta.
-    """
-    newton_steps, training_deltas = {}, {}
-    for site_id in sorted(updates):
-        factor, update = np.float32(clip_factors[site_id]), updates[site_id]
-        newton_steps[site_id] = factor * parse_head_delta(layout, update.delta)
-        training_deltas[site_id] = factor * parse_head_delta(layout, update.training_delta)
-    label_counts = {site_id: plan.members[site_id].label_counts[task] for site_id in newton_steps}
-    clip_factor = plan.settings.aggregation.clip_factor
-    site_weights = _weigh_sites(label_counts, newton_steps, clip_factor)
-    newton_step = _add_deltas(newton_steps, site_weights)
-    head_rate = compute_head_rate(plan.rate) if task in parent.heads else 1
-    training_delta = _add_deltas(training_deltas, _weigh_sites(label_counts, training_deltas, clip_factor))
-    training_head = get_training_head(layout, parent, task) + training_delta
+    settings, subject_count = plan.settings.tasks[task], max(float(terms["subject_count"]), 1)
+    training_head = get_training_head(layout, parent, task) + terms["training_delta"] / subject_count
     # Without a decay the training head grows as the encoder shrinks, which cancels the regularization.
-    decay = plan.settings.aggregation.unquantized_decay_ratio * plan.weight_decay
-    training_head[:-1] *= np.float32(1 - decay)
-    state = plan.learning_state
-    event_counts = estimate_event_counts(plan.settings.tasks, plan.total_label_counts, state.squared_errors)
-    lending_tasks = select_lending_tasks(task, state.affinity, event_counts)
+    training_head[:-1] *= 1 - plan.settings.aggregation.unquantized_decay_ratio * plan.weight_decay
+    state = plan.learning_state.get_task(task)
+    if task not in parent.heads:
+        state = TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
+    head, prior = get_head(layout, parent, task), create_prior(layout, plan, parent, task)
+    if state.warmup_round_count:
+        head, state = training_head, replace(state, warmup_round_count=state.warmup_round_count - 1)
+    elif state.row_ratio and plan.learning_state.embedding_norm:  # Else the terms had provisional units.
+        step, output_variance = _compute_step(plan, task, head, terms["head"], prior, pooled_mean)
+        head = head + compute_head_rate(settings, plan.rate) * delivered_fraction * step
+        direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
+        steps = (direction, *state.steps)[: PROBE_COUNT - 1]
+        state = replace(state, steps=steps, output_variance=output_variance)
+    squared_error_sum = max(float(terms["squared_error_sum"]), NOISE_SCALE)
     return FreshHead(
-        record=HeadRecord(
-            quorum=plan.quorums.heads[task],
-            is_stale=False,
-            changed_version=plan.base_version + 1,
-            site_weights=site_weights,
-            lending_tasks=lending_tasks if plan.settings.training.lending_strength else (),
-        ),
-        head=get_head(layout, parent, task) + np.float32(head_rate) * newton_step,
-        training_head=training_head,
-        squared_error=_average_squared_errors(plan, updates, site_weights),
+        head=head.astype(np.float32),
+        training_head=training_head.astype(np.float32),
+        state=replace(state, row_ratio=max(float(terms["row_count"]) / subject_count, 1.0)),
+        squared_error=max(squared_error_sum / subject_count, _MINIMUM_SQUARED_ERROR),
+        lending_tasks=prior.lending_tasks,
     )
 
 
-def _weigh_sites(
-    counts: Mapping[str, int], deltas: Mapping[str, Vector], clip_factor: float
-) -> dict[str, float]:
-    """Return weights in proportion to `counts`, except where a delta is too noisy for its count.
+def _compute_step(
+    plan: RoundPlan, task: str, head: Vector, terms: Terms, prior: Prior, pooled_mean: Doubles
+) -> tuple[Doubles, float]:
+    """Return the whole step of `head`, and the variance of its outputs."""
+    state, size = plan.learning_state, len(head) - 1
+    error_unit, curvature_unit = get_units(plan.settings.tasks[task], state.squared_errors.get(task))
+    norm, probes = state.embedding_norm or 1.0, create_probes(head, state.get_task(task))
+    weights = norm * head[:-1].astype(np.float64)
+    curvature = curvature_unit * max(float(terms["bias_curvatures"][-1]), 2 * NOISE_SCALE) / BIAS_INPUT
 
-    A delta is mostly sampling noise, so its norm times the root of the count is similar at all sites. An
-    outlier gets the count that its norm implies. The threshold, relative to the reference norm, is:
+    # The task's mean embedding, shrunk toward that of all tasks in proportion to its noise.
+    offset = curvature_unit * terms["bias_curvatures"][:-1] / curvature - pooled_mean
+    noise = NOISE_SCALE * curvature_unit / curvature
+    noise_energy = _MEAN_SHRINKAGE * size * noise * noise
+    mean = pooled_mean + offset * (1 - noise_energy / max(compute_dot(offset, offset), noise_energy))
 
-    - the fourth root of `clip_factor` for the largest count, which a site that overstates its count has;
-    - `clip_factor` for the other sites, whose norms vary with their few positives;
-    - the square of `clip_factor` for all sites, if there are fewer than `_MINIMUM_COMPARABLE_SITE_COUNT`.
-    """
-    norms = {
-        site_id: measure_head_norm(delta) * math.sqrt(counts[site_id]) for site_id, delta in deltas.items()
-    }
-    # With few sites, the head moves toward the favored one, whose norm then falls and favors it further.
-    is_comparable = len(counts) >= _MINIMUM_COMPARABLE_SITE_COUNT
-    factors = compute_clip_factors(norms, clip_factor if is_comparable else clip_factor * clip_factor)
-    weights = {site_id: counts[site_id] * factor * factor for site_id, factor in factors.items()}
-    if is_comparable:
-        smallest_count, largest_count = min(counts.values()), max(counts.values())
-        for site_id, factor in compute_clip_factors(norms, math.sqrt(math.sqrt(clip_factor))).items():
-            if counts[site_id] == largest_count:
-                weights[site_id] = min(weights[site_id], max(largest_count * factor * factor, smallest_count))
-    return normalize_weights(weights)
+    # Eliminating the bias centers the embeddings at that mean.
+    bias_gradient = error_unit * float(terms["gradient"][-1]) / BIAS_INPUT
+    gradient = error_unit * terms["gradient"][:-1] - mean * bias_gradient
+    gradient += prior.apply_precision(weights - prior.mean)
+    probed_mean, probed_gradient = multiply_arrays(probes, mean), multiply_arrays(probes, gradient)
+    hessian = curvature_unit * (terms["probe_curvatures"] + terms["probe_curvatures"].T) / 2
+    is_used = probes.any(axis=1)
+    hessian = hessian * np.outer(is_used, is_used) - curvature * np.outer(probed_mean, probed_mean)
+    hessian = clip_eigenvalues(hessian)
 
-
-def _add_deltas(deltas: Mapping[str, Vector], weights: Mapping[str, float]) -> Vector:
-    terms = (weights[site_id] * delta.astype(np.float64) for site_id, delta in deltas.items())
-    return np.asarray(sum(terms), np.float32)
-
-
-def _average_squared_errors(
-    plan: RoundPlan, updates: Mapping[str, HeadUpdate], site_weights: Mapping[str, float]
-) -> float | None:
-    """Return the weighted mean of the reported squared errors after clipping, or None without a report."""
-    errors = {
-        site_id: error
-        for site_id, update in updates.items()
-        if (error := update.report.squared_error) is not None and site_weights[site_id]
-    }
-    if not errors:
-        return None
-    factors = compute_clip_factors(
-        errors, plan.settings.aggregation.clip_factor, median_factor=_ERROR_MEDIAN_FACTOR
+    damping = _DAMPING * curvature / size + _NOISE_DAMPING * NOISE_SCALE * error_unit
+    damped = (
+        hessian + multiply_arrays(probes, prior.apply_precision(probes.T)) + damping * np.eye(PROBE_COUNT)
     )
-    weights = normalize_weights({site_id: site_weights[site_id] for site_id in errors})
-    mean = math.fsum(weights[site_id] * factors[site_id] * error for site_id, error in errors.items())
-    return max(min(mean, max(errors.values())), _MINIMUM_SQUARED_ERROR)
+    step = -multiply_arrays(probes.T, invert_matrix(damped), probed_gradient)
+    remaining_curvature = _TRACE_FRACTION * max(curvature - math.fsum(hessian.diagonal().tolist()), 0)
+    remaining_gradient = gradient - multiply_arrays(probes.T, probed_gradient)
+    step -= remaining_gradient / (remaining_curvature + 1 / prior.variance + damping)
+
+    probed_weights = multiply_arrays(probes, weights)
+    output_variance = max(
+        compute_dot(probed_weights, multiply_arrays(hessian, probed_weights)) / curvature, 0
+    )
+    return np.append(step / norm, -bias_gradient / curvature - compute_dot(mean, step)), output_variance

@@ -1,5 +1,6 @@
 """The version that a migration makes, as a pure function of its parent and its step."""
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.schedule import RESTART_PEAK_RATE
@@ -8,7 +9,7 @@ from mtfed.codec.migration import parse_migration
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.errors import FormatError
-from mtfed.protocol.learning import Cycle
+from mtfed.protocol.learning import Cycle, CycleReason
 from mtfed.protocol.manifest import HeadRecord, Manifest, SpecificationReference
 
 
@@ -34,9 +35,9 @@ def migrate_version(
         )
     model, version = apply_step(definition.layout, parent, step), parent_manifest.version + 1
     cycle = _start_cycle(migration.specification, parent_manifest, has_heads=bool(model.heads))
-    learning_state = replace(parent_manifest.learning_state, cycle=cycle)
+    learning_state = replace(parent_manifest.learning_state, cycle=cycle, tasks=UNSET, expected_rms=UNSET)
     if not migration.head_runs:
-        learning_state = replace(learning_state, squared_errors={}, removed_heads={})
+        learning_state = replace(learning_state, squared_errors={}, removed_heads={}, embedding_norm=UNSET)
     manifest = replace(
         parent_manifest,
         epoch=epoch,
@@ -69,6 +70,8 @@ def _start_cycle(specification: ModelSpecification, parent: Manifest, *, has_hea
         base_version=parent.version + 1,
         peak_rate=RESTART_PEAK_RATE if has_heads else 1.0,
         label_counts=previous.label_counts if previous else {},
+        reason=CycleReason.MIGRATION,
+        retraining_count=previous.retraining_count if previous else UNSET,
     )
 
 

@@ -1,21 +1,24 @@
 """The coordinator's optimizer: a chain of transforms that turns the mean encoder delta into a step.
 
-A transform changes the step in place, and may keep named, model-sized state tensors. Its arithmetic must be
+A transform changes the step's coefficients in place, and may keep named state tensors of their size. Its arithmetic must be
 bit-exact on any CPU.
 """
 
 import math
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import ClassVar, Protocol
 
 import numpy as np
 
+from mtfed.aggregation.state import parse_state, serialize_state
+from mtfed.aggregation.sums import RoundSums
 from mtfed.aggregation.whitening import whiten_step
 from mtfed.codec import Vector
 from mtfed.codec.kernels import sum_squares
-from mtfed.protocol.definition import Layout
+from mtfed.codec.subspace import reduce_layout
+from mtfed.protocol.base import Buffer
+from mtfed.protocol.definition import Layout, Subspace
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.rounds import RoundPlan
 
@@ -23,8 +26,6 @@ _MINIMUM_WHITENED_FRACTION = 0.01
 """A round whose whitened fraction is lower skips whitening."""
 _DECAY_TO_STEP_RATIO = 1.5
 """The norm that the decay removes from a matrix is at most this multiple of its step's norm."""
-_CHUNK_SIZE = 1 << 17
-"""The operands of a chunk of this many values fit in the CPU cache, so that memory is traversed once."""
 
 
 @dataclass(kw_only=True)
@@ -32,8 +33,10 @@ class EncoderStep:
     """Each tensor of the training encoder is scaled by its `parent_factors` entry, and gains `delta`."""
 
     layout: Layout
-    parent: Vector
-    """The base version's encoder, which has about the norms of its training encoder."""
+    """The layout of the coefficients."""
+    parents: Mapping[str, Vector]
+    """The base version's tensors that are not hashed. They have about the norms of its training encoder."""
+    step_scales: Sequence[float]
     delta: Vector
     parent_factors: list[float]
     thread_count: int
@@ -55,31 +58,65 @@ def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
     ]
 
 
+def compute_encoder_step(
+    transforms: Sequence[Transform],
+    *,
+    layout: Layout,
+    subspace: Subspace,
+    parent: Vector,
+    sums: RoundSums,
+    optimizer_state: Buffer | None,
+    thread_count: int,
+) -> tuple[EncoderStep, bytes]:
+    """Return the step for the mean delta of `sums`, and the next optimizer state."""
+    step = EncoderStep(
+        layout=reduce_layout(layout, subspace),
+        parents={
+            tensor.name: parent[part]
+            for tensor, part in layout.iterate_slices()
+            if tensor.name not in subspace.shapes
+        },
+        step_scales=sums.step_scales,
+        delta=sums.mean_delta.copy(),
+        parent_factors=[1.0] * len(layout.tensors),
+        thread_count=thread_count,
+    )
+    previous = {
+        name: tensor
+        for name, tensor in parse_state(optimizer_state).items()
+        if tensor.size == step.delta.size
+    }
+    state = {
+        name: previous.get(name, np.zeros_like(step.delta))
+        for transform in transforms
+        for name in transform.state_names
+    }
+    for transform in transforms:
+        transform.transform_step(step, state)
+    return step, serialize_state(state)
+
+
 @dataclass(frozen=True)
 class NesterovMomentum(Transform):
-    """`m = momentum * m + delta`, then `delta = learning_rate * (delta + momentum * m)`, in float32."""
+    """`m = momentum * m + delta`, then `delta = learning_rate * (delta + momentum * m)`, in float32.
+
+    A hashed matrix starts each round with zero momentum, because its subspace is new.
+    """
 
     momentum: float
     learning_rate: float
     state_names: ClassVar[tuple[str, ...]] = ("momentum",)
 
     def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
-        def update_chunk(start: int) -> bool:
-            delta, velocity = (
-                vector[start : start + _CHUNK_SIZE] for vector in (step.delta, state["momentum"])
-            )
-            with np.errstate(over="ignore", invalid="ignore"):
-                velocity *= np.float32(self.momentum)
-                velocity += delta
-                delta += np.float32(self.momentum) * velocity
-                delta *= np.float32(self.learning_rate)
-            return bool(np.isfinite(delta).all())
-
-        with ThreadPoolExecutor(step.thread_count) as executor:
-            if not all(executor.map(update_chunk, range(0, step.delta.size, _CHUNK_SIZE))):
-                raise RoundRefusedError(
-                    RefusalReason.NON_FINITE_AGGREGATE, "the encoder's step is not finite"
-                )
+        velocity = state["momentum"]
+        for tensor, indexes in step.layout.iterate_slices():
+            velocity[indexes] *= np.float32(self.momentum * (tensor.name in step.parents))
+        with np.errstate(over="ignore", invalid="ignore"):
+            velocity += step.delta
+            step.delta += np.float32(self.momentum) * velocity
+            step.delta *= np.float32(self.learning_rate)
+        if not np.isfinite(step.delta).all():
+            raise RoundRefusedError(RefusalReason.NON_FINITE_AGGREGATE, "the encoder's step is not finite")
 
 
 @dataclass(frozen=True)
@@ -106,13 +143,15 @@ class Whitening(Transform):
 class WeightDecay(Transform):
     """Removes `fraction` of each matrix, but at most `_DECAY_TO_STEP_RATIO` times the norm of its step.
 
-    That limit keeps the decay from erasing a matrix that trains slowly or not at all.
+    That limit keeps the decay from erasing a matrix that trains slowly or not at all. A hashed matrix has no
+    decay, because one round's subspace could not restore what it removes.
     """
 
     fraction: float
 
     def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
         for index, (tensor, indexes) in enumerate(step.layout.iterate_slices()):
-            if tensor.is_quantized and (parent_energy := sum_squares(step.parent[indexes])):
+            parent = step.parents.get(tensor.name)
+            if tensor.is_quantized and parent is not None and (parent_energy := sum_squares(parent)):
                 relative_step = math.sqrt(sum_squares(step.delta[indexes]) / parent_energy)
                 step.parent_factors[index] *= 1 - min(self.fraction, _DECAY_TO_STEP_RATIO * relative_step)

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import plan_affinity
-from mtfed.aggregation.rates import allocate_uplink_bits, select_downlink_bits, select_minimum_bits
+from mtfed.aggregation.codes import plan_code, select_downlink_bits
 from mtfed.aggregation.schedule import (
     compute_rate,
     compute_weight_decay,
@@ -22,7 +22,7 @@ from mtfed.aggregation.weights import (
     normalize_weights,
 )
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import Assignment, Member, Quorums, RoundPlan
@@ -69,8 +69,9 @@ def plan_round(
     base: Manifest,
     settings: Settings,
     label_counts: Mapping[str, Mapping[str, int]],
-    link_kilobits_per_second: Mapping[str, int],
     previous_quorums: Quorums | None,
+    previous_refusal: RefusalReason | None = None,
+    retraining_count: int = 0,
 ) -> RoundPlan:
     """Freeze a round on top of `base`. `label_counts` holds every registered, unrevoked site."""
     capped_counts = cap_label_counts(select_label_counts(settings, label_counts), settings.aggregation)
@@ -80,31 +81,35 @@ def plan_round(
     untrained_tasks = tuple(task for task, head in base.heads.items() if head.is_untrained)
     event_count = math.fsum(event_counts.values())
     cycle = plan_cycle(
-        definition, base, {task: totals[task] for task in totals if task not in untrained_tasks}, event_count
+        definition,
+        base,
+        {task: total for task, total in totals.items() if total and task not in untrained_tasks},
+        event_count=event_count,
+        retraining_count=retraining_count,
     )
-    rate = compute_rate(cycle, base.version, event_count)
-    speeds = {site_id: link_kilobits_per_second.get(site_id) for site_id in capped_counts}
-    uplink_bits = allocate_uplink_bits(
-        definition.layout,
-        settings,
-        site_weights={
-            site_id: math.fsum(compute_task_shares(counts, task_weights, totals).values())
-            for site_id, counts in capped_counts.items()
-        },
-        kilobits_per_second=speeds,
-    )
+    rate, code = compute_rate(cycle, base.version, event_count), None
+    if not cycle.has_ended:
+        has_overflowed = previous_refusal is RefusalReason.IMPLAUSIBLE_SUM
+        code = plan_code(
+            definition,
+            settings,
+            base.learning_state,
+            round_number=round_number,
+            has_overflowed=has_overflowed,
+        )
+    quorums = compute_quorums(settings, capped_counts, previous_quorums)
+    site_counts = Counter(task for counts in capped_counts.values() for task in counts)
     return RoundPlan(
         epoch=epoch,
         round_number=round_number,
         base_version=base.version,
         base_model_hash=base.model_hash,
         settings=settings,
-        members={
-            site_id: Member(label_counts=counts, uplink_bits=uplink_bits[site_id])
-            for site_id, counts in capped_counts.items()
-        },
-        downlink_bits=select_downlink_bits(definition.layout, settings, kilobits_per_second=speeds),
-        quorums=compute_quorums(settings, capped_counts, previous_quorums),
+        members={site_id: Member(label_counts=counts) for site_id, counts in capped_counts.items()},
+        code=code,
+        downlink_bits=32 if code is None else select_downlink_bits(definition, settings, code),
+        noise_site_counts={task: math.ceil(2 * count / 3) for task, count in site_counts.items()},
+        quorums=quorums,
         task_weights=task_weights,
         total_label_counts=totals,
         learning_state=replace(
@@ -125,9 +130,7 @@ def get_member(plan: RoundPlan, site_id: str) -> Member:
     return plan.members[site_id]
 
 
-def create_assignment(
-    definition: Definition, plan: RoundPlan, site_id: str, *, seconds_remaining: float
-) -> Assignment:
+def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float) -> Assignment:
     """Return the part of `plan` that concerns `site_id`, in time independent of the member count."""
     member = get_member(plan, site_id)
     shares = compute_task_shares(member.label_counts, plan.task_weights, plan.total_label_counts)
@@ -143,14 +146,15 @@ def create_assignment(
         base_version=plan.base_version,
         base_model_hash=plan.base_model_hash,
         seconds_remaining=max(seconds_remaining, 0.0),
-        uplink_bits=member.uplink_bits,
-        minimum_uplink_bits=select_minimum_bits(definition.layout, plan.settings),
+        code=plan.code,
+        task_shares=shares,
         directive=TrainingDirective(
             training=plan.settings.training,
             tasks=plan.settings.tasks,
             loss_weights=loss_weights,
-            total_label_counts=plan.total_label_counts,
+            noise_site_counts={task: plan.noise_site_counts[task] for task in shares},
             squared_errors=plan.learning_state.squared_errors,
-            affinity={task: plan.learning_state.affinity.get(task, {}) for task in loss_weights},
+            task_states={task: plan.learning_state.get_task(task) for task in shares if plan.code},
+            embedding_norm=plan.learning_state.embedding_norm or 1.0,
         ),
     )

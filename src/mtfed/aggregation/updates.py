@@ -1,113 +1,149 @@
-"""Encoding and validation of a site's update."""
+"""A site's update: residues that add across sites, in one *segment* for the encoder and one per task."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
 from mtfed.aggregation.planning import get_member
-from mtfed.codec import (
-    Vector,
-    derive_sign_seed,
-    encode_delta,
-    encode_low_rank_delta,
-    get_maximum_delta_size,
-    measure_delta_norm,
+from mtfed.aggregation.terms import Terms, flatten_terms, get_terms_type
+from mtfed.codec import Vector
+from mtfed.codec.geometry import check_finite
+from mtfed.codec.residues import (
+    FIXED_POINT_TYPE,
+    Residues,
+    encode_fixed_point,
+    encode_rotated,
+    get_rotated_length,
 )
+from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.base import Buffer, decode, encode
-from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition, Layout
+from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
-from mtfed.protocol.learning import TaskReport
-from mtfed.protocol.rounds import Assignment, HeadUpdate, RoundPlan, Update, UpdateSummary
+from mtfed.protocol.rounds import Assignment, RoundPlan, Update, UpdateSummary, UplinkCode
 
-MAXIMUM_DELTA_NORM = 1e9
-"""Far above any trained delta, and so far below the float32 range that no sum of valid deltas overflows."""
+ENCODER_SEGMENT = ""
+"""The name of the encoder's segment. Every other segment has the name of its task."""
+RANGE_FACTOR = {8: 6.0, 16: 96.0}
+"""By bit count: the modulus spans plus or minus this multiple of the expected RMS of the sum."""
 
 _ENVELOPE_SIZE = 1024
-"""A bound on the names, keys and scalars of an update, and of each of its heads."""
+"""A bound on the names, keys and scalars of an update, and of each of its tasks."""
+
+Segments = dict[str, Residues]
 
 
 @dataclass(frozen=True, kw_only=True)
-class HeadResult:
-    delta: Vector
-    training_delta: Vector
-    report: TaskReport
+class TrainingResult:
+    """An update before its encoding. A validation round has no `coefficients` and no `step_scales`."""
+
+    tasks: Mapping[str, Terms]
+    coefficients: Vector
+    """The encoder's delta in the round's subspace."""
+    step_scales: tuple[float, ...]
+    """The magnitude of each tensor's local step. It depends only on the encoder's code."""
 
 
 @dataclass(frozen=True)
-class TrainingResult:
-    """An update before its encoding."""
+class SegmentFormat:
+    dtype: np.dtype[Any]
+    length: int
 
-    encoder_delta: Vector
-    heads: Mapping[str, HeadResult]
+    @property
+    def size(self) -> int:
+        return self.length * self.dtype.itemsize
+
+    def parse_residues(self, data: Buffer, name: str) -> Residues:
+        if len(data) != self.size:
+            raise FormatError(
+                f"the segment of {name or 'the encoder'} has {len(data)} bytes, expected {self.size}"
+            )
+        return np.frombuffer(data, self.dtype)
+
+
+def get_segment_formats(
+    layout: Layout, code: UplinkCode | None, tasks: Iterable[str]
+) -> dict[str, SegmentFormat]:
+    """Return the segments of an update that has `tasks`. Without a `code`, the encoder's is empty."""
+    encoder_format = SegmentFormat(np.dtype("<u1"), 0)
+    if code is not None:
+        value_count = reduce_layout(layout, code.subspace).parameter_count
+        encoder_format = SegmentFormat(np.dtype(f"<u{code.bits // 8}"), get_rotated_length(value_count))
+    term_count = get_terms_type(None if code is None else layout.head_size).itemsize // 8
+    return {ENCODER_SEGMENT: encoder_format} | dict.fromkeys(
+        tasks, SegmentFormat(FIXED_POINT_TYPE, term_count)
+    )
+
+
+def compute_ranges(layout: Layout, code: UplinkCode, step_scales: Iterable[float]) -> Vector:
+    """Return, for each coefficient, the weighted sum that corresponds to half of the modulus."""
+    ranges = [
+        RANGE_FACTOR[code.bits] * rms * scale
+        for rms, scale in zip(code.expected_rms, step_scales, strict=True)
+    ]
+    sizes = [tensor.size for tensor in reduce_layout(layout, code.subspace).tensors]
+    return np.repeat(np.array(ranges, np.float32), sizes)
+
+
+def encode_segments(
+    layout: Layout, assignment: Assignment, result: TrainingResult, generator: np.random.Generator
+) -> Segments:
+    """Return the residues of `result`, or raise `FormatError` if it has a non-finite value."""
+    code, formats = assignment.code, get_segment_formats(layout, assignment.code, result.tasks)
+    segments: Segments = {ENCODER_SEGMENT: np.zeros(0, formats[ENCODER_SEGMENT].dtype)}
+    if code is not None:
+        check_finite(result.coefficients, "the encoder delta")
+        weight = math.fsum(assignment.task_shares[task] for task in result.tasks)
+        values = np.float32(weight) * result.coefficients / compute_ranges(layout, code, result.step_scales)
+        segments[ENCODER_SEGMENT] = encode_rotated(
+            values, sign_seed=code.subspace.seed, dtype=formats[ENCODER_SEGMENT].dtype, generator=generator
+        )
+    for task, terms in result.tasks.items():
+        if not np.isfinite(flatten_terms(terms)).all():
+            raise FormatError(f"the terms of task {task} have a non-finite value")
+        segments[task] = encode_fixed_point(flatten_terms(terms))
+    return segments
 
 
 def encode_update(
-    definition: Definition,
+    layout: Layout,
     assignment: Assignment,
     result: TrainingResult,
     *,
     site_id: str,
-    bits: float | None = None,
-    thread_count: int = 1,
+    generator: np.random.Generator,
 ) -> bytes:
-    """Encode the result of local training at `bits`, which defaults to the assigned rate."""
-    # Factors cost a replica several times the CPU time, and the built-in encoders keep most of a delta's
-    # energy in small matrices, which need none (journal/codec-low-rank.md).
-    encode_values = encode_delta if definition.encoder in BUILTIN_ENCODERS else encode_low_rank_delta
-    encoded_delta = encode_values(
-        definition.layout,
-        result.encoder_delta,
-        sign_seed=derive_sign_seed(definition.seed, assignment.round_number, "uplink"),
-        bits=assignment.uplink_bits if bits is None else bits,
-        site_id=site_id,
-        thread_count=thread_count,
-    )
+    """Encode the result of local training. `generator` draws the rounding."""
+    segments = encode_segments(layout, assignment, result, generator)
     return encode(
         Update(
             site_id=site_id,
             round_number=assignment.round_number,
             base_model_hash=assignment.base_model_hash,
-            heads={
-                task: HeadUpdate(
-                    delta=head.delta.astype("<f4").tobytes(),
-                    training_delta=head.training_delta.astype("<f4").tobytes(),
-                    report=head.report,
-                )
-                for task, head in result.heads.items()
-            },
-            encoder_delta=memoryview(encoded_delta),
+            step_scales=result.step_scales,
+            segments={name: residues.data.cast("B") for name, residues in segments.items()},
         )
     )
 
 
-def get_maximum_update_size(definition: Definition, plan: RoundPlan, site_id: str) -> int:
-    member = get_member(plan, site_id)
-    correlations_size = len(encode(dict.fromkeys(plan.settings.tasks, 0.0)))
-    head_size = 8 * definition.layout.head_size + correlations_size + _ENVELOPE_SIZE
-    heads_size = len(member.label_counts) * head_size
-    return get_maximum_delta_size(definition.layout, member.uplink_bits) + heads_size + _ENVELOPE_SIZE
+def parse_segments(layout: Layout, plan: RoundPlan, update: Update) -> Segments:
+    """Return read-only views of the update's residues, or raise `FormatError`."""
+    formats = get_segment_formats(layout, plan.code, update.tasks)
+    return {
+        name: value.parse_residues(update.segments.get(name, b""), name) for name, value in formats.items()
+    }
 
 
-def parse_head_delta(layout: Layout, data: bytes) -> Vector:
-    if len(data) != 4 * layout.head_size:
-        raise FormatError(f"a head delta has {len(data)} bytes, expected {4 * layout.head_size}")
-    delta = np.frombuffer(data, "<f4")
-    if not np.isfinite(delta).all():
-        raise FormatError("a head delta contains NaN or infinity")
-    return delta
+def get_update_size(layout: Layout, code: UplinkCode | None, tasks: Iterable[str]) -> int:
+    """Return a size that an update with `tasks` never exceeds."""
+    formats = get_segment_formats(layout, code, tasks).values()
+    return sum(value.size + _ENVELOPE_SIZE for value in formats) + 9 * len(layout.tensors)
 
 
-def measure_head_norm(delta: Vector) -> float:
-    """Return the Euclidean norm of `delta`, bit-exact on any CPU."""
-    return math.sqrt(math.fsum(np.square(delta, dtype=np.float64).tolist()))
-
-
-def validate_update(
-    definition: Definition, plan: RoundPlan, *, site_id: str, payload: Buffer
-) -> UpdateSummary:
-    """Check every part of `payload`. An update that passes cannot make aggregation fail.
+def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: Buffer) -> UpdateSummary:
+    """Check the form of `payload`. Any residues are valid: `check_sums` judges their sum.
 
     Raises `RequestError`: `LATE` for another round or base version, otherwise `INVALID_UPDATE`.
     """
@@ -122,18 +158,11 @@ def validate_update(
             )
         if update.site_id != site_id:
             raise FormatError(f"site_id is {update.site_id}, expected {site_id}")
-        if not update.heads or not update.heads.keys() <= member.label_counts.keys():
-            raise FormatError(f"heads must be a non-empty subset of {sorted(member.label_counts)}")
-        for task, head in update.heads.items():
-            for data in (head.delta, head.training_delta):
-                _check_norm(f"head {task}", measure_head_norm(parse_head_delta(definition.layout, data)))
-        encoder_norm = measure_delta_norm(definition.layout, update.encoder_delta)
-        _check_norm("the encoder", encoder_norm)
+        if not update.tasks or not set(update.tasks) <= member.label_counts.keys():
+            raise FormatError(f"the tasks must be a non-empty subset of {sorted(member.label_counts)}")
+        if len(update.step_scales) != (expected_count := len(layout.tensors) if plan.code else 0):
+            raise FormatError(f"step_scales has {len(update.step_scales)} values, expected {expected_count}")
+        parse_segments(layout, plan, update)
     except FormatError as error:
         raise RequestError(ErrorCode.INVALID_UPDATE, str(error)) from error
-    return UpdateSummary(encoder_norm=encoder_norm, tasks=tuple(sorted(update.heads)))
-
-
-def _check_norm(part: str, norm: float) -> None:
-    if not norm <= MAXIMUM_DELTA_NORM:
-        raise FormatError(f"the delta of {part} has norm {norm:g}, expected at most {MAXIMUM_DELTA_NORM:g}")
+    return UpdateSummary(tasks=update.tasks)

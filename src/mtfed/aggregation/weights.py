@@ -1,4 +1,4 @@
-"""Task weights, site weights and clipping.
+"""Task weights and site weights, from the registered label counts.
 
 Everything but `compute_task_weights`, whose result the plan records, is bit-exact on any CPU.
 """
@@ -11,17 +11,13 @@ from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.rounds import Receipt, RoundPlan
 
 MAXIMUM_LABEL_COUNT = 10**8
-HALF_WEIGHT_EVENT_COUNT = 30
+HALF_WEIGHT_EVENT_COUNT = 100
 """A task with this many events gets half of the weight that its label count implies."""
 
 _DEFAULT_SQUARED_ERROR = 0.1
 """The assumed squared error of a binary task until its sites have reported one."""
 _BALANCED_SQUARED_ERROR = 0.25
 """The variance of a binary label with prevalence 1/2."""
-_FULL_CAP_SITE_COUNT = 100
-_MINIMUM_CAP_FRACTION = 0.3
-_RELIABLE_MEDIAN_SITE_COUNT = 5
-"""The median count of fewer sites is too uncertain for a cap below `count_cap_factor`."""
 
 
 def normalize_weights(weights: Mapping[str, float]) -> dict[str, float]:
@@ -33,7 +29,7 @@ def normalize_weights(weights: Mapping[str, float]) -> dict[str, float]:
 def cap_label_counts(
     label_counts: Mapping[str, Mapping[str, int]], settings: AggregationSettings
 ) -> dict[str, dict[str, int]]:
-    """Cap the counts of each site at a multiple of the task's median, at most `count_cap_factor`.
+    """Cap the counts of each site at `count_cap_factor` times the task's median.
 
     A task's only site defines that median, so it is itself capped against the median of all counts.
     """
@@ -48,23 +44,12 @@ def cap_label_counts(
     caps = {}
     for task, task_counts in counts_by_task.items():
         median = min(median_low(task_counts), factor * overall_median)
-        cap = factor * _compute_cap_fraction(len(task_counts)) * median
+        cap = factor * median
         caps[task] = max(1, int(min(cap, MAXIMUM_LABEL_COUNT)))
     return {
         site_id: {task: min(count, caps[task]) for task, count in counts.items()}
         for site_id, counts in label_counts.items()
     }
-
-
-def _compute_cap_fraction(site_count: int) -> float:
-    """Return the fraction of `count_cap_factor` that applies to a task with `site_count` sites.
-
-    It grows with the square root of `site_count`, so that a site at the cap adds the same relative variance
-    to any task's mean.
-    """
-    if site_count < _RELIABLE_MEDIAN_SITE_COUNT:
-        return 1.0
-    return min(max(math.sqrt(site_count / _FULL_CAP_SITE_COUNT), _MINIMUM_CAP_FRACTION), 1.0)
 
 
 def estimate_event_counts(
@@ -108,34 +93,7 @@ def compute_task_shares(
 
 
 def compute_site_weight(plan: RoundPlan, receipt: Receipt) -> float:
-    """Return the weight of an update before clipping. Over all members, these add up to at most 1."""
+    """Return the weight of an update. Over all members, these add up to at most 1."""
     label_counts = plan.members[receipt.site_id].label_counts
     shares = compute_task_shares(label_counts, plan.task_weights, plan.total_label_counts)
     return math.fsum(shares[task] for task in receipt.summary.tasks)
-
-
-def compute_clip_factors(
-    norms: Mapping[str, float], clip_factor: float, *, median_factor: float = 10
-) -> dict[str, float]:
-    """Return the factors that scale each outlier to the reference norm, and 1 for the others.
-
-    An outlier has over `clip_factor` times the reference: the largest norm below the top twentieth, but at
-    most `median_factor` times the median. The median itself would bias a rare outcome, whose few positives
-    are at the sites with the largest norms (journal/faulty-sites.md).
-    """
-    values = sorted(norm for norm in norms.values() if norm > 0)
-    if len(values) < 2:
-        return dict.fromkeys(norms, 1.0)
-    reference = min(values[-2 - len(values) // 20], median_factor * median_low(values))
-    return {
-        site_id: reference / norm if norm > clip_factor * reference else 1.0
-        for site_id, norm in norms.items()
-    }
-
-
-def compute_clipped_weights(
-    weights: Mapping[str, float], norms: Mapping[str, float], clip_factor: float
-) -> dict[str, float]:
-    """Return the coefficients of a weighted mean in which an outlier is scaled to the reference norm."""
-    factors = compute_clip_factors(norms, clip_factor)
-    return {site_id: weight * factors[site_id] for site_id, weight in normalize_weights(weights).items()}

@@ -11,8 +11,10 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from mtfed.aggregation.linear_algebra import multiply_matrices
 from mtfed.codec import Vector
 from mtfed.codec.parallel import run_tasks
+from mtfed.codec.subspace import get_matrix_shape
 from mtfed.protocol.definition import Layout
 from mtfed.runtime.compilation import compile_kernel
 
@@ -25,30 +27,6 @@ _MAXIMUM_EIGENVALUE = 2.5
 """The iteration converges only if every eigenvalue is below 3."""
 _ROW_CHUNK_SIZE = 256
 _MINIMUM_TRACE = 1e-24
-
-
-@compile_kernel
-def _multiply_matrices(left: Vector, right: Vector) -> Vector:
-    """`left @ right` in float32, summed in index order. Never enable `fastmath` here."""
-    row_count, inner_size = left.shape
-    product = np.zeros((row_count, right.shape[1]), np.float32)
-    unrolled_size = inner_size - inner_size % 4
-    for row in range(row_count):
-        sums = product[row]
-        for inner in range(0, unrolled_size, 4):
-            first, second, third, fourth = left[row, inner : inner + 4]
-            for column in range(len(sums)):
-                sums[column] = (
-                    sums[column]
-                    + first * right[inner, column]
-                    + second * right[inner + 1, column]
-                    + third * right[inner + 2, column]
-                    + fourth * right[inner + 3, column]
-                )
-        for inner in range(unrolled_size, inner_size):
-            for column in range(len(sums)):
-                sums[column] += left[row, inner] * right[inner, column]
-    return product
 
 
 def whiten_step(
@@ -72,13 +50,14 @@ def whiten_step(
 def compile_whitening_kernels() -> None:
     """Compile or load the kernels now, and not between a seal and its commit."""
     _whiten_block(np.eye(2, dtype=np.float32), 1.0, 1.0, 1.0)
+    multiply_matrices(np.eye(2), np.eye(2))
 
 
 def _iterate_blocks(layout: Layout, step: Vector) -> Iterator[Vector]:
     """Yield views that have a matrix's longer side as rows, and at most `BLOCK_WIDTH` columns."""
     for tensor, indexes in layout.iterate_slices():
         if tensor.is_quantized:
-            matrix = step[indexes].reshape(next((size for size in tensor.shape if size > 1), 1), -1)
+            matrix = step[indexes].reshape(get_matrix_shape(tensor))
             if matrix.shape[0] < matrix.shape[1]:
                 matrix = matrix.T
             yield from np.array_split(matrix, math.ceil(matrix.shape[1] / BLOCK_WIDTH), axis=1)
@@ -93,12 +72,10 @@ def _whiten_block(block: Vector, gain: float, damping: float, fraction: float) -
         return
     unit_gram = (gram / trace).astype(np.float32)
     root = _compute_inverse_root(unit_gram, damping)
-    squared_norm = math.fsum(
-        _multiply_matrices(root, _multiply_matrices(unit_gram, root)).diagonal().tolist()
-    )
+    squared_norm = math.fsum(multiply_matrices(root, multiply_matrices(unit_gram, root)).diagonal().tolist())
     root *= np.float32(fraction * gain / math.sqrt(squared_norm))
     root += np.float32(1 - fraction) * np.eye(len(root), dtype=np.float32)
-    block[:] = _multiply_matrices(copy, root)
+    block[:] = multiply_matrices(copy, root)
 
 
 @compile_kernel
@@ -114,7 +91,7 @@ def _compute_gram(block: Vector) -> NDArray[np.float64]:
         for row in range(width):
             for column in range(size):
                 transposed[row, column] = block[start + column, row]
-        product = _multiply_matrices(transposed, block[start : start + size])
+        product = multiply_matrices(transposed, block[start : start + size])
         for row in range(width):
             for column in range(width):
                 gram[row, column] += product[row, column]
@@ -134,9 +111,9 @@ def _compute_inverse_root(unit_gram: Vector, damping: float) -> Vector:
 @compile_kernel
 def _iterate_newton_schulz(root: Vector, inverse_root: Vector) -> Vector:
     for _ in range(_ITERATION_COUNT):
-        factor = _multiply_matrices(inverse_root, root)
+        factor = multiply_matrices(inverse_root, root)
         for row in range(len(factor)):
             for column in range(len(factor)):
                 factor[row, column] = (np.float32(3 * (row == column)) - factor[row, column]) / np.float32(2)
-        root, inverse_root = _multiply_matrices(root, factor), _multiply_matrices(factor, inverse_root)
+        root, inverse_root = multiply_matrices(root, factor), multiply_matrices(factor, inverse_root)
     return inverse_root

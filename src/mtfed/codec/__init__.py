@@ -1,9 +1,8 @@
 """Rotation, rate allocation, quantization and step application. Pure; docs/codec.md has the formats."""
 
-from mtfed.codec.delta import encode_delta
+from mtfed.codec.delta import decode_delta, encode_delta
 from mtfed.codec.geometry import Vector
 from mtfed.codec.hash_stream import derive_sign_seed
-from mtfed.codec.low_rank import decode_delta, encode_low_rank_delta, measure_delta_norm
 from mtfed.codec.sizes import get_maximum_delta_size, select_bits
 from mtfed.codec.snapshot import (
     Model,
@@ -16,11 +15,17 @@ from mtfed.codec.snapshot import (
     parse_model,
     serialize_model,
 )
-from mtfed.codec.step import apply_step, apply_verified_step, compute_training_encoder, encode_step
-from mtfed.codec.summation import DeltaSum, compile_kernels
+from mtfed.codec.step import (
+    UNCHANGED_STEP,
+    apply_step,
+    apply_verified_step,
+    compile_kernels,
+    compute_training_encoder,
+    encode_step,
+)
 
 __all__ = [
-    "DeltaSum",
+    "UNCHANGED_STEP",
     "Model",
     "Vector",
     "apply_step",
@@ -31,14 +36,12 @@ __all__ = [
     "decode_delta",
     "derive_sign_seed",
     "encode_delta",
-    "encode_low_rank_delta",
     "encode_step",
     "get_head",
     "get_maximum_delta_size",
     "get_training_head",
     "hash_model",
     "iterate_snapshot_parts",
-    "measure_delta_norm",
     "measure_snapshot_size",
     "parse_model",
     "select_bits",

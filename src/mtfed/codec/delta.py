@@ -4,7 +4,6 @@ import math
 import struct
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,7 +13,7 @@ from mtfed.codec.framing import Reader, encode_bitmap, get_bitmap_size
 from mtfed.codec.geometry import BLOCK_SIZE, Chunk, Geometry, Vector, check_finite, check_shape, get_geometry
 from mtfed.codec.hash_stream import generate_dither, generate_sign_bits, generate_site_signs, read_hash_stream
 from mtfed.codec.kernels import Bytes, Symbols
-from mtfed.codec.levels import CODE_TABLES, LEVEL_SIZES, LEVEL_VARIANCES, ZERO_LEVEL, allocate_levels
+from mtfed.codec.levels import CODE_TABLES, LEVEL_SIZES, ZERO_LEVEL, allocate_levels
 from mtfed.codec.parallel import run_tasks
 from mtfed.codec.row_masks import RowMasks, clear_masked_rows, encode_row_masks, read_row_masks
 from mtfed.codec.sizes import UNCOMPRESSED_BITS, get_block_budget, select_value_width
@@ -50,27 +49,16 @@ class RotatedDelta:
     codes: Bytes
 
 
-class Allocation(NamedTuple):
-    """How a delta that is a part of a larger payload uses its budget."""
-
-    reserved_size: int = 0
-    block_weights: NDArray[np.float64] | None = None
-    """The weight of each block's squared error. The default is that of `weigh_tensors`."""
-
-
 def encode_delta(
     layout: Layout,
     delta: Vector,
     *,
     sign_seed: bytes,
     bits: float,
-    site_id: str = "",
-    allocation: Allocation | None = None,
     thread_count: int = 1,
 ) -> bytes:
     """Encode `delta` without bias in at most `bits` per quantized parameter, or exactly if `bits` is 32.
 
-    Deltas that will be added need distinct values of `site_id`, which decorrelate their errors.
     Raises `FormatError` if `delta` has the wrong shape or a non-finite value.
     """
     geometry = get_geometry(layout)
@@ -91,15 +79,12 @@ def encode_delta(
     if total_energy == 0:
         return _encode_header(geometry, _ZERO_MODE)
 
-    reserved_size, weights = allocation or Allocation()
-    if weights is None:
-        weights = weigh_tensors(sum_by_tensor(geometry, energies))[geometry.block_matrices]
-    budget -= reserved_size
+    weights = weigh_tensors(sum_by_tensor(geometry, energies))[geometry.block_matrices]
     row_masks = encode_row_masks(geometry, delta, budget=budget)
     budget -= len(row_masks) - get_bitmap_size(len(geometry.matrices))
     is_nonzero = energies > 0
     levels = allocate_levels(energies * weights, budget - _DESCRIPTOR_SIZE * int(is_nonzero.sum()))
-    site_seed = read_hash_stream(sign_seed + b"/site/" + site_id.encode(), 0, 8)
+    site_seed = read_hash_stream(sign_seed + b"/site/", 0, 8)
     site_signs, offsets = generate_site_signs(site_seed), _compute_code_offsets(levels)
     codes, scales = np.empty(offsets[-1], np.uint8), np.zeros(geometry.block_count, np.float32)
 
@@ -128,20 +113,6 @@ def encode_delta(
             codes.data,
         ]
     )
-
-
-def measure_delta_norm(layout: Layout, payload: Buffer) -> float:
-    """Validate all of `payload`, and estimate the norm that the delta had before quantization.
-
-    The result is finite and the same on any CPU. Raises `FormatError`.
-    """
-    delta = parse_delta(get_geometry(layout), payload)
-    if not isinstance(delta, RotatedDelta):
-        return 0.0 if delta is None else math.sqrt(kernels.sum_squares(delta))
-    energies = np.empty(delta.levels.size)
-    block_kernels.measure_symbol_energies(delta.codes, delta.levels, CODE_TABLES, energies)
-    energies *= np.square(delta.scales, dtype=np.float64) / (1 + LEVEL_VARIANCES[delta.levels])
-    return math.sqrt(kernels.sum_squares(delta.unquantized) + BLOCK_SIZE * math.fsum(energies.tolist()))
 
 
 def decode_delta(layout: Layout, payload: Buffer, *, sign_seed: bytes, thread_count: int = 1) -> Vector:

@@ -68,8 +68,18 @@ def rotate_block(block: Vector, sign_bits: Bytes, scratch: Vector) -> None:
 
 
 @compile_kernel
+def apply_rotation(values: Vector, sign_bits: Bytes) -> None:
+    """Multiply whole blocks by an orthogonal matrix, in place."""
+    scratch = allocate_block()
+    for start in range(0, values.size, BLOCK_SIZE):
+        block = values[start : start + BLOCK_SIZE]
+        rotate_block(block, sign_bits[2 * start : 2 * (start + BLOCK_SIZE)], scratch)
+        block *= np.float32(1 / 64)
+
+
+@compile_kernel
 def invert_rotation(values: Vector, sign_bits: Bytes) -> None:
-    """Map whole blocks from the rotated domain back to parameters, in place."""
+    """Multiply whole blocks by 64 times the inverse of the matrix of `apply_rotation`, in place."""
     scratch = allocate_block()
     for start in range(0, values.size, BLOCK_SIZE):
         block = values[start : start + BLOCK_SIZE]
@@ -84,11 +94,6 @@ def add_scaled(destination: Vector, factor: float, source: Vector) -> None:
     _add_scaled(destination, np.float32(factor), get_read_only_view(source))
 
 
-def add_rounded(destination: NDArray[np.float64], factor: float, source: Vector) -> None:
-    """`destination += rint(factor * source)`, in float64. The sizes must be equal."""
-    _add_rounded(destination, factor, get_read_only_view(source))
-
-
 def get_read_only_view(values: Vector) -> Vector:
     """Numba compiles once per combination of array flags."""
     view = values.view()
@@ -100,19 +105,6 @@ def get_read_only_view(values: Vector) -> Vector:
 def _add_scaled(destination: Vector, factor: np.float32, source: Vector) -> None:
     for index in range(destination.size):
         destination[index] += factor * source[index]
-
-
-@compile_kernel
-def _add_rounded(destination: NDArray[np.float64], factor: float, source: Vector) -> None:
-    for index in range(destination.size):
-        destination[index] += np.rint(factor * np.float64(source[index]))
-
-
-@compile_kernel
-def scale_values(source: NDArray[np.float64], factor: float, destination: Vector) -> None:
-    """`destination = float32(factor * source)`. The sizes must be equal."""
-    for index in range(destination.size):
-        destination[index] = factor * source[index]
 
 
 @compile_kernel

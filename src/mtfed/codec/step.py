@@ -23,14 +23,21 @@ from mtfed.codec.migration import (
     parse_migration,
 )
 from mtfed.codec.parallel import open_thread_pool
+from mtfed.codec.residues import decode_rotated, encode_rotated
 from mtfed.codec.snapshot import Model, get_head, hash_model
+from mtfed.codec.subspace import expand_coefficients, reduce_layout
 from mtfed.protocol.base import Buffer, Fraction, Name, Struct, hash_bytes
-from mtfed.protocol.definition import Layout
+from mtfed.protocol.definition import Layout, Subspace, TensorSpec
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.manifest import VersionRecord
 
-_PREAMBLE = b"MTFS\x02"
+_PREAMBLE = b"MTFS\x03"
+_VERSION_2_PREAMBLE = b"MTFS\x02"
+"""It has no subspace, and is never `UNCHANGED_STEP`."""
 _VERSION_1_PREAMBLE = b"MTFS\x01"
+
+UNCHANGED_STEP = _PREAMBLE
+"""The step of a validation round. Its version has the model of its parent, with any pending change."""
 
 
 class _StepHeader(Struct, frozen=True, kw_only=True):
@@ -42,6 +49,7 @@ class _ChangeHeader(Struct, frozen=True, kw_only=True, omit_defaults=True):
     parent_factors: tuple[Fraction, ...]
     mappings: tuple[TensorMapping, ...] = ()
     """The migrations since the delta was encoded, oldest first."""
+    subspace: Subspace | None = None
 
 
 class _Version1Header(Struct, frozen=True, kw_only=True):
@@ -54,7 +62,8 @@ class _Version1Header(Struct, frozen=True, kw_only=True):
 def encode_step(
     layout: Layout,
     *,
-    encoder_delta: Vector,
+    subspace: Subspace,
+    coefficients: Vector,
     parent_factors: Sequence[float],
     heads: Mapping[str, Vector],
     training_heads: Mapping[str, Vector],
@@ -69,13 +78,20 @@ def encode_step(
     Raises `FormatError` for a wrong shape or a non-finite value.
     """
     header = _StepHeader(tasks=tuple(sorted(heads)))
-    change_header = _ChangeHeader(sign_seed=sign_seed, parent_factors=tuple(map(float, parent_factors)))
+    factors = tuple(map(float, parent_factors))
+    change_header = _ChangeHeader(sign_seed=sign_seed, parent_factors=factors, subspace=subspace)
     vectors = [
         convert_vector(group[task], layout.head_size, f"head {task!r}").data
         for group in (heads, training_heads)
         for task in header.tasks
     ]
-    delta = encode_delta(layout, encoder_delta, sign_seed=sign_seed, bits=bits, thread_count=thread_count)
+    delta = encode_delta(
+        reduce_layout(layout, subspace),
+        coefficients,
+        sign_seed=sign_seed,
+        bits=bits,
+        thread_count=thread_count,
+    )
     return b"".join([_PREAMBLE, encode_header(header), *vectors, encode_header(change_header), delta])
 
 
@@ -92,8 +108,10 @@ def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_co
         )
     if step[:4] == MIGRATION_PREAMBLE[:4]:
         return _apply_migration(layout, parent, step)
+    if step == UNCHANGED_STEP:
+        return parent
     reader = Reader(step, "step")
-    if reader.read_preamble(_VERSION_1_PREAMBLE, _PREAMBLE) == 1:
+    if reader.read_preamble(_VERSION_1_PREAMBLE, _VERSION_2_PREAMBLE, _PREAMBLE) == 1:
         return _apply_version_1_step(layout, parent, reader, thread_count)
     tasks = reader.read_header(_StepHeader).tasks
     heads, training_heads = (reader.read_heads(tasks, layout.head_size) for _ in range(2))
@@ -161,7 +179,10 @@ def _apply_change(
             f"the step has {len(header.parent_factors)} factors, expected {len(layout.tensors)}"
         )
     delta_layout, *later_layouts = (*(mapping.source_layout for mapping in header.mappings), layout)
-    encoder = decode_delta(delta_layout, delta, sign_seed=header.sign_seed, thread_count=thread_count)
+    subspace = header.subspace or Subspace()
+    reduced_layout = reduce_layout(delta_layout, subspace)
+    coefficients = decode_delta(reduced_layout, delta, sign_seed=header.sign_seed, thread_count=thread_count)
+    encoder = expand_coefficients(delta_layout, subspace, coefficients)
     for mapping, later_layout in zip(header.mappings, later_layouts, strict=True):
         source, encoder = encoder, np.zeros(later_layout.parameter_count, np.float32)
         copy_mapped_entries(mapping, source, later_layout, encoder)
@@ -212,3 +233,14 @@ def apply_verified_step(
             f"version {record.version} has model hash {model_hash}, expected {record.model_hash}"
         )
     return model
+
+
+def compile_kernels() -> None:
+    """Compile or load every kernel now. It starts no thread, so the process can fork afterwards."""
+    layout = Layout(tensors=(TensorSpec(name="weight", shape=(1,), is_quantized=True),), head_size=1)
+    values = np.ones(1, np.float32)
+    kernels.add_scaled(
+        decode_delta(layout, encode_delta(layout, values, sign_seed=b"", bits=1), sign_seed=b""), 1, values
+    )
+    residues = encode_rotated(values, sign_seed=b"", dtype=np.dtype("<u1"), generator=np.random.default_rng())
+    decode_rotated(residues, sign_seed=b"", value_count=1)

@@ -15,6 +15,12 @@ EMBEDDING_SIZE = 64
 
 _FILTER_HIDDEN_WIDTH = 16
 _GATE_COUNT = 448
+_ACTIVE_CODE_COUNT = 32
+"""The input layer's fan-in counts at most this many codes, because a row has events of few of them."""
+_WIDE_WIDTH = 128
+_CHUNK_GATE_COUNT = 1024
+"""The activations of this many gates fit in the CPU cache."""
+_WIDE_GATE_COUNT = 121 * _CHUNK_GATE_COUNT
 _BRANCH_WIDTH = 512
 _BRANCH_HIDDEN_WIDTH = 4864
 _BRANCH_BLOCK_COUNT = 8
@@ -56,7 +62,9 @@ class BuiltinEncoder(nn.Module):
     treat a missing bin differently from an average value. It maps a code without events to zeros.
     """
 
-    def __init__(self, code_count: int, *, width: int, filters: _Filters) -> None:
+    def __init__(
+        self, code_count: int, *, width: int, filters: _Filters, active_code_count: float = math.inf
+    ) -> None:
         super().__init__()
         self.dropout_rate = 0.0
         self.frozen_codes: Tensor | None = None
@@ -76,7 +84,8 @@ class BuiltinEncoder(nn.Module):
         self.filter_projection = add_filter(
             "filter_projection", (_FILTER_HIDDEN_WIDTH, len(filters)), bound=0.07
         )
-        self.input_weight = self._add_matrix("input_weight", code_count * len(filters), width)
+        gain = math.sqrt(max(code_count / active_code_count, 1))
+        self.input_weight = self._add_matrix("input_weight", code_count * len(filters), width, gain=gain)
         self.input_bias = self._add_tensor("input_bias", (width,), step_scale=0.04)
 
     def _embed_codes(self, features: Tensor) -> Tensor:
@@ -130,8 +139,10 @@ class BuiltinEncoder(nn.Module):
 class SmallEncoder(BuiltinEncoder):
     """One residual block of gated units, which form products of features from the first round."""
 
-    def __init__(self, code_count: int) -> None:
-        super().__init__(code_count, width=EMBEDDING_SIZE, filters=_FILTERS)
+    def __init__(self, code_count: int, *, active_code_count: float = math.inf) -> None:
+        super().__init__(
+            code_count, width=EMBEDDING_SIZE, filters=_FILTERS, active_code_count=active_code_count
+        )
         self.gated_expansion = self._add_matrix("gated_expansion", EMBEDDING_SIZE, 2 * _GATE_COUNT, gain=1.5)
         self.gate_bias = self._add_tensor("gate_bias", (_GATE_COUNT,), bound=_GATE_BIAS_BOUND, step_scale=0.2)
         self.gated_projection = self._add_matrix(
@@ -150,17 +161,54 @@ class SmallEncoder(BuiltinEncoder):
         )
 
 
-class LargeEncoder(SmallEncoder):
-    """`SmallEncoder`, and then a wide residual branch of eight blocks.
+class WideEncoder(BuiltinEncoder):
+    """`SmallEncoder` with a wider input layer and `gate_count` gated units. See journal/wide-encoder.md.
 
-    The branch trains slowly, because a round's step on a slow link has under a tenth of a bit for each of
-    its parameters.
+    The projection's bound and step are proportional to 1 / `gate_count`, so each unit learns as in
+    `SmallEncoder`, while the noise of a round's subspace averages out over the units.
     """
+
+    def __init__(self, code_count: int, *, gate_count: int = _WIDE_GATE_COUNT) -> None:
+        super().__init__(
+            code_count, width=_WIDE_WIDTH, filters=_FILTERS, active_code_count=_ACTIVE_CODE_COUNT
+        )
+        self.gated_expansion = self._add_tensor(
+            "gated_expansion",
+            (2 * gate_count, _WIDE_WIDTH),  # For each chunk: the rows of the gates, then those of the values.
+            bound=2.4 / math.sqrt(_WIDE_WIDTH),
+            step_scale=2.25 * math.sqrt(EMBEDDING_SIZE / 3) / _WIDE_WIDTH,
+            is_quantized=True,
+        )
+        gain = 0.6 * math.sqrt(_GATE_COUNT / gate_count)
+        self.gated_projection = self._add_matrix(
+            "gated_projection",
+            gate_count,
+            EMBEDDING_SIZE,
+            gain=gain,
+            rate_factor=_PROJECTION_RATE_FACTOR / 0.6,
+        )
+
+    def forward(self, features: Tensor) -> Tensor:
+        hidden = self._embed_codes(features)
+        biases = torch.linspace(-_GATE_BIAS_BOUND, _GATE_BIAS_BOUND, _CHUNK_GATE_COUNT, device=hidden.device)
+        output = hidden.unflatten(1, (-1, EMBEDDING_SIZE)).mean(1)
+        chunks = (
+            self.gated_expansion.split(2 * _CHUNK_GATE_COUNT),
+            self.gated_projection.split(_CHUNK_GATE_COUNT),
+        )
+        for expansion, projection in zip(*chunks, strict=True):
+            gates, values = functional.linear(hidden, expansion).chunk(2, dim=1)
+            output = torch.addmm(
+                output, (biases.add(gates, alpha=2).sigmoid_() - 0.5) * values, projection, alpha=2
+            )
+        return output
+
+
+class Version2LargeEncoder(SmallEncoder):
+    """The "40m" of definition version 2: `SmallEncoder`, and then a slowly trained residual branch."""
 
     def __init__(self, code_count: int) -> None:
         super().__init__(code_count)
-        self.uses_bfloat16_blocks = False
-        """Only training sets it, where bfloat16 is faster. See journal/time-to-target.md."""
         add_matrix = partial(self._add_matrix, rate_factor=_BRANCH_RATE_FACTOR)
         self.branch_input = self._add_matrix("branch_input", EMBEDDING_SIZE, _BRANCH_WIDTH, rate_factor=0.1)
         self._blocks = [
@@ -176,10 +224,9 @@ class LargeEncoder(SmallEncoder):
 
     def forward(self, features: Tensor) -> Tensor:
         hidden = super().forward(features)
-        branch = hidden @ self.branch_input
-        with torch.autocast(features.device.type, torch.bfloat16, enabled=self.uses_bfloat16_blocks):
-            branch = _apply_blocks(branch, self._blocks)
-        return torch.addmm(hidden, branch.float(), self.branch_output)
+        return torch.addmm(
+            hidden, _apply_blocks(hidden @ self.branch_input, self._blocks), self.branch_output
+        )
 
 
 class Version1Encoder(BuiltinEncoder):
@@ -214,6 +261,8 @@ BUILTIN_FACTORIES: Mapping[tuple[str, int], Callable[[int], BuiltinEncoder]] = {
     ("small", 1): partial(Version1Encoder, width=64, hidden_width=672, block_count=1),
     ("40m", 1): partial(Version1Encoder, width=512, hidden_width=4864, block_count=8),
     ("small", 2): SmallEncoder,
-    ("40m", 2): LargeEncoder,
+    ("40m", 2): Version2LargeEncoder,
+    ("small", 3): partial(SmallEncoder, active_code_count=_ACTIVE_CODE_COUNT),
+    ("40m", 3): WideEncoder,
 }
 """The keys are an encoder's name and the definition's format version. A factory takes the code count."""

@@ -18,8 +18,8 @@ from mtfed.protocol.errors import ConfigurationError
 MAXIMUM_CONSTANTS_SIZE = 4 * 2**20
 """Buffers and frozen parameters travel in the definition up to this many bytes in total."""
 
-_VERSION_1_TENSOR_NAME = "block_0_expansion"
-"""Initial weights with this tensor select the built-in architectures of definition version 1."""
+_EARLIER_TENSOR_NAMES: dict[str, Literal[1, 2]] = {"block_0_expansion": 1, "branch_0_expansion": 2}
+"""Initial weights with such a tensor select the built-in architecture of that definition version."""
 
 
 def create_definition(
@@ -27,14 +27,15 @@ def create_definition(
     *,
     federation_id: str,
     public_key: bytes,
-    format_version: Literal[1, 2] = DEFINITION_VERSION,
+    format_version: Literal[1, 2, 3] = DEFINITION_VERSION,
 ) -> tuple[Definition, Model]:
     """Read the schema, build and validate the encoder, and return the definition with version 0."""
     features = read_new_features(configuration.features)
     name, weights_path = configuration.model.encoder, configuration.model.initial_weights
     weights = {} if weights_path is None else _read_weights(weights_path)
-    if name in BUILTIN_ENCODERS and any(key.endswith(_VERSION_1_TENSOR_NAME) for key in weights):
-        format_version = 1
+    for tensor_name, earlier_version in _EARLIER_TENSOR_NAMES.items():
+        if name in BUILTIN_ENCODERS and any(key.endswith(tensor_name) for key in weights):
+            format_version = earlier_version
     encoder = Encoder(name, len(features), seed=configuration.seed, definition_version=format_version)
     factory_constants = encoder.serialize_constants()
     if weights_path is not None:

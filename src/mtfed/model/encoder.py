@@ -15,12 +15,20 @@ from mtfed.data.features import CHANNEL_COUNT, VALUE_LIMIT
 from mtfed.model.architectures import BUILTIN_FACTORIES, EMBEDDING_SIZE, BuiltinEncoder
 from mtfed.model.device import select_device
 from mtfed.protocol.base import hash_bytes
-from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition, Layout, TensorSpec
+from mtfed.protocol.definition import (
+    BUILTIN_ENCODERS,
+    DEFINITION_VERSION,
+    Definition,
+    Layout,
+    Subspace,
+    TensorSpec,
+)
 from mtfed.protocol.errors import ConfigurationError
 
 _CPU = torch.device("cpu")
 _PROBE_ROW_COUNT = 5
 _CUSTOM_RATE_FACTOR = 0.7
+_GAIN_EXPONENT = 0.25
 
 
 class Encoder:
@@ -59,6 +67,21 @@ class Encoder:
                 embedding_size = self._probe_module(name, code_count)
             self.step_scales = _compute_step_scales(list(self.parameters.values()))
         self.layout = Layout(tensors=tensors, head_size=embedding_size + 1)
+
+    def get_step_scales(self, subspace: Subspace) -> tuple[float, ...]:
+        """Return the scale of each tensor's coefficients.
+
+        A subspace with the fraction f of a matrix's directions has the fraction √f of its gradient's norm.
+        A step that restored all of the progress would be 1 / √f times as long, and mostly noise. Its gain
+        is the geometric mean of that factor and 1.
+        """
+        fractions = (
+            math.prod(subspace.shapes.get(spec.name, spec.shape)) / spec.size for spec in self.layout.tensors
+        )
+        return tuple(
+            scale / fraction ** (0.5 + _GAIN_EXPONENT)
+            for scale, fraction in zip(self.step_scales, fractions, strict=True)
+        )
 
     def get_constants(self) -> dict[str, Tensor]:
         frozen = {key: value for key, value in self.module.named_parameters() if not value.requires_grad}

@@ -1,11 +1,7 @@
-"""A site's two updates of each task's linear head. The last value of a head is its bias.
+"""The training heads, which pass gradients to the encoder and take small steps together with it.
 
-The *head* makes a version's predictions. It takes one Newton step per round, on the encoder that the next
-version releases. That step is linear in the site's errors, so the mean over sites is calibrated however the
-subjects are split.
-
-The *training head* only passes gradients to the encoder, and takes small steps together with it. An encoder
-that trains against the Newton head corrects the same error a second time, and oscillates.
+A version's predictions come from other heads (`mtfed.aggregation.heads`). An encoder that trained against
+those would correct the same error a second time, and oscillate. The last value of a head is its bias.
 """
 
 from collections.abc import Sequence
@@ -15,19 +11,10 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from mtfed.model.lending import VARIANCE_FLOOR, Prior
 from mtfed.model.task_types import TaskType
 
-_SHARED_CURVATURE_FRACTION = 0.4
-"""The share of the federation's mean curvature in each row's curvature."""
-_RESTART_LOG_LIKELIHOOD = 8
-_RESTART_LOSS_FRACTION = 0.2
-"""Another starting point must lower the site's total loss by this fraction plus `_RESTART_LOG_LIKELIHOOD`."""
-_DAMPING = 0.03
-"""The addition to the Hessian's diagonal at a large site, relative to curvature times embedding variance."""
-_DAMPING_SUBJECT_COUNT = 10
-"""A site with this many subjects adds 1 to the damping, at `_REFERENCE_EMBEDDING_SIZE`."""
-_REFERENCE_EMBEDDING_SIZE = 64
+_VARIANCE_FLOOR = 1e-4
+"""This fraction of the embeddings' mean square is added to their variance, which is 0 for identical rows."""
 _CURVATURE_EXPONENT = 0.7
 """A training head's weights have a rate that is inversely proportional to this power of the curvature."""
 _WEIGHT_RATE_FACTOR = 3.0
@@ -36,6 +23,7 @@ _BIAS_RATE_FACTOR = 0.4
 _MAXIMUM_BIAS_STEP = 3
 """The limit of a bias's step before `_BIAS_RATE_FACTOR`, in logits or standard deviations."""
 _MAXIMUM_ERROR_RATIO = 2.0
+FIXED = False
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -43,47 +31,10 @@ class LocalTask:
     """One task in one site's round."""
 
     task_type: TaskType
-    head: Tensor
     training_head: Tensor
-    constant_output: float
-    """The best constant output at this site."""
     loss_weight: float
     squared_error: float
     """The mean over the whole federation."""
-
-
-def fit_head(
-    task: LocalTask, prior: Prior, *, embeddings: Tensor, targets: Tensor, weights: Tensor, subject_count: int
-) -> tuple[Tensor, float]:
-    """Return the head after a damped Newton step, and the mean squared error before it.
-
-    `weights` add up to 1. The step starts from `task.head`, unless the encoder has changed so much that the
-    training head or a constant is significantly better. From that far away, Newton's method diverges.
-    """
-    inputs = functional.pad(embeddings, (0, 1), value=1.0).double()
-    constant_head = functional.pad(torch.zeros(embeddings.shape[1]), (0, 1), value=task.constant_output)
-    candidates = torch.stack([task.head, task.training_head, constant_head]).double()
-    losses = task.task_type.compute_losses(candidates @ inputs.T, targets) @ weights.double()
-    losses[0] -= _RESTART_LOG_LIKELIHOOD / subject_count + _RESTART_LOSS_FRACTION * losses[0]
-    head = candidates[losses.argmin()]
-    outputs = inputs @ head
-    errors = task.task_type.compute_gradients(outputs, targets)
-    gradient = inputs.T @ (weights * errors)
-    gradient[:-1] += prior.precision @ (head[:-1] - prior.mean)
-
-    # The exact curvature vanishes where a head is confidently wrong, and the step would diverge there.
-    curvatures = weights * (
-        (1 - _SHARED_CURVATURE_FRACTION) * task.task_type.compute_curvatures(outputs)
-        + _SHARED_CURVATURE_FRACTION * task.task_type.estimate_curvature(task.squared_error)
-    )
-    hessian = (inputs.T * curvatures) @ inputs
-    hessian[:-1, :-1] += prior.precision
-    # The inverse of a Hessian from few subjects is too large on average.
-    damping = (
-        _DAMPING + _DAMPING_SUBJECT_COUNT * embeddings.shape[1] / _REFERENCE_EMBEDDING_SIZE / subject_count
-    )
-    hessian.diagonal()[:-1] += damping * curvatures.sum() * prior.embedding_variance
-    return (head - torch.linalg.solve(hessian, gradient)).float(), float((weights * errors.square()).sum())
 
 
 class TrainingHeads:
@@ -102,6 +53,7 @@ class TrainingHeads:
             maximum_curvatures * (curvatures / maximum_curvatures) ** _CURVATURE_EXPONENT
         )
         self._bias_rates = learning_rate / curvatures
+        self._initial = self.heads[:, :-1].clone()
         self._error_sum = self._expected_error_sum = 0.0
 
     def train_batch(self, embeddings: Tensor, targets: Tensor, row_weights: Tensor) -> Tensor:
@@ -115,20 +67,27 @@ class TrainingHeads:
         # The biases correct the mean error. If the encoder did so too, its mean output would oscillate.
         # The divisor counts one extra row, so that a task with one row in the batch keeps a gradient.
         mean_errors = bias_gradients / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
-        gradient = ((errors - mean_errors) * row_weights * self._loss_weights) @ weights
+        gradient = ((errors - mean_errors) * row_weights * self._loss_weights) @ (
+            self._initial if FIXED and self._initial.any() else weights
+        )
         sensitivities = (row_weights * self._loss_weights).square() * weights.square().sum(1)
         self._error_sum += float((sensitivities * errors.square()).sum())
         self._expected_error_sum += float((sensitivities * self._squared_errors).sum())
 
         steps, mean = errors * row_weights * self._rates, embeddings.mean(0)
         centered = embeddings - mean
-        variance = centered.square().sum(1).mean() + VARIANCE_FLOOR * mean.square().sum() + 1e-12
+        variance = centered.square().sum(1).mean() + _VARIANCE_FLOOR * mean.square().sum() + 1e-12
         weight_steps = _WEIGHT_RATE_FACTOR * steps.T @ centered / variance
         weights -= weight_steps
         bias_steps = (bias_gradients * self._bias_rates).clamp(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
         # The second term keeps the weights' step from changing the output at the mean embedding.
         biases -= _BIAS_RATE_FACTOR * bias_steps - weight_steps @ mean
         return gradient
+
+    def estimate_influence(self, index: int, embeddings: Tensor) -> float:
+        """Return the norm of one step of task `index` that a subject with an error of 1 causes, times n."""
+        variance = float(embeddings.var(0, correction=0).sum()) + 1e-3
+        return _WEIGHT_RATE_FACTOR * float(self._rates[index]) / variance**0.5
 
     def get_error_ratio(self) -> float:
         """Return the RMS of the errors so far, relative to its expected value in the federation."""

@@ -11,7 +11,10 @@ import torch
 from torch import Tensor
 from torch.overrides import TorchFunctionMode
 
+from mtfed.codec import Vector
+from mtfed.codec.subspace import AxisHash, create_hashes, get_matrix_shape
 from mtfed.model.encoder import Encoder
+from mtfed.protocol.definition import Subspace, TensorSpec
 
 PROBE_ROW_COUNT = 64
 """The number of rows from which each preconditioner is estimated."""
@@ -19,26 +22,38 @@ PROBE_ROW_COUNT = 64
 _RELATIVE_RATE_FACTOR = 6.0
 """A step's RMS is the learning rate times this factor times the tensor's step scale."""
 _FREQUENCY_FLOOR = 0.01
-_FREQUENCY_EXPONENT = 0.6
+_FREQUENCY_EXPONENT = 0.5
 """An input's scale is inversely proportional to this power of its frequency plus `_FREQUENCY_FLOOR`."""
 _WHITENING_DAMPING = 0.03
 """It is relative to the trace of the inputs' second moment."""
 
 
 class LocalOptimizer:
-    """Trains the parameters that `encoder` is bound to. It reads the layers' inputs for `probe_features`."""
+    """Trains the parameters that `encoder` is bound to, within `subspace`.
 
-    def __init__(self, encoder: Encoder, probe_features: Tensor, *, learning_rate: float) -> None:
-        self._parameters = list(encoder.parameters.values())
+    It reads the layers' inputs for `probe_features`.
+    """
+
+    def __init__(
+        self, encoder: Encoder, subspace: Subspace, probe_features: Tensor, *, learning_rate: float
+    ) -> None:
         with torch.no_grad(), _InputRecorder() as recorder:
             encoder.embed(probe_features)
-        self._preconditioners = [
-            _Preconditioner(*recorder.inputs[id(parameter)]) if id(parameter) in recorder.inputs else None
-            for parameter in self._parameters
+        tensors = zip(
+            encoder.layout.tensors,
+            encoder.parameters.values(),
+            encoder.get_step_scales(subspace),
+            strict=True,
+        )
+        self._tensors = [
+            _TrainedTensor(
+                parameter,
+                _MatrixHash(spec, subspace, parameter.device) if spec.name in subspace.shapes else None,
+                recorder.inputs.get(id(parameter)),
+                step_size=_RELATIVE_RATE_FACTOR * learning_rate * scale,
+            )
+            for spec, parameter, scale in tensors
         ]
-        self._step_sizes = [_RELATIVE_RATE_FACTOR * learning_rate * scale for scale in encoder.step_scales]
-        self._squared_norm_sums = [0.0] * len(self._parameters)
-        self._step_count = 0
 
     def apply_gradients(self, error_ratio: float) -> None:
         """Take one step, and reset the gradients to zero.
@@ -48,16 +63,74 @@ class LocalOptimizer:
         the step stays proportional to them. Otherwise a site without a positive would push as hard as one
         with positives, and the mean over sites would depend on how the subjects are split.
         """
-        self._step_count += 1
-        for index, parameter in enumerate(self._parameters):
-            gradient, preconditioner = parameter.grad, self._preconditioners[index]
-            assert gradient is not None
-            self._squared_norm_sums[index] += (
-                preconditioner.transform_gradient(gradient) if preconditioner else _sum_squares(gradient)
-            )
-            if mean_square := self._squared_norm_sums[index] / (self._step_count * gradient.numel()):
-                parameter.data.sub_(gradient, alpha=self._step_sizes[index] * error_ratio / mean_square**0.5)
-            gradient.zero_()
+        for tensor in self._tensors:
+            tensor.apply_gradient(error_ratio)
+
+    def get_coefficients(self) -> Vector:
+        """Return the sum of the steps so far, in the layout of the subspace."""
+        return torch.cat([tensor.coefficients.flatten() for tensor in self._tensors]).cpu().numpy()
+
+
+class _MatrixHash:
+    """The map between one matrix and its coefficients."""
+
+    def __init__(self, spec: TensorSpec, subspace: Subspace, device: torch.device) -> None:
+        self.shape = get_matrix_shape(spec)
+        self.axes = [
+            AxisHash(torch.from_numpy(axis.weights).to(device), axis.bucket_count)
+            for axis in create_hashes(spec, subspace)
+        ]
+
+    def project_axis(self, axis: int, rows: Tensor) -> Tensor:
+        """Project the first axis of `rows`, which corresponds to the matrix's `axis`."""
+        if self.axes[axis].is_identity:
+            return rows
+        buckets = rows.new_zeros(self.axes[axis].bucket_count, rows.shape[1])
+        self.axes[axis].add_projection(rows, buckets)
+        return buckets
+
+    def project_matrix(self, matrix: Tensor) -> Tensor:
+        return self.project_axis(1, self.project_axis(0, matrix.view(self.shape)).T).T.contiguous()
+
+    def add_expansion(self, coefficients: Tensor, matrix: Tensor) -> None:
+        buckets = coefficients.new_zeros(len(coefficients), self.shape[1])
+        self.axes[1].add_expansion(coefficients.T, buckets.T)
+        self.axes[0].add_expansion(buckets, matrix.view(self.shape))
+
+
+class _TrainedTensor:
+    def __init__(
+        self,
+        parameter: Tensor,
+        matrix_hash: _MatrixHash | None,
+        inputs: tuple[Tensor, int] | None,
+        *,
+        step_size: float,
+    ) -> None:
+        self._parameter, self._hash, self._step_size = parameter, matrix_hash, step_size
+        if inputs and matrix_hash:
+            inputs = matrix_hash.project_axis(inputs[1], inputs[0].T).T, inputs[1]
+        self._preconditioner = _Preconditioner(*inputs) if inputs else None
+        shape = [axis.bucket_count for axis in matrix_hash.axes] if matrix_hash else parameter.shape
+        self.coefficients = parameter.new_zeros(shape)
+        self._squared_norm_sum, self._value_count = 0.0, 0
+
+    def apply_gradient(self, error_ratio: float) -> None:
+        gradient, preconditioner = self._parameter.grad, self._preconditioner
+        assert gradient is not None
+        step = self._hash.project_matrix(gradient) if self._hash else gradient
+        self._squared_norm_sum += (
+            preconditioner.transform_gradient(step) if preconditioner else _sum_squares(step)
+        )
+        self._value_count += step.numel()
+        if self._squared_norm_sum:
+            step *= -self._step_size * error_ratio / (self._squared_norm_sum / self._value_count) ** 0.5
+            self.coefficients += step
+            if self._hash:
+                self._hash.add_expansion(step, self._parameter.data)
+            else:
+                self._parameter.data += step
+        gradient.zero_()
 
 
 class _Preconditioner:

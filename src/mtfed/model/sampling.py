@@ -1,7 +1,7 @@
 """The weights of a site's labelled rows, and the rows that it draws in a round."""
 
 import math
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -18,8 +18,10 @@ EPOCH_COUNT = 2.0
 """A round's steps cover the site's rows this many times, within the limits of the batch size."""
 MAXIMUM_BATCH_FACTOR = 8
 """The largest batch is this multiple of `batch_size`."""
-MAXIMUM_HEAD_ROW_COUNT = 4096
-"""A task's Newton step uses all of its rows, or this many draws if it has more."""
+MAXIMUM_HEAD_SUBJECT_COUNT = 4096
+"""A site with more subjects draws about this many for the heads' terms."""
+HEAD_ROWS_PER_SUBJECT = 4
+"""The expected number of a subject's rows in a head's sample, besides the rows of a rare class."""
 
 _MINIMUM_TASK_SHARE = 0.05
 """A task's rows are drawn as if it had at least this fraction of the loss weights."""
@@ -80,9 +82,10 @@ class RowSampler:
     A sample has `minimum_subject_count` subjects of each class of each task, or all that the class has.
     """
 
-    def __init__(self, dataset: Dataset, minimum_subject_count: int = 0) -> None:
+    def __init__(self, dataset: Dataset) -> None:
         self.dataset = dataset
-        self.minimum_subject_count = minimum_subject_count
+        subjects, self._subject_indexes = np.unique(dataset.subject_ids, return_inverse=True)
+        self.head_subject_fraction = min(MAXIMUM_HEAD_SUBJECT_COUNT / max(len(subjects), 1), 1.0)
         self.subject_counts: dict[str, int] = {}
         """It has the tasks with at least one label."""
         self.classes: dict[str, list[LabelClass]] = {}
@@ -97,17 +100,35 @@ class RowSampler:
                 self._weights[task] = np.zeros(dataset.row_count, np.float32)
                 self._weights[task][rows] = compute_row_weights(subject_indexes)
 
-    def draw_head_sample(self, tasks: Mapping[str, float], generator: np.random.Generator) -> Sample:
-        """Return distinct rows for the Newton steps of the heads of `tasks`."""
-        selections = []
-        for task in tasks:
-            rows = np.flatnonzero(self._weights[task])
-            weights = self._weights[task][rows]
-            if len(rows) > MAXIMUM_HEAD_ROW_COUNT:
-                draws = self._draw_sample([task], self._weights[task], MAXIMUM_HEAD_ROW_COUNT, generator)
-                rows, indexes = np.unique(draws.rows, return_inverse=True)
-                weights = np.bincount(indexes, draws.weights[:, 0] / draws.weights.sum()).astype(np.float32)
-            selections.append((rows, weights))
+    def get_row_ratio(self, task: str) -> float:
+        return sum(len(label_class.rows) for label_class in self.classes[task]) / self.subject_counts[task]
+
+    def draw_head_sample(
+        self, row_ratios: Mapping[str, float], generator: np.random.Generator, minimum_subject_count: int
+    ) -> Sample:
+        """Return distinct rows for the heads' terms. A task's weights estimate its rows over its row ratio.
+
+        `row_ratios` has the federation's rows per subject for each task, or 0 for the site's own.
+        """
+        subject_draws = generator.random(self.dataset.row_count)[self._subject_indexes]
+        is_included, row_draws = (
+            subject_draws < self.head_subject_fraction,
+            generator.random(len(subject_draws)),
+        )
+        tasks, selections = row_ratios, []
+        for task, row_ratio in row_ratios.items():
+            row_ratio = row_ratio or self.get_row_ratio(task)
+            probabilities = np.zeros(self.dataset.row_count)
+            row_budget = HEAD_ROWS_PER_SUBJECT * self.subject_counts[task] / len(self.classes[task])
+            is_required = np.zeros(self.dataset.row_count, bool)
+            for label_class in self.classes[task]:
+                probabilities[label_class.rows] = min(row_budget / len(label_class.rows), 1)
+                count = min(max(minimum_subject_count, 1), label_class.subject_count)
+                is_drawn = is_included & (row_draws < probabilities)
+                if label_class.reduce_rows(np.logical_or, is_drawn).sum() < count:
+                    is_required[label_class.draw_subjects(count, generator)[0]] = True
+            rows = np.flatnonzero(is_required | is_included & (row_draws < probabilities))
+            selections.append((rows, 1 / (row_ratio * probabilities[rows])))
         all_rows = np.unique(np.concatenate([rows for rows, _ in selections]))
         sample = Sample(all_rows, np.zeros((len(all_rows), len(tasks)), np.float32))
         for index, (rows, weights) in enumerate(selections):
@@ -121,6 +142,7 @@ class RowSampler:
         *,
         step_count: int,
         minimum_batch_size: int,
+        minimum_subject_count: int,
     ) -> Batches:
         """Draw the rows of all steps, in proportion to their weight in the loss."""
         total_weight = math.fsum(loss_weights.values()) or 1.0
@@ -131,12 +153,19 @@ class RowSampler:
         effective_row_count = 1 / float(probabilities @ probabilities)
         batch_size = max(round(EPOCH_COUNT * effective_row_count / step_count), minimum_batch_size)
         batch_size = min(batch_size, MAXIMUM_BATCH_FACTOR * minimum_batch_size)
-        sample = self._draw_sample(loss_weights, probabilities, step_count * batch_size, generator)
+        requirements = [
+            (label_class, min(minimum_subject_count, label_class.subject_count))
+            for task in (loss_weights if minimum_subject_count else ())
+            for label_class in self.classes[task]
+        ]
+        sample = self._draw_sample(
+            loss_weights, requirements, probabilities, step_count * batch_size, generator
+        )
         first_draws = np.full(self.dataset.row_count, len(sample.rows))
         np.minimum.at(first_draws, sample.rows, np.arange(len(sample.rows)))
         required_draw_counts = [
             int(np.sort(label_class.reduce_rows(np.minimum, first_draws))[count - 1]) + 1
-            for label_class, count in self._iterate_requirements(loss_weights)
+            for label_class, count in requirements
         ]
         return Batches(
             Sample(sample.rows, step_count * sample.weights),
@@ -145,7 +174,12 @@ class RowSampler:
         )
 
     def _draw_sample(
-        self, tasks: Collection[str], probabilities: Vector, draw_count: int, generator: np.random.Generator
+        self,
+        tasks: Collection[str],
+        requirements: Iterable[tuple[LabelClass, int]],
+        probabilities: Vector,
+        draw_count: int,
+        generator: np.random.Generator,
     ) -> Sample:
         """Draw by `probabilities`, and add subjects of each class that could otherwise have too few.
 
@@ -154,7 +188,7 @@ class RowSampler:
         draws = [_draw_systematically(probabilities, draw_count, generator)]
         expected_counts = draw_count * probabilities
         is_certain = expected_counts > 1.001  # The margin covers float32 rounding.
-        for label_class, count in self._iterate_requirements(tasks):
+        for label_class, count in requirements:
             if label_class.reduce_rows(np.logical_or, is_certain).sum() < count:
                 rows, row_probabilities = label_class.draw_subjects(count, generator)
                 draws.append(rows)
@@ -162,11 +196,6 @@ class RowSampler:
         rows = generator.permutation(np.concatenate(draws))
         weights = np.stack([self._weights[task][rows] for task in tasks], axis=1)
         return Sample(rows, weights / expected_counts[rows, None])
-
-    def _iterate_requirements(self, tasks: Collection[str]) -> Iterator[tuple[LabelClass, int]]:
-        for task in tasks if self.minimum_subject_count else ():
-            for label_class in self.classes[task]:
-                yield label_class, min(self.minimum_subject_count, label_class.subject_count)
 
 
 def _draw_systematically(weights: Vector, draw_count: int, generator: np.random.Generator) -> Rows:

@@ -24,10 +24,18 @@ def scale_labels(dataset: Dataset, directive: TrainingDirective, rows: Rows) -> 
 
 
 def compute_targets(
-    sampler: RowSampler, base: Model, directive: TrainingDirective, sample: Sample, embeddings: Tensor
+    sampler: RowSampler,
+    base: Model,
+    directive: TrainingDirective,
+    sample: Sample,
+    embeddings: Tensor,
+    minimum: int,
 ) -> Tensor:
-    """Return the targets of `sample`, given the heads of `base` and the rows' `embeddings`."""
-    dataset, minimum = sampler.dataset, sampler.minimum_subject_count
+    """Return the targets of `sample`, given the heads of `base` and the rows' `embeddings`.
+
+    With a `minimum` subject count of 0, they are the scaled labels.
+    """
+    dataset = sampler.dataset
     all_targets = scale_labels(dataset, directive, sample.rows)
     for index, name in enumerate(directive.loss_weights if minimum else ()):
         rows = np.flatnonzero(sample.weights[:, index])

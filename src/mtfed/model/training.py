@@ -1,38 +1,43 @@
-"""One site's training in one round: a Newton step for each head, then local steps for the encoder."""
+"""One site's work in one round: validation, each head's terms, and local steps for the encoder."""
 
 import math
 import time
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping, MutableMapping
+from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.aggregation.updates import HeadResult, TrainingResult
+from mtfed.aggregation.terms import NOISE_SCALE, Terms, create_terms, flatten_terms
+from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import Model, Vector, compute_training_encoder, get_head, get_training_head
+from mtfed.codec.subspace import reduce_layout
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.anchors import AnchorLoss
-from mtfed.model.architectures import BuiltinEncoder, LargeEncoder
-from mtfed.model.device import has_bfloat16_instructions
+from mtfed.model.architectures import BuiltinEncoder
 from mtfed.model.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddings
-from mtfed.model.heads import LocalTask, TrainingHeads, fit_head
-from mtfed.model.lending import create_prior
-from mtfed.model.noise import derive_key
+from mtfed.model.head_terms import HeadRows, compute_head_terms
+from mtfed.model.heads import LocalTask, TrainingHeads
+from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.optimizer import PROBE_ROW_COUNT, LocalOptimizer
 from mtfed.model.rare_codes import TrainingFeatures
 from mtfed.model.sampling import Rows, RowSampler
-from mtfed.model.targets import compute_targets
+from mtfed.model.targets import compute_targets, scale_labels
 from mtfed.model.task_types import create_task_type
-from mtfed.model.validation import MINIMUM_CELL_COUNT, correlate_heads, validate_model
-from mtfed.protocol.definition import Definition
-from mtfed.protocol.learning import TaskReport, TrainingDirective
+from mtfed.model.validation import add_validation_terms, validate_model
+from mtfed.protocol.definition import Definition, Subspace
+from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.validation import Baseline
 from mtfed.runtime.allocator import release_free_memory
 
 _LARGE_SAMPLE_SIZE = 500
 """Smaller samples free too little memory to be worth the page faults of the next round."""
+RATE_EXPONENT = 0.0
+RATE_SUBJECTS = 1280
+AMPLIFICATION = 1.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -41,9 +46,16 @@ class LocalRound:
 
     round_number: int
     base: Model
+    base_model_hash: str
     directive: TrainingDirective
-    anchors: Mapping[str, Model]
+    subspace: Subspace | None
+    """None in a validation round."""
+    is_masked: bool = False
+    """Whether the update leaves under masks that the site has checked, which lifts the class minimum."""
+    anchors: Mapping[str, Model] = field(default_factory=dict)
     """For each stale task, the version whose outputs the site keeps."""
+    baselines: MutableMapping[str, Baseline] = field(default_factory=dict)
+    """The site's only state between rounds. The trainer updates it."""
     deadline: float = math.inf
     """After this `time.monotonic`, no step starts unless the subject minimum needs it."""
     report_progress: Callable[[], None] = lambda: None
@@ -62,6 +74,10 @@ class _EmbeddingCache:
         self._rows: Rows = np.empty(0, np.intp)
         self._embeddings = torch.empty(0, encoder.layout.head_size - 1)
 
+    @property
+    def row_count(self) -> int:
+        return len(self._rows)
+
     def embed_rows(self, rows: Rows) -> Tensor:
         new_rows = np.setdiff1d(rows, self._rows)
         parts = [part.cpu() for part in self._iterate_embeddings(new_rows)]
@@ -73,10 +89,10 @@ class _EmbeddingCache:
 class LocalTrainer:
     """Trains on one site's data. It keeps no state, and no copy of the model, between rounds.
 
-    `secret_seed` and the round number determine the rows that it draws, so the coordinator does not know
-    them. Each class of each task trains on at least `minimum_subject_count` subjects, whatever the
-    directive; a minimum of 0 turns every protection of subjects off. Without `reports_metrics`,
-    the reports have neither validation sums nor correlations.
+    `secret_seed` and the round determine the rows that it draws and its noise, so the coordinator knows
+    neither. Unless the round is masked, each class of each task trains on at least `minimum_subject_count`
+    subjects, whatever the directive. A minimum of 0 turns every protection of subjects off. Without
+    `reports_metrics`, the validation terms are zeros.
     """
 
     def __init__(
@@ -85,15 +101,13 @@ class LocalTrainer:
         dataset: SiteDataset,
         *,
         secret_seed: bytes,
-        minimum_subject_count: int = 0,
+        minimum_subject_count: int,
         reports_metrics: bool = True,
         device: str = "auto",
     ) -> None:
         self._encoder = load_encoder(definition, device=device)
-        if isinstance(self._encoder.module, LargeEncoder):
-            self._encoder.module.uses_bfloat16_blocks = has_bfloat16_instructions(self._encoder.device)
         self._dataset = dataset
-        self._sampler = RowSampler(dataset.training, minimum_subject_count)
+        self._sampler = RowSampler(dataset.training)
         self._features = TrainingFeatures(self._encoder, dataset.training, minimum_subject_count)
         self._secret_seed = secret_seed
         self._minimum_subject_count = minimum_subject_count
@@ -101,70 +115,155 @@ class LocalTrainer:
 
     def train_round(self, inputs: LocalRound) -> TrainingResult:
         """Train the tasks of the directive's `loss_weights`, all of which must have labels here."""
-        encoder, base, directive = self._encoder, inputs.base, inputs.directive
-        key = derive_key(self._secret_seed, "training", str(inputs.round_number))
+        encoder, subspace = self._encoder, inputs.subspace
+        head_size = None if subspace is None else encoder.layout.head_size
+        tasks = {name: create_terms(head_size) for name in inputs.directive.loss_weights}
+        result = TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
+        key = derive_key(self._secret_seed, "training", str(inputs.round_number), inputs.base_model_hash)
         generator = np.random.default_rng(int.from_bytes(key))
         torch_seed = int(generator.integers(2**63))
         with seed_generators(torch_seed, encoder.device), encoder.report_batches(inputs.report_progress):
-            sample = self._sampler.draw_head_sample(directive.loss_weights, generator)
-            cache = _EmbeddingCache(encoder, base, self._features)
-            embeddings, weights = cache.embed_rows(sample.rows), torch.from_numpy(sample.weights)
-            targets = compute_targets(self._sampler, base, directive, sample, embeddings)
-            tasks, fitted_heads, squared_errors = {}, {}, {}
-            for index, name in enumerate(directive.loss_weights):
-                rows = weights[:, index] > 0
-                tasks[name] = self._create_task(inputs, name, targets[rows, index], weights[rows, index])
-                fitted_heads[name], squared_errors[name] = fit_head(
-                    tasks[name],
-                    create_prior(name, base, directive, embeddings),
-                    embeddings=embeddings[rows],
-                    targets=targets[rows, index],
-                    weights=weights[rows, index],
-                    subject_count=self._sampler.subject_counts[name],
+            if self._reports_metrics:
+                self._add_validation_terms(inputs, tasks)
+            if subspace is None:
+                return result
+            cache = _EmbeddingCache(encoder, inputs.base, self._features)
+            samples = self._draw_head_rows(inputs, generator, cache)
+            local_tasks = [self._create_task(inputs, name, rows) for name, rows in samples.items()]
+            heads = TrainingHeads(local_tasks, learning_rate=inputs.directive.training.head_learning_rate)
+            coefficients, step_scales = self._train_encoder(inputs, subspace, heads, generator, cache)
+        for index, (name, rows) in enumerate(samples.items()):
+            self._add_training_terms(inputs, name, rows, local_tasks[index], heads.heads[index], tasks[name])
+            if self._minimum_subject_count:
+                step_count = inputs.directive.training.step_count
+                influence = step_count * heads.estimate_influence(index, rows.embeddings)
+                _add_noise(
+                    tasks[name], derive_key(key, name), influence, inputs.directive.noise_site_counts[name]
                 )
-            heads = TrainingHeads(list(tasks.values()), learning_rate=directive.training.head_learning_rate)
-            encoder_delta = self._train_encoder(inputs, heads, generator, cache)
-            reports = self._create_reports(inputs, sample.rows, embeddings, squared_errors)
-        if len(sample.rows) >= _LARGE_SAMPLE_SIZE:
+        if cache.row_count >= _LARGE_SAMPLE_SIZE:
             release_free_memory()
-        return TrainingResult(
-            encoder_delta,
-            {
-                name: HeadResult(
-                    delta=fitted_heads[name].numpy() - get_head(encoder.layout, base, name),
-                    training_delta=training_head.numpy() - get_training_head(encoder.layout, base, name),
-                    report=reports[name],
+        return TrainingResult(tasks=tasks, coefficients=coefficients, step_scales=step_scales)
+
+    def _get_class_minimum(self, inputs: LocalRound) -> int:
+        return 0 if inputs.is_masked else self._minimum_subject_count
+
+    def _add_validation_terms(self, inputs: LocalRound, tasks: Mapping[str, Terms]) -> None:
+        reports = validate_model(
+            self._encoder,
+            inputs.base,
+            {name: inputs.directive.tasks[name] for name in tasks},
+            self._dataset.validation,
+            secret_seed=self._secret_seed if self._minimum_subject_count else None,
+        )
+        for name, report in reports.items():
+            if report is not None:
+                inputs.baselines[name] = add_validation_terms(
+                    tasks[name], report, inputs.base_model_hash, inputs.baselines.get(name)
                 )
-                for name, training_head in zip(tasks, heads.heads, strict=True)
-            },
+
+    def _draw_head_rows(
+        self, inputs: LocalRound, generator: np.random.Generator, cache: _EmbeddingCache
+    ) -> dict[str, HeadRows]:
+        directive, dataset, minimum = (
+            inputs.directive,
+            self._dataset.training,
+            self._get_class_minimum(inputs),
+        )
+        row_ratios = {name: directive.get_task_state(name).row_ratio for name in directive.loss_weights}
+        sample = self._sampler.draw_head_sample(row_ratios, generator, minimum)
+        embeddings = cache.embed_rows(sample.rows)
+        targets = compute_targets(self._sampler, inputs.base, directive, sample, embeddings, minimum)
+        samples = {}
+        for index, name in enumerate(directive.loss_weights):
+            rows = np.flatnonzero(sample.weights[:, index])
+            samples[name] = HeadRows(
+                embeddings=embeddings[rows],
+                targets=targets[rows, index],
+                weights=torch.from_numpy(sample.weights[rows, index]),
+                subject_indexes=np.unique(dataset.subject_ids[sample.rows[rows]], return_inverse=True)[1],
+            )
+        return samples
+
+    def _create_task(self, inputs: LocalRound, name: str, rows: HeadRows) -> LocalTask:
+        """Use the site's own mean label for what the federation has not estimated yet."""
+        task_type = create_task_type(inputs.directive.tasks[name])
+        bias, label_variance = task_type.fit_constant(
+            rows.targets, rows.weights / rows.weights.sum(), self._sampler.subject_counts[name]
+        )
+        training_head = torch.tensor(get_training_head(self._encoder.layout, inputs.base, name))
+        if name not in inputs.base.heads:
+            training_head[-1] = bias
+        return LocalTask(
+            task_type=task_type,
+            training_head=training_head,
+            loss_weight=inputs.directive.loss_weights[name],
+            squared_error=inputs.directive.squared_errors.get(name, label_variance),
+        )
+
+    def _add_training_terms(
+        self,
+        inputs: LocalRound,
+        name: str,
+        rows: HeadRows,
+        task: LocalTask,
+        trained_head: Tensor,
+        terms: Terms,
+    ) -> None:
+        layout, base, directive = self._encoder.layout, inputs.base, inputs.directive
+        subject_count = self._sampler.subject_counts[name] * self._sampler.head_subject_fraction
+        outputs = rows.embeddings @ task.training_head[:-1] + task.training_head[-1]
+        squared_errors = task.task_type.compute_gradients(outputs, rows.targets).square()
+        terms["subject_count"] = subject_count
+        terms["row_count"] = subject_count * self._sampler.get_row_ratio(name)
+        terms["squared_error_sum"] = float(rows.weights @ squared_errors)
+        flatten_terms(terms["head"])[:] = compute_head_terms(
+            name, get_head(layout, base, name), directive, rows
+        )
+        terms["training_delta"] = subject_count * (
+            trained_head.numpy() - get_training_head(layout, base, name)
         )
 
     def _train_encoder(
-        self, inputs: LocalRound, heads: TrainingHeads, generator: np.random.Generator, cache: _EmbeddingCache
-    ) -> Vector:
-        """Train a copy of the encoder together with `heads`, and return the encoder's delta."""
+        self,
+        inputs: LocalRound,
+        subspace: Subspace,
+        heads: TrainingHeads,
+        generator: np.random.Generator,
+        cache: _EmbeddingCache,
+    ) -> tuple[Vector, tuple[float, ...]]:
+        """Train a copy of the encoder together with `heads`. Return its coefficients and step scales."""
         encoder, base, directive = self._encoder, inputs.base, inputs.directive
-        settings, features = directive.training, self._features
+        settings, features, minimum = directive.training, self._features, self._get_class_minimum(inputs)
+        step_scales = encoder.get_step_scales(subspace)
         if not settings.step_count:
-            return np.zeros_like(base.encoder)
+            return np.zeros(reduce_layout(encoder.layout, subspace).parameter_count, np.float32), step_scales
         batches = self._sampler.draw_batches(
             directive.loss_weights,
             generator,
             step_count=settings.step_count,
             minimum_batch_size=settings.batch_size,
+            minimum_subject_count=minimum,
         )
         rows, weights = batches.sample.rows, torch.from_numpy(batches.sample.weights)
-        targets = compute_targets(self._sampler, base, directive, batches.sample, cache.embed_rows(rows))
+        targets = (
+            compute_targets(self._sampler, base, directive, batches.sample, cache.embed_rows(rows), minimum)
+            if minimum
+            else scale_labels(self._dataset.training, directive, rows)
+        )
         anchor_loss = AnchorLoss(
             encoder, base, directive, anchors=inputs.anchors, features=features, rows=rows
         )
         if isinstance(encoder.module, BuiltinEncoder):
             encoder.module.dropout_rate = settings.dropout_rate
+        subject_count = max(self._sampler.subject_counts[name] for name in directive.loss_weights)
+        factor = min(subject_count / RATE_SUBJECTS, 1) ** RATE_EXPONENT
         values = torch.tensor(cache.training_encoder, device=encoder.device)
         with encoder.bind(values, torch.zeros_like(values)):
             probe_features = gather_features(features, rows[:PROBE_ROW_COUNT], encoder.device)
             with features.freeze_rare_codes(rows[:PROBE_ROW_COUNT]):
-                optimizer = LocalOptimizer(encoder, probe_features, learning_rate=settings.learning_rate)
+                optimizer = LocalOptimizer(
+                    encoder, subspace, probe_features, learning_rate=settings.learning_rate * factor
+                )
             for draws in batches.steps:
                 with features.freeze_rare_codes(rows[draws]):
                     outputs = encoder.embed(gather_features(features, rows[draws], encoder.device))
@@ -176,49 +275,13 @@ class LocalTrainer:
                 optimizer.apply_gradients(heads.get_error_ratio())
                 if draws[-1] + 1 >= batches.required_draw_count and time.monotonic() >= inputs.deadline:
                     break
-        delta = values.cpu().numpy()
-        delta -= cache.training_encoder
-        return delta
+        return optimizer.get_coefficients() / np.float32(factor**AMPLIFICATION), step_scales
 
-    def _create_task(self, inputs: LocalRound, name: str, targets: Tensor, weights: Tensor) -> LocalTask:
-        """Use the site's own mean label for what the federation has not estimated yet."""
-        layout, base, directive = self._encoder.layout, inputs.base, inputs.directive
-        task_type = create_task_type(directive.tasks[name])
-        bias, label_variance = task_type.fit_constant(targets, weights, self._sampler.subject_counts[name])
-        head, training_head = (torch.tensor(get(layout, base, name)) for get in (get_head, get_training_head))
-        if name not in base.heads:
-            head[-1] = training_head[-1] = bias
-        return LocalTask(
-            task_type=task_type,
-            head=head,
-            training_head=training_head,
-            constant_output=bias,
-            loss_weight=directive.loss_weights[name],
-            squared_error=directive.squared_errors.get(name, label_variance),
-        )
 
-    def _create_reports(
-        self, inputs: LocalRound, rows: Rows, embeddings: Tensor, squared_errors: Mapping[str, float]
-    ) -> dict[str, TaskReport]:
-        validation, correlations = {}, {}
-        if self._reports_metrics:
-            validation = validate_model(
-                self._encoder,
-                inputs.base,
-                {name: inputs.directive.tasks[name] for name in squared_errors},
-                self._dataset.validation,
-                secret_seed=self._secret_seed if self._minimum_subject_count else None,
-            )
-            subjects, indexes = np.unique(self._dataset.training.subject_ids[rows], return_inverse=True)
-            if len(subjects) >= MINIMUM_CELL_COUNT:
-                correlations = correlate_heads(
-                    inputs.base, sorted(inputs.directive.tasks), embeddings.numpy(), indexes
-                )
-        return {
-            name: TaskReport(
-                squared_error=float(f"{squared_error:.1e}"),  # Only two digits leave the site.
-                validation=validation.get(name),
-                correlations=correlations.get(name, {}),
-            )
-            for name, squared_error in squared_errors.items()
-        }
+def _add_noise(terms: Terms, key: bytes, training_influence: float, site_count: int) -> None:
+    """Add this site's share of the noise, so that the sum of `site_count` sites has all of it."""
+    scales = np.zeros_like(terms)
+    flatten_terms(scales["head"])[:] = scales["squared_error_sum"] = NOISE_SCALE
+    scales["training_delta"][:-1] = training_influence
+    values = flatten_terms(terms)
+    values += flatten_terms(scales) * draw_normal_vector(key, len(values)) / math.sqrt(site_count)

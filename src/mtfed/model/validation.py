@@ -1,27 +1,25 @@
 """The aggregates that a site reports about the base version. See journal/validation-reports.md."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
-from mtfed.codec import Model, Vector
+from mtfed.aggregation.terms import Terms
+from mtfed.codec import Model
 from mtfed.data.dataset import Dataset
 from mtfed.model.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.metrics import Values
 from mtfed.model.noise import KeyedNoise, derive_key
-from mtfed.model.sampling import Rows, compute_row_weights
+from mtfed.model.sampling import compute_row_weights
 from mtfed.model.task_types import ValidationRows, create_task_type
 from mtfed.protocol.learning import TaskSettings
-from mtfed.protocol.validation import ValidationReport
+from mtfed.protocol.validation import SUM_NAMES, Baseline, ValidationReport
 
 MAXIMUM_VALIDATION_ROW_COUNT = 4096
 """This limit applies to each task. It bounds the time that a large site spends on validation in a round."""
-
-MINIMUM_CELL_COUNT = 11
-"""Correlations over fewer subjects do not leave a site."""
 
 _VARYING_NOISE_FRACTION = 0.2
 """The noise that changes with the model, relative to the constant noise."""
@@ -95,25 +93,15 @@ def create_validation_report(
     return ValidationReport(subject_count=len(subjects), is_perturbed=noise_key is not None, **sums)
 
 
-def correlate_heads(
-    model: Model, task_names: Sequence[str], embeddings: Vector, subject_indexes: Rows
-) -> dict[str, dict[str, float]]:
-    """Return the correlations between the heads' outputs, to two decimals. Constant heads are omitted.
-
-    Without `compute_row_weights`, the result would reveal the outputs of a subject with many rows.
-    """
-    names = [name for name in task_names if name in model.heads]
-    if not names:
-        return {}
-    outputs = embeddings.astype(np.float64) @ np.stack([model.heads[name][:-1] for name in names], axis=1)
-    weights = compute_row_weights(subject_indexes)
-    outputs -= weights @ outputs
-    deviations = np.sqrt(weights @ outputs**2)
-    indexes = np.flatnonzero(deviations > 1e-9)
-    scores = outputs[:, indexes] / deviations[indexes]
-    matrix = (weights * scores.T @ scores).round(2).tolist()
-    names = [names[index] for index in indexes]
-    return {
-        name: {other: value for other, value in zip(names, row, strict=True) if other != name}
-        for name, row in zip(names, matrix, strict=True)
-    }
+def add_validation_terms(
+    terms: Terms, report: ValidationReport, model_hash: str, baseline: Baseline | None
+) -> Baseline:
+    """Put `report` and its comparison with `baseline` into a task's `terms`, and return the next baseline."""
+    current = Baseline(model_hash=model_hash, mean_loss=report.loss_sum / report.subject_count)
+    baseline, sums = baseline or current, terms["validation"]
+    for name in (*SUM_NAMES, "subject_count"):
+        sums[name] = getattr(report, name)
+    sums["site_count"], sums["perturbed_site_count"] = 1, report.is_perturbed
+    sums["perturbed_subject_count"] = report.is_perturbed * report.subject_count
+    sums["baseline_loss_sum"] = baseline.mean_loss * report.subject_count
+    return baseline if baseline.model_hash == model_hash else current

@@ -9,7 +9,7 @@ from msgspec.structs import asdict, replace
 
 from mtfed.protocol.base import Count, Digest, Finite, NonNegative, Positive, PositiveCount, PublicKey, Struct
 
-DEFINITION_VERSION: Final = 2
+DEFINITION_VERSION: Final = 3
 BUILTIN_ENCODERS = ("small", "40m")
 
 
@@ -57,10 +57,18 @@ class Layout(Struct, frozen=True, kw_only=True):
             offset += tensor.size
 
 
+class Subspace(Struct, frozen=True, kw_only=True):
+    """The directions in which one round can change the encoder. `mtfed.codec.subspace` defines them."""
+
+    seed: bytes = b""
+    shapes: dict[str, tuple[PositiveCount, PositiveCount]] = {}
+    """The bucket counts of the rows and the columns of each hashed matrix. Every other tensor is whole."""
+
+
 class ModelSpecification(Struct, frozen=True, kw_only=True):
     """The fields of a `Definition` that a migration replaces. A version's signed model hash covers them."""
 
-    format_version: Literal[1, 2]
+    format_version: Literal[1, 2, 3]
     encoder: str
     features: tuple[FeatureSpec, ...]
     layout: Layout
@@ -72,7 +80,7 @@ class ModelSpecification(Struct, frozen=True, kw_only=True):
 class Definition(Struct, frozen=True, kw_only=True):
     """The identity and one model specification. The stored and hashed definition has that of version 0."""
 
-    format_version: Literal[1, 2] = DEFINITION_VERSION
+    format_version: Literal[1, 2, 3] = DEFINITION_VERSION
     """It selects the architecture of a built-in encoder."""
     federation_id: str
     """Random. Every signature covers it."""

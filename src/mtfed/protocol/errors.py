@@ -118,6 +118,7 @@ class RefusalReason(enum.StrEnum):
 
     NO_ENCODER_QUORUM = "no_encoder_quorum"
     NON_FINITE_AGGREGATE = "non_finite_aggregate"
+    IMPLAUSIBLE_SUM = "implausible_sum"
     UNRECOVERABLE_UPDATE = "unrecoverable_update"
     RESTORED = "restored"
     OUTDATED_PLAN = "outdated_plan"

@@ -20,19 +20,15 @@ from mtfed.protocol.errors import FormatError
 class Capability(enum.IntFlag):
     """Something that a site's release can do. A bit is never reused."""
 
-    EXTENSIBLE_RESPONSES = 1 << 0
-    HEARTBEATS = 1 << 1
-    PLAN_VERSION_3 = 1 << 2
-    """The training, updates and steps of plan version 3."""
+    PLAN_VERSION_4 = 1 << 3
+    """The training, updates and steps of plan version 4. Earlier releases used the lower bits."""
 
 
 CapabilityBits = Annotated[int, Meta(ge=0, lt=2**32)]
 """A set of capabilities. Bits that the reader does not know are valid."""
 
 SUPPORTED_CAPABILITIES = sum(Capability)
-BASELINE_CAPABILITIES = int(
-    Capability.EXTENSIBLE_RESPONSES | Capability.HEARTBEATS | Capability.PLAN_VERSION_3
-)
+BASELINE_CAPABILITIES = int(Capability.PLAN_VERSION_4)
 """What every site needs, whatever the plan."""
 
 _inspect_type: Callable[[type], inspect.Type] = functools.cache(inspect.type_info)

@@ -1,11 +1,11 @@
 """The settings and per-round values of the learning algorithm."""
 
+import enum
 from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, UnsetType
 
 from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, Positive, PositiveCount, Struct
-from mtfed.protocol.validation import ValidationReport
 
 Factor = Annotated[float, Meta(ge=1, le=1e9)]
 Correlation = Annotated[float, Meta(ge=-1, le=1)]
@@ -43,12 +43,12 @@ class TrainingSettings(Struct, frozen=True, kw_only=True):
 
 
 class AggregationSettings(Struct, frozen=True, kw_only=True):
-    task_weight_exponent: Fraction = 0.85
+    task_weight_exponent: Fraction = 0.55
     """A task's weight in the encoder is proportional to its label count to this power."""
     count_cap_factor: Factor = 10.0
     """A site's label count is capped at no more than this multiple of the task's median."""
     clip_factor: Factor = 3.0
-    """A delta above this multiple of the other sites' largest norms is an outlier."""
+    """A site scales down a delta that is above this multiple of the norm that the plan expects of it."""
     learning_rate: Annotated[float, Meta(gt=0, le=100)] = 1.4
     """It multiplies the encoder's step."""
     momentum: Fraction = 0.9
@@ -68,6 +68,18 @@ class AggregationSettings(Struct, frozen=True, kw_only=True):
     whitening_version: int | UnsetType = UNSET
 
 
+class TaskState(Struct, frozen=True, kw_only=True):
+    """What one head's next step needs from its earlier ones. It changes only while the head is fresh."""
+
+    row_ratio: NonNegative = 0.0
+    """The labelled rows per subject, over all sites. It is 0 until it is measured."""
+    steps: tuple[bytes, ...] = ()
+    """The directions of the last steps of the weights, newest first, as int8 values."""
+    output_variance: NonNegative = 0.0
+    warmup_round_count: Count = 0
+    """The number of further rounds in which the head equals its training head."""
+
+
 class TrainingDirective(Struct, frozen=True, kw_only=True):
     """The coordinator's input to one site's local training in one round."""
 
@@ -76,46 +88,72 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """It has every task of the federation."""
     loss_weights: dict[Name, NonNegative]
     """The weight in the encoder's loss of each task that this site is to train."""
-    total_label_counts: dict[Name, Count]
+    noise_site_counts: dict[Name, PositiveCount]
+    """The number of sites among which each of those tasks' noise is divided."""
     squared_errors: dict[Name, Positive] = {}
-    affinity: dict[Name, dict[Name, Finite]] = {}
-    """It has the rows of the tasks in `loss_weights`."""
+    task_states: dict[Name, TaskState] = {}
+    embedding_norm: Positive = 1.0
+
+    def get_task_state(self, task: str) -> TaskState:
+        return self.task_states.get(task, TaskState())
 
 
-class TaskReport(Struct, frozen=True, kw_only=True):
-    """The task metadata that accompanies a head delta. It is measured on the base version."""
+class CycleReason(enum.StrEnum):
+    """Why a training cycle started."""
 
-    squared_error: NonNegative | None = None
-    """The mean squared difference of the prediction and the label, over the training rows."""
-    validation: ValidationReport | None = None
-    correlations: dict[Name, Correlation] = {}
-    """The correlation of this head's output with each other head's, over the training rows."""
+    START = "start"
+    REQUEST = "request"
+    MIGRATION = "migration"
+    NEW_TASK = "new_task"
+    GROWTH = "growth"
+    RETURN = "return"
+    """A task's sites are back, after they missed most of the last cycle."""
+    SHIFT = "shift"
 
 
 class Cycle(Struct, frozen=True, kw_only=True):
-    """One rise and decay of the learning rate. `aggregation.schedule` starts one when the data changes."""
+    """One rise and decay of the learning rate, and the validation rounds that follow it.
+
+    A field can be unset so that the manifests of release 0.2.0 keep their encoding.
+    """
 
     base_version: Count
     """The version on which the cycle's first round trains."""
     peak_rate: Fraction
     label_counts: dict[Name, Count]
     """Each trained task's total when the cycle started."""
-    best_scores: dict[Name, Finite] = {}
-    """Each task's highest validation score since `peak_rate` last changed."""
-    reference_losses: dict[Name, NonNegative] = {}
-    """Each task's validation loss since the rate decayed."""
+    best_scores: dict[Name, Finite] | UnsetType = UNSET
+    reference_losses: dict[Name, NonNegative] | UnsetType = UNSET
+    """Only release 0.2.0 set these two."""
     shifted_round_count: Count = 0
-    """The number of consecutive rounds in which a task's loss was significantly above its reference."""
+    """The number of consecutive validation rounds in which a task's loss was above its baseline."""
+    reason: CycleReason | UnsetType = UNSET
+    has_ended: bool | UnsetType = UNSET
+    retraining_count: Count | UnsetType = UNSET
+    """The number of `mtfed admin retrain` commands before the cycle started."""
+    delivered_counts: dict[Name, Count] | UnsetType = UNSET
+    """The label counts of the last round's updates, for each task that met its quorum."""
+    trained_counts: dict[Name, NonNegative] | UnsetType = UNSET
+    """The mean of those counts over the cycle's rounds, weighted by their rates."""
+    rate_sum: NonNegative | UnsetType = UNSET
 
 
 class LearningState(Struct, frozen=True, kw_only=True):
-    """Derived scalars that a manifest passes to the next plan. They are not part of the model hash."""
+    """Derived values that a manifest passes to the next plan. They are not part of the model hash."""
 
     cycle: Cycle | None = None
     squared_errors: dict[Name, Positive] = {}
-    """The mean of the sites' `TaskReport.squared_error`."""
+    """The mean squared difference of each task's training head and its targets."""
     affinity: dict[Name, dict[Name, Finite]] = {}
     removed_heads: dict[Name, Count] = {}
     """The `HeadRecord.changed_version` of each head whose task is no longer in the settings."""
     loss_scales: dict[Name, Positive] | UnsetType = UNSET
     """Only the manifests of release 0.1.0 have it."""
+    tasks: dict[Name, TaskState] | UnsetType = UNSET
+    embedding_norm: Positive | UnsetType = UNSET
+    """The mean over all sites' rows."""
+    expected_rms: tuple[Positive, ...] | UnsetType = UNSET
+    """See `UplinkCode`."""
+
+    def get_task(self, task: str) -> TaskState:
+        return (self.tasks or {}).get(task, TaskState())

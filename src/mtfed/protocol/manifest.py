@@ -20,7 +20,7 @@ CHECKPOINT_INTERVAL = 256
 class IncludedUpdate(Struct, frozen=True, kw_only=True):
     receipt: Receipt
     weight: NonNegative
-    """The coefficient of the encoder delta, after renormalization and clipping."""
+    """The coefficient of the encoder delta, after renormalization."""
 
 
 class HeadRecord(Struct, frozen=True, kw_only=True):
@@ -38,11 +38,15 @@ class HeadRecord(Struct, frozen=True, kw_only=True):
     """The metrics of the parent version, which the sites scored before they trained on it."""
     metrics: dict[str, MetricSummary] = {}
     """Release 0.1.0 stored the parent's metrics here, by `ValidationMetrics` field."""
+    is_converged: bool | UnsetType = UNSET
+    """Whether the head met its quorum in a validation round, which changes no head."""
 
     @property
     def state(self) -> str:
         """A head is `untrained` in version 0, and in a migration that resets it."""
-        return "stale" if self.is_stale else "fresh" if self.changed_version else "untrained"
+        if self.is_stale or not self.changed_version:
+            return "stale" if self.is_stale else "untrained"
+        return "converged" if self.is_converged else "fresh"
 
     @property
     def is_untrained(self) -> bool:

@@ -1,8 +1,8 @@
 """The plan of a round, and the updates and receipts that answer it."""
 
-from typing import Final, Literal
+from typing import Annotated, Final, Literal
 
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET, Meta, UnsetType
 
 from mtfed.protocol.base import (
     Count,
@@ -10,16 +10,18 @@ from mtfed.protocol.base import (
     Fraction,
     Name,
     NonNegative,
+    Positive,
     PositiveCount,
     PublicKey,
     Signature,
     Struct,
 )
+from mtfed.protocol.definition import Subspace
 from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits
-from mtfed.protocol.learning import LearningState, TaskReport, TrainingDirective
+from mtfed.protocol.learning import LearningState, TrainingDirective
 from mtfed.protocol.settings import BitRate, Settings
 
-PLAN_VERSION: Final = 3
+PLAN_VERSION: Final = 4
 """An unfinished round whose plan has an earlier version is refused."""
 
 
@@ -31,13 +33,21 @@ class Quorums(Struct, frozen=True, kw_only=True):
 class Member(Struct, frozen=True, kw_only=True):
     label_counts: dict[Name, PositiveCount]
     """The tasks that the site trains in this round, with their capped label counts."""
-    uplink_bits: BitRate
+
+
+class UplinkCode(Struct, frozen=True, kw_only=True):
+    """How every site of a training round turns its encoder delta into residues."""
+
+    subspace: Subspace
+    bits: Literal[8, 16]
+    expected_rms: tuple[Positive, ...]
+    """The expected RMS of each tensor's weighted sum, relative to its step scale. It sets the range."""
 
 
 class RoundPlan(Struct, frozen=True, kw_only=True):
     """Everything that is frozen when a round opens."""
 
-    format_version: Literal[2, 3] = PLAN_VERSION
+    format_version: Literal[4] = PLAN_VERSION
     """It identifies the arithmetic of aggregation."""
     required_capabilities: CapabilityBits = BASELINE_CAPABILITIES
     """A site that lacks one of these is told to upgrade, and the round does not wait for it."""
@@ -58,10 +68,12 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     whitening_damping: NonNegative = 1.0
     untrained_tasks: tuple[Name, ...] = ()
     """Stale heads that have never been fresh. Their labels do not train the encoder."""
-    anchor_versions: dict[Name, Count] | UnsetType = UNSET
-    """Only plans of version 2 have it."""
+    code: UplinkCode | None
+    """None in a validation round, which changes no parameter."""
     downlink_bits: BitRate = 32
-    """The rate of the step. Plans before version 3 have no such field."""
+    """The step's bits per coefficient."""
+    noise_site_counts: dict[Name, PositiveCount]
+    """The number of sites among which each task's noise is divided."""
 
 
 class Assignment(Struct, frozen=True, kw_only=True):
@@ -72,37 +84,34 @@ class Assignment(Struct, frozen=True, kw_only=True):
     base_version: Count
     base_model_hash: Digest
     seconds_remaining: NonNegative
-    uplink_bits: BitRate
-    minimum_uplink_bits: BitRate
-    """The lowest rate that the site may choose to meet the deadline."""
+    code: UplinkCode | None
+    task_shares: dict[Name, NonNegative]
+    """The weight of the site's encoder delta is the sum of the shares of the tasks in its update."""
     directive: TrainingDirective
-
-
-class HeadUpdate(Struct, frozen=True, kw_only=True):
-    delta: bytes
-    """The head's Newton step, as `Layout.head_size` little-endian float32 values."""
-    training_delta: bytes
-    """The change of the training head, in the same format."""
-    report: TaskReport
 
 
 class Update(Struct, frozen=True, kw_only=True):
     """One site's result for one round. The update's digest is the hash of its encoding."""
 
-    format_version: Literal[2] = 2
+    format_version: Literal[3] = 3
     site_id: Name
     round_number: PositiveCount
     base_model_hash: Digest
-    heads: dict[Name, HeadUpdate]
-    """A non-empty subset of the member's tasks."""
-    encoder_delta: memoryview
-    """In the codec's format."""
+    step_scales: tuple[Annotated[float, Meta(gt=0, le=1e6)], ...]
+    """The unit of each tensor's coefficients. It depends on the encoder's code, and on no data."""
+    segments: dict[Annotated[str, Meta(max_length=64)], memoryview]
+    """The residues of a non-empty subset of the member's tasks and, under the empty name, of the encoder."""
+
+    @property
+    def tasks(self) -> tuple[str, ...]:
+        return tuple(sorted(filter(None, self.segments)))
 
 
 class UpdateSummary(Struct, frozen=True, kw_only=True):
     """The result of validating an update."""
 
-    encoder_norm: NonNegative
+    encoder_norm: NonNegative | UnsetType = UNSET
+    """Only the receipts of releases 0.1.0 and 0.2.0 have it."""
     tasks: tuple[Name, ...]
 
 

@@ -2,8 +2,7 @@
 
 from typing import Annotated, Literal
 
-from msgspec import Meta
-from msgspec.structs import asdict
+from msgspec import UNSET, Meta
 
 from mtfed.protocol.base import Name, Positive, PositiveCount, Struct
 from mtfed.protocol.learning import AggregationSettings, TaskSettings, TrainingSettings
@@ -13,32 +12,19 @@ DEADLINE_FRACTION = 0.85
 BitRate = Annotated[float, Meta(ge=0.01, le=32)]
 """Bits on the wire per quantized parameter. 32 sends float32 values."""
 
-_FORMER_CODEC_DEFAULTS = {
-    "downlink_bits": 0.57,
-    "uplink_bits": 0.57,
-    "minimum_uplink_bits": 0.24,
-    "maximum_uplink_bits": 2.0,
-    "ingest_budget_megabytes": 1200.0,
-}
+_FORMER_DEFAULT_BITS = 0.57
 
 
 class CodecSettings(Struct, frozen=True, kw_only=True):
-    """Overrides of the rates that `aggregation.rates` selects. None is automatic."""
+    """Overrides of the sizes that `aggregation.codes` selects, in bits per parameter. None is automatic."""
 
     downlink_bits: BitRate | None = None
     uplink_bits: BitRate | None = None
-    """The rate on a 1 Mbps link and on a link that is not measured yet."""
+
+    # The files and records of releases 0.1.0 and 0.2.0 have these keys. They have no effect.
     minimum_uplink_bits: BitRate | None = None
     maximum_uplink_bits: BitRate | None = None
     ingest_budget_megabytes: Positive | None = None
-    """Rates above `uplink_bits` are granted while a round's uploads stay within this total."""
-
-    def get_overrides(self) -> "CodecSettings":
-        """Return these settings without the defaults of the first release, which stored every field."""
-        fields = asdict(self)
-        if None in fields.values():
-            return self
-        return CodecSettings(**dict(fields.items() - _FORMER_CODEC_DEFAULTS.items()))
 
 
 class SiteSettings(Struct, frozen=True, kw_only=True):
@@ -62,6 +48,16 @@ class Settings(Struct, frozen=True, kw_only=True):
     training: TrainingSettings = TrainingSettings()
     aggregation: AggregationSettings = AggregationSettings()
     codec: CodecSettings = CodecSettings()
+
+    def get_codec(self) -> CodecSettings:
+        """Return the explicit codec settings. The records of release 0.1.0 also have its defaults."""
+        if self.aggregation.annealing_version is UNSET:
+            return self.codec
+        downlink_bits, uplink_bits = (
+            None if bits == _FORMER_DEFAULT_BITS else bits
+            for bits in (self.codec.downlink_bits, self.codec.uplink_bits)
+        )
+        return CodecSettings(downlink_bits=downlink_bits, uplink_bits=uplink_bits)
 
     @property
     def deadline_seconds(self) -> float:

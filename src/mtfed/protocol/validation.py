@@ -38,15 +38,22 @@ class ValidationReport(Struct, frozen=True, kw_only=True):
 SUM_NAMES = tuple(name for name in ValidationReport.__struct_fields__ if name.endswith("_sum"))
 
 
+class Baseline(Struct, frozen=True, kw_only=True):
+    """A task's validation loss at one site, when the site first validated a model."""
+
+    model_hash: str
+    mean_loss: float
+
+
 class ValidationSummary(Struct, frozen=True, kw_only=True, gc=False):
     """One task's metrics over the validation subjects of all sites. An undefined metric is None."""
 
     site_count: PositiveCount
     """The number of sites that reported on this version."""
     subject_count: Count
-    """It includes the subjects of absent sites, whose sums are imputed. It is 0 if it is unknown."""
+    """The validation subjects of those sites. It is 0 if it is unknown."""
     coverage: Fraction
-    """The fraction of `subject_count` at the sites that reported on this version."""
+    """The fraction of the task's registered labels at the sites that delivered an update."""
     auroc: Fraction | None = None
     r2: Finite | None = None
     score_standard_error: NonNegative | None = None

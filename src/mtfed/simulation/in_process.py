@@ -12,17 +12,18 @@ from msgspec.structs import replace
 from mtfed.aggregation.aggregate import aggregate_round, create_genesis_manifest
 from mtfed.aggregation.optimizer import Transform, create_optimizer
 from mtfed.aggregation.planning import create_assignment, plan_round
-from mtfed.aggregation.updates import TrainingResult, encode_update, validate_update
+from mtfed.aggregation.updates import TrainingResult, validate_update
 from mtfed.codec import Model
-from mtfed.codec.parallel import map_ahead
 from mtfed.data.dataset import SiteDataset, load_site_dataset
 from mtfed.model.definition import create_definition
 from mtfed.protocol.base import Buffer, encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import Definition
+from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import Quorums, Receipt, RoundPlan
 from mtfed.protocol.settings import Settings
+from mtfed.protocol.validation import Baseline
 from mtfed.site.anchors import select_anchor_versions
 from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
 from mtfed.site.training import SiteTrainer, apply_policy
@@ -67,7 +68,7 @@ class InProcessFederation:
         manifest = federation.run_round(absent_sites={"site-007"})
         metrics = evaluate_model(definition, federation.model, settings.tasks, test_dataset)
 
-    `label_counts` and `link_kilobits_per_second`, both by site, may be changed between rounds.
+    `label_counts`, which is by site, may be changed between rounds.
     """
 
     def __init__(
@@ -86,7 +87,10 @@ class InProcessFederation:
         self.manifest = create_genesis_manifest(definition, settings=settings, model=initial_model)
         self.anchors: dict[str, Model] = {}
         self.label_counts: dict[str, dict[str, int]] = {}
-        self.link_kilobits_per_second: dict[str, int] = {}
+        self.baselines: dict[str, dict[str, Baseline]] = {}
+        self.retraining_count = 0
+        """Raising it starts a cycle, as `mtfed admin retrain` does."""
+        self._refusal_reason: RefusalReason | None = None
         self._settings = settings
         self._site_configuration = SiteConfiguration(
             data_directory=Path(),
@@ -106,7 +110,7 @@ class InProcessFederation:
         """Add a site or replace its data, from the next round on. `policy` overrides the common one."""
         configuration = replace(self._site_configuration, policy=policy or self._site_configuration.policy)
         secret_seed = derive_site_seed(self.definition.seed, site_id)
-        data = apply_policy(configuration.policy, dataset, secret_seed=secret_seed)
+        data = apply_policy(configuration.policy, dataset, self._settings.tasks, secret_seed=secret_seed)
         self._trainers[site_id] = SiteTrainer(configuration, self.definition, data)
         self.label_counts[site_id] = dict(data.label_counts)
 
@@ -123,8 +127,9 @@ class InProcessFederation:
             base=self.manifest,
             settings=self._settings,
             label_counts=self.label_counts,
-            link_kilobits_per_second=self.link_kilobits_per_second,
             previous_quorums=self._quorums,
+            previous_refusal=self._refusal_reason,
+            retraining_count=self.retraining_count,
         )
         self._quorums = plan.quorums
         return plan
@@ -132,13 +137,12 @@ class InProcessFederation:
     def create_payload(
         self, plan: RoundPlan, site_id: str, *, transform_result: ResultTransform | None = None
     ) -> bytes:
-        assignment = create_assignment(
-            self.definition, plan, site_id, seconds_remaining=plan.settings.deadline_seconds
-        )
-        result = self._trainers[site_id].run_round(self.model, assignment, anchors=self.anchors)
+        assignment = create_assignment(plan, site_id, seconds_remaining=plan.settings.deadline_seconds)
+        trainer, baselines = self._trainers[site_id], self.baselines.setdefault(site_id, {})
+        result = trainer.run_round(self.model, assignment, anchors=self.anchors, baselines=baselines)
         if transform_result is not None:
             result = transform_result(site_id, result)
-        return encode_update(self.definition, assignment, result, site_id=site_id)
+        return trainer.encode_result(assignment, result, site_id=site_id)
 
     def run_round(
         self, *, absent_sites: Collection[str] = (), transform_result: ResultTransform | None = None
@@ -156,23 +160,25 @@ class InProcessFederation:
         self, plan: RoundPlan, payloads: Mapping[str, bytes], *, thread_count: int = 1
     ) -> Manifest:
         """Validate and aggregate `payloads`, by site. The result does not depend on `thread_count`."""
-        receipts = map_ahead(
-            lambda site_id: self._accept_update(plan, site_id, payloads[site_id]),
-            payloads,
-            thread_count=thread_count,
-        )
-        aggregate = aggregate_round(
-            definition=self.definition,
-            plan=plan,
-            parent_manifest=self.manifest,
-            parent_hash=hash_bytes(encode(self.manifest)),
-            parent=self.model,
-            optimizer_state=self._optimizer_state,
-            receipts=list(receipts),
-            read_payload=lambda receipt: payloads[receipt.site_id],
-            optimizer_factory=self._optimizer_factory,
-            thread_count=thread_count,
-        )
+        try:
+            aggregate = aggregate_round(
+                definition=self.definition,
+                plan=plan,
+                parent_manifest=self.manifest,
+                parent_hash=hash_bytes(encode(self.manifest)),
+                parent=self.model,
+                optimizer_state=self._optimizer_state,
+                receipts=[
+                    self._accept_update(plan, site_id, payload) for site_id, payload in payloads.items()
+                ],
+                read_payload=lambda receipt: payloads[receipt.site_id],
+                optimizer_factory=self._optimizer_factory,
+                thread_count=thread_count,
+            )
+        except RoundRefusedError as error:
+            self._refusal_reason = error.reason
+            raise
+        self._refusal_reason = None
         models = {version: self.anchors[task] for task, version in self._anchor_versions.items()}
         models[self.manifest.version] = self.model
         self._anchor_versions = select_anchor_versions(
@@ -194,5 +200,5 @@ class InProcessFederation:
             size=len(payload),
             public_key=_PLACEHOLDER_KEY,
             signature=_PLACEHOLDER_SIGNATURE,
-            summary=validate_update(self.definition, plan, site_id=site_id, payload=payload),
+            summary=validate_update(self.definition.layout, plan, site_id=site_id, payload=payload),
         )

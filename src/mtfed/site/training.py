@@ -4,20 +4,23 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, MutableMapping
 from dataclasses import dataclass, field, replace
 
 import msgspec
+import numpy as np
 
-from mtfed.aggregation.updates import TrainingResult
+from mtfed.aggregation.updates import TrainingResult, encode_update
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
 from mtfed.data.label_scale import find_misscaled_tasks
+from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import DeclineReason, ExclusionReason
+from mtfed.protocol.validation import Baseline
 from mtfed.site.admission import Admission, admit_tasks, admit_tasks_privately
 from mtfed.site.configuration import Policy, SiteConfiguration
 from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger, open_ledger
@@ -85,8 +88,9 @@ def load_permitted_data(
         cache_directory=state.cache_directory,
     )
     ledger = open_ledger(state, configuration.policy.privacy_budget, is_preview=is_preview)
-    data = apply_policy(configuration.policy, dataset, secret_seed=state.load_secret_seed(), ledger=ledger)
-    return _exclude_misscaled_tasks(data, tasks)
+    return apply_policy(
+        configuration.policy, dataset, tasks, secret_seed=state.load_secret_seed(), ledger=ledger
+    )
 
 
 def _exclude_misscaled_tasks(data: PermittedData, tasks: Mapping[str, TaskSettings]) -> PermittedData:
@@ -101,14 +105,21 @@ def _exclude_misscaled_tasks(data: PermittedData, tasks: Mapping[str, TaskSettin
 
 
 def apply_policy(
-    policy: Policy, dataset: SiteDataset, *, secret_seed: bytes, ledger: PrivacyLedger | None = None
+    policy: Policy,
+    dataset: SiteDataset,
+    tasks: Mapping[str, TaskSettings],
+    *,
+    secret_seed: bytes,
+    ledger: PrivacyLedger | None = None,
 ) -> PermittedData:
     if policy.privacy_budget is None:
-        return PermittedData(dataset, admit_tasks(policy, dataset.training), secret_seed)
-    ledger = ledger or PrivacyLedger(policy.privacy_budget, secret_seed=secret_seed)
-    return PermittedData(
-        dataset, admit_tasks_privately(policy, dataset.training, ledger), secret_seed, ledger
-    )
+        data = PermittedData(dataset, admit_tasks(policy, dataset.training), secret_seed)
+    else:
+        ledger = ledger or PrivacyLedger(policy.privacy_budget, secret_seed=secret_seed)
+        data = PermittedData(
+            dataset, admit_tasks_privately(policy, dataset.training, ledger), secret_seed, ledger
+        )
+    return _exclude_misscaled_tasks(data, tasks)
 
 
 class SiteTrainer:
@@ -119,14 +130,19 @@ class SiteTrainer:
 
     def __init__(self, configuration: SiteConfiguration, definition: Definition, data: PermittedData) -> None:
         self.configuration = configuration
-        self._label_counts = data.label_counts
+        self._label_counts, self._layout, self._secret_seed = (
+            data.label_counts,
+            definition.layout,
+            data.secret_seed,
+        )
         with translate_errors(DeclineReason.POLICY):
             configuration.policy.check_encoder(definition)
         with translate_errors(DeclineReason.MODEL_MISMATCH):
-            from mtfed.model.private_training import PrivateTrainer  # Imports PyTorch.
-            from mtfed.model.training import LocalTrainer
+            from mtfed.model.training import LocalTrainer  # Imports PyTorch.
 
             if data.ledger is not None:
+                from mtfed.model.private_training import PrivateTrainer
+
                 self._trainer: LocalTrainer | PrivateTrainer = PrivateTrainer(
                     definition,
                     data.dataset.training,
@@ -151,6 +167,8 @@ class SiteTrainer:
         assignment: Assignment,
         *,
         anchors: Mapping[str, Model] = {},
+        baselines: MutableMapping[str, Baseline] | None = None,
+        is_masked: bool = False,
         time_limit_seconds: float = math.inf,
         report_progress: Callable[[], None] = lambda: None,
     ) -> TrainingResult:
@@ -171,6 +189,10 @@ class SiteTrainer:
         inputs = LocalRound(
             round_number=assignment.round_number,
             base=base,
+            base_model_hash=assignment.base_model_hash,
+            subspace=assignment.code and assignment.code.subspace,
+            is_masked=is_masked,
+            baselines={} if baselines is None else baselines,
             directive=msgspec.structs.replace(assignment.directive, loss_weights=loss_weights),
             anchors=anchors,
             deadline=time.monotonic() + time_limit_seconds,
@@ -179,6 +201,18 @@ class SiteTrainer:
         torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
         with translate_errors(DeclineReason.TRAINING_ERROR):
             return self._trainer.train_round(inputs)
+
+    def encode_result(self, assignment: Assignment, result: TrainingResult, *, site_id: str) -> bytes:
+        """Return the update for a result of `run_round`."""
+        seed = hash_bytes(encode([self._secret_seed, "rounding", assignment.round_number]))
+        with translate_errors(DeclineReason.TRAINING_ERROR):
+            return encode_update(
+                self._layout,
+                assignment,
+                result,
+                site_id=site_id,
+                generator=np.random.default_rng(int(seed, 16)),
+            )
 
 
 class TrainerCache:

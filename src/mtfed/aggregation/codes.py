@@ -1,0 +1,50 @@
+"""A round's additive code and the rate of its step. Every site sends the same size, at any pace."""
+
+from mtfed.codec import derive_sign_seed, select_bits
+from mtfed.codec.subspace import reduce_layout, select_shapes
+from mtfed.protocol.definition import Definition, Subspace
+from mtfed.protocol.learning import LearningState
+from mtfed.protocol.rounds import UplinkCode
+from mtfed.protocol.settings import Settings
+
+UPDATE_SIZE = 400_000
+"""The bytes of an encoder's residues, which take 3.3 s at 1 Mbps. Ten times as many learn no faster."""
+STEP_BITS = 4.0
+"""The step's bits per coefficient."""
+
+_INITIAL_RMS = 0.08
+"""The expected RMS of a tensor's mean delta, relative to its step scale, before any is measured."""
+_RETRY_RANGE_FACTOR = 4
+
+
+def plan_code(
+    definition: Definition,
+    settings: Settings,
+    state: LearningState,
+    *,
+    round_number: int,
+    has_overflowed: bool,
+) -> UplinkCode:
+    """Return the code of a training round. `has_overflowed` widens its range after an implausible sum."""
+    layout, uplink_bits = definition.layout, settings.get_codec().uplink_bits
+    size = uplink_bits * layout.parameter_count / 8 if uplink_bits else UPDATE_SIZE
+    expected_rms = state.expected_rms or (_INITIAL_RMS,) * len(layout.tensors)
+    if has_overflowed:
+        expected_rms = tuple(_RETRY_RANGE_FACTOR * max(rms, _INITIAL_RMS) for rms in expected_rms)
+    return UplinkCode(
+        subspace=Subspace(
+            seed=derive_sign_seed(definition.seed, round_number, "uplink"),
+            shapes=select_shapes(layout, code_count=len(definition.features), value_count=size),
+        ),
+        bits=16 if 2 * layout.parameter_count <= size else 8,
+        expected_rms=expected_rms,
+    )
+
+
+def select_downlink_bits(definition: Definition, settings: Settings, code: UplinkCode) -> float:
+    """Return the step's bits per coefficient."""
+    bits = settings.get_codec().downlink_bits
+    if bits is None or bits == 32:
+        return bits or STEP_BITS
+    size = bits * definition.layout.parameter_count / 8
+    return select_bits(reduce_layout(definition.layout, code.subspace), size)

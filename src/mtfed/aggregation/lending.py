@@ -1,0 +1,74 @@
+"""The Gaussian prior of a head, through which related tasks lend it strength. See journal/lending.md.
+
+Its covariance is isotropic, plus one rank along the base version's head of each lender. A lender that the
+administrator has declared as related also moves the mean, and narrows the isotropic part. A measured
+affinity does neither, because it comes from this very head, and would confirm itself.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from mtfed.aggregation.affinity import get_declared_affinity, select_lending_tasks
+from mtfed.aggregation.linear_algebra import invert_matrix, multiply_arrays
+from mtfed.aggregation.terms import Doubles
+from mtfed.aggregation.weights import estimate_event_counts
+from mtfed.codec import Model
+from mtfed.protocol.definition import Layout
+from mtfed.protocol.rounds import RoundPlan
+
+_WEIGHT_VARIANCE = 0.3
+"""The prior variance of each weight of a head without lenders, where the embeddings have norm 1."""
+_MINIMUM_OUTPUT_VARIANCE = 0.01
+"""It bounds the factor that scales a nearly constant lender's output to variance 1."""
+_MAXIMUM_VARIANCE_REDUCTION = 0.9
+"""A declared lender with affinity 1 removes this fraction of the isotropic variance."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Prior:
+    """The covariance is `variance * I + factors.T @ factors`."""
+
+    lending_tasks: tuple[str, ...]
+    mean: Doubles
+    variance: float
+    factors: Doubles
+
+    def apply_precision(self, values: Doubles) -> Doubles:
+        """Multiply by the inverse of the covariance, using the Woodbury identity."""
+        inner = multiply_arrays(self.factors, self.factors.T) + self.variance * np.eye(len(self.factors))
+        return (
+            values - multiply_arrays(self.factors.T, invert_matrix(inner), self.factors, values)
+        ) / self.variance
+
+
+def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Prior:
+    """Return the prior of the weights of `task`, for embeddings that are scaled to a mean norm of 1."""
+    state, tasks, strength = plan.learning_state, plan.settings.tasks, plan.settings.training.lending_strength
+    event_counts = estimate_event_counts(tasks, plan.total_label_counts, state.squared_errors)
+    lenders = tuple(
+        name
+        for name in select_lending_tasks(task, state.affinity, event_counts)
+        if strength and name in base.heads and state.get_task(name).output_variance
+    )
+    affinities = [min(max(state.affinity[task][name], -1), 1) for name in lenders]
+    squares = [affinity * affinity for affinity in affinities]
+    mean, factors, reduction = (
+        np.zeros(layout.head_size - 1),
+        np.zeros((len(lenders), layout.head_size - 1)),
+        0.0,
+    )
+    for index, (name, affinity, square) in enumerate(zip(lenders, affinities, squares, strict=True)):
+        deviation = math.sqrt(state.get_task(name).output_variance + _MINIMUM_OUTPUT_VARIANCE)
+        direction = base.heads[name][:-1].astype(np.float64) * (state.embedding_norm or 1) / deviation
+        # The fourth power gives most of the variance to the most related lenders.
+        share = square * square / math.fsum(other * other for other in squares)
+        factors[index] = math.sqrt(strength * max(squares) * share) * direction
+        if get_declared_affinity(tasks, task, name) is not None:
+            declared = min(strength, 1) * affinity
+            mean += share * declared * direction
+            reduction = max(reduction, _MAXIMUM_VARIANCE_REDUCTION * declared * declared)
+    return Prior(
+        lending_tasks=lenders, mean=mean, variance=_WEIGHT_VARIANCE * (1 - reduction), factors=factors
+    )

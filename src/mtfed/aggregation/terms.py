@@ -1,0 +1,66 @@
+"""What a site contributes to each task's sum. Every field adds across sites.
+
+A task's *terms* are a NumPy record of float64 fields. `flatten_terms` gives them as the vector that is
+encoded, masked and summed.
+"""
+
+import functools
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from mtfed.protocol.validation import SUM_NAMES
+
+Terms = NDArray[np.void]
+Doubles = NDArray[np.float64]
+
+PROBE_COUNT = 4
+"""The number of directions along which a head's curvature is measured."""
+BIAS_INPUT = 0.3
+"""The constant input of a head's bias, where the embeddings have a mean norm of 1."""
+NORM_FACTOR = 0.05
+"""The weight of an embedding's norm in a row's term."""
+SUBJECT_BOUND = 1.1
+"""The largest norm of one subject's part of the `head` field."""
+NOISE_SCALE = 2 * SUBJECT_BOUND
+"""The standard deviation of the noise in each value of a task's summed `head` field."""
+ERROR_LIMIT = 2.5
+"""A regression error of this many times the task's RMS error counts like a binary error of 1."""
+
+
+@functools.cache
+def get_terms_type(head_size: int | None) -> np.dtype[np.void]:
+    """Return the record type of a training round or, without `head_size`, of a validation round."""
+    validation = ("site_count", "subject_count", "perturbed_site_count", "perturbed_subject_count")
+    fields: list[Any] = [
+        ("validation", [(name, "<f8") for name in (*validation, *SUM_NAMES, "baseline_loss_sum")])
+    ]
+    if head_size is not None:
+        head = [
+            ("gradient", "<f8", (head_size,)),
+            ("bias_curvatures", "<f8", (head_size,)),  # The gradient's change along the bias.
+            ("probe_curvatures", "<f8", (PROBE_COUNT, PROBE_COUNT)),
+            ("norm_sum", "<f8"),
+        ]
+        fields += [
+            ("subject_count", "<f8"),
+            ("row_count", "<f8"),
+            ("squared_error_sum", "<f8"),  # Of the subjects' mean squared errors.
+            ("head", head),
+            ("training_delta", "<f8", (head_size,)),  # Times `subject_count`.
+        ]
+    return np.dtype(fields)
+
+
+def create_terms(head_size: int | None) -> Terms:
+    return np.zeros((), get_terms_type(head_size))
+
+
+def flatten_terms(terms: Terms) -> Doubles:
+    """Return a writable view of all values of `terms`, or of one of its nested records."""
+    return terms.reshape(1).view(np.float64)
+
+
+def parse_terms(values: Doubles, head_size: int | None) -> Terms:
+    return values.view(get_terms_type(head_size)).reshape(())

@@ -1,0 +1,70 @@
+"""The additive code: real values as integers modulo a power of two. See journal/additive-code.md.
+
+The modular sum of several sites' residues decodes to the sum of their values. So does that of masked
+residues, once the masks' sum is subtracted.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from mtfed.codec import kernels
+from mtfed.codec.geometry import BLOCK_SIZE, Vector
+from mtfed.codec.hash_stream import generate_sign_bits
+
+Residues = NDArray[np.unsignedinteger[Any]]
+"""Little-endian unsigned integers. NumPy adds them modulo their range."""
+
+FIXED_POINT_TYPE = np.dtype("<u8")
+_FIXED_POINT_SCALE = 2.0**20
+
+
+def get_rotated_length(value_count: int) -> int:
+    return -(-value_count // BLOCK_SIZE) * BLOCK_SIZE
+
+
+def encode_rotated(
+    values: Vector, *, sign_seed: bytes, dtype: np.dtype[Any], generator: np.random.Generator
+) -> Residues:
+    """Rotate `values` and round them stochastically, so that the modulus spans -1 to 1.
+
+    The rotation makes a sum's values about normal, so a range of a few times their RMS seldom overflows. A
+    value that does wraps around, which the inverse rotation turns into a little white noise.
+    """
+    rotated = np.zeros(get_rotated_length(len(values)), np.float32)
+    rotated[: len(values)] = values
+    kernels.apply_rotation(rotated, _generate_signs(sign_seed, len(rotated)))
+    scaled = rotated.astype(np.float64) * _get_half_modulus(dtype)
+    residues: Residues = np.floor(scaled + generator.random(len(scaled))).astype(np.int64).astype(dtype)
+    return residues
+
+
+def decode_rotated(residues: Residues, *, sign_seed: bytes, value_count: int) -> Vector:
+    """Return the values of a sum of `encode_rotated` results, bit for bit on any CPU."""
+    values = center_residues(residues)
+    kernels.invert_rotation(values, _generate_signs(sign_seed, len(values)))
+    return values[:value_count] * np.float32(1 / 64)
+
+
+def center_residues(residues: Residues) -> Vector:
+    """Return the rotated values, from -1 to 1."""
+    signed = residues.view(f"<i{residues.itemsize}")
+    return signed.astype(np.float32) / np.float32(_get_half_modulus(residues.dtype))
+
+
+def encode_fixed_point(values: NDArray[np.float64]) -> Residues:
+    return np.rint(values * _FIXED_POINT_SCALE).astype("<i8").view(FIXED_POINT_TYPE)
+
+
+def decode_fixed_point(residues: Residues) -> NDArray[np.float64]:
+    values: NDArray[np.float64] = residues.view("<i8") / _FIXED_POINT_SCALE
+    return values
+
+
+def _get_half_modulus(dtype: np.dtype[Any]) -> int:
+    return 1 << (8 * dtype.itemsize - 1)
+
+
+def _generate_signs(sign_seed: bytes, length: int) -> NDArray[np.uint8]:
+    return generate_sign_bits(sign_seed, slice(0, length // BLOCK_SIZE))

@@ -1,0 +1,139 @@
+"""The subspace in which a round changes the encoder. See journal/additive-code.md.
+
+Each round hashes the long axes of the large matrices into signed buckets. Sites and steps carry only the
+buckets' *coefficients*. Every site has the same subspace, so coefficients add.
+"""
+
+import bisect
+import functools
+import math
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+import numpy as np
+from msgspec.structs import replace
+
+from mtfed.codec.geometry import Vector
+from mtfed.codec.hash_stream import read_hash_stream
+from mtfed.protocol.definition import Layout, Subspace, TensorSpec
+from mtfed.protocol.errors import FormatError
+
+MINIMUM_BUCKET_COUNT = 128
+"""Fewer buckets learn too slowly, so a model with very many matrices or codes exceeds its value count."""
+
+Array = TypeVar("Array", bound=Any)
+"""A NumPy array or a PyTorch tensor."""
+
+
+@dataclass(frozen=True)
+class AxisHash(Generic[Array]):
+    """An isometry from `bucket_count` values to `len(weights)`. Index i is in bucket `i % bucket_count`."""
+
+    weights: Array
+    """Each index's random sign, over the root of its bucket's size."""
+    bucket_count: int
+
+    @property
+    def is_identity(self) -> bool:
+        return self.bucket_count == len(self.weights)
+
+    def add_projection(self, rows: Array, buckets: Array) -> None:
+        """Add the weighted `rows` to their `buckets`."""
+        for start in range(0, len(rows), self.bucket_count):
+            part = slice(start, start + self.bucket_count)
+            buckets[: len(rows) - start] += self.weights[part, None] * rows[part]
+
+    def add_expansion(self, buckets: Array, rows: Array) -> None:
+        """Add to each of `rows` its weighted bucket. That is one product and one sum, so it is bit-exact."""
+        for start in range(0, len(rows), self.bucket_count):
+            part = slice(start, start + self.bucket_count)
+            rows[part] += self.weights[part, None] * buckets[: len(rows) - start]
+
+
+def get_matrix_shape(tensor: TensorSpec) -> tuple[int, int]:
+    """Return the tensor's shape as a matrix, whose rows are its first axis that is longer than 1."""
+    row_count = next((size for size in tensor.shape if size > 1), 1)
+    return row_count, tensor.size // row_count
+
+
+def select_shapes(layout: Layout, *, code_count: int, value_count: float) -> dict[str, tuple[int, int]]:
+    """Return the shapes of a `Subspace` that has at most `value_count` coefficients, if possible.
+
+    All axes are limited to one bucket count. The exception is the axis of the first matrix that reads the
+    codes: hashing it would mix a rare code's weights with those of a common one.
+    """
+    matrices = [tensor for tensor in layout.tensors if tensor.is_quantized]
+    input_name = next(
+        (matrix.name for matrix in matrices if any(size % code_count == 0 for size in matrix.shape)), None
+    )
+
+    def limit_shape(tensor: TensorSpec, bucket_count: int) -> tuple[int, int]:
+        shape = get_matrix_shape(tensor)
+        code_size = max((size for size in shape if size % code_count == 0), default=0)
+        row_count, column_count = (
+            size if (tensor.name, size) == (input_name, code_size) else min(size, bucket_count)
+            for size in shape
+        )
+        return row_count, column_count
+
+    def count_values(bucket_count: int) -> int:
+        savings = sum(matrix.size - math.prod(limit_shape(matrix, bucket_count)) for matrix in matrices)
+        return layout.parameter_count - savings
+
+    # However many codes there are, half of the values remain for the other matrices.
+    limit = max(value_count, min(count_values(MINIMUM_BUCKET_COUNT) + value_count / 2, 2 * value_count))
+    counts = range(MINIMUM_BUCKET_COUNT, layout.parameter_count + MINIMUM_BUCKET_COUNT + 1, 32)
+    if count_values(MINIMUM_BUCKET_COUNT) < value_count * 0.75:
+        limit = value_count
+    bucket_count = counts[max(bisect.bisect(counts, limit, key=count_values) - 1, 0)]
+    shapes = {matrix.name: limit_shape(matrix, bucket_count) for matrix in matrices}
+    return {
+        matrix.name: shapes[matrix.name]
+        for matrix in matrices
+        if math.prod(shapes[matrix.name]) < matrix.size
+    }
+
+
+def reduce_layout(layout: Layout, subspace: Subspace) -> Layout:
+    """Return the layout of the coefficients, or raise `FormatError` if `subspace` does not fit `layout`."""
+    shapes = {tensor.name: get_matrix_shape(tensor) for tensor in layout.tensors if tensor.is_quantized}
+    for name, shape in subspace.shapes.items():
+        if name not in shapes or any(np.greater(shape, shapes[name])):
+            raise FormatError(f"the subspace gives tensor {name} the shape {shape}, which exceeds its own")
+    tensors = (
+        replace(tensor, shape=subspace.shapes.get(tensor.name, tensor.shape)) for tensor in layout.tensors
+    )
+    return replace(layout, tensors=tuple(tensors))
+
+
+def create_hashes(tensor: TensorSpec, subspace: Subspace) -> tuple[AxisHash[Vector], AxisHash[Vector]]:
+    """Return the hashes of the rows and of the columns of a tensor that is in `subspace.shapes`."""
+    create_hash = functools.partial(_create_hash, subspace.seed + tensor.name.encode())
+    (row_count, column_count), bucket_counts = get_matrix_shape(tensor), subspace.shapes[tensor.name]
+    return create_hash(0, row_count, bucket_counts[0]), create_hash(1, column_count, bucket_counts[1])
+
+
+def _create_hash(seed: bytes, axis: int, size: int, bucket_count: int) -> AxisHash[Vector]:
+    if bucket_count == size:
+        return AxisHash(np.ones(size, np.float32), size)
+    bits = np.frombuffer(read_hash_stream(seed + bytes([axis]), 0, size), np.uint8) & 1
+    buckets = np.arange(size) % bucket_count
+    weights = (1 - 2.0 * bits) / np.sqrt(np.bincount(buckets))[buckets]
+    return AxisHash(weights.astype(np.float32), bucket_count)
+
+
+def expand_coefficients(layout: Layout, subspace: Subspace, coefficients: Vector) -> Vector:
+    """Return the change of the encoder that `coefficients` stand for, bit for bit on any CPU."""
+    if not subspace.shapes:
+        return coefficients
+    delta = np.zeros(layout.parameter_count, np.float32)
+    parts = zip(layout.iterate_slices(), reduce_layout(layout, subspace).iterate_slices(), strict=True)
+    for (tensor, indexes), (reduced, reduced_indexes) in parts:
+        if tensor.name not in subspace.shapes:
+            delta[indexes] = coefficients[reduced_indexes]
+            continue
+        rows, columns = create_hashes(tensor, subspace)
+        buckets = np.zeros((rows.bucket_count, len(columns.weights)), np.float32)
+        columns.add_expansion(coefficients[reduced_indexes].reshape(reduced.shape).T, buckets.T)
+        rows.add_expansion(buckets, delta[indexes].reshape(get_matrix_shape(tensor)))
+    return delta
