@@ -180,3 +180,18 @@ def test_an_interrupted_import_leaves_no_staged_rows(append_rows, directory, sig
     if signal_number == signal.SIGKILL:
         append_rows("")
     assert read_files(directory) == files
+
+
+@pytest.mark.parametrize("code", ["CREATININE", "CREA"])
+@pytest.mark.parametrize("unit", ["mg/dL", ""])
+def test_a_unit_that_the_mapping_lacks_changes_nothing(append_rows, directory, tmp_path, code, unit):
+    mapping_path = tmp_path / "mapping.csv"
+    mapping_path.write_text(f"local_code,unit,code,factor\nCREA,umol/L,{code},0.011312\n")
+    append_rows("1,2024-03-04 06:00,CREA,88,umol/L", mapping_path=mapping_path)
+    files, export = read_files(directory), f"2,2024-03-05 06:00,CREA,1.1,{unit}"
+    with pytest.raises(DataError, match=f"'{unit}' .*line 2"):
+        append_rows(export)
+    assert read_files(directory) == files
+    mapping_path.write_text(mapping_path.read_text() + f"CREA,{unit},{code},\n")
+    append_rows(export, mapping_path=mapping_path)
+    assert MedsReader(directory).read_events()["numeric_value"].to_list() == pytest.approx([1, 1.1], abs=0.01)

@@ -411,3 +411,19 @@ def test_two_units_of_a_code_need_a_mapping(run_import, tmp_path):
     run_import(events, mapping_path=mapping_path)
     converted = MedsReader(tmp_path / "meds").read_events().select("code", "numeric_value")
     assert converted.rows() == [("HEMOGLOBIN", value) for value in (12, 13, 14)]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_files_of_different_layouts_import_in_any_order(tmp_path, step):
+    texts = [
+        HEADER + "1,2024-03-01 06:00,A,1",
+        "subject_id,date,time,code,numeric_value,uom\n1,2024-03-01,07:00,B,2,kg",
+        "subject_id,time,code\n1,2024-03-01 08:00,C",
+        "D,time,date,subject_id\n4,09:00,2024-03-01,1",
+    ]
+    paths = [tmp_path / f"{index}.csv" for index in range(len(texts))]
+    for path, text in zip(paths, texts, strict=True):
+        path.write_text(text)
+    import_csv(paths[::step], tmp_path / "meds", options=ImportOptions(is_wide=True))
+    rows = [(row[1].hour, *row[2:4]) for row in read_rows(tmp_path)]
+    assert rows == [(6, "A", 1), (7, "B", 2), (8, "C", None), (9, "D", 4)]

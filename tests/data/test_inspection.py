@@ -115,11 +115,6 @@ MISMATCHES = {
         "implausible_time",
         "'BUN' has different results",
     ),
-    "some_untimed_results": (
-        replace_cells((CODE == "BUN") & (SUBJECT < 20) & (subtract_hours(2) < TIME), TIME, None),
-        "implausible_time",
-        "'BUN' usually has a time",
-    ),
     "minimum_date": (
         replace_cells(CODE == "HR", TIME, datetime(1900, 1, 1)),
         "implausible_time",

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import parquet
 
-from mtfed.data.dataset import load_dataset, load_site_dataset
+from mtfed.data.dataset import compute_fingerprint, list_tasks, load_dataset, load_site_dataset
 from mtfed.data.derivation import derive_features
 from mtfed.data.features import BIRTH_CODE, LAST
 from mtfed.data.importing.importer import import_csv
@@ -141,3 +141,14 @@ def test_imported_files_conform_to_meds(tmp_path):
 def test_synthetic_files_conform_to_meds(tmp_path):
     synthesize_cohort(tmp_path / "cohort", site_count=2, seed=0, subject_count=200)
     validate_directory(tmp_path / "cohort/test")
+
+
+def test_uncommitted_files_are_ignored(tmp_path):
+    expected, fingerprint = load_features(write_meds(tmp_path, EVENTS)), compute_fingerprint(tmp_path)
+    for name in ("data/_temporary/0/a", "data/_a", "labels/death/_temporary/a", "labels/_temporary/0/a"):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / f"{name}.parquet").write_bytes(b"PAR1")
+    assert (compute_fingerprint(tmp_path), list_tasks(tmp_path)) == (fingerprint, ["death"])
+    (tmp_path / "data/_day=1").mkdir()
+    (tmp_path / "data/0.parquet").rename(tmp_path / "data/_day=1/0.parquet")
+    np.testing.assert_array_equal(load_features(tmp_path), expected)

@@ -29,18 +29,23 @@ _SPLIT_DIRECTORY_NAMES = {
 
 
 def list_parquet_files(directory: Path) -> list[Path]:
-    """List the Parquet files under `directory`, except hidden ones such as macOS's `._0.parquet`."""
+    """List the Parquet files under `directory`, except those that Spark, Hive and Arrow skip."""
     paths: list[Path] = []
     for parent, directory_names, file_names in os.walk(
         directory, onerror=_raise_if_present, followlinks=True
     ):
-        directory_names[:] = [name for name in directory_names if not name.startswith(".")]
+        directory_names[:] = [name for name in directory_names if not _is_hidden(name)]
         paths += [
             Path(parent, name)
             for name in file_names
-            if name.lower().endswith(".parquet") and not name.startswith(".")
+            if name.lower().endswith(".parquet") and not _is_hidden(name)
         ]
     return sorted(paths)
+
+
+def _is_hidden(name: str) -> bool:
+    """Match `._0.parquet` and uncommitted writes in `_temporary`, but not the partition `_day=1`."""
+    return name.startswith(".") or (name.startswith("_") and "=" not in name)
 
 
 def _raise_if_present(error: OSError) -> None:
@@ -66,11 +71,22 @@ def list_label_files(directory: Path, task: str) -> list[Path]:
     return list_parquet_files(path)
 
 
+def list_all_label_files(directory: Path) -> list[Path]:
+    """List the label files of every task, whose name may start with an underscore."""
+    task_directories = sorted((directory / LABELS_DIRECTORY).glob("[!.]*"))
+    return [
+        path
+        for task_directory in task_directories
+        if task_directory.name != "_temporary"
+        for path in list_parquet_files(task_directory)
+    ]
+
+
 def list_split_files(directory: Path) -> list[tuple[str, Path]]:
     """List the event and label files in a directory that is named after a split, held-out files first."""
     paths = list_event_files(directory)
     parents = {path: path.relative_to(directory).parts[1:-1] for path in paths}
-    for path in list_parquet_files(directory / LABELS_DIRECTORY):
+    for path in list_all_label_files(directory):
         parents[path] = path.relative_to(directory).parts[2:-1]
     return [
         (split, path)
@@ -83,8 +99,7 @@ def list_split_files(directory: Path) -> list[tuple[str, Path]]:
 def list_tasks(directory: Path) -> list[str]:
     """List the tasks that have label files in the MEDS `directory`."""
     list_event_files(directory)
-    names = (path.name for path in (directory / LABELS_DIRECTORY).glob("[!.]*"))
-    return sorted(name for name in names if list_label_files(directory, name))
+    return sorted({path.relative_to(directory).parts[1] for path in list_all_label_files(directory)})
 
 
 def select_labelled_tasks(directory: Path, tasks: Iterable[str]) -> list[str]:
@@ -95,7 +110,7 @@ def select_labelled_tasks(directory: Path, tasks: Iterable[str]) -> list[str]:
 
 def compute_fingerprint(directory: Path) -> str:
     """Hash the name, size and modification time of each event, label, split and mapping file."""
-    paths = list_event_files(directory) + list_parquet_files(directory / LABELS_DIRECTORY)
+    paths = list_event_files(directory) + list_all_label_files(directory)
     paths += [directory / name for name in (SPLITS_FILE, MAPPING_FILE) if (directory / name).exists()]
     entries = []
     for path in paths:

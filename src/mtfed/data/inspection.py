@@ -160,27 +160,26 @@ def _inspect_times(profile: Profile) -> Iterator[_Finding]:
     consequence = "so later results would count as known at every prediction time; add their times"
     defects = profile.count_subjects().filter(pl.col("untimed") + pl.col("placeholder") > 0)
     for counts in defects.iter_rows(named=True):
-        code, total = profile.features[counts["code_index"]].code, counts["total"]
+        spec = profile.features[counts["code_index"]]
+        code, total = spec.code, counts["total"]
         limit, untimed_count = DEFECT_FRACTION_LIMIT * total, counts["untimed"]
         subjects = f"of {total} sampled subjects"
         if count := counts["placeholder"]:
             message = (
                 f"code {code!r} has the placeholder date {counts['placeholder_date']} in {count} {subjects}"
             )
-            if count >= limit:
+            if count >= limit and spec.mean is not None:
                 yield _Finding(f"{message}, {consequence}", "implausible_time")
             else:
                 yield _Finding(f"{message}; those events are ignored")
-        message = (
-            f"code {code!r} usually has a time, but has a result without one in {untimed_count} {subjects}"
-        )
         if counts["repeated"] >= limit:
             message = f"code {code!r} has different results without a time in {counts['repeated']} {subjects}"
             yield _Finding(f"{message}, {consequence}", "implausible_time")
-        elif 0 < untimed_count < limit:
-            yield _Finding(f"{message}; those results are ignored")
-        elif _MINIMUM_DEFECT_COUNT <= untimed_count < counts["timed"] / 2:
-            yield _Finding(f"{message}, {consequence}", "implausible_time")
+        elif counts["has_lost_times"]:
+            yield _Finding(
+                f"code {code!r} has events with a time, but also one without a time in {untimed_count} "
+                f"{subjects}; those events are ignored"
+            )
 
 
 def _inspect_values(profile: Profile) -> Iterator[_Finding]:

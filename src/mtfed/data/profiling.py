@@ -15,12 +15,14 @@ from mtfed.data.scaling import SENTINELS
 from mtfed.protocol.definition import FeatureSpec
 
 DEFECT_FRACTION_LIMIT = 0.05
-"""If fewer of a code's subjects have an event with an invalid time, those events are dropped."""
+"""If this fraction of a code's subjects has a result with an invalid time, the data is refused."""
 SAMPLE_SUBJECT_COUNT = 500
 _MERGE_ROW_COUNT = 300_000
 _SAMPLE_KEY = ("code_index", "unit")
 _SERIES_KEY = (*_SAMPLE_KEY, "subject_id")
 _SUBJECT_HASH = pl.col("subject_id").hash()
+_IS_EPOCH = pl.col("time").is_between(datetime(1969, 12, 31, 10), datetime(1970, 1, 2, 12))
+"""1970-01-01 in any time zone."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -48,14 +50,25 @@ class Profile:
         return subject_ids.filter(~subject_ids.is_in(self.subjects["subject_id"].implode()))
 
     def count_subjects(self) -> pl.DataFrame:
-        """Count the sampled subjects of each inspected code, in total and by kind of time."""
+        """Count the sampled subjects of each inspected code, in total and by kind of time.
+
+        `has_lost_times` marks a code whose events without a time are not static: its other events are as
+        common, or follow a prediction time. A baseline result beside a subject's timed series is static.
+        """
+        is_timed, is_untimed = pl.col("minimum_time").is_not_null(), pl.col("untimed_count") > 0
+        has_baseline = is_timed & pl.col("minimum_untimed_value").is_not_null()
+        has_late_event = (pl.col("maximum_time") > pl.col("prediction_time")).any()
+        first_rows = self.rows.group_by("subject_id").agg(pl.min("prediction_time"))
         return (
             self.series.filter(~pl.col("code_index").is_in(self.verified_indexes))
+            .join(first_rows, on="subject_id", how="left")
             .group_by("code_index")
             .agg(
                 total=pl.len(),
-                timed=pl.col("minimum_time").count(),
-                untimed=pl.col("minimum_untimed_value").count(),
+                untimed=is_untimed.sum(),
+                has_lost_times=is_untimed.any()
+                & (has_late_event | (is_timed.sum() >= is_untimed.sum()))
+                & (2 * has_baseline.sum() < is_timed.sum()),
                 repeated=(pl.col("maximum_untimed_value") > pl.col("minimum_untimed_value")).sum(),
                 placeholder=pl.col("minimum_placeholder_time").count(),
                 placeholder_date=pl.col("minimum_placeholder_time").min().dt.date().cast(pl.String),
@@ -64,10 +77,8 @@ class Profile:
         )
 
     def list_timed_code_indexes(self) -> list[int]:
-        """List the codes whose results have a time with few exceptions, which are therefore not static."""
-        untimed = pl.col("untimed")
-        counts = self.count_subjects().filter(untimed > 0, untimed < DEFECT_FRACTION_LIMIT * pl.col("total"))
-        return counts["code_index"].to_list()
+        """List the codes whose events are ignored if they have no time."""
+        return self.count_subjects().filter("has_lost_times")["code_index"].to_list()
 
 
 class EventProfiler:
@@ -110,12 +121,13 @@ class EventProfiler:
         is_sentinel = value.is_in(pl.Series(SENTINELS, dtype=pl.Float32).implode()) & (
             (value - self._mean).abs() > self._std
         )
+        is_placeholder = self._is_placeholder & ~self._select_events_at_birth(events)
         matched = (
             events.drop("code")
             .drop_nulls("code_index")
             .with_columns(
-                is_placeholder=self._is_placeholder,
-                valid_time=pl.when(~self._is_birth & ~self._is_placeholder).then(time),
+                is_placeholder=is_placeholder,
+                valid_time=pl.when(~self._is_birth & ~is_placeholder).then(time),
                 valid_value=pl.when(self._mean.is_not_null() & value.is_finite() & ~is_sentinel).then(value),
             )
         )
@@ -149,10 +161,13 @@ class EventProfiler:
             self._rows.select(pl.col("prediction_time").min().dt.year()).item() or 0,
         )
         is_minimum_date = (time < datetime(1900, 1, 2)) & (first_year > 1920)
-        # A code without a value, such as the sex, is often dated at the birth, which may be on 1970-01-01.
-        is_epoch = time.is_between(datetime(1969, 12, 31, 10), datetime(1970, 1, 1, 14)) & (first_year > 1990)
         is_exempt = self._is_birth | pl.col("code_index").is_in(self._verified_indexes)
-        return (is_minimum_date | (is_epoch & self._mean.is_not_null())) & ~is_exempt
+        return (is_minimum_date | (_IS_EPOCH & (first_year > 1990))) & ~is_exempt
+
+    def _select_events_at_birth(self, events: pl.DataFrame) -> pl.Expr:
+        """A code without a value, such as the sex, is often dated at the birth, even on 1970-01-01."""
+        births = events.filter(_IS_EPOCH).filter(pl.col("code").str.contains(f"(?i)^{BIRTH_CODE}"))
+        return _IS_EPOCH & self._mean.is_null() & pl.col("subject_id").is_in(births["subject_id"].implode())
 
     def _merge_tables(self) -> None:
         """Merge the batches' statistics. The sample is the subjects with the lowest hashes."""
@@ -182,6 +197,7 @@ def _summarize_series(events: pl.DataFrame) -> pl.DataFrame:
             maximum_value=value.max(),
             minimum_time=time.min(),
             maximum_time=time.max(),
+            untimed_count=pl.col("time").null_count(),
             minimum_untimed_value=untimed_value.min(),
             maximum_untimed_value=untimed_value.max(),
             minimum_placeholder_time=pl.col("placeholder_time").min(),

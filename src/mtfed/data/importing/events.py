@@ -34,7 +34,7 @@ class EventImporter:
         )
         self.codes: set[str] = set()
         self.unit_locations: dict[tuple[str, str], str] = {}
-        """Where each code first has a number in each unit."""
+        """Where each code first has a number in each unit. An empty unit stands for none."""
 
     def read_files(self, paths: list[Path]) -> list[FileSummary]:
         """Stage the files as Parquet batches, and collect their subjects, codes and units."""
@@ -92,7 +92,9 @@ class EventImporter:
     def _summarize_batch(self, summary: FileSummary, batch: pl.DataFrame) -> None:
         summary.imported_row_count += batch.height
         self.codes.update(batch["name"].unique())
-        results = batch.select("name", "unit", "line", pl.coalesce("number_0", "number_1")).drop_nulls()
+        results = batch.select(
+            "name", pl.col("unit").fill_null(""), "line", pl.coalesce("number_0", "number_1")
+        ).drop_nulls()
         for code, unit, line_number, _ in results.unique(
             ["name", "unit"], keep="first", maintain_order=True
         ).iter_rows():

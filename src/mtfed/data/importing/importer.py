@@ -97,7 +97,7 @@ def _resolve_subjects(
 ) -> pl.DataFrame:
     """Return `subject_id`, `has_events` and `is_new` for each stored or imported `identifier`."""
     originals = {subject_id: str(subject_id) for subject_id in shards.subjects["subject_id"]}
-    for path in layout.list_parquet_files(directory / layout.LABELS_DIRECTORY):
+    for path in layout.list_all_label_files(directory):
         for batch in ParquetReader(path).iterate_batches(["subject_id"]):
             originals.update((subject_id, str(subject_id)) for subject_id in batch["subject_id"].unique())
     if (table := read_original_identifiers(directory)) is not None:

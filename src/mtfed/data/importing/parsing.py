@@ -35,6 +35,7 @@ _BOOLEANS = {
 }
 _EVENT_COLUMNS = {"identifier": "subject_id", "time": "time", "name": "code", "value": "numeric_value"}
 _LABEL_COLUMNS = {"identifier": "subject_id", "time": "prediction_time", "name": "task", "value": "label"}
+_FIELDS = ("identifier", "time", "name", "value", "unit", "value_column")
 _TIME_SCHEMA = {
     **dict.fromkeys(["time_0", "time_1"], pl.Int64),
     **dict.fromkeys(["is_date", "has_zone", "has_century"], pl.Boolean),
@@ -79,7 +80,7 @@ class FileParser:
         self.summary = FileSummary(table.path)
 
     def iterate_batches(self, source: RowSource) -> Iterator[pl.DataFrame]:
-        """Yield `line`, the fields of `source`, `subject_id`, `_TIME_SCHEMA` and `_VALUE_SCHEMA`."""
+        """Yield batches that have the same columns for every layout of a file."""
         while True:
             lines: list[int] = []
             cells: list[str] = []
@@ -90,8 +91,9 @@ class FileParser:
             if not lines:
                 return
             columns = {name: cells[index :: len(source.fields)] for index, name in enumerate(source.fields)}
-            defaults = {name: pl.lit("") for name in ("value", "unit") if name not in columns}
-            yield self._parse_batch(pl.DataFrame({"line": lines, **columns}).with_columns(**defaults))
+            defaults = {name: pl.lit("") for name in _FIELDS if name not in columns}
+            batch = self._parse_batch(pl.DataFrame({"line": lines, **columns}).with_columns(**defaults))
+            yield batch.select("line", *_FIELDS, "subject_id", *_TIME_SCHEMA, *_VALUE_SCHEMA)
 
     def select_time(self) -> pl.Expr:
         """Return each row's time. Call it after the last batch of the last file."""

@@ -17,7 +17,17 @@ def check_units(shards: ShardSet, locations: Mapping[tuple[str, str], str], mapp
     }
     imported_codes = {normalize_code(code) for code, _ in locations}
     descriptions: defaultdict[str, dict[str, str]] = defaultdict(dict)
+    converted_units = {
+        normalize_code(code): f"{unit!r} ({location})"
+        for (code, unit), location in (stored | dict(locations)).items()
+        if mapping.find_rule(code, unit) is not mapping.find_rule(code)
+    }
     for (code, unit), location in (stored | dict(locations)).items():
+        if normalize_code(code) in converted_units and mapping.find_rule(code, unit) is None:
+            raise DataError(
+                f"code {code!r} has results in the units {converted_units[normalize_code(code)]} and "
+                f"{unit!r} ({location}), but the mapping has no line for {unit!r}; add one with --mapping"
+            )
         # A rule without a unit applies to every unit, so it distinguishes none.
         if unit and mapping.find_rule(code, unit) is mapping.find_rule(code):
             descriptions[normalize_code(code)].setdefault(normalize_unit(unit), f"{unit!r} ({location})")
