@@ -204,9 +204,37 @@ def test_mistakes_are_named(export_directory, small_cohort, tmp_path):
 async def test_the_python_api_exports_from_a_running_cluster(start_cluster, small_cohort, tmp_path):
     cluster = await start_cluster()
     version = await asyncio.to_thread(mtfed.export_version, cluster.admin_directory, tmp_path / "model")
-    with pytest.warns(mtfed.StaleHeadWarning, match="never been trained"):
-        predictions = mtfed.load_model(tmp_path / "model").predict(small_cohort / "test", tasks=["sepsis"])
-    assert (version, set(predictions["prediction"])) == (0, {0.5})
+    assert version == 0
+    with pytest.raises(ConfigurationError, match="never been trained"):
+        mtfed.load_model(tmp_path / "model").predict(small_cohort / "test")
+
+
+def test_an_untrained_head_gives_no_prediction_or_score(small_cohort, configuration, tmp_path):
+    definition, model = define_federation(configuration)
+    settings = replace(configuration.get_settings(), encoder_quorum=1)
+    settings = replace(settings, tasks=settings.tasks | {"sepsis": TaskSettings(type="binary", quorum=99)})
+    datasets = load_sites(small_cohort / "sites", definition, settings)
+    federation = InProcessFederation(
+        definition, model, settings=settings, datasets=datasets, policy=Policy(minimum_subject_count=0)
+    )
+    manifest = [federation.run_round() for _ in range(2)][-1]
+    export_model(tmp_path / "model", definition=definition, manifest=manifest, model=federation.model)
+    inputs = (tmp_path / "model", small_cohort / "test")
+    trained_tasks = settings.tasks.keys() - {"sepsis"}
+
+    result = invoke_successfully("predict", *inputs, "--output-directory", tmp_path / "all", "--json")
+    assert "no prediction for sepsis" in result.stderr
+    assert json.loads(result.stdout)["untrained_tasks"] == ["sepsis"]
+    assert set(pl.read_parquet(tmp_path / "all/predictions.parquet")["task"]) == trained_tasks
+    assert not (tmp_path / "all/meds_evaluation/sepsis.parquet").exists()
+    assert (
+        json.loads(invoke_successfully("evaluate", *inputs, "--json").stdout)["tasks"].keys() == trained_tasks
+    )
+    output = ("--output-directory", tmp_path / "named")
+    for command in (("evaluate",), ("predict", *output), ("recalibrate", *output)):
+        with pytest.raises(ConfigurationError, match="sepsis: the head has never been trained"):
+            invoke_successfully(*command, *inputs, "--task", "mortality", "--task", "sepsis")
+    assert not (tmp_path / "named").exists()
 
 
 def test_importing_the_package_and_its_commands_loads_neither_pytorch_nor_polars():

@@ -22,29 +22,35 @@ async def run_site_until(federation, version, **options):
     return state
 
 
-async def test_an_untrained_head_loses_on_the_held_out_subjects_and_nothing_is_sent(
+async def test_a_model_of_other_labels_loses_on_the_held_out_subjects_and_nothing_is_sent(
     start_federation, tmp_path
 ):
-    tasks = {"mortality": {"type": "binary", "quorum": 5}, "sepsis": {"type": "binary", "quorum": 1}}
+    quorums = {"mortality": 1, "sepsis": 1, "delirium": 5}
+    tasks = {name: {"type": "binary", "quorum": quorum} for name, quorum in quorums.items()}
     federation = await start_federation(tasks=tasks)
-    write_dataset(tmp_path / "alpha-data")
+    write_dataset(tmp_path / "alpha-data", tasks=tasks)
     write_labels(tmp_path / "alpha-data", "sepsis", 200)
     splits = pl.DataFrame(
         {"subject_id": range(300), "split": np.repeat(["train", "tuning", "held_out"], [160, 40, 100])}
     )
     splits.write_parquet(tmp_path / "alpha-data/metadata/subject_splits.parquet", mkdir=True)
     state = await run_site_until(federation, 1)
+    labels_path = tmp_path / "alpha-data/labels/mortality/0.parquet"
+    pl.read_parquet(labels_path).with_columns(~pl.col("boolean_value")).write_parquet(labels_path)
     files = {path: path.read_bytes() for path in state.directory.rglob("*") if path.is_file()}
 
     arguments = ("site", "compare", "--state-directory", state.directory)
     result = json.loads((await asyncio.to_thread(invoke_successfully, *arguments, "--json")).stdout)
     mortality = result["tasks"]["mortality"]
     assert (result["split"], mortality["subject_count"], mortality["verdict"]) == ("held_out", 100, "worse")
-    assert mortality["metrics"]["auroc"]["federation"]["value"] == 0.5
+    assert mortality["metrics"]["auroc"]["federation"]["value"] < 0.5
     assert mortality["metrics"]["auroc"]["local"]["value"] > 0.8  # The optimum is 0.89.
-    assert result["omitted_tasks"] == {"sepsis": "no test subject has its label"}
+    assert result["omitted_tasks"] == {
+        "sepsis": "no test subject has its label",
+        "delirium": "its head has never been trained in version 1",
+    }
     text = await asyncio.to_thread(invoke_successfully, *arguments)
-    assert "this site alone is better" in text.stdout and "never been trained" in text.stderr
+    assert "this site alone is better" in text.stdout
     # The egress log is one of these files.
     assert files == {path: path.read_bytes() for path in state.directory.rglob("*") if path.is_file()}
 

@@ -59,7 +59,9 @@ def evaluate_export(
         for name, values in metrics.items()
     }
     if as_json:
-        print_json({"version": predictor.version, "tasks": results})
+        print_json(
+            {"version": predictor.version, "tasks": results, "untrained_tasks": predictor.untrained_tasks}
+        )
         return
     print_table(
         ["Task", "Rows", *METRIC_TITLES.values(), "Head"],
@@ -105,6 +107,7 @@ def write_predictions(
                 "version": predictor.version,
                 "prediction_count": predictions.height,
                 "stale_tasks": [name for name in predictor.stale_tasks if not tasks or name in tasks],
+                "untrained_tasks": predictor.untrained_tasks,
                 "recalibrated_tasks": [
                     name for name in predictor.recalibrations if not tasks or name in tasks
                 ],

@@ -8,7 +8,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from mtfed.codec import Vector
+from mtfed.codec import Vector, get_head
 from mtfed.data.dataset import Dataset, load_dataset, load_unlabelled_dataset
 from mtfed.data.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_tasks
 from mtfed.data.identifiers import read_original_identifiers
@@ -30,7 +30,11 @@ MEDS_EVALUATION_DIRECTORY_NAME = "meds_evaluation"
 
 
 class Predictor:
-    """An exported version, ready to score data. A stale head raises `StaleHeadWarning` when it is used."""
+    """An exported version, ready to score data.
+
+    A stale head raises `StaleHeadWarning` when it is used. A task whose head has never been trained is
+    omitted with the same warning, and naming it in `tasks` is an error.
+    """
 
     def __init__(
         self, export: Export, *, device: str = "auto", report_progress: ProgressCallback = ignore_progress
@@ -39,6 +43,9 @@ class Predictor:
         self.version = export.manifest.version
         self.tasks = export.manifest.settings.tasks
         self.stale_tasks = export.manifest.stale_tasks
+        self.untrained_tasks = tuple(
+            name for name in self.tasks if not get_head(export.definition.layout, export.model, name).any()
+        )
         self.recalibrations = export.recalibrations
         self._device = device
         self._report_progress = report_progress
@@ -47,7 +54,7 @@ class Predictor:
         self, data_directory: str | Path, *, tasks: Collection[str] = (), split: str | None = None
     ) -> dict[str, ValidationMetrics]:
         """Return the metrics of `tasks` (default: all) that have labels in `split` (default: all rows)."""
-        directory, selected = Path(data_directory), self.select_tasks(tasks)
+        directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
         labelled = _select_labelled_tasks(directory, selected)
         if not labelled:
             raise DataError(f"{directory / 'labels'} has none of the tasks {', '.join(selected)}")
@@ -70,8 +77,8 @@ class Predictor:
         the label's unit), `label` (null if unknown) and `is_stale`. A recalibrated export adds
         `is_recalibrated`.
         """
-        directory, selected = Path(data_directory), self.select_tasks(tasks)
-        if index_path is None and (labelled := _select_labelled_tasks(directory, selected)):
+        directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
+        if index_path is None and (labelled := _select_labelled_tasks(directory, self.select_tasks(tasks))):
             dataset = self._load_labelled_rows(directory, labelled, split)
         else:
             dataset = load_unlabelled_dataset(
@@ -108,7 +115,7 @@ class Predictor:
 
         Without `split`, it uses the train and tuning subjects, so that the held-out ones can test the result.
         """
-        directory, selected = Path(data_directory), self.select_tasks(tasks)
+        directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
         dataset = self._load_labelled_rows(directory, _select_labelled_tasks(directory, selected), split)
         is_usable = np.full(dataset.row_count, True) if split else ~_find_test_rows(directory, dataset)
         export, fitted_names = self.export, []
@@ -118,8 +125,6 @@ class Predictor:
             task_type, rows = create_task_type(selected[name]), is_usable & ~np.isnan(dataset.labels[name])
             outputs, labels = all_outputs[rows], dataset.labels[name][rows]
             subject_count = count_minority_subjects(task_type, labels, dataset.subject_ids[rows])
-            if name not in export.model.heads:
-                continue  # `compute_outputs` has warned that the head was never trained.
             if subject_count < MINIMUM_SUBJECT_COUNT:
                 message = f"task {name} is not recalibrated: a class has only {subject_count} subjects"
                 warnings.warn(message, stacklevel=2)
@@ -192,6 +197,19 @@ class Predictor:
             )
         return {name: self.tasks[name] for name in names or self.tasks}
 
+    def _select_trained_tasks(self, names: Collection[str]) -> dict[str, TaskSettings]:
+        selected = self.select_tasks(names)
+        trained = {name: task for name, task in selected.items() if name not in self.untrained_tasks}
+        if omitted := [name for name in selected if name not in trained]:
+            message = (
+                f"version {self.version} has no prediction for {', '.join(omitted)}: "
+                "the head has never been trained"
+            )
+            if names or not trained:
+                raise ConfigurationError(message)
+            warnings.warn(message, StaleHeadWarning, stacklevel=3)
+        return trained
+
     def _load_labelled_rows(
         self, directory: Path, tasks: dict[str, TaskSettings], split: str | None
     ) -> Dataset:
@@ -200,16 +218,12 @@ class Predictor:
     def _warn_of_stale_heads(self, task_names: Collection[str]) -> None:
         for name in task_names:
             head = self.export.manifest.heads[name]
-            if head.changed_version == 0:
-                message = f"the head of task {name} has never been trained; its predictions are constant"
-            elif head.is_stale:
+            if head.is_stale:
                 message = (
                     f"the head of task {name} is stale: it last changed at version {head.changed_version}, "
                     f"and the encoder is at version {self.version}"
                 )
-            else:
-                continue
-            warnings.warn(message, StaleHeadWarning, stacklevel=4)
+                warnings.warn(message, StaleHeadWarning, stacklevel=4)
 
 
 def _select_labelled_tasks(directory: Path, tasks: dict[str, TaskSettings]) -> dict[str, TaskSettings]:

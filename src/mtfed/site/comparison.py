@@ -61,7 +61,9 @@ def compare_models(
     parts = {"training": dataset.training, "validation": dataset.validation, "test": test}
     for name, task in requested.items():
         unlabelled = [title for title, part in parts.items() if not part.get_label_counts().get(name)]
-        if not unlabelled:
+        if not unlabelled and name in predictor.untrained_tasks:
+            omitted_tasks[name] = f"its head has never been trained in version {predictor.version}"
+        elif not unlabelled:
             tasks[name] = task
         elif task_names or len(unlabelled) < len(parts):
             reason = f"no {unlabelled[0]} subject has its label"
