@@ -43,3 +43,15 @@ Constraining the CA itself would forbid `replace --address` to a new host, and w
 second certificate on the API port cannot be selected, because browsers and sites send the same server name.
 `dashboard-ca.pem` is instead another self-signed certificate of the same key, with critical name constraints. Imported
 into Chromium, it accepted a replica's host and refused a sibling host with `ERR_CERT_INVALID`. Firefox was not tried.
+
+## A rotation after a restore
+
+The bound of a retired key is the cluster's latest version. After the restore of an old backup that is too low: the key
+had also signed the dropped versions. Sites could no longer export them, and a newer backup restored into a cluster whose
+latest version no site accepted.
+
+| Option | Outcome |
+|---|---|
+| Let a retired key sign any version of an earlier epoch | Not built. Its thief could then sign any version under an old epoch, for good |
+| Ask the administrator for the highest version that was ever committed | Not built. After a lost cluster, nobody knows it |
+| **Keep the bound on the network. Accept any former key from a site's own disk or a backup, and let `restore` sign those versions again** | Chosen. Manifests and their hashes do not change, and it also repairs clusters that release 0.2.0 left in this state |

@@ -31,3 +31,15 @@ round. Several subsampled steps per round were not tried.
 | dp-accounting 0.7 | Its installation would downgrade `attrs` and `typing_extensions`. |
 | Opacus 1.6 | It installs a top-level package `benchmarks`, which shadowed ours. |
 | **OpenDP** | 152 MB and two small dependencies. It accounts in zero-concentrated privacy, which is not tight for a Gaussian. |
+
+## A budget must not start again
+
+A new state directory was recognized by the label counts that the coordinator still had, and `exclude-absent` clears
+those: a site sent 18 updates on a budget of 10. An old copy of the directory, or one without `privacy/`, also renewed the
+budget. The coordinator now keeps whether a site has ever registered, and the total of its ledger.
+
+| Option for the total | Outcome |
+|---|---|
+| Count the site's updates in the manifests | Not built. It scans the whole history at each start, and misses refused rounds and released counts |
+| Record each site's last round in the commit | Not built. It adds a metadata write per site and round, also for sites without a budget |
+| **The site registers its spent cost after each round, and adopts a higher one at its start** | Chosen. A false value can only stop the site early. It lags by one update if the site dies before its next poll |

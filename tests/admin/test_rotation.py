@@ -9,16 +9,21 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+import mtfed
 from mtfed.admin import certificates, rotation
+from mtfed.admin.backup import OfflineArchive, open_backup
 from mtfed.admin.certificates import CertificateAuthority
 from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import AdminDirectory
+from mtfed.admin.restore import restore_cluster
 from mtfed.protocol import trust
-from mtfed.protocol.cluster import ReplicaAddress, ReplicaPaths, Service
+from mtfed.protocol.cluster import MetadataDump, ReplicaAddress, ReplicaPaths, Service
 from mtfed.protocol.errors import ConfigurationError, RequestError, UnavailableError, VerificationError
 from mtfed.protocol.signing import sign_version, verify_version
 from mtfed.simulation.ports import HOST
 from mtfed.site.client import connect_site
+from mtfed.site.retained import RetainedFiles
+from mtfed.storage.records import encode_result
 from tests.admin.commands import (
     accept_epoch,
     are_replicas_ready,
@@ -120,6 +125,50 @@ async def test_a_restore_keeps_the_later_rotations(start_training, tmp_path):
             await accept_epoch(cluster, 2)
             await train_until(cluster, 4)
             assert (await read_json("audit"))["rebuilt_version_count"] == 5
+
+
+async def test_a_rotation_after_a_restore_leaves_the_later_versions_usable(start_training, tmp_path):
+    async with start_training(replica_count=1) as cluster:
+        state = cluster.sites["alpha"].state
+        await run_command("coordinator", "backup", "--output-directory", tmp_path / "older")
+        await train_until(cluster, 4)
+        await run_command("admin", "tag", "clinical", 4)
+        await cluster.wait_until(RetainedFiles(state).tagged.get_version(1, 4).read_record, "the tag")
+        await run_command("coordinator", "backup", "--output-directory", tmp_path / "newer")
+        await cluster.replicas["replica-1"].kill()
+
+        await run_command("coordinator", "restore", tmp_path / "older", "--output-directory", tmp_path / "2")
+        async with run_replicas(tmp_path / "2/replica-1"):
+            await wait_for_status(cluster.admin_directory, are_replicas_ready)
+            await run_command("coordinator", "rotate-signing-key")
+            await cluster.wait_until(lambda: state.read_trust().record, "the rotation's arrival")
+        for tag in (None, "clinical"):
+            assert mtfed.export_site_version(state.directory, tmp_path / "model", tag=tag) == 4
+
+        await run_command("coordinator", "restore", tmp_path / "newer", "--output-directory", tmp_path / "3")
+        async with run_replicas(tmp_path / "3/replica-1"):
+            await wait_for_status(cluster.admin_directory, are_replicas_ready)
+            await accept_epoch(cluster, 3)
+            await train_until(cluster, 5)
+            await run_command("coordinator", "rotate-signing-key")
+            await train_until(cluster, 6)
+            assert (await read_json("audit"))["rebuilt_version_count"] == 7
+            await run_command("coordinator", "backup", "--output-directory", tmp_path / "newer")
+
+
+async def test_a_restore_refuses_a_foreign_signature_or_signing_key(backup, tmp_path):
+    admin, archive = AdminDirectory(backup.admin_directory), open_backup(backup.directory)
+    result = archive.results[1]
+    forged = sign_version(
+        admin.read_configuration().federation_id, result.version, Ed25519PrivateKey.generate()
+    )
+    dump = MetadataDump(entries=archive.dump.entries | encode_result(replace(result, version=forged)))
+    with pytest.raises(VerificationError, match="signature of version 1"):
+        await restore_cluster(OfflineArchive(dump, archive.blob_directories), admin.root, tmp_path / "new")
+    admin.signing_key.write_bytes(bytes(32))
+    with pytest.raises(ConfigurationError, match="is not the signing key"):
+        await restore_cluster(archive, admin.root, tmp_path / "new")
+    assert admin.read_configuration().epoch == 1
 
 
 async def test_a_rotation_that_is_interrupted_after_any_change_is_finished_by_repeating_it(

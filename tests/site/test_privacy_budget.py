@@ -1,12 +1,16 @@
 """Differential privacy: the bound, the ledger, and a running site."""
 
+import asyncio
+import contextlib
 import shutil
 
 import numpy as np
 import pytest
 
 from benchmarks.exposure.audit import audit_budget
-from mtfed.protocol.errors import FormatError, StorageError
+from mtfed.protocol import admin_api
+from mtfed.protocol.endpoint import Empty
+from mtfed.protocol.errors import FormatError, StorageError, UnavailableError
 from mtfed.protocol.learning import TaskReport
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import ExclusionReason
@@ -16,8 +20,9 @@ from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger
 from mtfed.site.status import get_site_status
 from tests.model import training_setup
-from tests.site.federation import TASKS, wait_until
+from tests.site.federation import TASKS, wait_for_installation, wait_until
 from tests.site.test_privacy import list_sent_updates
+from tests.support.commands import invoke_successfully
 
 BUDGET = PrivacyBudget(epsilon=8, round_count=2)
 SPENT_TASKS = dict.fromkeys(TASKS, ExclusionReason.PRIVACY_BUDGET_SPENT)
@@ -86,12 +91,73 @@ async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federati
     assert await federation.list_contributors(version) == ["beta"]
     updates = [update for update in list_sent_updates(federation) if update.site_id == "alpha"]
     assert [head.report for update in updates for head in update.heads.values()] == [TaskReport()] * 4
+    assert not (await get_budget_status(site)).has_uncovered_releases
 
 
-async def test_a_new_state_directory_does_not_renew_the_budget(start_federation):
-    federation = await start_federation(minimum_site_count=2)
-    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET), registers_tasks=True)
+async def run_until_version(federation, site, version):
+    federation.start_site(site)
+    await federation.apply_settings(last_version=version)
+    await federation.wait_for_version(version)
+    await wait_for_installation(site, version)
+    await federation.stop_site(site)
+
+
+async def get_budget_status(site):
+    return (await get_site_status(site.directory)).privacy_budget
+
+
+@pytest.mark.parametrize("is_excluded", [False, True])
+async def test_a_new_state_directory_does_not_renew_the_budget(start_federation, is_excluded):
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
+    await run_until_version(federation, site, 1)
     assert 300 not in (await federation.admin.get_status()).sites[0].label_counts.values()
     shutil.rmtree(site.directory)
+
+    async def exclude_site():
+        with contextlib.suppress(UnavailableError):
+            return (await federation.admin.call_endpoint(admin_api.EXCLUDE_ABSENT, Empty())).site_ids
+
+    if is_excluded:
+        await wait_until(exclude_site)
     await federation.enroll_site(policy=Policy(privacy_budget=BUDGET), registers_tasks=True)
     assert (await federation.admin.get_status()).sites[0].excluded_tasks == SPENT_TASKS
+    assert (await get_budget_status(site)).remaining_round_count == 0
+
+    site.ledger_path.unlink()  # The operator decides to start a new budget.
+    await run_until_version(federation, site, 2)
+    status = await get_budget_status(site)
+    assert (status.remaining_round_count, status.has_uncovered_releases) == (1, True)
+
+
+@pytest.mark.parametrize("lost_directory", [".", "privacy"])
+async def test_an_old_or_partial_copy_of_the_state_does_not_renew_the_budget(
+    start_federation, tmp_path, lost_directory
+):
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(privacy_budget=PrivacyBudget(epsilon=8, round_count=4)))
+    shutil.copytree(site.directory, tmp_path / "copy")
+    await run_until_version(federation, site, 1)
+    expected = await get_budget_status(site)
+    shutil.rmtree(site.directory / lost_directory)
+    if lost_directory == ".":
+        shutil.copytree(tmp_path / "copy", site.directory)
+    await federation.enroll_site()
+    await run_until_version(federation, site, 2)
+    assert (await get_budget_status(site)).remaining_round_count < expected.remaining_round_count
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+async def test_the_status_says_that_a_budget_does_not_cover_earlier_updates(start_federation, is_upgraded):
+    federation = await start_federation()
+    site = await federation.enroll_site()
+    await run_until_version(federation, site, 1)
+    if is_upgraded:
+        site.ledger_path.unlink(missing_ok=True)  # Release 0.2.0 kept no ledger without a budget.
+    await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
+    result = await asyncio.to_thread(
+        invoke_successfully, "site", "status", "--state-directory", site.directory
+    )
+    assert "no privacy guarantee" in " ".join(result.stdout.split())
+    await run_until_version(federation, site, 2)
+    assert (await get_budget_status(site)).has_uncovered_releases

@@ -169,10 +169,11 @@ def _check_destination(directory: Path, dump: MetadataDump) -> None:
     previous = open_backup(directory)
     if previous.definition_hash != seed.get_federation(dump).definition_hash:
         raise ConfigurationError(f"{directory} is a backup of another federation")
-    for key, value in previous.dump.entries.items():
-        if key.startswith(records.VERSION_PREFIX) and dump.entries.get(key) != value:
+    manifest_hashes = {record.manifest_hash for record in OfflineArchive(dump, []).versions}
+    for record in previous.versions:
+        if record.manifest_hash not in manifest_hashes:
             raise ConfigurationError(
-                f"{directory} has version {decode(value, VersionRecord).version}, which is not in the "
+                f"{directory} has version {record.version}, which is not in the "
                 "cluster's history since a restore; back up into a new directory"
             )
 

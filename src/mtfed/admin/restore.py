@@ -8,10 +8,11 @@ from contextlib import ExitStack, asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from mtfed.admin.backup import OfflineArchive, list_temporary_blobs, open_backup
-from mtfed.admin.directory import ADMIN_DIRECTORY_NAME, AdminConfiguration, AdminDirectory
+from mtfed.admin.directory import ADMIN_DIRECTORY_NAME, AdminConfiguration, AdminDirectory, get_pending_path
 from mtfed.admin.provisioning import select_metadata_store, stage_directories, write_replica_directory
 from mtfed.admin.revocations import reapply_revocations
 from mtfed.protocol.base import encode
@@ -23,7 +24,9 @@ from mtfed.protocol.cluster import (
 )
 from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.errors import ConfigurationError, VerificationError
-from mtfed.protocol.manifest import RoundResult
+from mtfed.protocol.manifest import RoundResult, VersionRecord
+from mtfed.protocol.signing import sign_version, verify_stored_version, verify_version
+from mtfed.protocol.trust import TrustRecord
 from mtfed.runtime.concurrency import map_concurrently
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage import records, seed
@@ -72,14 +75,15 @@ async def restore_cluster(
             replicas=tuple(addresses) or previous.replicas,
         )
         trust_chain = admin.read_trust_chain()
-        if trust_chain.generation < seed.get_trust_chain(archive.dump).generation:
+        saved_chain = seed.get_trust_chain(archive.dump)
+        if trust_chain.records[: saved_chain.generation] != saved_chain.records:
             raise ConfigurationError(
                 f"{admin_directory} has credentials that were rotated before the data was saved; "
                 "use the administration directory that rotated them"
             )
-        await archive.get_versions(0, len(archive.versions) - 1)
+        dump = await _renew_signatures(archive, admin, trust_chain.latest)
         restored_dump, new_blobs = seed.create_restored_dump(
-            reapply_revocations(admin, archive.dump), epoch=configuration.epoch, trust_chain=trust_chain
+            reapply_revocations(admin, dump), epoch=configuration.epoch, trust_chain=trust_chain
         )
         names = [address.name for address in configuration.replicas]
         if is_drill:
@@ -103,6 +107,38 @@ async def restore_cluster(
             else:
                 admin.write_configuration(configuration)
     return configuration
+
+
+async def _renew_signatures(
+    archive: OfflineArchive, admin: AdminDirectory, trust: TrustRecord | None
+) -> MetadataDump:
+    """Verify every version of `archive`, and return its metadata with signatures that `trust` accepts.
+
+    A rotation after the restore of an older backup has retired the key that signed the later versions.
+    """
+    definition = await archive.get_definition()
+    signing_key = Ed25519PrivateKey.from_private_bytes(admin.signing_key.read_bytes())
+    if signing_key.public_key().public_bytes_raw() != (trust or definition).public_key:
+        raise ConfigurationError(
+            f"{admin.signing_key} is not the signing key in force; if a rotation was interrupted, "
+            f"replace it with {get_pending_path(admin.signing_key)}"
+        )
+    entries = dict(archive.dump.entries)
+    versions: list[VersionRecord] = []
+    for result in archive.results:
+        if (record := result.version) is None:
+            continue
+        try:
+            verify_version(definition, record, trust)
+        except VerificationError:
+            verify_stored_version(definition, record, trust)
+            record = sign_version(definition.federation_id, record, signing_key)
+            entries |= records.encode_result(replace(result, version=record))
+        if record.version != len(versions):
+            raise VerificationError(f"version {len(versions)} is not recorded")
+        versions.append(record)
+    entries[records.ROUND_KEY] = encode(replace(seed.get_round(archive.dump), latest=versions[-1]))
+    return MetadataDump(entries=entries)
 
 
 async def _copy_history(

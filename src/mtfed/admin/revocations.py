@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
+from msgspec.structs import replace
+
 from mtfed.admin.directory import AdminDirectory
 from mtfed.protocol.base import Count, Digest, Name, Struct, T, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataDump
@@ -51,6 +53,7 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
     """Return `dump` without the keys that may have been revoked or replaced since it was taken.
 
     A site that has enrolled since is left without a key, and registers it again with its enrollment proof.
+    Any site may have spent its privacy budget since, so each counts as having registered.
     """
     round_number = get_round(dump).round_number
     dumped_sites = get_sites(dump)
@@ -65,16 +68,19 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
         if invitation.round_number >= round_number:
             site = dumped_sites.get(invitation.site_id, SiteRecord())
             sites[invitation.site_id] = _apply_invitation(site, invitation.token_hash)
-    entries = {SITE_PREFIX + site_id: encode(site) for site_id, site in sites.items()}
+    entries = {
+        SITE_PREFIX + site_id: encode(replace(site, has_registered=True)) for site_id, site in sites.items()
+    }
     return MetadataDump(entries=dump.entries | entries)
 
 
 def _apply_invitation(site: SiteRecord, token_hash: Digest) -> SiteRecord:
     if token_hash == site.used_token_hash and site.unused_token_hash is None:
         return site
+    keyless = SiteRecord(label_counts=site.label_counts, budget_spending=site.budget_spending)
     if token_hash in (site.used_token_hash, site.unused_token_hash):
-        return SiteRecord(label_counts=site.label_counts, unused_token_hash=site.unused_token_hash)
-    return SiteRecord(label_counts=site.label_counts, used_token_hash=token_hash)
+        return replace(keyless, unused_token_hash=site.unused_token_hash)
+    return replace(keyless, used_token_hash=token_hash)
 
 
 def _get_record_path(directory: Path, site_id: str) -> Path:

@@ -1,5 +1,8 @@
 """Ed25519 signatures of requests, updates and versions. No statement contains a time."""
 
+import contextlib
+from collections.abc import Sequence
+
 import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
@@ -8,7 +11,7 @@ from mtfed.protocol.base import Buffer, Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.manifest import VersionRecord
-from mtfed.protocol.trust import TrustRecord
+from mtfed.protocol.trust import RetiredKey, TrustRecord
 
 SIGNED_VERSION_FIELDS = (
     "epoch",
@@ -58,15 +61,28 @@ def sign_version(federation_id: str, record: VersionRecord, private_key: Ed25519
 
 
 def verify_version(definition: Definition, record: VersionRecord, trust: TrustRecord | None) -> None:
-    """Verify `record` with the key of its time. `trust` is the newest known rotation, if there is one."""
-    retired_keys = (
-        key.public_key
+    """Accept the key of the record's time or a later one. `trust` is the newest known rotation, if any."""
+    retired_keys = [
+        key
         for key in (trust.retired_keys if trust else ())
         if record.epoch <= key.last_epoch and record.version <= key.last_version
-    )
-    verify_signature(
-        next(retired_keys, (trust or definition).public_key),
-        signature=record.signature,
-        statement=_create_version_statement(definition.federation_id, record),
-        subject=f"version {record.version}",
-    )
+    ]
+    _verify_with_keys(definition, record, [*retired_keys, trust or definition])
+
+
+def verify_stored_version(definition: Definition, record: VersionRecord, trust: TrustRecord | None) -> None:
+    """Accept any key of the federation, for a `record` from the reader's own disk or backup.
+
+    A key that is retired after a restore has also signed the versions that the restore dropped.
+    """
+    _verify_with_keys(definition, record, [*(trust.retired_keys if trust else ()), trust or definition])
+
+
+def _verify_with_keys(
+    definition: Definition, record: VersionRecord, keys: Sequence[RetiredKey | TrustRecord | Definition]
+) -> None:
+    statement = _create_version_statement(definition.federation_id, record)
+    for key in keys:
+        with contextlib.suppress(InvalidSignature):
+            return Ed25519PublicKey.from_public_bytes(key.public_key).verify(record.signature, statement)
+    raise VerificationError(f"the signature of version {record.version} is invalid")

@@ -110,6 +110,13 @@ class ReinstateRequest(Struct, frozen=True, kw_only=True):
     enrollment_proof: Signature
 
 
+class BudgetSpending(Struct, frozen=True, kw_only=True):
+    """The coordinator's copy of a privacy ledger's total, from which the site repairs an outdated ledger."""
+
+    ledger_hash: Digest
+    spent_cost: NonNegative
+
+
 class FederationResponse(Struct, frozen=True, kw_only=True):
     epoch: PositiveCount
     definition: Definition
@@ -128,6 +135,9 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
         return self.definition.apply_specification(self.specification)
 
     excluded_tasks: ExcludedTasks = {}
+    has_registered: bool = False
+    """Whether the caller may ever have sent label counts, with any key."""
+    budget_spending: BudgetSpending | None = None
 
 
 class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
@@ -135,6 +145,8 @@ class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
 
     label_counts: LabelCounts
     excluded_tasks: ExcludedTasks = {}
+    budget_spending: BudgetSpending | None = None
+    """None keeps the registered value."""
 
 
 class PollRequest(Struct, frozen=True, kw_only=True):

@@ -166,7 +166,7 @@ async def _register_key(state: SiteState, invitation: Invitation, identity: Iden
     state.write_trust(SiteTrust(record=client.egress.trust, enrollment_proof=federation.enrollment_proof))
     write_atomically(state.identity_path, encode(identity))
     if not state.epoch_path.exists():
-        if (federation.label_counts or federation.excluded_tasks) and not state.ledger_path.exists():
+        if federation.has_registered and not state.ledger_path.exists():
             write_atomically(state.ledger_path, encode(LedgerRecord(is_incomplete=True)))
         write_atomically(state.epoch_path, encode(AcceptedEpoch(epoch=federation.epoch)))
     write_atomically(state.definition_path, encode(federation.definition))

@@ -8,6 +8,8 @@ import time
 from pathlib import Path
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from mtfed.codec import compile_kernels
 from mtfed.protocol import site_api
 from mtfed.protocol.endpoint import Empty
@@ -15,6 +17,7 @@ from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, StorageEr
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import (
+    BudgetSpending,
     DeclineReason,
     FederationResponse,
     Phase,
@@ -26,6 +29,7 @@ from mtfed.site.catch_up import CatchUp
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.compute import run_computation
 from mtfed.site.participation import Participation
+from mtfed.site.privacy_ledger import read_spending, reconcile_ledger
 from mtfed.site.progress import Progress
 from mtfed.site.retention import VersionRetainer
 from mtfed.site.state import AnnouncedUrls, EpochNotAcceptedError, SiteState, check_epoch, verify_definition
@@ -70,6 +74,7 @@ class _SiteLoop:
         self._epoch = 0
         self._handled_round = 0
         self._registration = RegisterTasksRequest(label_counts={})
+        self._spending: BudgetSpending | None = None
         self._announced_urls: tuple[str, ...] = ()
         self._previous_lag = math.inf
         self._failure_count = 0
@@ -129,7 +134,8 @@ class _SiteLoop:
         if federation.epoch != self._epoch:
             await self._store.enter_epoch(federation.epoch)
             self._epoch, self._handled_round = federation.epoch, 0
-        self._registration = site_api.get_registration(federation)
+        self._registration, self._spending = site_api.get_registration(federation), federation.budget_spending
+        await asyncio.to_thread(reconcile_ledger, self._state, federation)
         self._handled_round = max(self._handled_round, await self._participation.resume_upload(self._epoch))
         with contextlib.suppress(DeclineError):
             await self._prepare_trainer(federation)
@@ -238,9 +244,11 @@ class _SiteLoop:
         if (admission := self._trainers.admission) is None:
             return
         self._recorder.set_excluded_tasks(admission.explanations)
-        if admission.registration != self._registration:
-            await self._client.call_endpoint(site_api.REGISTER_TASKS, admission.registration)
-            self._registration = admission.registration
+        spending = read_spending(self._state) or self._spending
+        if (admission.registration, spending) != (self._registration, self._spending):
+            request = replace(admission.registration, budget_spending=spending)
+            await self._client.call_endpoint(site_api.REGISTER_TASKS, request)
+            self._registration, self._spending = admission.registration, spending
 
     def _update_urls(self, response: PollResponse) -> None:
         self._client.set_urls(response.urls)

@@ -13,7 +13,7 @@ from mtfed.protocol.base import Count, Digest, Name, PositiveCount, Struct, deco
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError, UnavailableError, VerificationError
 from mtfed.protocol.manifest import Manifest, VersionRecord
-from mtfed.protocol.signing import verify_version
+from mtfed.protocol.signing import verify_stored_version
 from mtfed.protocol.trust import TrustRecord
 from mtfed.site.state import SiteState, read_recomputable_file
 from mtfed.site.versions import read_installed_version
@@ -65,7 +65,7 @@ class RetainedVersion:
         record = self.read_record()
         if record is None:
             raise FileNotFoundError(self.record_path)
-        verify_version(definition, record, trust)
+        verify_stored_version(definition, record, trust)
         manifest = decode(_read_verified_file(self.manifest_path, record.manifest_hash), Manifest)
         return manifest, parse_model(
             definition.layout, _read_verified_file(self.snapshot_path, record.model_hash)

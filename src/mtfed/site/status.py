@@ -12,7 +12,7 @@ from mtfed.protocol.errors import ConfigurationError, MtfedError, RefusalReason
 from mtfed.protocol.site_api import OutcomeRequest, OutcomeResponse
 from mtfed.site.activity import RoundActivity, read_activity
 from mtfed.site.client import connect_site
-from mtfed.site.privacy_ledger import BudgetStatus, open_ledger
+from mtfed.site.privacy_ledger import BudgetStatus, get_budget_status
 from mtfed.site.state import SiteState
 from mtfed.site.versions import read_installed_version
 from mtfed.storage.files import lock_directory
@@ -68,9 +68,9 @@ async def get_site_status(state_directory: Path) -> LocalStatus:
                     outcomes[entry.round_number] = await client.call_endpoint(site_api.GET_OUTCOME, request)
         except MtfedError as error:
             coordinator_error = str(error)
-    ledger = None
+    budget = None
     with contextlib.suppress(ConfigurationError):  # `blocking_error` describes an invalid site.toml.
-        ledger = open_ledger(state, state.read_configuration().policy.privacy_budget, is_preview=True)
+        budget = state.read_configuration().policy.privacy_budget
     return LocalStatus(
         site_id=client.egress.identity.site_id,
         epoch=epoch,
@@ -80,7 +80,7 @@ async def get_site_status(state_directory: Path) -> LocalStatus:
         coordinator_error=coordinator_error,
         blocking_error=activity.blocking_error,
         excluded_tasks=activity.excluded_tasks,
-        privacy_budget=ledger.get_status() if ledger else None,
+        privacy_budget=get_budget_status(state, budget) if budget else None,
         rounds=tuple(explain_round(entry, outcomes.get(entry.round_number)) for entry in entries),
     )
 

@@ -18,7 +18,7 @@ from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.rounds import Quorums, Receipt
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import sign_version
-from mtfed.protocol.site_api import ExcludedTasks
+from mtfed.protocol.site_api import BudgetSpending, ExcludedTasks
 
 LIVE_PREFIX = "live/"
 FEDERATION_KEY = "live/federation"
@@ -107,6 +107,9 @@ class SiteRecord(Struct, frozen=True, kw_only=True):
     unused_token_hash: Digest | None = None
     used_token_hash: Digest | None = None
     """The token that registered `public_key`, kept so that the enrollment can be retried or reinstated."""
+    has_registered: bool | None = None
+    """Whether the site may ever have sent label counts. None before enrollment, and up to release 0.2.0."""
+    budget_spending: BudgetSpending | None = None
 
     def mark_revoked(self) -> Self:
         """Return a copy that accepts neither the key nor an unused invitation."""

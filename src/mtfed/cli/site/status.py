@@ -11,6 +11,7 @@ def show_status(
     state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY, as_json: JsonOption = False
 ) -> None:
     """Show whether the site runs and whether its last updates counted, and if not, why."""
+    from mtfed.site.privacy_ledger import INCOMPLETE_LEDGER_MESSAGE
     from mtfed.site.status import get_site_status
 
     status = asyncio.run(get_site_status(state_directory))
@@ -21,10 +22,18 @@ def show_status(
     installed = "none" if status.installed_version is None else status.installed_version
     latest = "unknown" if status.latest_version is None else status.latest_version
     print_line(f"Installed version: {installed}. Latest version: {latest}. Epoch: {status.epoch}.")
-    if budget := status.privacy_budget:
+    budget = status.privacy_budget
+    if budget and budget.is_ledger_incomplete:
+        print_line(f"Privacy budget: the spent epsilon is unknown, because {INCOMPLETE_LEDGER_MESSAGE}.")
+    elif budget:
         print_line(
             f"Privacy budget: epsilon {budget.spent_epsilon:.2f} of {budget.epsilon:g} is spent "
             f"(delta {budget.delta:g}). Updates left: {budget.remaining_round_count}."
+        )
+    if budget and budget.has_uncovered_releases:
+        print_line(
+            "The site has sent counts or updates outside this budget. They had no privacy guarantee.",
+            style="yellow",
         )
     for task, explanation in status.excluded_tasks.items():
         print_line(f"Task {task} is left out: {explanation}.")

@@ -31,11 +31,14 @@ async def enroll_site(view: ClusterView, site_id: str, request: EnrollRequest) -
 
     def register_key(site: SiteRecord) -> SiteRecord:
         if token_hash == site.unused_token_hash:
-            return SiteRecord(
+            was_enrolled = bool(site.used_token_hash or site.label_counts)
+            return replace(
+                site,
                 public_key=request.public_key,
-                label_counts=site.label_counts,
-                excluded_tasks=site.excluded_tasks,
+                is_revoked=False,
+                unused_token_hash=None,
                 used_token_hash=token_hash,
+                has_registered=was_enrolled if site.has_registered is None else site.has_registered,
             )
         is_retry = token_hash == site.used_token_hash and request.public_key == site.public_key
         if is_retry and not site.is_revoked:
@@ -87,7 +90,14 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
         known = settings.removed_tasks | settings.settings.tasks
         counts = {task: count for task, count in request.label_counts.items() if task in known}
         reasons = {task: reason for task, reason in request.excluded_tasks.items() if task in known}
-        puts = {SITE_PREFIX + site_id: encode(replace(site, label_counts=counts, excluded_tasks=reasons))}
+        record = replace(
+            site,
+            label_counts=counts,
+            excluded_tasks=reasons,
+            has_registered=True,
+            budget_spending=request.budget_spending or site.budget_spending,
+        )
+        puts = {SITE_PREFIX + site_id: encode(record)}
         if (site.label_counts.keys() - counts.keys()) & reasons.keys():
             puts[SETTINGS_KEY] = encode(replace(settings, generation=settings.generation + 1))
         if await view.commit_transaction(conditions=view.get_conditions(*puts), puts=puts):
