@@ -16,6 +16,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [faulty-sites](faulty-sites.md) | Limiting what one faulty site costs |
 | | [training-round](training-round.md) | The training round |
 | | [pooled-baselines](pooled-baselines.md) | Pooled baselines that tune themselves |
+| | [best-version](best-version.md) | Naming a best version from noisy scores |
 | | [validation-reports](validation-reports.md) | Validation metrics from sites that have one positive, or none |
 | | [encoder-checks](encoder-checks.md) | Checking a custom encoder |
 | | [model-migrations](model-migrations.md) | Changing the model of a running federation |

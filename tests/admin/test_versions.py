@@ -9,6 +9,7 @@ import pytest
 import mtfed
 from mtfed.admin.backup import open_backup
 from mtfed.aggregation.ranking import WARMUP_VERSION_COUNT
+from mtfed.cli.output import format_time
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.errors import ConfigurationError, RequestError
@@ -96,8 +97,12 @@ async def test_metrics_are_listed_under_the_version_that_they_measure(backup):
     assert latest["validation"] == {}
 
     (best,) = (item for item in scored if "mortality" in item["best_tasks"])
-    best_score = max(item["validation"]["mortality"]["auroc"] for item in scored)
-    assert best["validation"]["mortality"]["auroc"] == best_score
+    assert best == scored[-1]
+    best_score = best["validation"]["mortality"]["auroc"]
+    assert not any("sepsis" in item["best_tasks"] for item in scored)  # Its head is untrained.
+    assert scored[0]["committed_at"] is None and scored[1]["committed_at"] < latest["committed_at"]
+    for selection in ([], [latest["version"]]):
+        assert format_time(latest["committed_at"]) in await run_command("versions", *selection, *source)
     assert f"{best_score:.3f}*" in await run_command("versions", *source)
     for selection in ([best["version"]], ["--task", "mortality"]):
         assert f"AUROC {best_score:.3f} ±" in await run_command("versions", *selection, *source)
@@ -115,7 +120,9 @@ async def test_only_the_miscalibrated_task_raises_an_alert_and_a_restart_keeps_i
     splits = labels.select("subject_id", split=is_validation.replace_strict({True: "tuning", False: "train"}))
     splits.write_parquet(data_directory / "metadata" / "subject_splits.parquet", mkdir=True)
     tasks = {task: settings | {"quorum": 1} for task, settings in TASKS.items()}
-    path = write_federation(tmp_path, last_version=WARMUP_VERSION_COUNT, minimum_site_count=1, tasks=tasks)
+    path = write_federation(
+        tmp_path, last_version=WARMUP_VERSION_COUNT + 1, minimum_site_count=1, tasks=tasks
+    )
     async with run_cluster(path, tmp_path / "run", replica_count=1) as cluster:
         await cluster.add_sites({"alpha": data_directory})
         (alert,) = (await wait_for_status(cluster.admin_directory, lambda status: status.alerts)).alerts

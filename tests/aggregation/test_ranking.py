@@ -10,18 +10,25 @@ from mtfed.protocol.validation import ValidationSummary, VersionValidation
 from tests.support.validation import BINARY, REGRESSION, create_reports, draw_rows
 
 
-def rank_summaries(summaries):
-    """Return the best version, and the alert after each version."""
+def rank_summaries(summaries, *, untrained_versions=()):
+    """Return the best version, and the alert after each version. The summaries start at version 1."""
     ranking, alerts = VersionRanking(), []
-    for version, summary in enumerate(summaries):
-        ranking.add_version(VersionValidation(version=version, tasks={"task": summary}))
+    for version, summary in enumerate([create_summary(0.99), *summaries]):
+        trained_tasks = () if version + 1 in untrained_versions else ("task",)
+        ranking.add_version(
+            VersionValidation(version=version, tasks={"task": summary}, next_trained_tasks=trained_tasks)
+        )
         alerts.append(ranking.list_alerts(["task"]).get("task"))
     assert ranking.list_alerts(["other task"]) == {}
-    return ranking.find_best_versions()["task"].version, alerts
+    best = ranking.find_best_versions().get("task")
+    return best and best.version, alerts
 
 
 def create_summary(auroc, **changes):
-    return replace(ValidationSummary(site_count=20, subject_count=1000, coverage=1.0, auroc=auroc), **changes)
+    summary = ValidationSummary(
+        site_count=20, subject_count=1000, coverage=1.0, auroc=auroc, score_standard_error=0.005
+    )
+    return replace(summary, **changes)
 
 
 def simulate_summaries(task, distortions, *, seed=0, subject_count=60):
@@ -57,18 +64,53 @@ def test_a_slow_decline_raises_an_alert_that_names_the_best_version():
     scores = [0.7, 0.83, *np.linspace(0.829, 0.8, 400)]
     best_version, alerts = rank_summaries(map(create_summary, scores))
     assert (best_version, alerts[-1]) == (
-        1,
-        "task task is falling: its AUROC is 0.800, against 0.830 in version 1",
+        2,
+        "task task is falling: its AUROC is 0.800, against 0.830 in version 2",
     )
 
 
-@pytest.mark.parametrize("changes", [{"coverage": 0.3}, {"subject_count": 800}, {"subject_count": 0}])
-def test_a_score_on_other_subjects_is_neither_the_best_nor_the_start_of_a_fall(changes):
-    summaries = [create_summary(0.95, **changes), create_summary(0.81), *[create_summary(0.8)] * 20]
+@pytest.mark.parametrize("task", [BINARY, REGRESSION])
+@pytest.mark.parametrize("seed", range(5))
+def test_a_lead_within_sampling_error_leaves_the_latest_version_the_best(task, seed):
+    summaries = simulate_summaries(task, [(0, 0.3)] * 30, seed=seed, subject_count=10)
     best_version, alerts = rank_summaries(summaries)
-    assert best_version == 1 and not any(alerts)
+    assert best_version == len(summaries) and not any("falling" in (alert or "") for alert in alerts)
 
 
-def test_one_version_with_fewer_subjects_does_not_reset_the_best():
-    summaries = [create_summary(0.81), create_summary(0.8), create_summary(0.9, subject_count=800)]
-    assert rank_summaries(summaries)[0] == 0
+def test_an_untrained_version_is_never_the_best_and_raises_no_alert():
+    untrained = create_summary(0.9, mean_error=0.4, calibration_z_score=50.0)
+    best_version, alerts = rank_summaries([untrained] * 20, untrained_versions=range(21))
+    assert best_version is None and not any(alerts)
+    summaries = [create_summary(0.6), untrained, create_summary(0.6), untrained]
+    assert rank_summaries(summaries, untrained_versions=(2, 4))[0] == 3
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"coverage": 0.3},
+        {"subject_count": 800},
+        {"site_count": 19, "subject_count": 800, "coverage": 0.8},
+        {"subject_count": 0, "score_standard_error": None},
+    ],
+)
+def test_a_lead_that_other_subjects_can_explain_is_ignored(changes):
+    summaries = [create_summary(0.8, **changes), create_summary(0.95), create_summary(0.8, **changes)]
+    assert rank_summaries(summaries)[0] == 3
+    best_version, alerts = rank_summaries([create_summary(0.95, **changes), *[create_summary(0.8)] * 20])
+    assert best_version == 21 and not any(alerts)
+
+
+def test_versions_that_lack_the_same_site_are_compared():
+    summaries = [create_summary(score, coverage=0.8) for score in (0.85, 0.8)]
+    assert rank_summaries(summaries)[0] == 1
+
+
+def test_a_collapse_raises_an_alert_while_other_sites_are_absent_in_each_round():
+    subject_counts = np.random.default_rng(0).integers(960, 990, size=30).tolist()
+    summaries = [
+        create_summary(0.85 if index < 20 else 0.7, subject_count=count, coverage=count / 1000)
+        for index, count in enumerate(subject_counts)
+    ]
+    best_version, alerts = rank_summaries(summaries)
+    assert best_version <= 20 and "is falling" in alerts[-1]

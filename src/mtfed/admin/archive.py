@@ -60,7 +60,7 @@ class Archive(abc.ABC):
 
     @abc.abstractmethod
     async def find_best_versions(self) -> dict[str, BestVersion]:
-        """Return the version with the best validation score, by task."""
+        """Return each task's best version, as `aggregation.ranking` defines it."""
 
     @abc.abstractmethod
     async def get_tags(self) -> dict[str, int]:

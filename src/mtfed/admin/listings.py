@@ -17,9 +17,11 @@ from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 
 class ListedVersion(VersionRecord, frozen=True, kw_only=True):
+    committed_at: float | None
+    """Unix time. Version 0 has none."""
     tags: list[str]
     best_tasks: list[str]
-    """The tasks for which this version has the best validation score."""
+    """The tasks for which this version is the best."""
     validation: dict[str, ValidationSummary]
     """The metrics of this version, by task. The latest version has none yet."""
 
@@ -32,6 +34,9 @@ async def list_versions(
     report_progress: ProgressCallback = ignore_progress,
 ) -> list[ListedVersion]:
     tags = await archive.get_tags()
+    (first_record,) = await archive.list_versions(versions.start, 1)
+    results = await archive.get_rounds(first_record.round_number)
+    commit_times = {result.round_number: result.finished_at for result in results}
 
     async def read_page(first_version: int, version_count: int) -> list[ListedVersion]:
         validation = {
@@ -40,6 +45,7 @@ async def list_versions(
         return [
             ListedVersion(
                 **asdict(record),
+                committed_at=commit_times[record.round_number] or None,
                 tags=[tag for tag, version in tags.items() if version == record.version],
                 best_tasks=[task for task, best in best_versions.items() if best.version == record.version],
                 validation=validation.get(record.version, {}),

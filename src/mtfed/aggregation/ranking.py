@@ -1,4 +1,7 @@
-"""Each task's best version, and the tasks whose validation metrics need an operator."""
+"""Each task's best version, and the tasks whose validation metrics need an operator.
+
+journal/best-version.md explains the rule.
+"""
 
 import math
 from collections import defaultdict, deque
@@ -7,15 +10,14 @@ from collections.abc import Container
 from mtfed.protocol.validation import BestVersion, ValidationSummary, VersionValidation
 
 WARMUP_VERSION_COUNT = 10
-"""A task raises no alert until it has been scored on this many versions."""
+"""A task raises no alert until its trained head has been scored on this many versions."""
 ALERT_VERSION_COUNT = 3
 """An alert needs its condition in this many consecutive versions."""
 
-_MINIMUM_COVERAGE = 0.5
-_POPULATION_TOLERANCE = 0.05
+_STANDARD_ERROR_COUNT = 2.0
 _POPULATION_BIN_WIDTH = 0.01
 _MINIMUM_SCORE_DROP = 0.02
-_SCORE_DROP_STANDARD_ERRORS = 1.5
+_MINIMUM_CALIBRATION_COVERAGE = 0.5
 _CALIBRATION_Z_LIMIT = 3.0
 _RISK_RATIO_LIMIT = 1.25
 _RELATIVE_BIAS_LIMIT = 0.25
@@ -23,66 +25,61 @@ _RELATIVE_BIAS_LIMIT = 0.25
 
 
 class TaskRanking:
-    """One task's validation history, in memory that does not grow with the version count.
-
-    Two scores are compared only if they were measured on about the same number of subjects, because a
-    site that joins or leaves changes the score of every version.
-    """
+    """One task's validation history, in memory that does not grow with the version count."""
 
     def __init__(self) -> None:
-        self._best_by_population: dict[tuple[bool, int], BestVersion] = {}
+        self._latest: BestVersion | None = None
+        self._candidates: dict[int, BestVersion] = {}
+        """The version with the highest lower bound of its score, by logarithmic bin of `subject_count`."""
         self._recent: deque[ValidationSummary] = deque(maxlen=WARMUP_VERSION_COUNT)
 
-    def add_version(self, version: int, summary: ValidationSummary) -> None:
-        if summary.coverage < _MINIMUM_COVERAGE:
+    def add_version(self, version: int, summary: ValidationSummary, *, is_trained: bool) -> None:
+        if not is_trained:
+            self._recent.clear()
             return
-        if self._recent and bool(self._recent[-1].subject_count) != bool(summary.subject_count):
-            self._recent.clear()  # The scores of release 0.1.0 have another definition.
         self._recent.append(summary)
         if summary.score is None:
             return
-        key = (bool(summary.subject_count), round(math.log(_get_population(summary)) / _POPULATION_BIN_WIDTH))
-        best = self._best_by_population.get(key)
-        if best is None or summary.score >= best.score:
-            self._best_by_population[key] = BestVersion(version=version, score=summary.score, summary=summary)
+        self._latest = BestVersion(version=version, score=summary.score, summary=summary)
+        index = round(math.log1p(summary.subject_count) / _POPULATION_BIN_WIDTH)
+        previous = self._candidates.get(index, self._latest)
+        if summary.score + summary.coverage >= previous.score + previous.summary.coverage:
+            self._candidates[index] = self._latest
 
     def find_best_version(self) -> BestVersion | None:
-        candidates = [best for best in self._best_by_population.values() if self._is_comparable(best.summary)]
-        return max(candidates, key=lambda best: (best.score, best.version), default=None)
+        """Return the latest scored version, unless another is significantly better."""
+        if (latest := self._latest) is None:
+            return None
+        better = (item for item in self._candidates.values() if _is_better(item.summary, latest.summary))
+        return max(better, key=lambda item: (item.score, item.version), default=latest)
 
     def list_problems(self) -> list[str]:
         """Return a description of each condition that holds in the most recent versions."""
-        recent = [summary for summary in self._recent if self._is_comparable(summary)][-ALERT_VERSION_COUNT:]
-        if len(self._recent) < WARMUP_VERSION_COUNT or len(recent) < ALERT_VERSION_COUNT:
+        if len(self._recent) < WARMUP_VERSION_COUNT:
             return []
+        recent = list(self._recent)[-ALERT_VERSION_COUNT:]
         latest, best, problems = recent[-1], self.find_best_version(), []
-        if best is not None and all(_has_dropped(summary, best.score) for summary in recent):
+        if best and all(_is_better(best.summary, summary, _MINIMUM_SCORE_DROP) for summary in recent):
             problems.append(
                 f"is falling: its {latest.score_name} is {latest.score:.3f}, "
                 f"against {best.score:.3f} in version {best.version}"
             )
-        if all(map(_is_miscalibrated, recent)):
+        if all(item.coverage >= _MINIMUM_CALIBRATION_COVERAGE and _is_miscalibrated(item) for item in recent):
             problems.append(f"is miscalibrated: {_describe_calibration(latest)}")
         return problems
 
-    def _is_comparable(self, summary: ValidationSummary) -> bool:
-        reference = max(self._recent, key=_get_population)
-        deviation = abs(_get_population(summary) / _get_population(reference) - 1)
-        return (
-            bool(summary.subject_count) == bool(reference.subject_count)
-            and deviation <= _POPULATION_TOLERANCE
-        )
-
 
 class VersionRanking:
-    """The `TaskRanking` of every task. Versions must be added in order."""
+    """The `TaskRanking` of every task. Versions must be added in order, starting with version 0."""
 
     def __init__(self) -> None:
         self._tasks: defaultdict[str, TaskRanking] = defaultdict(TaskRanking)
+        self._trained_tasks: tuple[str, ...] = ()
 
     def add_version(self, validation: VersionValidation) -> None:
         for task, summary in validation.tasks.items():
-            self._tasks[task].add_version(validation.version, summary)
+            self._tasks[task].add_version(validation.version, summary, is_trained=task in self._trained_tasks)
+        self._trained_tasks = validation.next_trained_tasks
 
     def find_best_versions(self) -> dict[str, BestVersion]:
         return {task: best for task, ranking in self._tasks.items() if (best := ranking.find_best_version())}
@@ -96,13 +93,29 @@ class VersionRanking:
         }
 
 
-def _get_population(summary: ValidationSummary) -> int:
-    return summary.subject_count or summary.site_count
+def _is_better(first: ValidationSummary, second: ValidationSummary, minimum_lead: float = 0.0) -> bool:
+    """Return whether neither sampling error nor the subjects that only one of them has explain the lead."""
+    if first.score is None or second.score is None:
+        return False
+    if first.score_standard_error is None or second.score_standard_error is None:
+        return False  # Release 0.1.0 recorded neither the error nor the subjects.
+    sampling_error = _STANDARD_ERROR_COUNT * math.hypot(
+        first.score_standard_error, second.score_standard_error
+    )
+    return first.score - second.score > max(
+        sampling_error + _estimate_unshared_fraction(first, second), minimum_lead
+    )
 
 
-def _has_dropped(summary: ValidationSummary, best_score: float) -> bool:
-    limit = max(_MINIMUM_SCORE_DROP, _SCORE_DROP_STANDARD_ERRORS * (summary.score_standard_error or 0.0))
-    return summary.score is not None and best_score - summary.score > limit
+def _estimate_unshared_fraction(first: ValidationSummary, second: ValidationSummary) -> float:
+    """Return the fraction of the subjects that may count in only one of two scores.
+
+    A score is a mean over sites with a range of about 1, so those subjects move it by at most as much.
+    """
+    if len({(item.site_count, item.subject_count, item.coverage) for item in (first, second)}) == 1:
+        return 0.0
+    smaller_count, larger_count = sorted((first.subject_count, second.subject_count))
+    return max(2 - first.coverage - second.coverage, 1 - smaller_count / larger_count)
 
 
 def _is_miscalibrated(summary: ValidationSummary) -> bool:

@@ -8,6 +8,7 @@ import re
 import sys
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from datetime import datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -29,6 +30,10 @@ OutputDirectoryOption = Annotated[Path, typer.Option(help="The directory to crea
 def create_console(*, stderr: bool = False) -> Console:
     """Return a console that prints strings literally, so that `[brackets]` in a name stay text."""
     return Console(stderr=stderr, markup=False, emoji=False, highlight=False)
+
+
+def format_time(unix_time: float) -> str:
+    return f"{datetime.fromtimestamp(unix_time).astimezone():%Y-%m-%d %H:%M %Z}"
 
 
 def print_line(text: str = "", *, style: str | None = None) -> None:

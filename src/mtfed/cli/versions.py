@@ -12,6 +12,7 @@ from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, Back
 from mtfed.cli.output import (
     JsonOption,
     create_console,
+    format_time,
     print_json,
     print_line,
     print_long_table,
@@ -124,10 +125,13 @@ def _print_versions(versions: "Sequence[ListedVersion]") -> None:
             filesize.decimal(item.step_size),
             ", ".join(item.stale_tasks),
             ", ".join(item.tags),
+            item.committed_at and format_time(item.committed_at),
         ]
         for item in versions
     ]
-    print_long_table(["Version", "Round", "Epoch", "Model hash", "Step", "Stale heads", "Tags"], rows)
+    print_long_table(
+        ["Version", "Round", "Epoch", "Model hash", "Step", "Stale heads", "Tags", "Committed"], rows
+    )
     for tasks in _group_columns(sorted({task for item in versions for task in item.validation})):
         print_line("Validation AUROC or R² (* marks the best)", style="bold")
         scores = ([item.version, *(_format_score(item, task) for task in tasks)] for item in versions)
@@ -173,11 +177,15 @@ def _print_best_versions(best_versions: Mapping[str, BestVersion]) -> None:
     ]
     if rows:
         print_table(["Task", "Best version", *_METRIC_COLUMNS], rows)
+        print_line("The best is the latest scored version, unless another is better beyond sampling error.")
 
 
 async def _print_version(archive: "Archive", version: int) -> None:
     manifest = await archive.get_manifest(version)
     print_line(f"Version {version}: round {manifest.round_number}, epoch {manifest.epoch}", style="bold")
+    (result,) = await archive.list_rounds(manifest.round_number, 1)
+    if result.finished_at:
+        print_line(f"Committed {format_time(result.finished_at)}")
     print_line(f"Model hash {manifest.model_hash}")
     if tags := [
         tag for tag, tagged_version in (await archive.get_tags()).items() if tagged_version == version

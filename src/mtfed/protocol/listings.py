@@ -62,6 +62,7 @@ GET_BEST_VERSIONS = Endpoint("/v1/admin/best-versions", Empty, BestVersionsRespo
 
 
 class _HeadValidation(msgspec.Struct, gc=False):
+    changed_version: int = 0
     parent_validation: ValidationSummary | None = None
     metrics: dict[str, MetricSummary] = {}
 
@@ -101,7 +102,8 @@ def extract_validation(encoded_manifest: Buffer) -> VersionValidation:
         for task, head in manifest.heads.items()
         if (summary := head.parent_validation or _convert_site_means(head.metrics))
     }
-    return VersionValidation(version=manifest.version - 1, tasks=summaries)
+    trained_tasks = tuple(task for task, head in manifest.heads.items() if head.changed_version)
+    return VersionValidation(version=manifest.version - 1, tasks=summaries, next_trained_tasks=trained_tasks)
 
 
 def _convert_site_means(metrics: dict[str, MetricSummary]) -> ValidationSummary | None:

@@ -78,6 +78,8 @@ class VersionValidation(Struct, frozen=True, kw_only=True):
     version: Count
     """The version that the sites scored. The manifest of the next version records the metrics."""
     tasks: dict[Name, ValidationSummary]
+    next_trained_tasks: tuple[Name, ...] = ()
+    """The tasks that have a trained head in the next version."""
 
 
 class BestVersion(Struct, frozen=True, kw_only=True):
