@@ -63,3 +63,24 @@ learned of a failure only when a request failed, and the status waited in one qu
 
 Playwright could not drive Debian's Firefox ESR: it sends `emulation.setMediaFeaturesOverride`, which that release does
 not know. The tests speak WebDriver BiDi to Firefox directly, which needs no driver program.
+
+## Redrawing without losing the selection
+
+Each poll replaced whole tables, which cleared selected text every 2 s.
+
+| Option | Verdict |
+|---|---|
+| Redraw a part only when its inputs change | It was in use for some parts. The table of sites changes at every poll ("Last seen"), so it cannot work there. Removed |
+| Skip a redraw while the part holds a selection | Not built: a forgotten selection would freeze the data, and the page would look live |
+| **Update the existing nodes to match the new ones** | Chosen. About 30 lines, and one way to draw. Rows and cards match by key. A chart is replaced whole, because its listeners refer to its elements |
+
+A node that moves still loses its selection, so the outcomes of contributing sites, which alternate in every round, now
+sort as one.
+
+## Why a head is stale
+
+The page derived the missing sites from those that were still registered, so it could not name a revoked site or one that
+had withdrawn. The replica now computes one `TaskStatus` for the page, `mtfed status` and the simulator, from the same
+`select_label_counts` that plans a round. For "since when", the manifest of the head's last change was considered: it
+lacks the sites that left while the head still had its quorum. A site's record therefore stores the time of its
+revocation and of each withdrawal. A withdrawal that release 0.2.0 recorded has no such entry, and is not listed.

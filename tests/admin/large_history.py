@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from mtfed.coordinator.dashboard.views import Highlights
-from mtfed.protocol.admin_api import ClusterStatus, ReplicaStatus, SiteStatus
+from mtfed.protocol.admin_api import ClusterStatus, MissingSite, ReplicaStatus, SiteStatus, TaskStatus
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import BlobKind, ReplicaAddress
 from mtfed.protocol.errors import RefusalReason
@@ -21,6 +21,8 @@ TASKS = (MARKUP, "constructor", "__proto__", "败血症" * 20)
 SITE_IDS = (MARKUP, *(f"site-{index:03}" for index in range(999)))
 SETTINGS = Settings(tasks={task: TaskSettings(type="binary") for task in TASKS})
 BEST_VERSION = 12_345
+COMMIT_TIME = 1_800_000_000.0
+"""15 January 2027, 08:00 UTC."""
 VALIDATION = ValidationSummary(site_count=1000, subject_count=9000, coverage=1.0, auroc=0.8)
 
 
@@ -78,6 +80,11 @@ class LargeHistory:
             decline_reason=DeclineReason.OUT_OF_TIME,
             declined_round=7,
         )
+        task = TaskStatus(
+            state="fresh", changed_version=1, changed_at=COMMIT_TIME, site_count=1000, quorum=30
+        )
+        missing_sites = tuple(MissingSite(site_id=site_id, reason="absent") for site_id in SITE_IDS)
+        stale_task = replace(task, state="stale", missing_sites=missing_sites)
         address = ReplicaAddress(name=MARKUP, host="localhost", port=1)
         return ClusterStatus(
             name=MARKUP,
@@ -89,6 +96,8 @@ class LargeHistory:
             last_round_number=LATEST_VERSION + 1,
             current_round=None,
             sites=(*(replace(site, site_id=site_id) for site_id in SITE_IDS[:-1]), slow_site),
+            tasks=dict.fromkeys(TASKS, task)
+            | {"constructor": replace(task, state="converged"), "__proto__": stale_task},
             seconds_to_next_round=75,
             refused_round_count=1,
             refusal_reason=RefusalReason.NO_ENCODER_QUORUM,
@@ -100,8 +109,14 @@ class LargeHistory:
     async def get_highlights(self):
         best = BestVersion(version=BEST_VERSION, score=0.9, summary=replace(VALIDATION, auroc=0.9))
         return Highlights(
-            tags={MARKUP: 7}, best_versions=dict.fromkeys(TASKS, best), task_alerts={MARKUP: MARKUP}
+            tags={MARKUP: 7},
+            best_versions=dict.fromkeys(TASKS, best),
+            task_alerts={MARKUP: MARKUP},
+            commit_times={BEST_VERSION: COMMIT_TIME},
         )
+
+    async def get_commit_time(self, version):
+        return COMMIT_TIME
 
     async def list_versions(self, first_version, version_count):
         return [

@@ -39,7 +39,7 @@ async def test_add_a_task_and_revoke_a_site(cluster, tmp_path, sites_directory):
     output = await run_command("status")
     assert "Finished: last_version is 2" in output
     assert UNUSUAL_SITE in output
-    assert "Fewer sites than the quorum, so the head cannot change: sepsis." in output
+    assert "Task sepsis: its head is untrained. It has 1 of the 2 sites of its quorum." in output
 
     path = write_federation(tmp_path, tasks={"mortality": TASKS["mortality"]})
     output = await run_command("admin", "apply", path, "--dry-run")

@@ -1,9 +1,14 @@
 """The dashboard's routes and views. test_dashboard_page.py tests the page in browsers."""
 
+import asyncio
+
 import aiohttp
 import pytest
 
+from mtfed.admin.directory import AdminDirectory
 from mtfed.coordinator.dashboard.views import MAXIMUM_POINT_COUNT, HistoryViews, sample_versions
+from mtfed.simulation.cluster import run_cluster
+from tests.admin.federation import write_federation
 from tests.admin.large_history import LATEST_VERSION, TOKEN, LargeHistory
 
 
@@ -20,6 +25,26 @@ async def test_every_data_route_needs_the_token(large_history_url, path):
         async with session.get(url, headers={"Authorization": f"Bearer {TOKEN}"}) as response:
             assert response.status == 200
             assert response.headers["Content-Security-Policy"].startswith("default-src 'none'")
+
+
+async def test_a_failed_read_of_etcd_is_explained(tmp_path):
+    async with run_cluster(write_federation(tmp_path), tmp_path / "run") as cluster:
+        replica = cluster.replicas["replica-1"]
+        headers = {"Authorization": f"Bearer {AdminDirectory(cluster.admin_directory).read_token()}"}
+
+        async def read_error(path):
+            async with (
+                aiohttp.ClientSession(headers=headers) as session,
+                session.get(f"{replica.url}/dashboard/api/{path}", ssl=False) as response,
+            ):
+                assert response.status == 503
+                return await response.text()
+
+        (etcd,) = (process for process in replica.list_processes() if process.name() == "etcd")
+        etcd.suspend()  # The replica counts as ready until its watch times out.
+        for message in await asyncio.gather(*map(read_error, ["status", "versions/0", "rounds/1"])):
+            assert "replica-1 is cut off from the majority" in message and "Check that" in message
+        assert "cannot read the metadata store: etcd at" in replica.log_path.read_text()
 
 
 async def test_curves_read_a_bounded_number_of_manifests():

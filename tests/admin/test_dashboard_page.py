@@ -1,21 +1,28 @@
 """The dashboard in real browsers."""
 
 import re
+import shutil
 
 import pytest
 from playwright.async_api import expect
 
 from mtfed.admin.directory import AdminDirectory
+from mtfed.protocol.settings import SiteSettings
+from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import run_cluster
 from tests.admin.browsers import open_in_chromium, open_in_firefox, sign_in, wait_for_text
-from tests.admin.commands import run_command
+from tests.admin.commands import run_command, wait_for_status
 from tests.admin.federation import UNUSUAL_SITE, get_site_directories, write_federation
 from tests.admin.large_history import MARKUP, TASKS, TOKEN
+from tests.coordinator.clusters import apply_settings
+from tests.site.federation import wait_until, write_dataset
 
 pytestmark = pytest.mark.browser
 expect.set_options(timeout=120_000)
 
 BROWSERS = [open_in_chromium, pytest.param(open_in_firefox, marks=pytest.mark.firefox)]
+
+READ_SELECTION_AND_VERSION = "[getSelection().toString(), document.querySelector('#version-title').innerText]"
 
 MEASURE_SMALLEST_FONT = """() => Math.min(...[...document.querySelectorAll("body *")]
     .filter((element) => element.checkVisibility() && element.textContent.trim())
@@ -112,11 +119,12 @@ async def test_the_page_follows_training_and_shows_a_halted_federation(tmp_path,
 
         await cluster.add_sites(get_site_directories(sites_directory))
         await expect(page.locator("#version-title")).to_have_text("Version 3")
-        await expect(page.locator("#activity")).to_have_text("Finished")
-        await expect(page.locator(".task.stale")).to_contain_text("1 of the 2 required updates arrived")
+        await expect(page.locator("#activity")).to_have_text("Finished1 stale head")
+        await expect(page.locator(".task.stale")).to_contain_text("It has 1 of the 2 sites of its quorum")
         (validation,) = await cluster.admin.list_validation(2, 1)
         auroc_text = f"{validation.tasks['mortality'].auroc:.3f} ±"
         await expect(page.locator(".task", has_text="mortality")).to_contain_text(f"v2 {auroc_text}")
+        await expect(page.get_by_text("Best: ")).to_have_text([f"Best: v2, AUROC {auroc_text[:-2]}"])
         await expect(page.locator("#sites")).to_contain_text(UNUSUAL_SITE)
 
         await page.locator("#rounds .column").first.click()
@@ -153,11 +161,12 @@ async def test_a_large_federation_is_shown_with_names_as_text(large_history_url)
         await expect(page.locator("main img")).to_have_count(0)
         await expect(page.locator("#round")).to_contain_text("Next roundin 1:15")
         assert set(await page.locator(".task h3").all_inner_texts()) == set(TASKS)
+        await expect(page.locator(".task", has_text="constructor").locator(".badge")).to_have_text(
+            "converged"
+        )
         await expect(page.locator("#affinity td")).to_have_count(len(TASKS) ** 2)
 
         await expect(page.locator(".task .best")).to_have_count(len(TASKS))
-        await page.get_by_text("Best: v12,345, AUROC 0.900").first.click()
-        await expect(page.locator("#version-title")).to_have_text("Version 12,345")
         await page.select_option("#range", "100")
         await expect(page.locator(".task svg").first).to_contain_text("v52,460")
         await page.select_option("#metric", "loss")
@@ -190,9 +199,103 @@ async def test_the_keyboard_reads_a_curve_and_keeps_its_focus_across_a_redraw(la
         )
         await expect(curve).to_contain_text("v52,460")
         await page.keyboard.press("ArrowLeft")
-        await expect(page.locator(".task .caption").first).to_have_text("v52558 0.800, 1,000 sites")
+        await expect(page.locator("figcaption", has_text="sites").first).to_contain_text(
+            "v52558 0.800, 1,000 sites 15 Jan 2027"
+        )
         await page.keyboard.press("Enter")
         await expect(page.locator("#version-title")).to_have_text("Version 52,558")
+        await expect(page.locator("#version-section")).to_be_focused()
+
+
+async def test_a_link_selects_its_task_and_moves_the_view_and_the_focus(large_history_url):
+    async with open_in_chromium(large_history_url) as page:
+        await sign_in(page, TOKEN)
+        await page.locator(".task", has_text="constructor").get_by_text("Best: v12,345").press("Enter")
+        for _ in ("before a reload", "after it"):
+            await expect(page.locator("#version-title")).to_have_text("Version 12,345")
+            await expect(page.locator("#version-summary")).to_contain_text("15 Jan 2027")
+            await expect(page.locator("[aria-pressed=true]")).to_have_text("constructor")
+            await expect(page.locator("#version-title")).to_be_in_viewport()
+            await expect(page.locator("#version-section")).to_be_focused()
+            await page.reload()
+
+        await page.get_by_role("link", name="Affinity").press("Enter")
+        await expect(page.locator("#affinity-section")).to_be_focused()
+        await page.goto(f"{large_history_url}dashboard/#sites-section")
+        await expect(page.locator("#site-filter")).to_be_in_viewport()
+        await page.keyboard.press("Tab")
+        await expect(page.locator("#site-filter")).to_be_focused()
+        await page.locator("#sites").get_by_text("Show all").press("Enter")
+        await expect(page.locator("#sites").get_by_text("Show the first")).to_be_focused()
+
+
+@pytest.mark.parametrize("open_page", BROWSERS)
+async def test_selected_text_stays_selected_while_versions_are_committed(
+    tmp_path, sites_directory, open_page
+):
+    async with (
+        run_cluster(write_federation(tmp_path), tmp_path / "run", replica_count=1) as cluster,
+        open_page(cluster.replicas["replica-1"].url) as page,
+    ):
+        await sign_in(page, read_token(cluster))
+        await cluster.add_sites(get_site_directories(sites_directory))
+        await wait_for_text(page, "#tasks", "Best: ")
+        for selector in ("#name", "#replicas td:nth-child(3)", ".task h3", "#sites tbody tr:last-child th"):
+            await page.evaluate(f"getSelection().selectAllChildren(document.querySelector('{selector}'))")
+            text, title = await page.evaluate(READ_SELECTION_AND_VERSION)
+
+            async def is_redrawn(title=title):
+                return (await page.evaluate(READ_SELECTION_AND_VERSION))[1] != title
+
+            await wait_until(is_redrawn)
+            assert text and (await page.evaluate(READ_SELECTION_AND_VERSION))[0] == text
+
+
+async def test_the_page_and_status_name_the_sites_that_a_head_or_a_round_lacks(tmp_path):
+    tasks = {"mortality": {"type": "binary", "quorum": 1}, "sepsis": {"type": "binary", "quorum": 4}}
+    path = write_federation(tmp_path, tasks=tasks, last_version=1, encoder_quorum=1)
+    site_ids = ("alpha", "beta", "gamma", "delta")
+    for site_id in site_ids:
+        write_dataset(tmp_path / site_id)
+    async with (
+        run_cluster(path, tmp_path / "run", replica_count=1) as cluster,
+        open_in_chromium(cluster.replicas["replica-1"].url) as page,
+    ):
+        await sign_in(page, read_token(cluster))
+        await cluster.add_sites({site_id: tmp_path / site_id for site_id in site_ids})
+        await cluster.wait_for_version(1)
+        await cluster.sites["alpha"].kill()
+        await cluster.admin.revoke_site("alpha")
+        await cluster.sites["beta"].kill()
+        shutil.rmtree(cluster.sites["beta"].state.read_configuration().data_directory / "labels" / "sepsis")
+        await cluster.sites["beta"].start()
+        await wait_for_status(cluster.admin_directory, lambda status: status.tasks["sepsis"].site_count == 2)
+        await apply_settings(cluster, last_version=2, sites={"gamma": SiteSettings(tasks=("mortality",))})
+
+        card = page.locator(".task.stale")
+        await expect(card).to_contain_text(re.compile(r"Unchanged since v1, \d+ \w+ 20\d\d"))
+        expected_items = [
+            "beta: withdrawn, since ",
+            "alpha: revoked, since ",
+            "gamma: restricted in federation",
+        ]
+        await expect(card.locator("li")).to_contain_text(expected_items)
+        await expect(card.locator("footer")).to_contain_text("1 site")
+        await expect(page.locator("#sites tr", has_text="gamma").locator("td").last).to_have_text("mortality")
+        output = await run_command("status", "--admin-directory", cluster.admin_directory)
+        assert re.search(r"sepsis +binary +1 .* stale", output) and re.search(
+            r"gamma .* mortality *\n", output
+        )
+        assert re.search(r"version 1 \(20.*beta \(withdrawn since 20.*alpha \(revoked since 20", output)
+        assert "set its `quorum` to 1" in output
+
+        tasks["sepsis"]["quorum"] = 1
+        write_federation(tmp_path, tasks=tasks, last_version=3, encoder_quorum=1)
+        with cluster.breakpoints.arm_breakpoint(
+            Failpoint.SITE_TRAINED, lambda arrival: arrival.name == "delta"
+        ):
+            await run_command("admin", "apply", path, "--admin-directory", cluster.admin_directory)
+            await expect(page.locator("#round")).to_contain_text("Waiting for delta (training).")
 
 
 @pytest.mark.parametrize("color_scheme", ["light", "dark"])
@@ -201,8 +304,13 @@ async def test_the_page_is_readable_on_a_phone(large_history_url, color_scheme):
     async with open_in_chromium(large_history_url, **options) as page:
         await sign_in(page, TOKEN)
         await page.locator("#rounds .column").first.tap()
-        await expect(page.locator("#rounds .caption")).to_contain_text("v52502")
+        await expect(page.locator("#rounds figcaption")).to_contain_text("v52502")
         assert await page.evaluate("document.documentElement.scrollWidth") <= 390
+        for table in ("#replicas", "#affinity", "#sites", "#version-heads", "#version-updates"):
+            row_name = page.locator(f"{table} [scope=row]").first
+            await row_name.scroll_into_view_if_needed()
+            await page.locator(table).evaluate("(table) => table.scrollTo(table.scrollWidth, 0)")
+            await expect(row_name).to_be_in_viewport(ratio=0.95)
         assert await page.evaluate(MEASURE_SMALLEST_FONT) >= 11
         for tone in ("accent", "good", "warning", "critical", "neutral"):
             assert await page.evaluate(MEASURE_BADGE_CONTRAST, tone) >= 4.5

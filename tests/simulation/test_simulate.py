@@ -12,6 +12,8 @@ import pytest
 
 from mtfed.model.export import load_export
 from mtfed.simulation.history.events import Start, read_history
+from tests.admin.federation import write_federation
+from tests.site.federation import write_dataset
 from tests.support.system import is_alive
 
 COMMAND = [sys.executable, "-m", "mtfed"]
@@ -94,6 +96,28 @@ def test_links_training_times_and_site_names_apply(small_cohort, tmp_path):
     assert min(site["uploaded_bytes"][1:] + site["downloaded_bytes"][1:]) > 3000
     assert min(summary["open_to_commit_seconds"] for summary in report["rounds"]) > 1
     assert report["sync_seconds"]["sample_count"] == 4
+
+
+def test_sites_with_too_few_subjects_do_not_stop_the_others(tmp_path):
+    for index, subject_count in enumerate([300, 300, 10, 10, 10]):
+        tasks = ["mortality"] if subject_count > 10 else ["mortality", "sepsis"]
+        write_dataset(tmp_path / "sites" / f"site-{index}", tasks=tasks, subject_count=subject_count)
+    write_dataset(tmp_path / "test")
+    write_federation(tmp_path)
+    # The round outlasts the interval at which the simulator looks for failing sites.
+    text = "replica_count = 1\nround_count = 1\nsites = [{ training_seconds = 6 }]"
+    result = run_command(
+        COMMAND,
+        "simulate",
+        write_scenario(tmp_path, tmp_path, text),
+        "--output-directory",
+        tmp_path / "output",
+    )
+    assert result.returncode == 0, result.stderr
+    report = read_report(tmp_path / "output")
+    assert report["acknowledged_update_count"] == 2
+    advice = report["tasks"]["sepsis"]["advice"]
+    assert advice in result.stderr and "minimum_subject_count" in advice and "quorum" not in advice
 
 
 @pytest.mark.parametrize(

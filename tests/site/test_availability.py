@@ -8,6 +8,7 @@ import threading
 import msgspec
 import pytest
 
+from mtfed.aggregation.updates import encode_update
 from mtfed.coordinator.replica import run_replica
 from mtfed.protocol import site_api
 from mtfed.protocol.base import encode
@@ -225,3 +226,15 @@ async def test_a_site_stops_at_a_history_without_its_version(start_federation, t
         assert sorted(site.model_directory.rglob("snapshot/*")) == models != []
     finally:
         await cancel_task(federation.replica_task)
+
+
+async def test_a_site_whose_updates_name_another_base_is_shown_as_failing(start_federation, monkeypatch):
+    def encode_with_another_base(definition, assignment, *arguments, **options):
+        assignment = msgspec.structs.replace(assignment, base_model_hash="0" * 64)
+        return encode_update(definition, assignment, *arguments, **options)
+
+    monkeypatch.setattr("mtfed.site.participation.encode_update", encode_with_another_base)
+    federation = await start_federation()
+    federation.start_site(await federation.enroll_site())
+    status = await wait_for_outcome(federation, "alpha", "declined")
+    assert (status.decline_reason, status.is_contributing) == ("wrong_base_model", False)

@@ -82,15 +82,10 @@ def _run_scenario(scenario: "Scenario", output_directory: Path) -> None:
         report = asyncio.run(run_simulation(scenario, output_directory, options))
     _print_report(report)
     print_line(f"The model, the history and report.json are in {output_directory}")
-    if untrained_tasks := [
-        name
-        for name, task in report.tasks.items()
-        if task.stale_round_count >= report.committed_version_count
-    ]:
-        print_warning(
-            f"no round had a quorum of sites for {', '.join(untrained_tasks)}, "
-            "so the predictions are constant; add sites, or lower tasks.NAME.quorum"
-        )
+    for name, task in report.tasks.items():
+        if task.stale_round_count >= report.committed_version_count:
+            advice = task.advice or "Too few of its sites delivered an update."
+            print_warning(f"no round had a quorum of sites for {name}, so its head is untrained. {advice}")
     for violation in report.violations:
         print_warning(f"{violation.promise} is violated: {violation.description}")
     for fault in report.unfired_faults:

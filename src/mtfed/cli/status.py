@@ -1,22 +1,19 @@
 """`mtfed status`."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from datetime import timedelta
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 from rich import filesize
 from rich.text import Text
 
 from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, run_with_client
-from mtfed.cli.output import JsonOption, print_json, print_line, print_table
-from mtfed.protocol.admin_api import ClusterStatus, SiteStatus, format_names
+from mtfed.cli.output import JsonOption, format_time, print_json, print_line, print_table
+from mtfed.protocol.admin_api import ClusterStatus, SiteStatus, TaskStatus, format_names
 from mtfed.protocol.cluster import Service
 from mtfed.protocol.site_api import ExclusionReason
-
-if TYPE_CHECKING:
-    from mtfed.admin.client import AdminClient
 
 _MAXIMUM_DEFAULT_SITE_COUNT = 20
 
@@ -29,18 +26,7 @@ def show_status(
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Show the current round, the tasks, the replicas and the sites."""
-
-    async def fetch_status(client: "AdminClient") -> tuple[ClusterStatus, dict[str, int]]:
-        """Also return the head quorums of the current round, or else of the latest version."""
-        status = await client.get_status()
-        if status.current_round is not None:
-            return status, status.current_round.quorums.heads
-        if as_json or status.latest.version == 0:
-            return status, {}
-        heads = (await client.get_manifest(status.latest.version)).heads
-        return status, {task: head.quorum for task, head in heads.items()}
-
-    status, quorums = run_with_client(admin_directory, fetch_status)
+    status = run_with_client(admin_directory, lambda client: client.get_status())
     if as_json:
         print_json(status)
         return
@@ -48,7 +34,7 @@ def show_status(
     print_line(_describe_activity(status))
     if status.has_pending_migration:
         print_line("A change of the model is pending. It is committed before the next round.")
-    _print_tasks(status, quorums)
+    _print_tasks(status)
     _print_replicas(status)
     outcome_counts = Counter(_get_site_outcome(site) for site in status.sites)
     summary = ", ".join(f"{count} {outcome}" for outcome, count in outcome_counts.most_common())
@@ -80,7 +66,7 @@ def _describe_activity(status: ClusterStatus) -> str:
         return "Paused. `mtfed admin resume` opens the next round."
     if status.settings.last_version is not None and status.latest.version >= status.settings.last_version:
         return f"Finished: last_version is {status.settings.last_version}."
-    site_count = sum(site.state == "enrolled" and bool(site.label_counts) for site in status.sites)
+    site_count = sum(bool(site.label_counts) for site in status.sites)
     if site_count < status.required_site_count:
         return f"Waiting for sites: {site_count} of {status.required_site_count} have registered a task."
     if status.seconds_to_next_round:
@@ -94,33 +80,38 @@ def _describe_awaited_sites(status: ClusterStatus, site_ids: Sequence[str]) -> s
     return f"\nIt waits for {format_names(descriptions)}." if descriptions else ""
 
 
-def _print_tasks(status: ClusterStatus, quorums: Mapping[str, int]) -> None:
+def _print_tasks(status: ClusterStatus) -> None:
     current = status.current_round
-    rows, blocked_tasks = [], []
-    for task, settings in status.settings.tasks.items():
-        counts = [site.label_counts.get(task, 0) for site in status.sites if site.state == "enrolled"]
-        site_count = sum(count > 0 for count in counts)
-        if site_count < quorums.get(task, 0):
-            blocked_tasks.append(task)
-        rows.append(
-            [
-                task,
-                settings.type,
-                site_count,
-                f"{sum(counts):,}",
-                current.head_receipt_counts.get(task, 0) if current else None,
-                quorums.get(task),
-                Text("stale", style="yellow") if task in status.latest.stale_tasks else "",
-            ]
-        )
+    rows = [
+        [
+            name,
+            status.settings.tasks[name].type,
+            task.site_count,
+            f"{sum(site.label_counts.get(name, 0) for site in status.sites):,}",
+            current.head_receipt_counts.get(name, 0) if current else None,
+            current.quorums.heads.get(name) if current else task.quorum,
+            Text(task.state, style="yellow" if task.state == "stale" else ""),
+        ]
+        for name, task in status.tasks.items()
+    ]
     print_table(["Task", "Type", "Sites", "Labels", "Updates", "Quorum", "Head"], rows)
     _print_exclusions(status)
-    if blocked_tasks:
-        print_line(
-            f"Fewer sites than the quorum, so the head cannot change: {', '.join(blocked_tasks)}. "
-            "Add sites that label the task, or set its `quorum` and run `mtfed admin apply`.",
-            style="yellow",
-        )
+    for name, task in status.tasks.items():
+        if task.state == "stale" or task.advice:
+            print_line(f"Task {name}: {_describe_head(task)}", style="yellow")
+
+
+def _describe_head(task: TaskStatus) -> str:
+    sentences = ["its head is untrained."]
+    if task.changed_version:
+        date = f" ({format_time(task.changed_at)})" if task.changed_at else ""
+        sentences = [f"its head last changed in version {task.changed_version}{date}."]
+    if descriptions := [
+        f"{site.site_id} ({site.reason}{f' since {format_time(site.since)}' if site.since else ''})"
+        for site in task.missing_sites
+    ]:
+        sentences.append(f"Missing: {format_names(descriptions)}.")
+    return " ".join(filter(None, [*sentences, task.advice]))
 
 
 def _print_exclusions(status: ClusterStatus) -> None:

@@ -94,6 +94,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     site_id: Name
     state: Literal["invited", "enrolled", "revoked"]
     label_counts: dict[Name, Count]
+    """The registered tasks that the settings allow the site to train."""
     outcome: SiteOutcome
     decline_reason: DeclineReason | None
     """The reason of the last decline. It stays until the site delivers an update."""
@@ -116,6 +117,31 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     @property
     def is_contributing(self) -> bool:
         return self.state == "enrolled" and self.outcome in ("uploaded", "included", "active")
+
+
+class MissingSite(Struct, frozen=True, kw_only=True):
+    """A site that has or had labels for a task, and does not train its head."""
+
+    site_id: Name
+    reason: str
+    since: float | None = None
+    """Unix time."""
+
+
+class TaskStatus(Struct, frozen=True, kw_only=True):
+    state: str
+    """`HeadRecord.state` in the latest version."""
+    changed_version: Count
+    changed_at: float | None
+    """The Unix time of `changed_version`. None if the head is untrained."""
+    site_count: Count
+    """The members of the next round that train the task."""
+    quorum: PositiveCount
+    """That of the next round."""
+    missing_sites: tuple[MissingSite, ...] = ()
+    """Set if the head is stale or `site_count` is below `quorum`. The most recent loss is first."""
+    advice: str | None = None
+    """Set if the head cannot meet its quorum until an operator acts."""
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
@@ -152,6 +178,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     has_pending_migration: bool = False
     required_site_count: PositiveCount = 1
     """The next round waits until this many sites have registered a task."""
+    tasks: dict[Name, TaskStatus] = {}
 
 
 def format_names(names: Sequence[str], *, maximum_count: int = 8) -> str:

@@ -50,6 +50,10 @@ class StorageError(UnavailableError):
     """A local write failed, for example on a full disk. Nothing was stored."""
 
 
+class MetadataStoreError(UnavailableError):
+    """A request to the metadata store failed."""
+
+
 class StaleHeadWarning(UserWarning):
     """A prediction comes from a head that missed its quorum, and is older than the encoder."""
 

@@ -61,6 +61,8 @@ class DeclineReason(enum.StrEnum):
     DISK_FULL = "disk_full"
     OUT_OF_TIME = "out_of_time"
     UPDATE_REFUSED = "update_refused"
+    WRONG_BASE_MODEL = "wrong_base_model"
+    """A replica records this when it refuses an update for the open round that names another base."""
     MISSING_EVENTS = "missing_events"
     UNMAPPED_CODES = "unmapped_codes"
     WRONG_UNIT = "wrong_unit"

@@ -20,6 +20,8 @@ class TaskResult(Struct, frozen=True, kw_only=True, omit_defaults=True):
     calibration_error: float | None = None
     r2: float | None = None
     mean_absolute_error: float | None = None
+    advice: str | None = None
+    """Set if the task has fewer sites than its quorum."""
 
 
 class RoundSummary(Struct, frozen=True, kw_only=True):

@@ -113,7 +113,9 @@ class TrainingPhase:
             failed = [
                 site
                 for site in status.sites
-                if site.outcome == "declined" and site.decline_reason in _PERMANENT_DECLINE_REASONS
+                if site.label_counts  # A site without a task is not a member, and counts toward no quorum.
+                and site.outcome == "declined"
+                and site.decline_reason in _PERMANENT_DECLINE_REASONS
             ]
             if current and failed and current.member_count - len(failed) < current.quorums.encoder:
                 log_path = self._cluster.sites[failed[0].site_id].log_path

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from mtfed.admin.client import AdminClient
+from mtfed.protocol.admin_api import TaskStatus
 from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.validation import ValidationMetrics
@@ -72,6 +73,7 @@ class _Run:
         self._resource_samples: list[ResourceSample] = []
         self._site_samples: dict[str, SiteSample | None] = {}
         self._site_classes: dict[str, SiteClass] = {}
+        self._task_statuses: dict[str, TaskStatus] = {}
 
     async def execute_scenario(self, replica_count: int) -> SimulationReport:
         scenario, directory = self._scenario, self._workspace.run_directory
@@ -111,6 +113,7 @@ class _Run:
                 self._site_samples = await asyncio.to_thread(
                     lambda: {name: sample_site(site) for name, site in cluster.sites.items()}
                 )
+                self._task_statuses = (await cluster.admin.get_status()).tasks
                 await asyncio.gather(*(site.kill() for site in cluster.sites.values()))
                 events = await asyncio.to_thread(self._save_history, cluster)
                 observation = await self._observe_cluster(cluster, events)
@@ -224,7 +227,7 @@ class _Run:
             acknowledged_update_count=len(timeline.acknowledged_updates),
             violations=check_history(events, observation),
             unfired_faults=[str(fault) for fault in injector.unfired_faults],
-            tasks=timeline.summarize_tasks(metrics),
+            tasks=timeline.summarize_tasks(metrics, self._task_statuses),
             phase_seconds=self._phase_seconds,
             sync_seconds=timeline.summarize_sync_times(),
             inclusion_fraction=included_count / eligible_count if eligible_count else None,

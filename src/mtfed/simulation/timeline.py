@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
+from mtfed.protocol.admin_api import TaskStatus
 from mtfed.protocol.validation import ValidationMetrics
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.faults.injection import Injection
@@ -67,13 +68,16 @@ class Timeline:
             return versions[response.download.version].record.round_number
         return None
 
-    def summarize_tasks(self, metrics: Mapping[str, ValidationMetrics]) -> dict[str, TaskResult]:
+    def summarize_tasks(
+        self, metrics: Mapping[str, ValidationMetrics], statuses: Mapping[str, TaskStatus]
+    ) -> dict[str, TaskResult]:
         versions = self._observation.versions[1:]
         return {
             task: TaskResult(
                 type=settings.type,
                 site_count=sum(task in tasks for tasks in self._site_tasks.values()),
                 stale_round_count=sum(task in version.record.stale_tasks for version in versions),
+                advice=statuses[task].advice,
                 **(msgspec.structs.asdict(metrics[task]) if task in metrics else {}),
             )
             for task, settings in self._observation.versions[-1].manifest.settings.tasks.items()

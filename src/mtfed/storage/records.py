@@ -110,6 +110,10 @@ class SiteRecord(Struct, frozen=True, kw_only=True):
     has_registered: bool | None = None
     """Whether the site may ever have sent label counts. None before enrollment, and up to release 0.2.0."""
     budget_spending: BudgetSpending | None = None
+    withdrawal_times: dict[Name, float] = {}
+    """The Unix time at which the site stopped registering each former task, for display only."""
+    revoked_at: float | None = None
+    """Unix time, for display only."""
 
     def mark_revoked(self) -> Self:
         """Return a copy that accepts neither the key nor an unused invitation."""

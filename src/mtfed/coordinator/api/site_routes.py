@@ -204,7 +204,15 @@ class SiteRoutes:
             transfer_size=max(0, request.size - request.offset - len(request.data)),
             uplink_kilobits_per_second=request.uplink_kilobits_per_second,
         )
-        response = await self._ingest.receive_piece(site.site_id, site.public_key, request)
+        try:
+            response = await self._ingest.receive_piece(site.site_id, site.public_key, request)
+        except RequestError as error:
+            # A site reports every other refusal itself, but reads `LATE` as the end of the round.
+            is_open = self._ingest.accepts_update(site.site_id, request.round_number)
+            if error.code is ErrorCode.LATE and is_open and site.caller.instance_id:
+                reason = site_api.DeclineReason.WRONG_BASE_MODEL
+                self._monitor.table.record_decline(site.caller, request.round_number, reason)
+            raise
         if response.receipt is not None:
             self._monitor.table.record_delivery(site.caller, request.round_number)
         return response

@@ -19,6 +19,7 @@ def list_site_statuses(
     table: LivenessTable,
     moment: Moment,
     *,
+    label_counts: Mapping[str, dict[str, int]],
     plan: RoundPlan | None,
     uploaded: Mapping[str, Receipt],
     included: Mapping[str, Receipt],
@@ -58,7 +59,7 @@ def list_site_statuses(
         return SiteStatus(
             site_id=site_id,
             state="revoked" if site.is_revoked else "invited" if site.public_key is None else "enrolled",
-            label_counts=site.label_counts,
+            label_counts=label_counts.get(site_id, {}),
             excluded_tasks=site.excluded_tasks,
             outcome=get_outcome(site_id, process, update_round),
             decline_reason=failure_reason or (decline.decline_reason if decline else None),

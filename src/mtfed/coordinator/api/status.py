@@ -3,10 +3,13 @@
 import asyncio
 import contextlib
 import dataclasses
+import time
 from typing import NoReturn
 
+from mtfed.aggregation.planning import compute_quorums, select_label_counts
 from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api.site_status import describe_stall, list_site_alerts, list_site_statuses
+from mtfed.coordinator.api.task_status import describe_task
 from mtfed.coordinator.blobs.history import History, OutdatedPlanError
 from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.cluster.election import Election
@@ -51,6 +54,10 @@ class StatusReporter:
         self._minimum_extension_seconds = minimum_extension_seconds
 
     async def get_cluster_status(self) -> ClusterStatus:
+        with self._health.translate_store_errors():
+            return await self._read_cluster_status()
+
+    async def _read_cluster_status(self) -> ClusterStatus:
         view = self._view
         replicas = await asyncio.gather(
             *(self._get_replica_status(item) for item in self._peers.get_addresses())
@@ -58,19 +65,43 @@ class StatusReporter:
         await view.synchronize_revision()
         record = view.round
         manifest = await self._history.get_manifest(record.latest)
+        commit_times = {
+            task: await self._history.get_commit_time(head.changed_version)
+            for task, head in manifest.heads.items()
+        }
         plan = await _find_plan(self._history, record)
         refused_round_count, refusal_reason = await _describe_refusals(self._history, record)
         is_current = view.round.round_number == record.round_number
         moment = dataclasses.replace(self._monitor.get_moment(), round_number=record.round_number)
+        settings = view.settings
+        label_counts = select_label_counts(settings.settings, view.get_label_counts())
         sites = list_site_statuses(
             view.sites,
             self._monitor.table,
             moment,
+            label_counts=label_counts,
             plan=plan,
             uploaded=view.receipts if is_current else {},
             included={receipt.site_id: receipt for receipt in manifest.receipts},
             last_finished_round=record.last_finished_round,
         )
+        has_same_settings = record.settings_generation == settings.generation
+        quorums = compute_quorums(
+            settings.settings, label_counts, record.quorums if has_same_settings else None
+        )
+        tasks = {
+            task: describe_task(
+                task,
+                settings.settings,
+                manifest,
+                sites,
+                view.sites,
+                quorum=quorum,
+                changed_at=commit_times.get(task),
+                now=time.time(),
+            )
+            for task, quorum in quorums.heads.items()
+        }
         current_round = seconds_to_next_round = None
         if record.state is RoundState.FINISHED:
             seconds_to_next_round = round_logic.get_seconds_to_next_round(
@@ -91,6 +122,7 @@ class StatusReporter:
             last_round_number=record.round_number,
             current_round=current_round,
             sites=sites,
+            tasks=tasks,
             replicas=tuple(replicas),
             seconds_to_next_round=seconds_to_next_round,
             refused_round_count=refused_round_count,

@@ -21,6 +21,7 @@ from mtfed.storage.records import RoundRecord
 
 _PAGE_SIZE = 1000
 _CACHE_SIZE = 12
+_CACHED_TIME_COUNT = 1024
 
 
 class OutdatedPlanError(UnavailableError):
@@ -42,6 +43,7 @@ class History:
             self._decode_blob
         )
         self.get_specification = alru_cache(2)(self._find_specification)
+        self.get_commit_time = alru_cache(_CACHED_TIME_COUNT)(self._read_commit_time)
         self._read_migration_cached = alru_cache(2)(self._read_migration)
 
     async def load_definition(self) -> None:
@@ -98,6 +100,11 @@ class History:
             if len(page) < _PAGE_SIZE:
                 return
             first_round = page[-1].round_number + 1
+
+    async def _read_commit_time(self, version: int) -> float | None:
+        """Return the Unix time of `version`. Version 0 has none."""
+        result = await self.find_result((await self.get_version(version)).round_number)
+        return result.finished_at if result and result.finished_at else None
 
     async def _find_specification(self, version: int) -> ModelSpecification | None:
         migration_version = (await self.get_manifest(await self.get_version(version))).specification_version

@@ -1,6 +1,9 @@
 """Whether a replica can serve requests, and the status that it reports."""
 
+import contextlib
+import logging
 import shutil
+from collections.abc import Iterator
 from datetime import timedelta
 
 from mtfed.coordinator.alerts import Alerts
@@ -10,7 +13,14 @@ from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.admin_api import ReplicaStatus
 from mtfed.protocol.cluster import ReplicaPaths
-from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.errors import MetadataStoreError, UnavailableError
+
+_DISCONNECTED_STATE = (
+    "cut off from the majority, or its metadata store has stopped. Check that more than half of the "
+    "replicas are running and can reach each other, and read this replica's log"
+)
+
+_logger = logging.getLogger(__name__)
 
 
 class ReplicaHealth:
@@ -42,10 +52,20 @@ class ReplicaHealth:
 
     def require_ready(self) -> None:
         if not self.is_ready:
-            state = "cut off from the majority"
+            state = _DISCONNECTED_STATE
             if not self.is_member:
                 state = "catching up, or waiting for other replicas to start; its log says which"
             raise UnavailableError(f"replica {self._peers.name} is {state}")
+
+    @contextlib.contextmanager
+    def translate_store_errors(self) -> Iterator[None]:
+        """Require readiness. A read can fail before `is_ready` is false, and then gets the same message."""
+        self.require_ready()
+        try:
+            yield
+        except MetadataStoreError as error:
+            _logger.warning("cannot read the metadata store: %s", error)
+            raise UnavailableError(f"replica {self._peers.name} is {_DISCONNECTED_STATE}") from error
 
     def get_status(self) -> ReplicaStatus:
         return ReplicaStatus(

@@ -1,5 +1,6 @@
 """Changes to the site registry and the settings. Each is a retried compare-and-swap."""
 
+import time
 from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
@@ -36,6 +37,7 @@ async def enroll_site(view: ClusterView, site_id: str, request: EnrollRequest) -
                 site,
                 public_key=request.public_key,
                 is_revoked=False,
+                revoked_at=None,
                 unused_token_hash=None,
                 used_token_hash=token_hash,
                 has_registered=was_enrolled if site.has_registered is None else site.has_registered,
@@ -90,10 +92,12 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
         known = settings.removed_tasks | settings.settings.tasks
         counts = {task: count for task, count in request.label_counts.items() if task in known}
         reasons = {task: reason for task, reason in request.excluded_tasks.items() if task in known}
+        times = dict.fromkeys(site.label_counts, time.time()) | site.withdrawal_times
         record = replace(
             site,
             label_counts=counts,
             excluded_tasks=reasons,
+            withdrawal_times={task: times[task] for task in times if task not in counts},
             has_registered=True,
             budget_spending=request.budget_spending or site.budget_spending,
         )
@@ -108,7 +112,7 @@ async def revoke_site(view: ClusterView, site_id: str) -> None:
     def revoke_if_invited(site: SiteRecord) -> SiteRecord:
         if site_id not in view.sites:
             raise RequestError(ErrorCode.NOT_FOUND, f"site {site_id} was never invited")
-        return site.mark_revoked()
+        return replace(site.mark_revoked(), revoked_at=site.revoked_at or time.time())
 
     await _update_site(view, site_id, revoke_if_invited)
 

@@ -10,7 +10,7 @@ from typing import NoReturn
 
 from mtfed.protocol.base import T, decode
 from mtfed.protocol.cluster import ReplicaAddress
-from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.errors import MetadataStoreError, UnavailableError
 from mtfed.protocol.listings import Tags
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.trust import TrustChain
@@ -180,7 +180,7 @@ class ClusterView:
         deadline = time.monotonic() + self._timeout_seconds
         while self.revision < revision:
             if time.monotonic() >= deadline:
-                raise UnavailableError(f"this replica is at revision {self.revision}, behind {revision}")
+                raise MetadataStoreError(f"this replica is at revision {self.revision}, behind {revision}")
             await self._changed.wait(deadline - time.monotonic())
 
     def _apply_change(self, key: str, value: bytes | None, revision: int) -> None:

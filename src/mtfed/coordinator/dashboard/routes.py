@@ -36,7 +36,7 @@ def create_dashboard_routes(
         "session": _accept_session,
         "status": source.get_status,
         "highlights": source.get_highlights,
-        f"versions/{{version:{_NUMBER}}}": views.get_manifest,
+        f"versions/{{version:{_NUMBER}}}": views.describe_version,
         f"rounds/{{last_round:{_NUMBER}}}": views.list_recent_rounds,
         f"curves/{{last_version:{_NUMBER}}}/{{version_count:{_NUMBER}}}": views.list_curve_points,
     }

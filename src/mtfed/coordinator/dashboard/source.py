@@ -32,26 +32,32 @@ class ReplicaSource:
         self._status = status
 
     async def get_status(self) -> admin_api.ClusterStatus:
-        self._health.require_ready()
         return await self._status.get_cluster_status()
 
     async def get_highlights(self) -> Highlights:
-        self._health.require_ready()
-        view = self._view
-        ranking = await self._listings.update_ranking(view.round.latest.version)
+        with self._health.translate_store_errors():
+            ranking = await self._listings.update_ranking(self._view.round.latest.version)
+        best_versions = ranking.find_best_versions()
         return Highlights(
-            tags=view.tags.versions,
-            best_versions=ranking.find_best_versions(),
-            task_alerts=ranking.list_alerts(view.settings.settings.tasks),
+            tags=self._view.tags.versions,
+            best_versions=best_versions,
+            task_alerts=ranking.list_alerts(self._view.settings.settings.tasks),
+            commit_times={
+                best.version: await self.get_commit_time(best.version) for best in best_versions.values()
+            },
         )
 
+    async def get_commit_time(self, version: int) -> float | None:
+        with self._health.translate_store_errors():
+            return await self._history.get_commit_time(version)
+
     async def list_versions(self, first_version: int, version_count: int) -> list[VersionRecord]:
-        self._health.require_ready()
-        return await self._history.list_versions(first_version, version_count)
+        with self._health.translate_store_errors():
+            return await self._history.list_versions(first_version, version_count)
 
     async def list_rounds(self, first_round: int, round_count: int) -> list[RoundResult]:
-        self._health.require_ready()
-        return await self._history.list_results(first_round, round_count)
+        with self._health.translate_store_errors():
+            return await self._history.list_results(first_round, round_count)
 
     async def read_blob(self, key: BlobKey) -> bytes | None:
         return await self._replicator.read_blob(key)

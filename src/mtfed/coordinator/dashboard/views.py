@@ -24,6 +24,8 @@ class Highlights(Struct, frozen=True, kw_only=True):
     tags: dict[str, int]
     best_versions: dict[str, BestVersion]
     task_alerts: dict[str, str]
+    commit_times: dict[int, float | None]
+    """The Unix time of each of `best_versions`."""
 
 
 class DashboardSource(Protocol):
@@ -32,6 +34,8 @@ class DashboardSource(Protocol):
     async def get_status(self) -> ClusterStatus: ...
 
     async def get_highlights(self) -> Highlights: ...
+
+    async def get_commit_time(self, version: int) -> float | None: ...
 
     async def list_versions(self, first_version: int, version_count: int) -> Sequence[VersionRecord]: ...
 
@@ -43,8 +47,15 @@ class DashboardSource(Protocol):
 class CurvePoint(Struct, frozen=True, kw_only=True):
     version: int
     """The version that the sites evaluated, which is the parent of the one that records the metrics."""
+    committed_at: float | None
     tasks: dict[str, ValidationSummary]
     stale_tasks: tuple[str, ...]
+
+
+class VersionView(Struct, frozen=True, kw_only=True):
+    manifest: Manifest
+    committed_at: float | None
+    head_states: dict[str, str]
 
 
 class RoundView(Struct, frozen=True, kw_only=True):
@@ -76,8 +87,13 @@ class HistoryViews:
         self._get_point = alru_cache(_CACHED_POINT_COUNT)(self._read_point)
         self._points_lock = asyncio.Lock()
 
-    async def get_manifest(self, version: int) -> Manifest:
-        return decode(await self._read_manifest(await self._get_version(version)), Manifest)
+    async def describe_version(self, version: int) -> VersionView:
+        manifest = decode(await self._read_manifest(await self._get_version(version)), Manifest)
+        return VersionView(
+            manifest=manifest,
+            committed_at=await self._source.get_commit_time(version),
+            head_states={task: head.state for task, head in manifest.heads.items()},
+        )
 
     async def list_curve_points(self, last_version: int, version_count: int) -> list[CurvePoint]:
         # One manifest is read at a time, however many browsers ask, so that rounds are not disturbed.
@@ -95,7 +111,12 @@ class HistoryViews:
     async def _read_point(self, version: int) -> CurvePoint:
         validation = extract_validation(await self._read_manifest(await self._get_version(version)))
         scored = await self._get_version(validation.version)
-        return CurvePoint(version=scored.version, tasks=validation.tasks, stale_tasks=scored.stale_tasks)
+        return CurvePoint(
+            version=scored.version,
+            committed_at=await self._source.get_commit_time(scored.version),
+            tasks=validation.tasks,
+            stale_tasks=scored.stale_tasks,
+        )
 
     async def _describe_round(self, result: RoundResult) -> RoundView:
         record = result.version

@@ -96,7 +96,7 @@ class Ingest:
         # the round. Status requests and refusals do.
         if not request.data or not self._is_open(request.round_number):
             await self._view.synchronize_revision()
-        if not self._accepts_update(site_id, request.round_number):
+        if not self.accepts_update(site_id, request.round_number):
             return request.size, await self._resolve_closed_upload(site_id, request)
         plan = await self._history.get_plan(self._view.round)
         await self._check_size(site_id, plan, request)
@@ -120,7 +120,7 @@ class Ingest:
     def _is_open(self, round_number: int) -> bool:
         return self._view.round.round_number == round_number and self._view.round.state is RoundState.OPEN
 
-    def _accepts_update(self, site_id: str, round_number: int) -> bool:
+    def accepts_update(self, site_id: str, round_number: int) -> bool:
         return self._is_open(round_number) and site_id not in self._view.receipts
 
     async def _resolve_closed_upload(self, site_id: str, request: UploadRequest) -> Receipt:
@@ -217,11 +217,11 @@ class Ingest:
             summary=summary,
             uplink_kilobits_per_second=request.uplink_kilobits_per_second,
         )
-        if self._accepts_update(site_id, plan.round_number):
+        if self.accepts_update(site_id, plan.round_number):
             if await self._write_receipt(receipt, durability_conditions):
                 reach_failpoint(Failpoint.INGEST_RECEIPT_WRITTEN, plan.round_number)
                 return receipt
-            if self._accepts_update(site_id, plan.round_number):
+            if self.accepts_update(site_id, plan.round_number):
                 raise UnavailableError("a replica rejoined or the site's record changed during the upload")
         return await self._resolve_closed_upload(site_id, request)
 

@@ -9,7 +9,7 @@ import aiohttp
 import msgspec
 
 from mtfed.protocol.base import T
-from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.errors import MetadataStoreError
 
 TIMEOUT_SECONDS = 5.0
 
@@ -30,12 +30,12 @@ def decode_response(data: bytes | bytearray, response_type: type[T]) -> T:
     try:
         return msgspec.json.decode(data, type=response_type, strict=False)  # int64 values are strings.
     except msgspec.DecodeError as error:
-        raise UnavailableError(f"invalid response from etcd: {error}") from error
+        raise MetadataStoreError(f"invalid response from etcd: {error}") from error
 
 
 @dataclass(frozen=True)
 class Gateway:
-    """One member's client URL. Every failure is an `UnavailableError` that quotes etcd's message."""
+    """One member's client URL. Every failure is a `MetadataStoreError` that quotes etcd's message."""
 
     session: aiohttp.ClientSession
     url: str
@@ -66,7 +66,7 @@ class Gateway:
                 await stack.enter_async_context(response)
                 if response.status != 200:
                     text = await response.text(errors="replace")
-                    raise UnavailableError(f"etcd at {self.url} refused {path}: {text[:300]}")
+                    raise MetadataStoreError(f"etcd at {self.url} refused {path}: {text[:300]}")
             yield response.content
 
     @contextlib.asynccontextmanager
@@ -74,6 +74,6 @@ class Gateway:
         try:
             yield
         except TimeoutError as error:
-            raise UnavailableError(f"etcd at {self.url} timed out on {path}") from error
+            raise MetadataStoreError(f"etcd at {self.url} timed out on {path}") from error
         except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"etcd at {self.url} failed on {path}: {error}") from error
+            raise MetadataStoreError(f"etcd at {self.url} failed on {path}: {error}") from error

@@ -1,6 +1,6 @@
 // The heat map of the task-affinity matrix.
 
-import { createHtml, getElement, getOwn, replaceContent } from "./dom.js";
+import { createHtml, getElement, getOwn, updateContent } from "./dom.js";
 
 const MAXIMUM_TINT_PERCENTAGE = 55; // A stronger tint would leave the text too little contrast.
 
@@ -30,7 +30,7 @@ export function renderAffinity(manifest) {
   const getAffinity = (first, second) => getOwn(getOwn(affinity, first), second) ?? 0;
   const tasks = orderTasks(Object.keys(affinity), getAffinity);
   if (tasks.length < 2) {
-    replaceContent(getElement("affinity"), createHtml("p", { class: "empty" }, "No two tasks have trained yet."));
+    updateContent(getElement("affinity"), createHtml("p", { class: "empty" }, "No two tasks have trained yet."));
     return;
   }
   const headings = tasks.map((task, index) => createHtml("th", { "aria-label": task }, index + 1));
@@ -43,5 +43,5 @@ export function renderAffinity(manifest) {
     ),
   );
   const table = createHtml("table", {}, createHtml("tr", {}, createHtml("th"), headings), rows);
-  replaceContent(getElement("affinity"), table);
+  updateContent(getElement("affinity"), table);
 }

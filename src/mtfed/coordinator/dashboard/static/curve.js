@@ -1,6 +1,6 @@
 // One validation curve, with its standard error, its best version and the versions in which the head was stale.
 
-import { attachCursor } from "./cursor.js";
+import { createFigure } from "./cursor.js";
 import { createSvg } from "./dom.js";
 import { formatCount } from "./format.js";
 
@@ -29,10 +29,10 @@ function formatTick(value) {
 }
 
 /**
- * Return the chart and its caption. Each point is {version, value, standardError, text, isStale, isBest}.
+ * Return the figure of `task`. Each point is {version, value, standardError, text, isStale, isBest}.
  * `reference` is the ideal value of the metric, if it has one.
  */
-export function createCurve(points, { key, label, reference }) {
+export function createCurve(points, { task, label, reference }) {
   const [firstVersion, lastVersion] = [points[0].version, points.at(-1).version];
   const [low, high] = selectValueRange(points, reference);
   const getX = createScale(firstVersion, lastVersion, PLOT.left, PLOT.right);
@@ -49,7 +49,7 @@ export function createCurve(points, { key, label, reference }) {
     createSvg("line", { class: className, x1: PLOT.left, x2: PLOT.right, y1: getY(value), y2: getY(value) });
   const createMarker = (className, { version, value }, radius) =>
     createSvg("circle", { class: className, cx: getX(version), cy: getY(value), r: radius });
-  const items = points.map(({ version, text }, index) => ({ id: version, version, text, element: createColumn("column", index) }));
+  const items = points.map(({ version, text }, index) => ({ id: version, version, task, text, element: createColumn("column", index) }));
   const chart = createSvg(
     "svg",
     { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, "aria-label": label },
@@ -67,5 +67,5 @@ export function createCurve(points, { key, label, reference }) {
     createSvg("text", { x: PLOT.right, y: HEIGHT - 2, "text-anchor": "end" }, `v${formatCount(lastVersion)}`),
     items.map((item) => item.element),
   );
-  return [chart, attachCursor(chart, key, items)];
+  return createFigure(chart, `curve ${task}`, items);
 }

@@ -1,10 +1,9 @@
 // Element builders. A string always becomes a text node or an attribute value, never markup.
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
-const renderedInputs = new Map();
 
-function fillElement(element, { style = {}, listeners = {}, ...attributes }, children) {
-  for (const [name, listener] of Object.entries(listeners)) element.addEventListener(name, listener);
+function fillElement(element, { style = {}, onclick = null, ...attributes }, children) {
+  element.onclick = onclick;
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   Object.assign(element.style, style); // The content security policy forbids the attribute.
   element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
@@ -46,20 +45,48 @@ export function createQuorumMeter(count, total, quorum) {
   );
 }
 
-/** Replace the children of `container`. The focus moves to the new element with the same `data-key`. */
-export function replaceContent(container, ...children) {
-  const focusedKey = container.contains(document.activeElement) && document.activeElement.dataset.key;
-  container.replaceChildren(...createHtml("div", {}, children).childNodes);
-  if (!focusedKey) return;
-  const candidates = [...container.querySelectorAll("[data-key]")];
-  candidates.find((element) => element.dataset.key === focusedKey)?.focus({ preventScroll: true });
+/** The badge of a head's state, which may be one that this page has no tone for. */
+export function createHeadBadge(state) {
+  return createBadge(state, { fresh: "good", stale: "warning" }[state] ?? "neutral");
 }
 
-/** Redraw only when `inputs` differ from the last call's, so that text selections survive. */
-export function renderIfChanged(name, inputs, render) {
-  const key = JSON.stringify(inputs);
-  if (renderedInputs.get(name) !== key) render();
-  renderedInputs.set(name, key);
+/** Make `node` equal to `model` and return it, or else return `model`, which then replaces it. */
+function updateNode(node, model) {
+  if (node?.nodeName !== model.nodeName) return model;
+  if (node.nodeName === "FIGURE") return node.isEqualNode(model) ? node : model; // Its listeners refer to its elements.
+  if (node.nodeType === Node.TEXT_NODE) {
+    if (node.data !== model.data) node.data = model.data;
+    return node;
+  }
+  for (const name of node.getAttributeNames()) if (!model.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of model.attributes) {
+    if (name === "style") node.style.cssText = value;
+    else if (node.getAttribute(name) !== value) node.setAttribute(name, value);
+  }
+  node.onclick = model.onclick;
+  updateChildren(node, [...model.childNodes]);
+  return node;
+}
+
+/** A child matches the model with the same `data-key`. Those without one match by tag, in order. */
+function updateChildren(parent, models) {
+  const getKey = (node) => node.dataset?.key ?? node.nodeName;
+  const children = Map.groupBy(parent.childNodes, getKey);
+  const nodes = new Set(models.map((model) => updateNode(children.get(getKey(model))?.shift(), model)));
+  for (const child of [...parent.childNodes]) if (!nodes.has(child)) child.remove();
+  let next = parent.firstChild;
+  for (const node of nodes) {
+    if (node === next) next = next.nextSibling;
+    else parent.insertBefore(node, next);
+  }
+}
+
+/** Show `children` in `container`. Unchanged nodes stay, and with them the text selection and the focus. */
+export function updateContent(container, ...children) {
+  const focusedKey = container.contains(document.activeElement) && document.activeElement.dataset.key;
+  updateChildren(container, [...createHtml("div", {}, children).childNodes]);
+  if (!focusedKey || container.contains(document.activeElement)) return;
+  container.querySelector(`[data-key="${CSS.escape(focusedKey)}"]`)?.focus({ preventScroll: true });
 }
 
 /** Read a key that a user chose, so that a task named "constructor" finds nothing inherited. */

@@ -1,5 +1,7 @@
 // Numbers and times as text.
 
+const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short" });
+
 export function formatCount(count) {
   return count.toLocaleString("en-US");
 }
@@ -22,6 +24,15 @@ export function formatAge(seconds) {
   const units = [["days", 86_400], ["h", 3600], ["min", 60]];
   const [unit, unitSeconds] = units.find(([, length]) => seconds >= 2 * length) ?? ["s", 1];
   return `${Math.floor(seconds / unitSeconds)} ${unit} ago`;
+}
+
+/** Return a Unix time in the browser's time zone, or null if it is unknown. */
+export function formatTime(unixTime) {
+  return unixTime ? TIME_FORMAT.format(1000 * unixTime) : null;
+}
+
+export function formatCode(code) {
+  return code.replaceAll("_", " ");
 }
 
 export function formatAddress({ host, port }) {

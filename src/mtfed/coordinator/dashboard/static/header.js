@@ -1,13 +1,13 @@
 // The header, which stays in view: the federation's state, or the age of the data if the replica is lost.
 
-import { createBadge, createHtml, createText, getElement, renderIfChanged, replaceContent } from "./dom.js";
+import { createBadge, createHtml, getElement, updateContent } from "./dom.js";
 import { formatAddress, formatAge, formatCountdown, formatQuantity } from "./format.js";
 import { hasProblem } from "./sites.js";
 
 /** Return the federation's state, its tone, and the reason why no round is open. */
 export function describeActivity(status) {
   const { settings, sites, latest } = status;
-  const siteCount = sites.filter((site) => site.state === "enrolled" && Object.keys(site.label_counts).length).length;
+  const siteCount = sites.filter((site) => Object.keys(site.label_counts).length).length;
   const schedule = `A round opens at least every ${formatCountdown(settings.round_seconds)}.`;
   if (status.is_stalled) return ["Stalled", "critical", schedule];
   if (status.is_paused) return ["Paused", "warning", "No round opens until `mtfed admin resume`."];
@@ -26,11 +26,13 @@ function createStateBadges(status) {
   const [activity, tone] = describeActivity(status);
   const replicaCount = status.replicas.filter((replica) => replica.state !== "ready").length;
   const siteCount = status.sites.filter(hasProblem).length;
+  const staleCount = status.latest.stale_tasks.length;
   const alertCount = [status, ...status.replicas].flatMap(({ alerts }) => alerts).length;
   return [
     createBadge(activity, tone),
     replicaCount > 0 && createBadge(`${formatQuantity(replicaCount, "replica")} not ready`, "critical"),
     siteCount > 0 && createBadge(`${formatQuantity(siteCount, "site")} not contributing`, "warning"),
+    staleCount > 0 && createBadge(formatQuantity(staleCount, "stale head"), "warning"),
     alertCount > 0 && createBadge(formatQuantity(alertCount, "alert"), "warning"),
   ];
 }
@@ -39,7 +41,7 @@ function createReplicaLinks(status) {
   const links = (status?.replicas ?? [])
     .map(({ address }) => new URL(`https://${formatAddress(address)}${location.pathname}`))
     .filter((url) => url.host !== location.host)
-    .map((url, index) => [index > 0 && " or ", createHtml("a", { href: url, "data-key": url }, url.host)]);
+    .map((url, index) => [index > 0 && " or ", createHtml("a", { href: url }, url.host)]);
   return links.length > 0 && [" Try ", links, "."];
 }
 
@@ -48,13 +50,10 @@ export function renderHeader(status, { failure, ageSeconds }) {
   const name = status?.name ?? "mtfed";
   document.body.classList.toggle("outdated", failure !== null);
   getElement("connection").hidden = failure === null;
-  renderIfChanged("header", [failure, status], () => {
-    document.title = `${name} · mtfed`;
-    getElement("name").textContent = name;
-    replaceContent(getElement("activity"), failure ? createBadge("No connection", "critical") : status && createStateBadges(status));
-    const text = [`This page is out of date: ${failure}. `, createText("age"), "Retrying.", createReplicaLinks(status)];
-    replaceContent(getElement("connection"), text);
-  });
-  const ageText = status ? `Last updated ${formatAge(ageSeconds)}. ` : "";
-  if (failure) getElement("connection").querySelector(".age").textContent = ageText;
+  document.title = `${name} · mtfed`;
+  updateContent(getElement("name"), name);
+  updateContent(getElement("activity"), failure ? createBadge("No connection", "critical") : status && createStateBadges(status));
+  const ageText = status && `Last updated ${formatAge(ageSeconds)}. `;
+  const text = [`This page is out of date: ${failure}. `, ageText, "Retrying.", createReplicaLinks(status)];
+  updateContent(getElement("connection"), failure && text);
 }

@@ -2,13 +2,13 @@
 
 import { fetchCached, fetchJson, UnauthorizedError } from "./api.js";
 import { renderAffinity } from "./affinity.js";
-import { getElement, renderIfChanged } from "./dom.js";
+import { getElement, updateContent } from "./dom.js";
 import { renderHeader } from "./header.js";
-import { getSelectedVersion, selectVersion } from "./navigation.js";
+import { changeSelection, readSelection, showAnchor } from "./navigation.js";
 import { renderOverview, renderRounds } from "./overview.js";
 import { endSession, startSession } from "./session.js";
 import { renderSites } from "./sites.js";
-import { renderTaskProgress, renderTasks } from "./tasks.js";
+import { renderTasks } from "./tasks.js";
 import { renderTags, renderVersion, renderVersionError } from "./version.js";
 
 const POLL_INTERVAL_SECONDS = 2;
@@ -18,6 +18,7 @@ const MAXIMUM_STATUS_AGE_SECONDS = 5;
 let status = null;
 let statusTime = 0;
 let statusFailure = null;
+let taskHistory = null;
 let historyQueue = Promise.resolve();
 let isHistoryQueued = false;
 
@@ -32,7 +33,7 @@ async function refreshStatus() {
   try {
     status = await fetchJson("status", { timeoutSeconds: STATUS_TIMEOUT_SECONDS });
     renderOverview(status);
-    renderTaskProgress(status);
+    if (taskHistory) renderTasks(status, taskHistory);
     renderSites(status);
     [statusTime, statusFailure] = [Date.now(), null];
     queueHistoryRefresh();
@@ -43,37 +44,35 @@ async function refreshStatus() {
   updateHeader();
 }
 
-async function refreshVersion({ epoch, latest }, latestManifest, bestVersions) {
-  const version = getSelectedVersion();
+async function refreshVersion({ epoch, latest }, latestView, bestVersions) {
+  const { version, task } = readSelection();
   try {
     if (!/^\d{0,12}$/.test(version)) throw new Error(`there is no version ${version}`);
-    const manifest = version ? await fetchCached("version", `versions/${version}`, epoch) : latestManifest;
-    const isScored = manifest.version < latest.version;
-    const [point] = isScored ? await fetchCached("scores", `curves/${manifest.version + 1}/1`, epoch) : [];
-    renderIfChanged("version", [epoch, manifest.version, isScored, bestVersions], () =>
-      renderVersion(manifest, point?.tasks ?? null, bestVersions),
-    );
+    const view = version ? await fetchCached("version", `versions/${version}`, epoch) : latestView;
+    const nextVersion = view.manifest.version + 1;
+    const [point] = nextVersion <= latest.version ? await fetchCached("scores", `curves/${nextVersion}/1`, epoch) : [];
+    renderVersion(view, { validation: point?.tasks ?? null, bestVersions, selectedTask: task });
   } catch (error) {
-    renderIfChanged("version", error.message, () => renderVersionError(error.message));
+    renderVersionError(error.message);
   }
 }
 
 async function refreshHistory(current) {
-  const { epoch, latest, settings, sites } = current;
-  const view = [getElement("metric").value, getElement("range").value];
-  const [rounds, manifest, curvePoints, highlights] = await Promise.all([
+  const { epoch, latest } = current;
+  const [rounds, latestView, curvePoints, highlights] = await Promise.all([
     fetchCached("rounds", `rounds/${current.last_round_number}`, [epoch, current.current_round === null]),
     fetchCached("latest", `versions/${latest.version}`, epoch),
     fetchCached("curves", `curves/${latest.version}/${getElement("range").value}`, epoch),
     fetchJson("highlights"),
   ]);
-  renderIfChanged("rounds", [latest, rounds], () => renderRounds(current, rounds));
-  renderIfChanged("tasks", [latest, settings, sites.length, view, highlights], () =>
-    renderTasks(current, { manifest, curvePoints, highlights }),
-  );
-  renderIfChanged("affinity", latest, () => renderAffinity(manifest));
-  renderIfChanged("tags", highlights.tags, () => renderTags(highlights.tags));
-  await refreshVersion(current, manifest, highlights.best_versions);
+  const isFirstRefresh = taskHistory === null;
+  taskHistory = { curvePoints, highlights };
+  renderRounds(current, rounds);
+  renderTasks(status, taskHistory);
+  renderAffinity(latestView.manifest);
+  renderTags(highlights.tags);
+  await refreshVersion(current, latestView, highlights.best_versions);
+  if (isFirstRefresh) showAnchor(); // The browser tried this while the sections were empty.
 }
 
 /** Refreshes run one after another, so an older response never replaces a newer one. */
@@ -82,22 +81,23 @@ function queueHistoryRefresh() {
   isHistoryQueued = true;
   historyQueue = historyQueue.then(async () => {
     isHistoryQueued = false;
-    getElement("history-error").textContent = await refreshHistory(status).then(
-      () => "",
+    const message = await refreshHistory(status).then(
+      () => null,
       (error) => `The rounds, tasks and versions below are out of date: ${error.message}.`,
     );
+    updateContent(getElement("history-error"), message);
   });
 }
 
 function showSelectedVersion() {
-  getElement("version-input").value = getSelectedVersion();
+  getElement("version-input").value = readSelection().version;
   queueHistoryRefresh();
 }
 
 await startSession();
 statusTime = Date.now();
 for (const id of ["metric", "range"]) getElement(id).addEventListener("change", queueHistoryRefresh);
-getElement("version-input").addEventListener("change", (event) => selectVersion(event.target.value));
+getElement("version-input").addEventListener("change", (event) => changeSelection({ version: event.target.value }));
 getElement("site-filter").addEventListener("input", () => status && renderSites(status));
 window.addEventListener("popstate", showSelectedVersion);
 showSelectedVersion();

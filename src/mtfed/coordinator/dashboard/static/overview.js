@@ -1,15 +1,24 @@
 // The alerts, the current round, the recent rounds and the replicas.
 
-import { attachCursor } from "./cursor.js";
-import { createBadge, createHtml, createQuorumMeter, createRow, createText, getElement, renderIfChanged, replaceContent } from "./dom.js";
-import { formatAddress, formatBytes, formatCount, formatCountdown, formatQuantity } from "./format.js";
+import { createFigure } from "./cursor.js";
+import { createBadge, createHtml, createQuorumMeter, createRow, createText, getElement, updateContent } from "./dom.js";
+import { formatAddress, formatBytes, formatCode, formatCount, formatCountdown, formatQuantity, formatTime } from "./format.js";
 import { describeActivity } from "./header.js";
 import { renderTable } from "./table.js";
+
+const MAXIMUM_NAMED_SITE_COUNT = 8;
 
 function describeDeadline({ state, is_extended, seconds_remaining }) {
   if (state !== "open") return "Aggregating";
   const countdown = formatCountdown(seconds_remaining);
   return is_extended ? `No quorum at the deadline; extended for ${countdown}` : `${countdown} to the deadline`;
+}
+
+function describeAwaitedSites({ current_round: { awaited_sites: siteIds }, sites }) {
+  const describeSite = (id) => `${id} (${formatCode(sites.find((site) => site.site_id === id).phase ?? "not seen yet")})`;
+  const names = siteIds.slice(0, MAXIMUM_NAMED_SITE_COUNT).map(describeSite).join(", ");
+  const omittedCount = siteIds.length - MAXIMUM_NAMED_SITE_COUNT;
+  return `Waiting for ${names}${omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : ""}.`;
 }
 
 function createRoundContent(status) {
@@ -29,6 +38,7 @@ function createRoundContent(status) {
     createText("figure", formatCount(round.receipt_count), createText("note", `of ${round.member_count} updates`)),
     createQuorumMeter(round.receipt_count, round.member_count, round.quorums.encoder),
     createRow(createText("note", `Encoder quorum ${round.quorums.encoder}`), createText("note", describeDeadline(round))),
+    round.awaited_sites.length > 0 && createHtml("p", { class: "note" }, describeAwaitedSites(status)),
   ];
 }
 
@@ -37,7 +47,7 @@ function createRoundItem(round, maximumCount) {
   const details = [
     `Round ${round.round_number}: ${isRefused ? `refused, ${round.refusal_message}` : formatQuantity(round.update_count, "update")}`,
     round.stale_tasks.length > 0 && formatQuantity(round.stale_tasks.length, "stale head"),
-    round.finished_at && new Date(1000 * round.finished_at).toLocaleString(),
+    formatTime(round.finished_at),
     !isRefused && `aggregated in ${round.seal_to_finish_seconds.toFixed(2)} s`,
   ];
   const tone = isRefused ? "critical" : round.stale_tasks.length ? "warning" : "accent";
@@ -52,13 +62,13 @@ export function renderRounds(status, rounds) {
   const items = rounds.map((round) => createRoundItem(round, maximumCount));
   const chart = createHtml("div", { class: "rounds", "aria-label": "Updates by round" }, items.map((item) => item.element));
   const note = `${refusedCount} of the last ${formatQuantity(rounds.length, "round")} refused`;
-  replaceContent(
+  updateContent(
     getElement("rounds"),
     createRow(
       createText("label", `Version ${formatCount(status.latest.version)}`),
       createText("note", `${note} · step ${formatBytes(status.latest.step_size)}`),
     ),
-    items.length ? [chart, attachCursor(chart, "rounds", items)] : createHtml("p", { class: "empty" }, "No round has finished yet."),
+    items.length ? createFigure(chart, "rounds", items) : createHtml("p", { class: "empty" }, "No round has finished yet."),
   );
 }
 
@@ -68,9 +78,9 @@ function createReplicaBadge({ state, is_leader }) {
 }
 
 const REPLICA_COLUMNS = [
-  { heading: "Replica", className: "name", getContent: ({ address }) => address.name },
+  { heading: "Replica", getContent: ({ address }) => address.name },
   { heading: "State", getContent: createReplicaBadge },
-  { heading: "Address", className: "name", getContent: ({ address }) => formatAddress(address) },
+  { heading: "Address", getContent: ({ address }) => formatAddress(address) },
   { heading: "Version", className: "number", getContent: (replica) => replica.version },
   { heading: "Free disk", className: "number", getContent: ({ free_disk_bytes: size }) => (size === null ? null : formatBytes(size)) },
   {
@@ -84,16 +94,14 @@ function listAlerts({ alerts, replicas, refused_round_count: refusedCount, refus
   const refusal = `${formatQuantity(refusedCount, "round")} refused since version ${latest.version}`;
   return [
     ...alerts,
-    ...(reason ? [`${refusal}: ${reason.replaceAll("_", " ")}`] : []),
+    ...(reason ? [`${refusal}: ${formatCode(reason)}`] : []),
     ...replicas.flatMap((replica) => replica.alerts.map((text) => `${replica.address.name}: ${text}`)),
   ];
 }
 
 export function renderOverview(status) {
-  const alerts = listAlerts(status);
-  renderIfChanged("alerts", alerts, () =>
-    replaceContent(getElement("alerts"), alerts.map((text) => createHtml("p", { class: "banner warning" }, text))),
-  );
-  replaceContent(getElement("round"), createRoundContent(status));
+  const banners = listAlerts(status).map((text) => createHtml("p", { class: "banner warning" }, text));
+  updateContent(getElement("alerts"), banners);
+  updateContent(getElement("round"), createRoundContent(status));
   renderTable(getElement("replicas"), REPLICA_COLUMNS, status.replicas);
 }

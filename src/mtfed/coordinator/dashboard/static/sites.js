@@ -1,7 +1,7 @@
 // Each site's outcome and link, as a map of all sites and as a filterable table.
 
-import { createBadge, createHtml, createText, getElement, replaceContent } from "./dom.js";
-import { formatAge, formatCount } from "./format.js";
+import { createBadge, createHtml, createText, getElement, updateContent } from "./dom.js";
+import { formatAge, formatCode, formatCount } from "./format.js";
 import { renderTable } from "./table.js";
 
 // The table lists the outcomes in this order, so that problems come first.
@@ -28,13 +28,18 @@ function getTone(outcome) {
   return OUTCOME_TONES[outcome] ?? "critical";
 }
 
+/** The outcomes of a contributing site change in every round, and must not move its row. */
+function getSortIndex(outcome) {
+  return OUTCOMES.indexOf(["accent", "good"].includes(getTone(outcome)) ? "active" : outcome);
+}
+
 export function hasProblem(site) {
   return ["critical", "warning"].includes(getTone(getOutcome(site)));
 }
 
 function describeDetails({ phase, decline_reason: reason, declined_round: round }) {
   const details = [phase, reason && `declined${round ? ` round ${round}` : ""}: ${reason}`];
-  return details.filter(Boolean).join("; ").replaceAll("_", " ");
+  return formatCode(details.filter(Boolean).join("; "));
 }
 
 function formatUplink({ uplink_kilobits_per_second: rate }) {
@@ -48,16 +53,16 @@ function countLabels(site) {
 
 function listTasks(site) {
   const exclusions = Object.entries(site.excluded_tasks);
-  return [...Object.keys(site.label_counts), ...exclusions.map(([task, reason]) => `not ${task} (${reason.replaceAll("_", " ")})`)];
+  return [...Object.keys(site.label_counts), ...exclusions.map(([task, reason]) => `not ${task} (${formatCode(reason)})`)];
 }
 
 const SITE_COLUMNS = [
-  { heading: "Site", className: "name", getContent: (site) => site.site_id, getSortKey: (site) => site.site_id },
+  { heading: "Site", getContent: (site) => site.site_id, getSortKey: (site) => site.site_id },
   {
     heading: "Outcome",
     className: "outcome",
     getContent: (site) => [createBadge(getOutcome(site), getTone(getOutcome(site))), " ", createText("note", describeDetails(site))],
-    getSortKey: (site) => OUTCOMES.indexOf(getOutcome(site)),
+    getSortKey: (site) => getSortIndex(getOutcome(site)),
   },
   {
     heading: "Last seen",
@@ -83,8 +88,8 @@ export function renderSites({ sites }) {
     const count = sites.filter((site) => getOutcome(site) === outcome).length;
     return count > 0 && createText("", createSwatch(outcome), `${formatCount(count)} ${outcome}`);
   });
-  replaceContent(getElement("site-legend"), legend);
-  replaceContent(
+  updateContent(getElement("site-legend"), legend);
+  updateContent(
     getElement("site-map"),
     sites.map((site) => createSwatch(getOutcome(site), `${site.site_id}: ${getOutcome(site)}`)),
   );

@@ -1,113 +1,95 @@
 // One card per task: its validation curve, its best version, its problems and its progress in the current round.
 
 import { createCurve } from "./curve.js";
-import { createBadge, createHtml, createQuorumMeter, createRow, createText, getElement, getOwn, replaceContent } from "./dom.js";
-import { formatCount, formatQuantity } from "./format.js";
+import { createBadge, createHeadBadge, createHtml, createQuorumMeter, createRow, createText, getElement, getOwn, updateContent } from "./dom.js";
+import { formatCode, formatCount, formatQuantity, formatTime } from "./format.js";
 import { formatMetric, getMetrics } from "./metrics.js";
 import { createVersionLink } from "./navigation.js";
 
-const MAXIMUM_NAMED_SITE_COUNT = 4;
-const progressElements = new Map();
-
-function listTaskSites({ sites, settings }, task) {
-  return sites.filter(
-    (site) =>
-      site.state === "enrolled" &&
-      getOwn(site.label_counts, task) &&
-      (getOwn(settings.sites, site.site_id)?.tasks?.includes(task) ?? true),
+/** Say since when a head is unchanged, which sites it lacks and why, and what to do. */
+function createHeadProblem({ changed_version: version, changed_at: time, missing_sites: sites, advice }) {
+  const createItem = ({ site_id: id, reason, since }) =>
+    createHtml("li", { "data-key": id }, `${id}: ${formatCode(reason)}${since ? `, since ${formatTime(since)}` : ""}`);
+  const change = version ? `Unchanged since ${[`v${formatCount(version)}`, formatTime(time)].filter(Boolean).join(", ")}.` : "Untrained.";
+  return createHtml(
+    "div",
+    { class: "reason warning" },
+    createHtml("p", {}, change, sites.length > 0 && ` Missing ${formatQuantity(sites.length, "site")}:`),
+    createHtml("ul", {}, sites.map(createItem)),
+    advice && createHtml("p", {}, advice),
   );
-}
-
-/** Return the badge of a head that is stale or untrained, or else null. */
-export function createHeadWarning(head) {
-  if (head.is_stale) return createBadge("stale", "warning");
-  return head.changed_version ? null : createBadge("untrained", "neutral");
-}
-
-function describeStaleHead(head, taskSites) {
-  const missingSites = taskSites.map((site) => site.site_id).filter((id) => !head.withheld_sites.includes(id));
-  const sentences = [
-    `${head.withheld_sites.length} of the ${head.quorum} required updates arrived.`,
-    `Unchanged since version ${head.changed_version}.`,
-  ];
-  if (taskSites.length < head.quorum) sentences.push(`Registered sites: ${taskSites.length}.`);
-  if (missingSites.length) {
-    const omittedCount = missingSites.length - MAXIMUM_NAMED_SITE_COUNT;
-    const suffix = omittedCount > 0 ? ` and ${omittedCount} more` : "";
-    sentences.push(`Missing: ${missingSites.slice(0, MAXIMUM_NAMED_SITE_COUNT).join(", ")}${suffix}.`);
-  }
-  return sentences.join(" ");
 }
 
 /** Return the sampled versions that have `metric`, and the best version if it is in their range. */
-function listPoints(task, metric, curvePoints, best) {
-  const samples = new Map(
-    curvePoints.map((point) => [point.version, [getOwn(point.tasks, task), point.stale_tasks.includes(task)]]),
-  );
-  if (best?.version >= curvePoints[0]?.version && !samples.has(best.version)) {
-    samples.set(best.version, [best.summary, false]);
+function listPoints(task, metric, curvePoints, { best_versions: bestVersions, commit_times: commitTimes }) {
+  const best = getOwn(bestVersions, task);
+  const samples = curvePoints.map(({ version, committed_at: time, tasks, stale_tasks: staleTasks }) => ({
+    version,
+    time,
+    summary: getOwn(tasks, task),
+    isStale: staleTasks.includes(task),
+  }));
+  if (best?.version >= samples[0]?.version && !samples.some(({ version }) => version === best.version)) {
+    samples.push({ ...best, time: commitTimes[best.version], isStale: false });
   }
-  return [...samples]
-    .filter(([, [summary]]) => summary?.[metric.field] != null)
-    .sort(([first], [second]) => first - second)
-    .map(([version, [summary, isStale]]) => ({
+  const describeSummary = (summary) => `${formatMetric(metric, summary)}, ${formatQuantity(summary.site_count, "site")}`;
+  return samples
+    .filter(({ summary }) => summary?.[metric.field] != null)
+    .sort((first, second) => first.version - second.version)
+    .map(({ version, time, summary, isStale }) => ({
       version,
       value: summary[metric.field],
       standardError: summary[metric.errorField] ?? 0,
-      text: `${formatMetric(metric, summary)}, ${formatQuantity(summary.site_count, "site")}${isStale ? ", stale" : ""}`,
+      text: `${describeSummary(summary)}${isStale ? ", stale" : ""}\n${formatTime(time) ?? "The initial model"}`,
       isStale,
       isBest: version === best?.version,
     }));
 }
 
-function createTaskCard(task, status, { manifest, curvePoints, highlights }) {
-  const metrics = getMetrics(status.settings.tasks[task].type);
-  const metric = metrics[getElement("metric").value];
-  const [head, best] = [getOwn(manifest.heads, task), getOwn(highlights.best_versions, task)];
-  const alert = getOwn(highlights.task_alerts, task);
-  const points = listPoints(task, metric, curvePoints, best);
-  const last = points.at(-1);
-  const age = last && last.version < status.latest.version - 1 ? `, last scored at v${last.version}` : "";
-  const [meter, progressText] = [createHtml("div"), createText("note")];
-  progressElements.set(task, [meter, progressText]);
-  const bestText = best && `Best: v${formatCount(best.version)}, ${metrics.score.label} ${best.score.toFixed(3)}`;
+function createTaskFooter(task, status, best, score) {
+  const siteCount = status.tasks[task].site_count;
+  const quorum = getOwn(status.current_round?.quorums.heads, task);
+  const count = getOwn(status.current_round?.head_receipt_counts, task) ?? 0;
+  const bestText = best && `Best: v${formatCount(best.version)}, ${score.label} ${score.format(best.score)}`;
   return createHtml(
-    "article",
-    { class: `card task ${head?.is_stale ? "stale" : ""} ${alert ? "alerted" : ""}` },
+    "footer",
+    {},
     createRow(
-      createHtml("h3", {}, task),
-      createText("badges", head && createHeadWarning(head), alert && createBadge("alert", "critical")),
+      createText("note", best && createVersionLink({ version: best.version, task }, bestText)),
+      createText("note", quorum ? `${count} of ${siteCount}` : formatQuantity(siteCount, "site")),
     ),
-    createText("figure", last ? metric.format(last.value) : "–", createText("note", metric.label + age)),
-    last
-      ? createCurve(points, { key: `curve ${task}`, label: `${metric.label} of ${task} by version`, reference: metric.reference })
-      : createHtml("p", { class: "empty" }, "No version in this range has this metric yet."),
-    alert && createHtml("p", { class: "reason critical" }, alert),
-    head?.is_stale && createHtml("p", { class: "reason warning" }, describeStaleHead(head, listTaskSites(status, task))),
-    createHtml(
-      "footer",
-      {},
-      createRow(createText("note", best && createVersionLink(best.version, bestText, { "data-key": `best ${task}` })), progressText),
-      meter,
-    ),
+    quorum && createQuorumMeter(count, siteCount, quorum),
   );
 }
 
-/** Redraw the cards, which change only with the version, the settings or the selected view. */
-export function renderTasks(status, history) {
-  const countSites = (task) => listTaskSites(status, task).length;
-  const tasks = Object.keys(status.settings.tasks).sort((first, second) => countSites(second) - countSites(first));
-  progressElements.clear();
-  replaceContent(getElement("tasks"), tasks.map((task) => createTaskCard(task, status, history)));
-  renderTaskProgress(status);
+function createTaskCard(task, status, { curvePoints, highlights }) {
+  const metrics = getMetrics(status.settings.tasks[task].type);
+  const metric = metrics[getElement("metric").value];
+  const [head, alert] = [status.tasks[task], getOwn(highlights.task_alerts, task)];
+  const points = listPoints(task, metric, curvePoints, highlights);
+  const last = points.at(-1);
+  return createHtml(
+    "article",
+    { class: `card task ${head.state} ${alert ? "alerted" : ""}`, "data-key": task },
+    createRow(
+      createHtml("h3", {}, task),
+      createText("badges", head.state !== "fresh" && createHeadBadge(head.state), alert && createBadge("alert", "critical")),
+    ),
+    createText(
+      "figure",
+      last ? metric.format(last.value) : "–",
+      createText("note", metric.label, last && ` at v${formatCount(last.version)}`),
+    ),
+    last
+      ? createCurve(points, { task, label: `${metric.label} of ${task} by version`, reference: metric.reference })
+      : createHtml("p", { class: "empty" }, "No version in this range has this metric yet."),
+    alert && createHtml("p", { class: "reason critical" }, alert),
+    (head.state === "stale" || head.advice) && createHeadProblem(head),
+    createTaskFooter(task, status, getOwn(highlights.best_versions, task), metrics.score),
+  );
 }
 
-export function renderTaskProgress(status) {
-  for (const [task, [meter, progressText]] of progressElements) {
-    const siteCount = listTaskSites(status, task).length;
-    const quorum = getOwn(status.current_round?.quorums.heads, task);
-    const count = getOwn(status.current_round?.head_receipt_counts, task) ?? 0;
-    progressText.textContent = quorum ? `${count} of ${siteCount}` : formatQuantity(siteCount, "site");
-    replaceContent(meter, quorum && createQuorumMeter(count, siteCount, quorum));
-  }
+export function renderTasks(status, history) {
+  const tasks = Object.keys(status.tasks).sort((first, second) => status.tasks[second].site_count - status.tasks[first].site_count);
+  updateContent(getElement("tasks"), tasks.map((task) => createTaskCard(task, status, history)));
 }

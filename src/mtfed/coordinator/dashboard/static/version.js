@@ -1,53 +1,46 @@
 // The contents of one version: its tags, each task's metrics and sites, and its updates.
 
-import { createBadge, createHtml, getElement, getOwn, replaceContent } from "./dom.js";
-import { formatBytes, formatCount, formatQuantity } from "./format.js";
+import { createBadge, createHeadBadge, createHtml, getElement, getOwn, updateContent } from "./dom.js";
+import { formatBytes, formatCount, formatQuantity, formatTime } from "./format.js";
 import { formatMetric, getMetrics } from "./metrics.js";
-import { createVersionLink } from "./navigation.js";
+import { changeSelection, createVersionLink } from "./navigation.js";
 import { renderTable } from "./table.js";
-import { createHeadWarning } from "./tasks.js";
 
-let selectedTask = null;
-
-function renderUpdates(manifest) {
-  const head = selectedTask !== null && getOwn(manifest.heads, selectedTask);
+function renderUpdates(manifest, selectedTask) {
+  const head = getOwn(manifest.heads, selectedTask);
   const updates = manifest.updates.filter(({ receipt }) => !head || receipt.summary.tasks.includes(selectedTask));
   const getSiteId = ({ receipt }) => receipt.site_id;
   const getWeight = (update) => (head ? (getOwn(head.site_weights, getSiteId(update)) ?? null) : update.weight);
   const describeHeads = ({ receipt }) =>
     receipt.summary.tasks.map((task) => (manifest.heads[task].is_stale ? `${task} (withheld)` : task)).join(", ");
   const columns = [
-    { heading: "Site", className: "name", getContent: getSiteId, getSortKey: getSiteId },
+    { heading: "Site", getContent: getSiteId, getSortKey: getSiteId },
     { heading: "Weight", className: "number", getContent: (update) => getWeight(update)?.toFixed(4) ?? "withheld", getSortKey: getWeight },
     { heading: "Size", className: "number", getContent: ({ receipt }) => formatBytes(receipt.size), getSortKey: ({ receipt }) => receipt.size },
     { heading: "Digest", getContent: ({ receipt }) => createHtml("code", {}, receipt.digest.slice(0, 12)) },
     { heading: "Heads", className: "list", getContent: describeHeads },
   ];
   const part = head ? `the head of ${selectedTask}` : "the encoder. Select a task above to list its sites";
-  getElement("version-updates-title").textContent = `${formatQuantity(updates.length, "update")} to ${part}`;
+  updateContent(getElement("version-updates-title"), `${formatQuantity(updates.length, "update")} to ${part}`);
   renderTable(getElement("version-updates"), columns, updates, { emptyText: "No updates." });
 }
 
-function renderHeads(manifest, validation, bestVersions) {
+function renderHeads({ manifest, head_states: states }, { validation, bestVersions, selectedTask }) {
   const createTaskButton = (task) => {
-    const click = () => {
-      selectedTask = selectedTask === task ? null : task;
-      renderHeads(manifest, validation, bestVersions);
-      renderUpdates(manifest);
-    };
-    return createHtml("button", { type: "button", "data-key": task, "aria-pressed": selectedTask === task, listeners: { click } }, task);
+    const onclick = () => changeSelection({ task: selectedTask === task ? "" : task });
+    return createHtml("button", { type: "button", "aria-pressed": selectedTask === task, onclick }, task);
   };
   const createMetricColumn = (heading, name) => ({
     heading,
     className: "number",
     getContent: ([task]) => formatMetric(getMetrics(manifest.settings.tasks[task].type)[name], getOwn(validation, task)),
   });
-  const createBadges = ([task, head]) => [
-    createHeadWarning(head) ?? createBadge("fresh", "good"),
+  const createBadges = ([task]) => [
+    createHeadBadge(states[task]),
     getOwn(bestVersions, task)?.version === manifest.version && [" ", createBadge("best", "accent")],
   ];
   const columns = [
-    { heading: "Task", className: "name", getContent: ([task]) => createTaskButton(task) },
+    { heading: "Task", getContent: ([task]) => createTaskButton(task) },
     { heading: "Head", getContent: createBadges },
     createMetricColumn("AUROC or R²", "score"),
     createMetricColumn("Loss", "loss"),
@@ -63,36 +56,38 @@ function renderHeads(manifest, validation, bestVersions) {
 
 export function renderTags(tags) {
   const links = Object.entries(tags).map(([tag, version]) =>
-    createVersionLink(version, `${tag}: v${version}`, { class: "badge accent", "data-key": tag }),
+    createVersionLink({ version }, `${tag}: v${version}`, { class: "badge accent" }),
   );
-  replaceContent(getElement("tags"), links);
+  updateContent(getElement("tags"), links);
 }
 
 /** `validation` is null for the latest version, which the sites have not scored yet. */
-export function renderVersion(manifest, validation, bestVersions) {
+export function renderVersion(view, { validation, bestVersions, selectedTask }) {
+  const { manifest } = view;
   const isMigration = manifest.specification?.version === manifest.version;
   const facts = [
-    `Round ${formatCount(manifest.round_number)}`,
+    formatTime(view.committed_at),
+    `round ${formatCount(manifest.round_number)}`,
     `epoch ${manifest.epoch}`,
     isMigration ? "a migration: it changes the features or the encoder" : `encoder quorum ${manifest.encoder_quorum}`,
     manifest.is_optimizer_reset && "optimizer reset",
     !validation && "the sites score this version in the next round",
   ];
   const hashes = { Model: manifest.model_hash, Step: manifest.step_hash, "Parent manifest": manifest.parent_hash };
-  getElement("version-title").textContent = `Version ${formatCount(manifest.version)}`;
-  getElement("version-summary").textContent = facts.filter(Boolean).join(" · ");
+  updateContent(getElement("version-title"), `Version ${formatCount(manifest.version)}`);
+  updateContent(getElement("version-summary"), facts.filter(Boolean).join(" · "));
   getElement("version-contents").hidden = false;
-  renderHeads(manifest, validation, bestVersions);
-  renderUpdates(manifest);
-  replaceContent(
+  renderHeads(view, { validation, bestVersions, selectedTask });
+  renderUpdates(manifest, selectedTask);
+  updateContent(
     getElement("version-hashes"),
     Object.entries(hashes).map(([name, hash]) => [createHtml("dt", {}, name), createHtml("dd", {}, createHtml("code", {}, hash ?? "–"))]),
   );
-  getElement("version-settings").textContent = JSON.stringify(manifest.settings, null, 2);
+  updateContent(getElement("version-settings"), JSON.stringify(manifest.settings, null, 2));
 }
 
 export function renderVersionError(message) {
-  getElement("version-title").textContent = "Version";
-  getElement("version-summary").textContent = message;
+  updateContent(getElement("version-title"), "Version");
+  updateContent(getElement("version-summary"), message);
   getElement("version-contents").hidden = true;
 }

@@ -1,0 +1,103 @@
+"""Which sites a task's head lacks and why, and what an operator can do about it. Pure functions."""
+
+from collections.abc import Mapping, Sequence
+
+from mtfed.aggregation.planning import MINIMUM_HEAD_QUORUM
+from mtfed.protocol.admin_api import MissingSite, SiteStatus, TaskStatus
+from mtfed.protocol.manifest import HeadRecord, Manifest
+from mtfed.protocol.settings import Settings
+from mtfed.protocol.site_api import ExclusionReason
+from mtfed.storage.records import SiteRecord
+
+_REVOKED = "revoked"
+_RESTRICTED = "restricted in federation.toml"
+_REMEDIES: dict[str, str] = {
+    _REVOKED: "invite a revoked site again",
+    _RESTRICTED: "add the task to a site's `tasks` in federation.toml",
+    ExclusionReason.TOO_FEW_SUBJECTS: (
+        "have the sites with too few subjects lower `minimum_subject_count` or set a privacy budget"
+    ),
+}
+
+
+def describe_task(
+    task: str,
+    settings: Settings,
+    manifest: Manifest,
+    sites: Sequence[SiteStatus],
+    records: Mapping[str, SiteRecord],
+    *,
+    quorum: int,
+    changed_at: float | None,
+    now: float,
+) -> TaskStatus:
+    """`manifest` is that of the latest version, `quorum` that of the next round, and `now` a Unix time."""
+    head = manifest.heads.get(task) or HeadRecord(quorum=quorum, is_stale=False, changed_version=0)
+    members = [site for site in sites if task in site.label_counts]
+    missing_sites: list[MissingSite] = []
+    if head.is_stale or len(members) < quorum:
+        missing_sites = [
+            *filter(None, (_find_former_member(task, site, records[site.site_id]) for site in sites)),
+            *filter(None, (_find_missing_member(site, head, manifest, now) for site in members)),
+        ]
+        missing_sites.sort(key=lambda site: site.since or 0.0, reverse=True)
+    advice = None
+    if len(members) < quorum and any(site.state != "invited" for site in sites):
+        advice = _describe_remedies(task, settings, missing_sites, member_count=len(members), quorum=quorum)
+    return TaskStatus(
+        state=head.state,
+        changed_version=head.changed_version,
+        changed_at=changed_at,
+        site_count=len(members),
+        quorum=quorum,
+        missing_sites=tuple(missing_sites),
+        advice=advice,
+    )
+
+
+def _find_former_member(task: str, site: SiteStatus, record: SiteRecord) -> MissingSite | None:
+    """Return why a site that has or had labels for `task` is not one of its members."""
+    if task in site.label_counts:
+        return None
+    if task in record.label_counts:
+        reason = _REVOKED if record.is_revoked else _RESTRICTED
+        return MissingSite(site_id=site.site_id, reason=reason, since=record.revoked_at)
+    if task not in record.excluded_tasks and task not in record.withdrawal_times:
+        return None
+    # `mtfed admin exclude-absent` also withdraws a site's tasks.
+    withdrawal = "withdrawn" if site.is_available else f"withdrawn, {_describe_outcome(site)}"
+    reason = _REVOKED if record.is_revoked else record.excluded_tasks.get(task, withdrawal)
+    return MissingSite(site_id=site.site_id, reason=reason, since=record.withdrawal_times.get(task))
+
+
+def _find_missing_member(
+    site: SiteStatus, head: HeadRecord, manifest: Manifest, now: float
+) -> MissingSite | None:
+    if not site.is_contributing:
+        seconds = site.seconds_since_seen if site.outcome == "absent" else None
+        since = None if seconds is None else now - seconds
+        return MissingSite(site_id=site.site_id, reason=_describe_outcome(site), since=since)
+    if head.is_stale and not manifest.is_migration and site.site_id not in head.withheld_sites:
+        return MissingSite(site_id=site.site_id, reason=f"no update in version {manifest.version}")
+    return None
+
+
+def _describe_outcome(site: SiteStatus) -> str:
+    return f"declined: {site.decline_reason}" if site.outcome == "declined" else site.outcome
+
+
+def _describe_remedies(
+    task: str, settings: Settings, missing_sites: Sequence[MissingSite], *, member_count: int, quorum: int
+) -> str:
+    """Return advice for a task with fewer members than its quorum. Without any, no quorum can be met."""
+    remedies = [f"add a site that has `labels/{task}` and whose policy allows the task"]
+    remedies += sorted({_REMEDIES[site.reason] for site in missing_sites if site.reason in _REMEDIES})
+    if not member_count:
+        return f"No site may train it. To train it, {', or '.join(remedies)}."
+    if settings.tasks[task].quorum is None and member_count >= MINIMUM_HEAD_QUORUM:
+        remedies.append("run `mtfed admin apply`, which computes the quorum anew")
+    else:
+        remedies.append(f"set its `quorum` to {member_count} in federation.toml and apply the file")
+    return (
+        f"It has {member_count} of the {quorum} sites of its quorum. To train it, {', or '.join(remedies)}."
+    )
