@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
-
 from mtfed.aggregation.rates import allocate_uplink_bits, select_downlink_bits, select_minimum_bits
+
 from mtfed.codec import decode_delta, encode_delta, get_maximum_delta_size
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.definition import Layout, TensorSpec

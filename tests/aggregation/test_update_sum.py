@@ -2,8 +2,8 @@ from collections import Counter
 
 import numpy as np
 from hypothesis import given, settings, strategies
-
 from mtfed.aggregation.update_sum import UpdateSum
+
 from tests.aggregation.federation import DEFINITION, SITE_IDS, Federation
 
 SITE_COUNT = len(SITE_IDS)

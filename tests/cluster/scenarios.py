@@ -10,9 +10,6 @@ from mtfed.simulation.scenario import Scenario
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 
-# The upload rate otherwise follows the measured link, and a version's hash follows the rate.
-FIXED_RATES = {"codec": {"uplink_bits": 1.0, "minimum_uplink_bits": 1.0, "maximum_uplink_bits": 1.0}}
-
 
 def read_scenario(name):
     return read_toml(SCENARIO_DIRECTORY / f"{name}.toml", Scenario)
@@ -32,7 +29,6 @@ async def assert_same_versions_as_without_faults(scenario, directory):
 
     Equal hashes show that no update was lost or repeated, and that the optimizer state survived.
     """
-    scenario = replace(scenario, settings=scenario.settings | FIXED_RATES)
     report = await run_without_violation(scenario, directory / "faults")
     assert [summary.update_count for summary in report.rounds] == [scenario.site_count] * len(report.rounds)
     reference_scenario = replace(

@@ -1,11 +1,9 @@
 import pytest
-from msgspec.structs import replace
 
 from mtfed.protocol.configuration import FederationConfiguration, read_toml
-from mtfed.protocol.settings import CodecSettings
 from mtfed.simulation.in_process import InProcessFederation, define_federation, load_sites
 from mtfed.simulation.scenario import DataSource, Scenario
-from tests.cluster.scenarios import FIXED_RATES, list_model_hashes, run_without_violation
+from tests.cluster.scenarios import list_model_hashes, run_without_violation
 
 ROUND_COUNT = 12
 
@@ -18,11 +16,10 @@ async def test_one_process_gives_the_same_model_hashes_as_the_cluster(small_coho
         data=DataSource(sites_directory=small_cohort / "sites"),
         replica_count=1,
         round_count=ROUND_COUNT,
-        settings=FIXED_RATES,
     )
     report = await run_without_violation(scenario, tmp_path)
 
-    settings = replace(configuration.get_settings(), codec=CodecSettings(**FIXED_RATES["codec"]))
+    settings = configuration.get_settings()
     definition, initial_model = define_federation(configuration)
     datasets = load_sites(small_cohort / "sites", definition, settings)
     federation = InProcessFederation(definition, initial_model, settings=settings, datasets=datasets)

@@ -4,11 +4,11 @@ import weakref
 
 import numpy as np
 import pytest
+from mtfed.codec.summation import BATCH_LENGTH
 
 from mtfed import codec
 from mtfed.codec.delta import parse_delta
 from mtfed.codec.geometry import get_geometry
-from mtfed.codec.summation import BATCH_LENGTH
 from tests.codec import reference
 from tests.codec.samples import (
     LARGE_LAYOUT,

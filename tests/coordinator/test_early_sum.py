@@ -9,7 +9,7 @@ import aiohttp
 import pytest
 
 from mtfed.admin.audit import audit_federation
-from mtfed.codec.summation import BATCH_LENGTH
+from mtfed.coordinator.rounds.following import BATCH_LENGTH
 from mtfed.protocol.cluster import BlobKind
 from mtfed.runtime.failpoints import Failpoint
 from tests.coordinator.clusters import apply_settings, list_blob_paths

@@ -95,8 +95,11 @@ def _check_quorums(manifest: Manifest) -> Iterator[str]:
         listed_sites = (set(head.site_weights), set(head.withheld_sites))
         if listed_sites != ((set(), sites) if head.is_stale else (sites, set())):
             yield f"head {task} does not list exactly the updates that contain it"
-        if head.is_stale == (head.changed_version == manifest.version):
-            yield f"head {task} has changed_version {head.changed_version} and is_stale {head.is_stale}"
+        is_unchanged = head.is_stale or bool(head.is_converged)
+        if is_unchanged == (head.changed_version == manifest.version):
+            yield f"head {task} is {head.state} with changed_version {head.changed_version}"
+        if not head.is_stale and bool(head.is_converged) != (manifest.step_hash == codec.UNCHANGED_STEP_HASH):
+            yield f"head {task} is {head.state}, which contradicts the step {manifest.step_hash}"
 
 
 def check_stale_heads(

@@ -11,13 +11,12 @@ from mtfed.admin.archive import Archive
 from mtfed.admin.backup import copy_blobs
 from mtfed.aggregation.aggregate import aggregate_round
 from mtfed.aggregation.updates import validate_update
-from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RequestError, RoundRefusedError, VerificationError
 from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
-from mtfed.protocol.rounds import PLAN_VERSION, Receipt, RoundPlan
+from mtfed.protocol.rounds import OutdatedPlanError, Receipt, RoundPlan, decode_plan
 from mtfed.runtime.progress import ProgressCallback
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.records import get_optimizer_key, get_plan_key, get_update_key
@@ -49,8 +48,9 @@ async def recompute_version(
         def read_payload(receipt: Receipt) -> bytes:
             return inputs.get_path(get_update_key(receipt)).read_bytes()
 
-        plan = decode(inputs.get_path(get_plan_key(result)).read_bytes(), RoundPlan)
-        if plan.format_version < PLAN_VERSION:
+        try:
+            plan = decode_plan(inputs.get_path(get_plan_key(result)).read_bytes())
+        except OutdatedPlanError:
             return []
         try:
             await asyncio.to_thread(_check_summaries, definition, plan, receipts, read_payload)
@@ -80,9 +80,11 @@ def _check_summaries(
     receipts: Iterable[Receipt],
     read_payload: Callable[[Receipt], bytes],
 ) -> None:
-    """A site signs only the digest, but the replica's summary decides clipping and the heads."""
+    """A site signs only the digest, but the replica's summary decides the weights and the quorums."""
     for receipt in receipts:
-        summary = validate_update(definition, plan, site_id=receipt.site_id, payload=read_payload(receipt))
+        summary = validate_update(
+            definition.layout, plan, site_id=receipt.site_id, payload=read_payload(receipt)
+        )
         if summary != receipt.summary:
             raise VerificationError(f"the receipt of site {receipt.site_id} misstates its update")
 

@@ -64,3 +64,13 @@ def flatten_terms(terms: Terms) -> Doubles:
 
 def parse_terms(values: Doubles, head_size: int | None) -> Terms:
     return values.view(get_terms_type(head_size)).reshape(())
+
+
+def describe_scalars(terms: Terms) -> dict[str, object]:
+    """Return the scalar fields of `terms` by name, with a dictionary for each nested record."""
+    fields = {name: terms[name] for name in terms.dtype.names or ()}
+    return {
+        name: describe_scalars(value) if value.dtype.names else value.item()
+        for name, value in fields.items()
+        if not value.ndim
+    }

@@ -17,6 +17,7 @@ from mtfed.codec.snapshot import (
 )
 from mtfed.codec.step import (
     UNCHANGED_STEP,
+    UNCHANGED_STEP_HASH,
     apply_step,
     apply_verified_step,
     compile_kernels,
@@ -26,6 +27,7 @@ from mtfed.codec.step import (
 
 __all__ = [
     "UNCHANGED_STEP",
+    "UNCHANGED_STEP_HASH",
     "Model",
     "Vector",
     "apply_step",

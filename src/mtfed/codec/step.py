@@ -38,6 +38,7 @@ _VERSION_1_PREAMBLE = b"MTFS\x01"
 
 UNCHANGED_STEP = _PREAMBLE
 """The step of a validation round. Its version has the model of its parent, with any pending change."""
+UNCHANGED_STEP_HASH = hash_bytes(UNCHANGED_STEP)
 
 
 class _StepHeader(Struct, frozen=True, kw_only=True):

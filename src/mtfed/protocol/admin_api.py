@@ -100,6 +100,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     """The reason of the last decline. It stays until the site delivers an update."""
     uplink_kilobits_per_second: PositiveCount | None
     uplink_bits: float | None
+    """The bits of each of the encoder's residues. None unless the site is in a training round."""
     declined_round: Count | None = None
     phase: Phase | None = None
     """None if the site is absent."""

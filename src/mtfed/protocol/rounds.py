@@ -15,9 +15,11 @@ from mtfed.protocol.base import (
     PublicKey,
     Signature,
     Struct,
+    decode,
 )
 from mtfed.protocol.definition import Subspace
-from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits
+from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits, decode_response
 from mtfed.protocol.learning import LearningState, TrainingDirective
 from mtfed.protocol.settings import BitRate, Settings
 
@@ -74,6 +76,25 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     """The step's bits per coefficient."""
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each task's noise is divided."""
+
+
+class OutdatedPlanError(UnavailableError):
+    """An earlier release planned the round. The leader refuses it, and opens another at once."""
+
+
+class _PlanHeader(Struct, frozen=True, kw_only=True):
+    format_version: int
+    round_number: int
+
+
+def decode_plan(data: bytes) -> RoundPlan:
+    """Return the stored plan `data`, or raise `OutdatedPlanError`."""
+    if (header := decode_response(data, _PlanHeader)).format_version < PLAN_VERSION:
+        raise OutdatedPlanError(
+            f"round {header.round_number} has a plan of version {header.format_version}, "
+            f"but this release aggregates only version {PLAN_VERSION}"
+        )
+    return decode(data, RoundPlan)
 
 
 class Assignment(Struct, frozen=True, kw_only=True):

@@ -29,7 +29,7 @@ from mtfed.protocol.errors import (
 )
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.signing import verify_version
-from mtfed.protocol.site_api import Artifact, PollRequest, PollResponse, ProbeRequest, VersionsRequest
+from mtfed.protocol.site_api import Artifact, PollRequest, PollResponse, VersionsRequest
 from mtfed.protocol.trust import follow_chain
 from mtfed.site.egress import Egress
 from mtfed.site.egress_log import EgressLog
@@ -42,7 +42,6 @@ _MAXIMUM_BACKOFF_SECONDS = 5.0
 _FAILBACK_SECONDS = 15.0
 _MINIMUM_SEGMENT_SIZE = 64 * 1024
 _MAXIMUM_MANIFEST_SIZE = 64 * 1024**2
-_PROBE_SIZE = 64 * 1024
 _RETRIED_CODES = (ErrorCode.UNAUTHORIZED, ErrorCode.UNKNOWN_VERSION)
 """Another of the site's keys, or another replica, may accept the request."""
 _logger = logging.getLogger(__name__)
@@ -198,17 +197,6 @@ class SiteClient:
         await self.download_artifact(
             record.version, "manifest", path, digest=record.manifest_hash, size=_MAXIMUM_MANIFEST_SIZE
         )
-
-    async def measure_uplink(self) -> None:
-        """Time one request of zeros, for a site whose updates are too small to be timed. Best effort."""
-        request = ProbeRequest(padding=bytes(_PROBE_SIZE), response_size=0)
-        start_time = time.monotonic()
-        with contextlib.suppress(UnavailableError, RequestError):
-            await self.egress.call_endpoint(
-                self.url, site_api.PROBE, request, timeout_seconds=self.timeout_seconds
-            )
-            self.link.reset_estimate()
-            self.link.add_sample(_PROBE_SIZE, time.monotonic() - start_time)
 
     async def fail_back_periodically(self) -> NoReturn:
         """Return to the preferred replica once it serves again, without delaying any other request."""

@@ -3,24 +3,29 @@
 import asyncio
 from pathlib import Path
 
-from mtfed.aggregation.rates import select_nominal_bits
-from mtfed.aggregation.updates import encode_update
-from mtfed.codec import Model, create_initial_model, hash_model
+from mtfed.aggregation.aggregate import create_genesis_manifest
+from mtfed.aggregation.planning import create_assignment, plan_round
+from mtfed.aggregation.terms import describe_scalars
+from mtfed.aggregation.updates import ENCODER_SEGMENT
+from mtfed.codec import Model, create_initial_model
 from mtfed.protocol import site_api
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.endpoint import Empty
-from mtfed.protocol.learning import TaskReport, TaskSettings, TrainingDirective, TrainingSettings
-from mtfed.protocol.rounds import Assignment, Update
+from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.rounds import Update
 from mtfed.protocol.settings import Settings
+from mtfed.protocol.site_api import DeclineReason, ExclusionReason
 from mtfed.site.client import connect_site
 from mtfed.site.state import SiteState
-from mtfed.site.training import SiteTrainer, load_permitted_data
+from mtfed.site.training import DeclineError, SiteTrainer, load_permitted_data
 
 
 class HeadPreview(Struct, frozen=True, kw_only=True):
     delta_size: int
-    report: TaskReport
+    """The size of all of the task's terms."""
+    report: dict[str, object]
+    """The scalars among them."""
 
 
 class DryRun(Struct, frozen=True, kw_only=True):
@@ -28,6 +33,7 @@ class DryRun(Struct, frozen=True, kw_only=True):
 
     site_id: str
     label_counts: dict[str, int]
+    excluded_tasks: dict[str, ExclusionReason]
     update_size: int
     encoder_delta_size: int
     heads: dict[str, HeadPreview]
@@ -46,47 +52,38 @@ async def perform_dry_run(state_directory: Path) -> tuple[DryRun, bytes]:
 def _create_update(
     state: SiteState, definition: Definition, tasks: dict[str, TaskSettings]
 ) -> tuple[DryRun, bytes]:
-    """Train a new model with the default settings, through the code of a real round.
-
-    The update is that of the second round, because untrained heads have no correlations to report.
-    """
+    """Train a new model with the default settings, through the code of a real round."""
     configuration = state.read_configuration()
     site_id = state.read_identity().site_id
     data = load_permitted_data(state, configuration, definition, tasks)
     trainer = SiteTrainer(configuration, definition, data)
-    bits_per_parameter = select_nominal_bits(definition.layout, Settings(tasks=tasks))
-    base = _create_model(definition)
-    assignment = Assignment(
+    if not data.label_counts:
+        raise DeclineError(
+            DeclineReason.POLICY, "the policy and the data admit no task; run `mtfed site check`"
+        )
+    base, settings = _create_model(definition), Settings(tasks=tasks)
+    plan = plan_round(
+        definition=definition,
         epoch=1,
         round_number=1,
-        base_version=0,
-        base_model_hash=hash_model(base),
-        seconds_remaining=0,
-        uplink_bits=bits_per_parameter,
-        minimum_uplink_bits=bits_per_parameter,
-        directive=TrainingDirective(
-            training=TrainingSettings(),
-            tasks=tasks,
-            loss_weights=dict.fromkeys(tasks, 1 / len(tasks)),
-            total_label_counts=data.label_counts,
-        ),
+        base=create_genesis_manifest(definition, settings=settings, model=base),
+        settings=settings,
+        label_counts={site_id: data.label_counts},
+        previous_quorums=None,
     )
-    heads = {task: head.delta for task, head in trainer.run_round(base, assignment).heads.items()}
-    if data.ledger is not None and not data.ledger.count_remaining_rounds():
-        trainer = SiteTrainer(
-            configuration, definition, load_permitted_data(state, configuration, definition, tasks)
-        )
-    result = trainer.run_round(Model(base.encoder, heads), assignment)
-    payload = encode_update(definition, assignment, result, site_id=site_id)
-    update = decode(payload, Update)
+    assignment = create_assignment(plan, site_id, seconds_remaining=0)
+    result = trainer.run_round(base, assignment)
+    payload = trainer.encode_result(assignment, result, site_id=site_id)
+    segments = decode(payload, Update).segments
     preview = DryRun(
         site_id=site_id,
         label_counts=data.label_counts,
+        excluded_tasks=data.admission.reasons,
         update_size=len(payload),
-        encoder_delta_size=len(update.encoder_delta),
+        encoder_delta_size=len(segments[ENCODER_SEGMENT]),
         heads={
-            task: HeadPreview(delta_size=len(head.delta + head.training_delta), report=head.report)
-            for task, head in update.heads.items()
+            task: HeadPreview(delta_size=len(segments[task]), report=describe_scalars(terms))
+            for task, terms in result.tasks.items()
         },
     )
     return preview, payload

@@ -1,23 +1,22 @@
 """A site's part in one round: train, encode, store, upload, or else decline."""
 
-import asyncio
 import functools
 import time
-from collections.abc import Callable
 from typing import Literal
 
-from mtfed.aggregation.updates import TrainingResult, encode_update
+from mtfed.aggregation.terms import describe_scalars
+from mtfed.aggregation.updates import TrainingResult, get_update_size
 from mtfed.protocol import site_api
-from mtfed.protocol.base import PositiveCount, Struct, decode, hash_bytes
+from mtfed.protocol.base import Name, PositiveCount, Struct, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.rounds import Assignment, Update
 from mtfed.protocol.site_api import DeclineReason, DeclineRequest, Phase
+from mtfed.protocol.validation import Baseline
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
 from mtfed.site.configuration import Policy
-from mtfed.site.link import RELIABLE_SAMPLE_SIZE, UploadBudget
 from mtfed.site.progress import Progress
 from mtfed.site.records import UpdateRecord
 from mtfed.site.state import SiteState, read_recomputable_file
@@ -25,7 +24,6 @@ from mtfed.site.training import DeclineError, SiteTrainer, translate_errors
 from mtfed.site.upload import upload_update
 from mtfed.site.versions import VersionStore
 
-_MAXIMUM_PROBE_INTERVAL = 64
 _ROUND_CLOSED_CODES = (ErrorCode.LATE, ErrorCode.CONFLICT, ErrorCode.NOT_MEMBER)
 _UPDATE_REFUSED_CODES = (ErrorCode.INVALID_UPDATE, ErrorCode.TOO_LARGE, ErrorCode.DIGEST_MISMATCH)
 
@@ -42,6 +40,13 @@ class PendingUpdate(Struct, frozen=True, kw_only=True):
     payload: bytes
 
 
+class StoredBaselines(Struct, frozen=True, kw_only=True):
+    """The validation losses from which a shift of the data is measured. Lost ones are measured again."""
+
+    format_version: Literal[1] = 1
+    tasks: dict[Name, Baseline] = {}
+
+
 class Participation:
     def __init__(
         self,
@@ -56,8 +61,6 @@ class Participation:
         self._store = store
         self._recorder = recorder
         self._progress = progress
-        self._probe_interval = 2
-        self._rounds_until_probe = 0
 
     async def resume_upload(self, epoch: int) -> int:
         """Finish the upload that a crash or an error interrupted. Return its round number, or 0."""
@@ -69,7 +72,7 @@ class Participation:
             self._state.pending_update_path.unlink()
             return 0
         self._enter_upload_phase(pending.round_number)
-        await self._upload_update(pending, lambda _: False, is_resumed=True)
+        await self._upload_update(pending, is_resumed=True)
         return pending.round_number
 
     async def answer_assignment(
@@ -79,7 +82,7 @@ class Participation:
         self._progress.closed_round = assignment.round_number - 1
         reach_failpoint(Failpoint.SITE_ASSIGNED, assignment.round_number)
         try:
-            await self._train_and_upload(assignment, trainer, lambda: deadline - time.monotonic())
+            await self._train_and_upload(assignment, trainer, deadline)
         except DeclineError as error:
             await self.decline_round(assignment.epoch, assignment.round_number, error)
 
@@ -93,66 +96,42 @@ class Participation:
             if refusal.code not in _ROUND_CLOSED_CODES:
                 raise
 
-    async def _train_and_upload(
-        self, assignment: Assignment, trainer: SiteTrainer, get_seconds_remaining: Callable[[], float]
-    ) -> None:
+    async def _train_and_upload(self, assignment: Assignment, trainer: SiteTrainer, deadline: float) -> None:
         loaded = self._store.loaded
         assert loaded is not None
-        definition = self._store.definition.apply_specification(loaded.model.specification)
-        budget = UploadBudget(definition.layout, assignment, self._client.link)
-        if not budget.is_feasible(get_seconds_remaining()):
-            self._client.link.reset_estimate()  # One low measurement must not exclude the site permanently.
-            raise DeclineError(
-                DeclineReason.OUT_OF_TIME,
-                f"the link cannot carry an update in {get_seconds_remaining():.0f} s",
-            )
+        layout = self._store.definition.apply_specification(loaded.model.specification).layout
+        update_size = get_update_size(layout, assignment.code, assignment.task_shares)
+        stored = read_recomputable_file(self._state.baselines_path, StoredBaselines) or StoredBaselines()
+        baselines = dict(stored.tasks)
 
         def train_model() -> TrainingResult:
             result = trainer.run_round(
                 loaded.model,
                 assignment,
-                anchors=self._store.load_anchors(),
-                time_limit_seconds=budget.get_training_seconds(get_seconds_remaining()),
+                anchors=self._store.load_anchors() if assignment.code else {},
+                baselines=baselines,
+                time_limit_seconds=self._client.link.get_training_seconds(
+                    update_size, deadline - time.monotonic()
+                ),
                 report_progress=functools.partial(self._report_batch, assignment.round_number),
             )
             reach_failpoint(Failpoint.SITE_TRAINED, assignment.round_number)
             return result
 
-        self._progress.enter_phase(Phase.TRAINING, f"a training batch of round {assignment.round_number}")
-        probe = asyncio.create_task(self._probe_when_due(budget, get_seconds_remaining()))
-        try:
-            result = await run_computation(train_model)
-            self._enter_upload_phase(assignment.round_number)
-            await probe
-        finally:
-            probe.cancel()
-
-        def store_update(bits_per_parameter: float) -> PendingUpdate:
+        def store_update() -> PendingUpdate:
             with translate_errors(DeclineReason.TRAINING_ERROR):
-                payload = encode_update(
-                    definition,
-                    assignment,
-                    result,
-                    site_id=self._client.egress.identity.site_id,
-                    bits=bits_per_parameter,
-                    thread_count=trainer.configuration.resources.thread_count,
-                )
-                return self._store_update(assignment, trainer.configuration.policy, payload)
+                pending = self._store_update(assignment, trainer, result)
+                # After the update, so that a round which a crash repeats gives the same bytes.
+                if baselines != stored.tasks:
+                    self._state.write_file(self._state.baselines_path, StoredBaselines(tasks=baselines))
+                return pending
 
-        def should_abandon(unsent_size: int) -> bool:
-            is_reducible = bits_per_parameter > budget.minimum_bits
-            return is_reducible and budget.should_encode_again(unsent_size, get_seconds_remaining())
-
-        bits_per_parameter = budget.choose_bits(get_seconds_remaining())
-        while True:
-            pending = await run_computation(functools.partial(store_update, bits_per_parameter))
-            reach_failpoint(Failpoint.SITE_UPDATE_STORED, assignment.round_number)
-            if await self._upload_update(pending, should_abandon, is_resumed=False):
-                return
-            bits_per_parameter = max(
-                budget.minimum_bits,
-                min(0.75 * bits_per_parameter, budget.choose_bits(get_seconds_remaining())),
-            )
+        self._progress.enter_phase(Phase.TRAINING, f"a training batch of round {assignment.round_number}")
+        result = await run_computation(train_model)
+        self._enter_upload_phase(assignment.round_number)
+        pending = await run_computation(store_update)
+        reach_failpoint(Failpoint.SITE_UPDATE_STORED, assignment.round_number)
+        await self._upload_update(pending, is_resumed=False)
 
     def _enter_upload_phase(self, round_number: int) -> None:
         self._progress.enter_phase(Phase.UPLOADING, f"the upload of its update for round {round_number}")
@@ -163,22 +142,15 @@ class Participation:
         if self._progress.closed_round >= round_number:
             raise DeclineError(DeclineReason.OUT_OF_TIME, f"round {round_number} closed during the training")
 
-    async def _probe_when_due(self, budget: UploadBudget, seconds_remaining: float) -> None:
-        """Measure the link while it is idle: at first often, and then rarely."""
-        if budget.can_skip_probe(seconds_remaining):
-            return
-        self._rounds_until_probe -= 1
-        if self._rounds_until_probe <= 0 or self._client.link.kilobits_per_second is None:
-            self._rounds_until_probe = self._probe_interval
-            self._probe_interval = min(_MAXIMUM_PROBE_INTERVAL, 4 * self._probe_interval)
-            await self._client.measure_uplink()
-
-    def _store_update(self, assignment: Assignment, policy: Policy, payload: bytes) -> PendingUpdate:
+    def _store_update(
+        self, assignment: Assignment, trainer: SiteTrainer, result: TrainingResult
+    ) -> PendingUpdate:
+        payload = trainer.encode_result(assignment, result, site_id=self._client.egress.identity.site_id)
         update = decode(payload, Update)  # Nothing but a valid `Update` is uploaded.
         pending = PendingUpdate(
             epoch=assignment.epoch,
             round_number=assignment.round_number,
-            policy=policy,
+            policy=trainer.configuration.policy,
             digest=hash_bytes(payload),
             payload=payload,
         )
@@ -190,23 +162,16 @@ class Participation:
             base_model_hash=update.base_model_hash,
             digest=pending.digest,
             size=len(payload),
-            reports={task: head.report for task, head in update.heads.items()},
+            reports={task: describe_scalars(terms) for task, terms in result.tasks.items()},
         )
         self._state.write_file(self._state.pending_update_path, pending)
         return pending
 
-    async def _upload_update(
-        self, pending: PendingUpdate, should_abandon: Callable[[int], bool], *, is_resumed: bool
-    ) -> bool:
-        """Return False if the upload was abandoned, and True once the round is settled for this site."""
+    async def _upload_update(self, pending: PendingUpdate, *, is_resumed: bool) -> None:
         epoch, round_number = pending.epoch, pending.round_number
         try:
             receipt = await upload_update(
-                self._client,
-                round_number=round_number,
-                payload=pending.payload,
-                is_resumed=is_resumed,
-                should_abandon=should_abandon,
+                self._client, round_number=round_number, payload=pending.payload, is_resumed=is_resumed
             )
         except RequestError as error:
             if error.code in _UPDATE_REFUSED_CODES:
@@ -218,11 +183,6 @@ class Participation:
             else:
                 raise
         else:
-            if receipt is None:
-                return False
             reach_failpoint(Failpoint.SITE_RECEIPT_RECEIVED, round_number)
             self._recorder.record_round(epoch, round_number, "acknowledged", f"{receipt.size} bytes")
-        if len(pending.payload) >= RELIABLE_SAMPLE_SIZE:
-            self._rounds_until_probe = _MAXIMUM_PROBE_INTERVAL  # The upload measured the link.
         self._state.pending_update_path.unlink(missing_ok=True)
-        return True

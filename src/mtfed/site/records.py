@@ -55,7 +55,7 @@ class UpdateRecord(BaseRecord, frozen=True, kw_only=True, tag="update"):
     digest: Digest
     size: int
     reports: dict[str, object]
-    """Each task's `TaskReport`, with the fields of the release that sent it."""
+    """The scalars of each task's terms, with the fields of the release that sent them."""
 
 
 class InstallRecord(BaseRecord, frozen=True, kw_only=True, tag="install"):

@@ -151,6 +151,10 @@ class SiteState:
         return self.directory / "update.msgpack"
 
     @property
+    def baselines_path(self) -> Path:
+        return self.directory / "baselines.msgpack"
+
+    @property
     def activity_path(self) -> Path:
         return self.directory / "activity.msgpack"
 

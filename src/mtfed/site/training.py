@@ -190,7 +190,7 @@ class SiteTrainer:
             round_number=assignment.round_number,
             base=base,
             base_model_hash=assignment.base_model_hash,
-            subspace=assignment.code and assignment.code.subspace,
+            subspace=assignment.code.subspace if assignment.code else None,
             is_masked=is_masked,
             baselines={} if baselines is None else baselines,
             directive=msgspec.structs.replace(assignment.directive, loss_weights=loss_weights),

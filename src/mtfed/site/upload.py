@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Callable
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import hash_bytes
@@ -24,20 +23,13 @@ _MAXIMUM_RETURN_COUNT = 2
 
 
 async def upload_update(
-    client: SiteClient,
-    *,
-    round_number: int,
-    payload: bytes,
-    is_resumed: bool = True,
-    should_abandon: Callable[[int], bool] = lambda _: False,
-) -> Receipt | None:
+    client: SiteClient, *, round_number: int, payload: bytes, is_resumed: bool = True
+) -> Receipt:
     """Send `payload` until it has a receipt, or raise the replica's `RequestError`, such as `LATE`.
 
-    Returns None once `should_abandon(unsent_size)` is true. That is never asked after the last piece
-    has left, so an abandoned update cannot have been accepted. Without `is_resumed`, no replica has a part
-    of the update yet.
+    Without `is_resumed`, no replica has a part of the update yet.
     """
-    return await _Upload(client, round_number, payload).send_payload(should_abandon, is_resumed=is_resumed)
+    return await _Upload(client, round_number, payload).send_payload(is_resumed=is_resumed)
 
 
 class _Upload:
@@ -54,9 +46,7 @@ class _Upload:
         self._has_sent_last_piece = False
         self._failure_count = 0
 
-    async def send_payload(
-        self, should_abandon: Callable[[int], bool], *, is_resumed: bool
-    ) -> Receipt | None:
+    async def send_payload(self, *, is_resumed: bool) -> Receipt:
         mismatch_count = 0
         should_return_to_receiver = False
         while True:
@@ -78,7 +68,7 @@ class _Upload:
                     self._return_counts[self._receiver_url] += 1
                     self._client.url, self._receiver_url = self._receiver_url, None
                     continue
-                return await self._send_remainder(url, response, should_abandon)
+                return await self._send_remainder(url, response)
             except (UnavailableError, RequestError, VerificationError) as error:
                 if isinstance(error, RequestError) and error.code == ErrorCode.DIGEST_MISMATCH:
                     mismatch_count += 1
@@ -102,9 +92,7 @@ class _Upload:
             return False
         return True
 
-    async def _send_remainder(
-        self, url: str, response: UploadResponse, should_abandon: Callable[[int], bool]
-    ) -> Receipt | None:
+    async def _send_remainder(self, url: str, response: UploadResponse) -> Receipt:
         acknowledged_size = 0
         while response.receipt is None:
             offset = response.offset
@@ -112,8 +100,6 @@ class _Upload:
                 response = await self._wait_for_receipt(url)
                 continue
             unsent_size = len(self._payload) - offset
-            if not self._has_sent_last_piece and should_abandon(unsent_size):
-                return None
             size = self._client.link.get_piece_size(
                 acknowledged_size=acknowledged_size, unsent_size=unsent_size
             )

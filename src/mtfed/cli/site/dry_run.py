@@ -4,7 +4,6 @@ import asyncio
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
 from mtfed.cli.output import JsonOption, print_json, print_line
@@ -35,13 +34,15 @@ def show_dry_run(
     for task, head in preview.heads.items():
         print_line(f"\n{task}", style="bold")
         print_line(f"  label_count: {preview.label_counts[task]} (sent when it changes)")
-        print_line(f"  delta: {head.delta_size} bytes")
-        for name, value in msgspec.to_builtins(head.report).items():
+        print_line(f"  terms: {head.delta_size} bytes, with these scalars")
+        for name, value in head.report.items():
             print_line(f"  {name}: {_format_value(value)}")
+    for task, reason in preview.excluded_tasks.items():
+        print_line(f"\n{task}", style="bold")
+        print_line(f"  excluded: {reason} (sent when it changes)")
     print_line()
     print_line(
-        "The values come from a new model after one local round, and the size from the default bit rate. "
-        "Nothing was sent."
+        "The values come from a new model in its first round, under the default settings. Nothing was sent."
     )
 
 

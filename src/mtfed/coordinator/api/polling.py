@@ -107,13 +107,12 @@ class Polling:
     async def _find_assignment(self, site: AuthenticatedSite, handled_round: int) -> Assignment | None:
         if (plan := await self._find_plan(site, handled_round)) is None:
             return None
-        definition = await self._history.get_definition(plan.base_version)
         seconds_remaining = round_logic.get_seconds_remaining(
             plan,
             age_seconds=self._view.round_age_seconds,
             minimum_extension_seconds=self._minimum_extension_seconds,
         )
-        return create_assignment(definition, plan, site.site_id, seconds_remaining=seconds_remaining)
+        return create_assignment(plan, site.site_id, seconds_remaining=seconds_remaining)
 
     def _get_expected_idle_seconds(self) -> float | None:
         view = self._view

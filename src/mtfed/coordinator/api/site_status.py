@@ -48,7 +48,6 @@ def list_site_statuses(
         observations = table.list_observations([site_id])
         process = _select_process(observations, moment.now)
         receipt = uploaded.get(site_id) or included.get(site_id)
-        member = None if plan is None else plan.members.get(site_id)
         update_round = max(
             [receipt.round_number if receipt else 0, *(item.delivered_round for item in observations)]
         )
@@ -65,7 +64,7 @@ def list_site_statuses(
             decline_reason=failure_reason or (decline.decline_reason if decline else None),
             declined_round=decline.declined_round if decline else None,
             uplink_kilobits_per_second=next(filter(None, rates), None),
-            uplink_bits=None if member is None else member.uplink_bits,
+            uplink_bits=plan.code.bits if plan and plan.code and site_id in plan.members else None,
             phase=process.phase if process and moment.now < process.expires_at else None,
             seconds_since_seen=max(0.0, moment.now - process.seen_at) if process else None,
             installed_version=process.installed_version if process else None,

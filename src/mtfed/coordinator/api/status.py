@@ -10,7 +10,7 @@ from mtfed.aggregation.planning import compute_quorums, select_label_counts
 from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api.site_status import describe_stall, list_site_alerts, list_site_statuses
 from mtfed.coordinator.api.task_status import describe_task
-from mtfed.coordinator.blobs.history import History, OutdatedPlanError
+from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.health import ReplicaHealth
@@ -22,10 +22,9 @@ from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.admin_api import ClusterStatus, ReplicaStatus, RoundStatus
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.endpoint import Empty
-from mtfed.protocol.errors import RefusalReason, UnavailableError
-from mtfed.protocol.rounds import RoundPlan
+from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.rounds import OutdatedPlanError, RoundPlan
 from mtfed.storage.records import RoundRecord, RoundState
-from mtfed.storage.seed import ROUNDS_PER_EPOCH
 
 _PEER_TIMEOUT_SECONDS = 1.0
 _ALERT_INTERVAL_SECONDS = 15.0
@@ -70,7 +69,7 @@ class StatusReporter:
             for task, head in manifest.heads.items()
         }
         plan = await _find_plan(self._history, record)
-        refused_round_count, refusal_reason = await _describe_refusals(self._history, record)
+        refused_round_count, refusal_reason = await self._history.describe_refusals(record)
         is_current = view.round.round_number == record.round_number
         moment = dataclasses.replace(self._monitor.get_moment(), round_number=record.round_number)
         settings = view.settings
@@ -180,11 +179,3 @@ async def _find_plan(history: History, record: RoundRecord) -> RoundPlan | None:
         return None if record.plan_hash is None else await history.get_plan(record)
     except OutdatedPlanError:
         return None
-
-
-async def _describe_refusals(history: History, record: RoundRecord) -> tuple[int, RefusalReason | None]:
-    """Return the number of this epoch's rounds that were refused since the latest version, and why."""
-    last_round = record.last_finished_round
-    count = min(last_round - record.latest.round_number, last_round % ROUNDS_PER_EPOCH)
-    result = await history.find_result(last_round) if count else None
-    return count, None if result is None else (await history.get_refusal(result)).reason

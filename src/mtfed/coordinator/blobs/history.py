@@ -8,28 +8,20 @@ from async_lru import alru_cache
 from mtfed.codec.migration import parse_migration
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.view import ClusterView
-from mtfed.protocol.base import Struct, T, decode
+from mtfed.protocol.base import T, decode
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition, ModelSpecification
-from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
-from mtfed.protocol.evolution import decode_response
+from mtfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
-from mtfed.protocol.rounds import PLAN_VERSION, Receipt, RoundPlan
+from mtfed.protocol.rounds import Receipt, RoundPlan, decode_plan
 from mtfed.storage import records
 from mtfed.storage.rebuilding import Rebuilder
 from mtfed.storage.records import RoundRecord
+from mtfed.storage.seed import ROUNDS_PER_EPOCH
 
 _PAGE_SIZE = 1000
 _CACHE_SIZE = 12
 _CACHED_TIME_COUNT = 1024
-
-
-class OutdatedPlanError(UnavailableError):
-    """An earlier release planned the round. The leader refuses it, and opens another at once."""
-
-
-class _PlanHeader(Struct, frozen=True, kw_only=True):
-    format_version: int
 
 
 class History:
@@ -93,6 +85,13 @@ class History:
         found = await self.list_results(round_number, 1)
         return found[0] if found and found[0].round_number == round_number else None
 
+    async def describe_refusals(self, record: RoundRecord) -> tuple[int, RefusalReason | None]:
+        """Return the number of this epoch's rounds that were refused since the latest version, and why."""
+        last_round = record.last_finished_round
+        count = min(last_round - record.latest.round_number, last_round % ROUNDS_PER_EPOCH)
+        result = await self.find_result(last_round) if count else None
+        return count, None if result is None else (await self.get_refusal(result)).reason
+
     async def iterate_result_pages(self, first_round: int) -> AsyncIterator[list[RoundResult]]:
         """Yield the results from `first_round` on, including every round that had finished at the call."""
         while page := await self.list_results(first_round, _PAGE_SIZE):
@@ -126,14 +125,4 @@ class History:
 
     async def _decode_blob(self, key: BlobKey, value_type: type[T]) -> T:
         data = await self._replicator.read_required_blob(key)
-        if value_type is RoundPlan:
-            _check_plan_version(key, data)
-        return decode(data, value_type)
-
-
-def _check_plan_version(key: BlobKey, data: bytes) -> None:
-    if (plan_version := decode_response(data, _PlanHeader).format_version) < PLAN_VERSION:
-        raise OutdatedPlanError(
-            f"round {key.round_number} has a plan of version {plan_version}, "
-            f"but this release aggregates only version {PLAN_VERSION}"
-        )
+        return cast(T, decode_plan(data)) if value_type is RoundPlan else decode(data, value_type)

@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 
 from mtfed import codec
 from mtfed.aggregation.aggregate import Aggregate, aggregate_round
-from mtfed.aggregation.update_sum import UpdateSum
+from mtfed.aggregation.sums import UpdateSum
 from mtfed.codec import Model
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
@@ -64,12 +64,8 @@ class Aggregator:
         async with self._lock:
             plan = await self._history.get_plan(record)
             early_sum = self._take_early_sum(await self._history.get_definition(plan.base_version), plan)
-            # More threads would contend with the event loop, which is receiving the other updates.
-            thread_count = max(1, self._thread_count // 4)
             async with self._repair_on_corruption(receipts):
-                await asyncio.to_thread(
-                    early_sum.add_early, receipts, self._read_payload, thread_count=thread_count
-                )
+                await asyncio.to_thread(early_sum.add_updates, receipts, self._read_payload)
             self._early_sum = early_sum
 
     async def aggregate_round(self, record: RoundRecord, receipts: Sequence[Receipt]) -> Aggregate:
@@ -206,7 +202,7 @@ class Aggregator:
         early_sum, self._early_sum = self._early_sum, None
         if early_sum is not None and early_sum.plan == plan:
             return early_sum
-        return UpdateSum(definition, plan)
+        return UpdateSum(definition.layout, plan)
 
     def _read_payload(self, receipt: Receipt) -> bytes:
         payload = self._replicator.blobs.get_blob(records.get_update_key(receipt))

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from mtfed.codec import measure_snapshot_size
-from mtfed.coordinator.blobs.history import History, OutdatedPlanError
+from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.credentials import Credentials
 from mtfed.coordinator.cluster.view import ClusterView
@@ -17,7 +17,7 @@ from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.manifest import Refusal, RoundResult
-from mtfed.protocol.rounds import Receipt
+from mtfed.protocol.rounds import OutdatedPlanError, Receipt
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, RoundRecord, RoundState

@@ -9,7 +9,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import compute_quorums, plan_round, select_label_counts
-from mtfed.coordinator.blobs.history import History, OutdatedPlanError
+from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.peers import Peers
@@ -21,7 +21,7 @@ from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration
 from mtfed.protocol.errors import UnavailableError
-from mtfed.protocol.rounds import RoundPlan
+from mtfed.protocol.rounds import OutdatedPlanError, RoundPlan
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
@@ -57,7 +57,6 @@ class RoundDriver:
         self._monitor = monitor
         self._committer = committer
         self._migrator = migrator
-        self._link_kilobits_per_second: dict[str, int] = {}
         self._wait_times = round_logic.WaitTimes()
         self._awaited_sites: set[str] = set()
         self._next_check_time = 0.0
@@ -118,9 +117,7 @@ class RoundDriver:
         if member_count < round_logic.get_required_site_count(previous, settings):
             return
         base = await history.get_manifest(previous.latest)
-        for receipt in base.receipts:
-            if receipt.uplink_kilobits_per_second is not None:
-                self._link_kilobits_per_second[receipt.site_id] = receipt.uplink_kilobits_per_second
+        _, refusal_reason = await history.describe_refusals(previous)
         has_same_settings = previous.settings_generation == settings.generation
         plan = plan_round(
             definition=await history.get_definition(base.version),
@@ -129,8 +126,9 @@ class RoundDriver:
             base=base,
             settings=settings.settings,
             label_counts=label_counts,
-            link_kilobits_per_second=self._link_kilobits_per_second,
             previous_quorums=previous.quorums if has_same_settings else None,
+            previous_refusal=refusal_reason,
+            retraining_count=settings.retraining_count or 0,
         )
         encoded_plan = encode(plan)
         record = RoundRecord(

@@ -2,7 +2,6 @@
 
 import contextlib
 
-from mtfed.codec.summation import BATCH_LENGTH
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.view import ClusterView
@@ -14,6 +13,7 @@ from mtfed.storage import records
 from mtfed.storage.records import RoundRecord, RoundState
 
 _BLOB_CHECK_SECONDS = 1.0
+BATCH_LENGTH = 16
 
 
 class RoundFollower:

@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from mtfed.aggregation.updates import get_maximum_update_size, validate_update
+from mtfed.aggregation.planning import get_member
+from mtfed.aggregation.updates import get_update_size, validate_update
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.transfers import OutgoingTransfer
@@ -137,7 +138,7 @@ class Ingest:
 
     async def _check_size(self, site_id: str, plan: RoundPlan, request: UploadRequest) -> None:
         definition = await self._history.get_definition(plan.base_version)
-        maximum_size = get_maximum_update_size(definition, plan, site_id)
+        maximum_size = get_update_size(definition.layout, plan.code, get_member(plan, site_id).label_counts)
         if request.size > maximum_size:
             raise RequestError(
                 ErrorCode.TOO_LARGE, f"size {request.size} exceeds the limit of {maximum_size}"
@@ -233,7 +234,7 @@ class Ingest:
             raise RequestError(
                 ErrorCode.DIGEST_MISMATCH, f"the {upload.size} bytes do not have digest {upload.key.digest}"
             )
-        return validate_update(definition, plan, site_id=site_id, payload=payload)
+        return validate_update(definition.layout, plan, site_id=site_id, payload=payload)
 
     def _store_upload(self, upload: _Upload) -> None:
         if upload.path.exists():

@@ -8,6 +8,8 @@ from collections.abc import AsyncIterator
 import msgspec
 import numpy as np
 
+from mtfed.aggregation.updates import ENCODER_SEGMENT
+from mtfed.codec.residues import FIXED_POINT_TYPE
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.errors import RequestError, UnavailableError
@@ -39,11 +41,16 @@ class _Forger:
         self.egress = egress
         self._injection = injection
 
-    def replace_head_values(self, value: float) -> bytes:
-        """Return the update with the last value of the last head replaced."""
-        task, head = max(self.update.heads.items())
-        head = msgspec.structs.replace(head, delta=head.delta[:-4] + np.array(value, dtype="<f4").tobytes())
-        return encode(msgspec.structs.replace(self.update, heads=self.update.heads | {task: head}))
+    def replace_segment(self, name: str, data: bytes) -> bytes:
+        segments = self.update.segments | {name: memoryview(data)}
+        return encode(msgspec.structs.replace(self.update, segments=segments))
+
+    def create_other_update(self) -> bytes:
+        """Return a valid update that differs in the lowest byte of the last task's last term."""
+        task = self.update.tasks[-1]
+        data = bytearray(self.update.segments[task])
+        data[-FIXED_POINT_TYPE.itemsize] ^= self._injection.generator.randrange(1, 256)
+        return self.replace_segment(task, bytes(data))
 
     def create_piece(
         self, round_number: int, digest: str, size: int, offset: int, data: bytes
@@ -138,7 +145,7 @@ async def send_conflicting_update(injection: Injection) -> None:
     """Race the site's update with another valid one. Either may win."""
     async with _forge_requests(injection) as forger:
         injection.release_process()
-        other = forger.replace_head_values(1e-3 * injection.generator.random())
+        other = forger.create_other_update()
         injection.detail = ", ".join(
             await asyncio.gather(forger.upload_payload(other), forger.upload_payload(forger.payload))
         )
@@ -169,7 +176,7 @@ async def replay_update(injection: Injection) -> None:
 async def abandon_uploads(injection: Injection) -> None:
     """Send the first half of another update to every replica, and never the rest."""
     async with _forge_requests(injection) as forger:
-        other = forger.replace_head_values(1e-3 * injection.generator.random())
+        other = forger.create_other_update()
         data = other[: min(len(other) // 2, MAXIMUM_PIECE_SIZE)]
         piece = forger.create_piece(injection.round_number, hash_bytes(other), len(other), 0, data)
         replicas = injection.cluster.replicas.values()
@@ -195,12 +202,13 @@ async def send_corrupt_update(injection: Injection) -> None:
 
 
 async def send_invalid_updates(injection: Injection) -> None:
-    """Send correctly signed updates that are non-finite, truncated or for another base version."""
+    """Send correctly signed updates that are non-finite, of a wrong size or for another base version."""
     async with _forge_requests(injection) as forger:
-        update = forger.update
+        update, non_finite = forger.update, injection.generator.choice([np.nan, np.inf])
         payloads = [
-            forger.replace_head_values(injection.generator.choice([np.nan, np.inf])),
-            encode(msgspec.structs.replace(update, encoder_delta=update.encoder_delta[:-1])),
+            encode(msgspec.structs.replace(update, step_scales=(non_finite, *update.step_scales[1:]))),
+            forger.replace_segment(update.tasks[-1], bytes(update.segments[update.tasks[-1]][:-1])),
+            forger.replace_segment(ENCODER_SEGMENT, bytes(update.segments[ENCODER_SEGMENT]) + b"\0"),
             encode(msgspec.structs.replace(update, base_model_hash=hash_bytes(b"another base"))),
         ]
         injection.detail = ", ".join(
