@@ -195,3 +195,17 @@ def test_a_unit_that_the_mapping_lacks_changes_nothing(append_rows, directory, t
     mapping_path.write_text(mapping_path.read_text() + f"CREA,{unit},{code},\n")
     append_rows(export, mapping_path=mapping_path)
     assert MedsReader(directory).read_events()["numeric_value"].to_list() == pytest.approx([1, 1.1], abs=0.01)
+
+
+@pytest.mark.parametrize("time", ["2024-03-01 06:00", ""])
+def test_a_row_without_a_value_or_unit_erases_neither(append_rows, directory, time):
+    append_rows(f"1,{time},LACTATE,6.5,mmol/L")
+    for value in ("6.5", ""):
+        assert append_rows(f"1,{time},LACTATE,{value}").event_changes.replaced_row_count == 0
+    rows = pl.read_parquet(directory / "data").select("numeric_value", "unit").rows()
+    assert rows == [(6.5, "mmol/L"), (None, None)]
+
+
+def test_a_date_replaces_the_midnight_that_an_earlier_release_stored(append_rows, directory):
+    append_rows("1,2024-03-01 00:00,K,4\n1,2024-03-01 00:00,SURGERY,")
+    assert append_rows("1,2024-03-01,K,4\n1,2024-03-01,SURGERY,").event_changes == ChangeCounts(2, 2, 0)

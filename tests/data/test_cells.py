@@ -4,7 +4,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from mtfed.data.csv_input.numbers import parse_number
+from mtfed.data.csv_input.numbers import parse_number, split_result
 from mtfed.data.csv_input.times import parse_time
 
 
@@ -53,7 +53,7 @@ def test_number_spellings(text, expected):
         "2024/3/4 下午 3:06:00",
         "20240304150600",
         "20240304T1506",
-        "04.03.2024 15:06",
+        "4. Mar 2024 15:06",
         "4 March 2024 15:06",
         "04-MAR-24 03.06.00.000000 PM",
         "04MAR2024:15:06:00",
@@ -76,6 +76,7 @@ def test_time_zone_spellings(text):
     ("text", "expected"),
     [
         ("3/4/2024 12:30 AM", (datetime(2024, 4, 3, 0, 30), datetime(2024, 3, 4, 0, 30))),
+        ("03.04.2024", (datetime(2024, 4, 3), datetime(2024, 3, 4))),
         ("13-04-2024", (datetime(2024, 4, 13), None)),
         ("4/30/2024 24:00", (None, datetime(2024, 5, 1))),
         ("4/13/85", (None, datetime(1985, 4, 13))),
@@ -105,3 +106,24 @@ def test_day_and_month_order_is_left_open(text, expected):
 def test_unreadable_times_name_the_cause(text, message):
     with pytest.raises(ValueError, match=message):
         parse_time(text, has_date_order=False)
+
+
+@pytest.mark.parametrize(
+    ("text", "number", "unit"),
+    [
+        ("48 kg", "48", "kg"),
+        ("210lbs", "210", "lb"),
+        ("1,72 m", "1,72", "m"),
+        ("420 ms", "420", "ms"),
+        ("67岁", "67", "岁"),
+        ("24.5 kg/m²", "24.5", "kg/m2"),
+        ("18 breaths/min", "18", "breaths/min"),
+        (">60 mL/min/1.73m2", "60", "mL/min/1.73m2"),
+        ("5.2 x10^9/L H", "5.2", "x10^9/L"),
+        ("120 / 80 mmHg", "120", "mmHg"),
+        *((text, text, None) for text in ["4 West", "3A", "1st", "1/2", "3-5", "12/03/2024"]),
+    ],
+)
+def test_a_result_is_split_from_its_unit(text, number, unit):
+    cell = split_result(text)
+    assert (cell.number, cell.unit) == (number, unit)

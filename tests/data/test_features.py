@@ -49,6 +49,8 @@ def compute_features(events, rows, features=FEATURES):
 
 
 def compute_expected_channels(events, subject_id, prediction_time, spec):
+    numbers = {value for _, _, code, value in events if code == spec.code and value == value}
+    is_indicator = spec.mean is None and numbers <= {None, 0, 1}
     observations = {
         (
             math.inf if time is None else (prediction_time - time) / timedelta(hours=1),
@@ -56,6 +58,7 @@ def compute_expected_channels(events, subject_id, prediction_time, spec):
         )
         for subject, time, code, value in events
         if (subject, code) == (subject_id, spec.code) and (time is None or time <= prediction_time)
+        if not (is_indicator and value == 0)
     }
     channels = np.zeros(CHANNEL_COUNT)
     if not observations:

@@ -127,15 +127,16 @@ def test_summary_accounts_for_every_row(run_import):
         "no time, imported as static": 2,
         "skipped: no subject_id": 6,
         "skipped: no code": 7,
-        "no time of day, read as 00:00": 8,
+        "no time of day, read as the end of that day": 8,
     }
 
 
 @pytest.mark.parametrize(
     ("rows", "options", "expected"),
     [
-        ("1,01/02/2024,A,1", {"date_order": "day-first"}, (datetime(2024, 2, 1), "A", 1)),
-        ("1,01/02/24,A,1", {"date_order": "month-first"}, (datetime(2024, 1, 2), "A", 1)),
+        ("1,01/02/2024 0:00,A,1", {"date_order": "day-first"}, (datetime(2024, 2, 1), "A", 1)),
+        ("1,01/02/24 0:00,A,1", {"date_order": "month-first"}, (datetime(2024, 1, 2), "A", 1)),
+        ("1,12.01.2024 0:00,A,1", {"date_order": "month-first"}, (datetime(2024, 12, 1), "A", 1)),
         ('1,,A,"1,250"', {"number_format": "decimal-point"}, (None, "A", 1250)),
         ('1,,A,"1,250"\n2,,A,"1,5"\n2,,A,1.5', {"number_format": "decimal-comma"}, (None, "A", 1.25)),
     ],
@@ -152,8 +153,8 @@ def test_batches_and_shards_do_not_change_the_result(run_import, tmp_path, monke
     monkeypatch.setattr(parsing, "BATCH_ROW_COUNT", 7)
     monkeypatch.setattr(shards, "SHARD_ROW_COUNT", 20)
     # Only the last row shows that the day comes first and that commas are decimal marks.
-    rows = [f'{subject},{day}/1/2024,A,"1,250"' for day in (9, 5, 2) for subject in range(20)]
-    run_import(HEADER + "\n".join([*rows, '20,13/1/2024,A,"1,25"']))
+    rows = [f'{subject},{day}/1/2024 0:00,A,"1,250"' for day in (9, 5, 2) for subject in range(20)]
+    run_import(HEADER + "\n".join([*rows, '20,13/1/2024 0:00,A,"1,25"']))
     tables = [pl.read_parquet(path) for path in (tmp_path / "meds/data").iterdir()]
     assert len(tables) > 1
     assert all(shard.equals(shard.sort("subject_id", "time")) for shard in tables)
@@ -333,7 +334,7 @@ def test_a_number_format_that_contradicts_the_file_is_refused(run_import):
 
 def test_flagged_results_keep_their_number(run_import, tmp_path):
     cells = ["6.5↑", "6.5 L", "6.5(H)", "*6.5", "H 6.5", "6.5 HH", "6.5 偏高", "6.5 mmol/L H", "6.5 L mmol/L"]
-    summary = run_import(HEADER + "".join(f"1,,K,{cell}\n" for cell in [*cells, "2+", "L4", "120/80"]))
+    summary = run_import(HEADER + "".join(f"1,,K,{cell}\n" for cell in [*cells, "2+", "L4", "1/2"]))
     assert [row[3] for row in read_rows(tmp_path)] == [6.5] * len(cells) + [None] * 3
     assert get_remark_counts(summary)["value read without its flag"] == len(cells)
 
@@ -354,9 +355,9 @@ def test_placeholder_dates_are_counted(run_import):
 
 
 @pytest.mark.parametrize("date", ["2024-01-02", "2024-01-02+08:00"])
-def test_a_date_begins_at_the_offset_of_the_other_times(run_import, tmp_path, date):
-    run_import(HEADER + f"1,{date},A,1\n2,2024-01-02T00:00+08:00,A,1")
-    assert [row[1] for row in read_rows(tmp_path)] == [datetime(2024, 1, 1, 16)] * 2
+def test_a_date_ends_at_the_offset_of_the_other_times(run_import, tmp_path, date):
+    run_import(HEADER + f"1,{date},A,1\n2,2024-01-02T23:59:59.999999+08:00,A,1")
+    assert [row[1] for row in read_rows(tmp_path)] == [datetime(2024, 1, 2, 15, 59, 59, 999999)] * 2
 
 
 @pytest.mark.parametrize(
@@ -427,3 +428,8 @@ def test_files_of_different_layouts_import_in_any_order(tmp_path, step):
     import_csv(paths[::step], tmp_path / "meds", options=ImportOptions(is_wide=True))
     rows = [(row[1].hour, *row[2:4]) for row in read_rows(tmp_path)]
     assert rows == [(6, "A", 1), (7, "B", 2), (8, "C", None), (9, "D", 4)]
+
+
+def test_dates_with_dots_may_have_the_month_first(run_import, tmp_path):
+    run_import(HEADER + "1,03.04.2024 08:00,A,1\n2,03.25.2024 08:00,A,1")
+    assert [row[1] for row in read_rows(tmp_path)] == [datetime(2024, 3, 4, 8), datetime(2024, 3, 25, 8)]

@@ -1,14 +1,19 @@
 """Events that must not reveal an outcome before it is known."""
 
-from datetime import datetime
+from datetime import date, datetime
 
 import numpy as np
+import polars as pl
 import pytest
 
+from mtfed.data.derivation import derive_features
 from mtfed.data.features import LOG_COUNT
+from mtfed.data.importing.importer import import_csv
+from mtfed.data.importing.records import ImportOptions, LabelSource
+from mtfed.data.meds import MedsReader
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataWarning
-from tests.data.samples import NOW, create_labels, load_features, subtract_hours, write_meds
+from tests.data.samples import NOW, create_labels, load_features, subtract_hours, write_meds, write_parquet
 
 SUBJECTS = range(60)
 EPOCH = datetime(1970, 1, 1)
@@ -44,3 +49,76 @@ def test_undated_events_of_a_dated_code_are_ignored(tmp_path, time, value, undat
 )
 def test_static_events_are_kept(tmp_path, events, mean):
     assert list_known_subjects(tmp_path, events, mean) == list(range(24))
+
+
+def import_texts(directory, events=None, labels=None, **options):
+    for name, lines in (("events.csv", events), ("death.csv", labels)):
+        (directory / name).write_text("\n".join(lines or []))
+    return import_csv(
+        [directory / "events.csv"] if events else [],
+        directory / "meds",
+        labels=[LabelSource(directory / "death.csv")] if labels else [],
+        options=ImportOptions(is_append=True, **options),
+    )
+
+
+@pytest.mark.parametrize(
+    ("event_time", "prediction_time", "prediction_date", "is_known"),
+    [
+        ("2024-06-01", "2024-06-01 23:59:59", "start", False),
+        ("2024-06-01", "2024-06-02 00:00", "start", True),
+        ("2024-06-01", "2024-06-01", "start", False),
+        ("2024-06-01", "2024-06-01", "end", True),
+        ("2024-06-01 00:00:00", "2024-06-01 08:00", "start", False),
+        ("2024-06-01 00:00+08:00", "2024-06-01 09:00+08:00", "start", False),
+        ("2024-06-01 08:00+08:00", "2024-06-01 09:00+08:00", "start", True),
+        ("2024-06-01 00:00", "2024-06-01 00:00", "start", True),
+        ("2000-01-01 00:00", "2000-01-01 06:00", "start", True),
+    ],
+)
+def test_a_date_is_unknown_until_it_ends(tmp_path, event_time, prediction_time, prediction_date, is_known):
+    events = ["subject_id,time,code", *(f"{s},{event_time},X\n{s},1999-01-05,Y" for s in range(9))]
+    labels = ["subject_id,prediction_time,label", *(f"{subject},{prediction_time},1" for subject in range(9))]
+    import_texts(tmp_path, events, labels, prediction_date=prediction_date)
+    features = load_features(tmp_path / "meds", [FeatureSpec(code=code) for code in "XY"])
+    assert (features[:, 0, LOG_COUNT] > 0).tolist() == [is_known] * 9
+
+
+def test_midnight_in_a_meds_directory_is_a_date_if_it_is_systematic(tmp_path):
+    events = [(subject, subtract_hours(12), "X", None) for subject in range(5)]
+    assert list_known_subjects(tmp_path, events) == []
+    assert list_known_subjects(tmp_path, events[:2]) == [0, 1]
+    assert list_known_subjects(
+        tmp_path, [*events, *((subject, NOW, "X", None) for subject in (0, 1, 2))]
+    ) == [*range(5)]
+
+
+@pytest.mark.parametrize("source", ["csv", "parquet"])
+def test_a_birth_keeps_its_date(tmp_path, source):
+    codes = ["MEDS_BIRTH", "X"]
+    if source == "csv":
+        import_texts(tmp_path, ["subject_id,time,code", *(f"1,2024-06-01,{code}" for code in codes)])
+    else:
+        table = pl.DataFrame({"subject_id": 1, "time": date(2024, 6, 1), "code": codes})
+        write_parquet(tmp_path / "meds/data/0.parquet", table)
+    assert MedsReader(tmp_path / "meds").read_events()["time"].dt.hour().to_list() == [0, 23]
+
+
+@pytest.mark.parametrize("words", [("0", "1"), ("no", "yes")])
+@pytest.mark.parametrize("column", ["Death", "label", "died"])
+@pytest.mark.parametrize("are_labels_first", [False, True])
+def test_the_label_column_of_a_wide_table_is_no_feature(tmp_path, column, words, are_labels_first):
+    table = [f"subject_id,time,K,{column}", *(f"{s},2024-06-01 08:00,4,{words[s % 2]}" for s in range(9))]
+    renames = {"time": "prediction_time", "died": "label"}
+    steps = [{"events": table, "is_wide": True}, {"labels": table, "renames": renames}]
+    import_texts(tmp_path, ["subject_id,time,code", "1,,Y"])
+    *_, summary = (import_texts(tmp_path, **step) for step in steps[:: -1 if are_labels_first else 1])
+    assert [spec.code for spec in derive_features(tmp_path / "meds")] == ["K", "Y"]
+    assert f"code '{column}' holds the labels of task death" in summary.warnings[0]
+
+
+def test_an_earlier_measurement_may_have_the_name_of_its_task(tmp_path):
+    events = [(s, subtract_hours(hours), "CREATININE", s + hours) for s in range(9) for hours in (5, -24)]
+    labels = create_labels([(subject, NOW, subject - 24.0) for subject in range(9)], "float_value")
+    write_meds(tmp_path, events, {"creatinine": labels})
+    assert [spec.code for spec in derive_features(tmp_path)] == ["CREATININE"]

@@ -93,10 +93,3 @@ def test_schema_keeps_the_commonest_codes_and_ignores_held_out_subjects(tmp_path
         FeatureSpec(code="HR", mean=85, std=5),
         FeatureSpec(code="VENT"),
     )
-
-
-@pytest.mark.parametrize(("std", "expected"), [(3, ["A", "B"]), (4, ["A", "B", "Total"])])
-def test_a_total_row_is_not_a_code(tmp_path, std, expected):
-    path = tmp_path / "features.csv"
-    path.write_text(f"code,mean,std\nA,5,1\nB,6,2\nTotal,11,{std}\n")
-    assert [spec.code for spec in read_features(path)] == expected

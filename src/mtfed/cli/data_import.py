@@ -59,6 +59,12 @@ def import_data(
         Literal["seconds", "minutes", "hours", "days"] | None,
         typer.Option(help="Read all times as offsets in this unit, for example since admission."),
     ] = None,
+    prediction_date: Annotated[
+        Literal["start", "end"],
+        typer.Option(
+            help="Whether a prediction_time that is only a date is the start or the end of that day."
+        ),
+    ] = "start",
     similar_identifiers: Annotated[
         Literal["same", "distinct"] | None,
         typer.Option(help="Whether spellings such as 00417 and 417 are one patient."),
@@ -85,6 +91,7 @@ def import_data(
         date_order=date_order,
         number_format=number_format,
         time_unit=time_unit,
+        prediction_date=prediction_date,
         renames=renames,
         is_wide=wide,
         has_literal_quotes=literal_quotes,

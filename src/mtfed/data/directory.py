@@ -16,6 +16,9 @@ IDENTIFIERS_FILE = "metadata/subject_identifiers.parquet"
 """Not part of MEDS: the original identifier of each `subject_id`, written by `mtfed data import`."""
 MAPPING_FILE = "metadata/code_mapping.csv"
 """Not part of MEDS: the hospital's mapping of its local codes and units to the schema."""
+IMPORT_FILE = "metadata/import.json"
+LABEL_COLUMNS_FILE = "metadata/label_columns.json"
+"""Neither is part of MEDS: see `mtfed.data.import_records`."""
 
 TRAIN_SPLIT = "train"
 TUNING_SPLIT = "tuning"
@@ -109,9 +112,10 @@ def select_labelled_tasks(directory: Path, tasks: Iterable[str]) -> list[str]:
 
 
 def compute_fingerprint(directory: Path) -> str:
-    """Hash the name, size and modification time of each event, label, split and mapping file."""
+    """Hash the name, size and modification time of each file that features or labels depend on."""
     paths = list_event_files(directory) + list_all_label_files(directory)
-    paths += [directory / name for name in (SPLITS_FILE, MAPPING_FILE) if (directory / name).exists()]
+    names = (SPLITS_FILE, MAPPING_FILE, IMPORT_FILE, LABEL_COLUMNS_FILE)
+    paths += [directory / name for name in names if (directory / name).exists()]
     entries = []
     for path in paths:
         status = path.stat()

@@ -1,15 +1,23 @@
 """Reading the Parquet files of a MEDS directory."""
 
+import functools
 from collections.abc import Iterator, Sequence
+from datetime import timedelta
 from pathlib import Path
 
 import polars as pl
 import pyarrow as pa
+from pyarrow import compute
 
 from mtfed.data import directory as layout
 from mtfed.data.codes import apply_mapping
+from mtfed.data.csv_input.table import normalize_column_name
+from mtfed.data.dates import END_OF_DAY, TimeSurvey, is_birth, is_date, is_midnight, survey_times
+from mtfed.data.import_records import LabelColumnRecord, ZoneRecord, read_record
+from mtfed.data.label_codes import repeats_labels
 from mtfed.data.mapping import read_directory_mapping
 from mtfed.data.parquet import ParquetReader, read_table, translate_errors
+from mtfed.data.text_results import derive_text_events
 from mtfed.protocol.errors import DataError
 
 TIME_TYPE = pl.Datetime("us")
@@ -65,22 +73,30 @@ class MedsReader:
         return sum(ParquetReader(path).row_count for path in layout.list_event_files(self.directory))
 
     def iterate_events(self) -> Iterator[pl.DataFrame]:
-        """Yield the events in batches of `EVENT_SCHEMA`, after the directory's code mapping."""
-        mapping = read_directory_mapping(self.directory)
-        for path in layout.list_event_files(self.directory):
-            file = ParquetReader(path)
-            value_columns = _list_value_columns(file)
-            for batch in file.iterate_batches(["subject_id", "time", "code"], [*value_columns, "unit"]):
-                values = (pl.col(name).cast(pl.Float32) for name in value_columns)
-                with translate_errors(path):
-                    events = batch.select(
-                        "subject_id",
-                        self._convert_times(file, batch["time"]),
-                        pl.col("code").cast(pl.String),
-                        numeric_value=pl.coalesce(*values, pl.lit(None, pl.Float32)),
-                        unit=(pl.col("unit") if "unit" in batch else pl.lit(None)).cast(pl.String),
-                    )
-                yield apply_mapping(events.drop_nulls(["subject_id", "code"]), mapping)
+        """Yield the events that may be features in batches of `EVENT_SCHEMA`, after the code mapping."""
+        mapping, code = read_directory_mapping(self.directory), pl.col("code")
+        date_codes = [
+            name for name in self._date_codes if not ((rule := mapping.find_rule(name)) and rule.is_verified)
+        ]
+        has_only_date = code.is_in(date_codes) & is_midnight(pl.col("local_time"))
+        time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY).otherwise("time")
+        for events in self._iterate_stored_events(has_values=True):
+            events = events.remove(code.is_in(list(self.label_codes))).with_columns(time=time)
+            yield apply_mapping(events.select(EVENT_SCHEMA.names()), mapping)
+            if events["text_value"].count():
+                yield derive_text_events(events, mapping).select(EVENT_SCHEMA.names())
+
+    @functools.cached_property
+    def label_codes(self) -> dict[str, str]:
+        """The task of each local code that holds a task's labels, and is therefore no feature."""
+        label_codes = {}
+        for code, task in list_label_candidates(self.directory, self._survey.codes):
+            if task_type := self.infer_task_type(task):
+                batches = self._iterate_stored_events(has_values=True)
+                events = pl.concat(batch.filter(code=code) for batch in batches)
+                if repeats_labels(events, self.read_labels(task, task_type)):
+                    label_codes[code] = task
+        return label_codes
 
     def read_events(self) -> pl.DataFrame:
         return pl.concat([EVENT_SCHEMA.to_frame(), *self.iterate_events()])
@@ -145,6 +161,56 @@ class MedsReader:
         )
         return pl.concat([splits, *unlisted]).unique("subject_id", keep="first", maintain_order=True)
 
+    @functools.cached_property
+    def _survey(self) -> TimeSurvey:
+        return survey_times(self._iterate_stored_events(has_values=False))
+
+    @functools.cached_property
+    def _date_codes(self) -> list[str]:
+        """If no event or label has a time of day, 00:00 has the same meaning in both, so no event moves."""
+        if self._survey.has_time_of_day:
+            return self._survey.date_codes
+        for file in map(ParquetReader, layout.list_all_label_files(self.directory)):
+            for batch in file.iterate_batches(["prediction_time"]):
+                times = self._convert_times(file, batch["prediction_time"])
+                if not pl.select(is_date(pl.lit(self._localize_times(file, times))).all()).item():
+                    return self._survey.date_codes
+        return []
+
+    def _iterate_stored_events(self, *, has_values: bool) -> Iterator[pl.DataFrame]:
+        """Yield the columns of `EVENT_SCHEMA`, `text_value` and `local_time`, with the local codes."""
+        for file in map(ParquetReader, layout.list_event_files(self.directory)):
+            value_columns = _list_value_columns(file) if has_values else []
+            text_columns = ["unit", "text_value"] if has_values else []
+            for batch in file.iterate_batches(["subject_id", "time", "code"], value_columns + text_columns):
+                values = (pl.col(name).cast(pl.Float32) for name in value_columns)
+                with translate_errors(file.path):
+                    events = batch.select(
+                        "subject_id",
+                        self._convert_times(file, batch["time"]),
+                        pl.col("code").cast(pl.String),
+                        *(
+                            pl.lit(batch.get_column(name, default=None), pl.String).alias(name)
+                            for name in text_columns
+                        ),
+                        numeric_value=pl.coalesce(*values, pl.lit(None, pl.Float32)),
+                    ).drop_nulls(["subject_id", "code"])
+                    if batch["time"].dtype == pl.Date:
+                        end_time = pl.col("time") + END_OF_DAY
+                        events = events.with_columns(
+                            pl.when(is_birth("code")).then("time").otherwise(end_time)
+                        )
+                    events = events.with_columns(local_time=self._localize_times(file, events["time"]))
+                yield events
+
+    def _localize_times(self, file: ParquetReader, times: pl.Series) -> pl.Series:
+        """Undo the conversion of `times`, a column of `file`, to UTC."""
+        if zone := getattr(file.column_types[times.name], "tz", None):
+            with translate_errors(file.path):
+                return pl.Series(compute.local_timestamp(times.to_arrow().cast(pa.timestamp("us", zone))))
+        record = read_record(self.directory / layout.IMPORT_FILE, ZoneRecord)
+        return times + timedelta(seconds=(record and record.utc_offset_seconds) or 0)
+
     def _convert_times(self, file: ParquetReader, times: pl.Series) -> pl.Series:
         if not times.count():
             return pl.repeat(None, len(times), dtype=TIME_TYPE, eager=True).alias(times.name)
@@ -155,6 +221,17 @@ class MedsReader:
         has_zone = times.dtype != pl.Date and file.column_types[times.name].tz is not None
         self._zone_check.observe_column(f"column {times.name} of {file.path}", has_zone=has_zone)
         return times.cast(TIME_TYPE)
+
+
+def list_label_candidates(directory: Path, codes: Sequence[str]) -> list[tuple[str, str]]:
+    """Pair each of `codes` with the tasks whose label column may have had that name."""
+    record = read_record(directory / layout.LABEL_COLUMNS_FILE, LabelColumnRecord)
+    columns, keys = record.columns if record else {}, {code: normalize_column_name(code) for code in codes}
+    names = {
+        task: set(map(normalize_column_name, [task, "label", *columns.get(task, [])]))
+        for task in layout.list_tasks(directory)
+    }
+    return [(code, task) for task in names for code, key in keys.items() if key in names[task]]
 
 
 def _list_value_columns(file: ParquetReader) -> list[str]:

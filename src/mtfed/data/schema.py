@@ -2,13 +2,12 @@
 
 import csv
 import io
-import math
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from mtfed.data.csv_input.conventions import ConventionResolver, Conventions, Readings
-from mtfed.data.csv_input.numbers import DECIMAL_MARKS, parse_number
-from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, open_table
+from mtfed.data.csv_input.decimal_marks import DecimalMarkResolver
+from mtfed.data.csv_input.numbers import parse_number
+from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, Readings, open_table
 from mtfed.data.features import BIRTH_CODE
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
@@ -19,9 +18,6 @@ COLUMNS = ("code", "mean", "std")
 DEFAULT_CODE_COUNT = 64
 MAXIMUM_CODE_COUNT = 4096
 
-_CONVENTIONS = Conventions(
-    names=DECIMAL_MARKS, advice="write it with a fourth decimal, or without grouping", has_default=True
-)
 # A spreadsheet evaluates a cell that starts with one of these, unless an apostrophe precedes it.
 _ESCAPED_PREFIXES = ("=", "+", "-", "@", "'")
 
@@ -31,7 +27,7 @@ class NumberColumns:
 
     def __init__(self, table: CsvTable) -> None:
         self._path = table.path
-        self._resolver = ConventionResolver(table, _CONVENTIONS)
+        self._resolver = DecimalMarkResolver(table, None, "write a fourth decimal, or no grouping mark")
         self._rows: dict[int, list[Readings[float]]] = {}
 
     def add_row(self, line_number: int, cells: Mapping[str, str]) -> None:
@@ -86,14 +82,7 @@ def read_features(path: Path) -> tuple[FeatureSpec, ...]:
                 "give a mean and a positive std, or leave both empty for a code without a value"
             )
         features.append(FeatureSpec(code=code, mean=mean, std=std))
-    return tuple(features[:-1] if _has_total_row(features) else features)
-
-
-def _has_total_row(features: Sequence[FeatureSpec]) -> bool:
-    """Recognize a spreadsheet's total row by its sum, because `Total` can also be a code."""
-    *others, last = features
-    total = sum(spec.std or 0 for spec in others)
-    return last.code.casefold() == "total" and math.isclose(last.std or math.nan, total, rel_tol=1e-4)
+    return tuple(features)
 
 
 def read_new_features(path: Path) -> tuple[FeatureSpec, ...]:

@@ -4,19 +4,31 @@ import re
 import unicodedata
 from typing import NamedTuple
 
-from mtfed.data.csv_input.conventions import Readings
+from mtfed.data.csv_input.table import Readings
 
 DECIMAL_MARKS = ("decimal-point", "decimal-comma")
 MAXIMUM_MAGNITUDE = 1e30
 
+PAIR_PATTERN = r"([0-9]{2,3}) */ *([0-9]{2,3}) *(?:\([0-9]+\))? *(mm ?hg)?"
+"""A blood pressure, optionally with the mean pressure. Python and Polars both read this pattern."""
+
+_PAIR = re.compile(PAIR_PATTERN, re.IGNORECASE)
+_UNIT = r"""
+    [x\u00d7*]\ ?10[\^*e]?\d{1,2}/[a-zμ]{1,2}
+    | (?:[a-zμ]{0,7}|次) (?:/(?:[a-zμ]{1,4}\d?|分|1[.,]73\ ?m2)){1,2}
+    | % | °\ ?[cf] | mm\ ?hg | cm\ ?h2o | kpa | bpm | [mμu]?mol | meq | i?u | unit
+    | m?s | sec | second | min | minute | hr | hour | day | week | month | yr | year | 岁 | 天
+    | [kmμunp]?g | mcg | lb | oz | 公斤 | 千克 | [cm]?m | in | inch | ft | 厘米 | [mdf]l
+"""
 _ACCOUNTING_NEGATIVE = re.compile(r"\((.+)\)|(.+)-")
 _FLAG = r"[(\[]?(?:[↑↓▲▼*!]|hh?|ll?|hi|lo|high|low|critical|abnormal|normal|偏?[高低]|危急值?){1,3}[)\]]?"
 _RESULT = re.compile(
     rf"""
+    (?!(?:ab)?normal\s*[<>])  # A category that states its range.
     (?P<leading_flag>[↑↓▲▼*!]{{1,3}}|{_FLAG}\s)? \s*+
     (?P<bound><=?|>=?|=<|=>|[≤≥≦≧])? \s*+
     (?P<number>[-+\u2212]?[.,]?\d(?:[\d.,'\u2019]|\ (?=\d))*+(?:e[-+]?\d+)?) \s*+
-    (?:(?P<inner_flag>{_FLAG}\s)? (?P<unit>%|°[cf]|mmhg|bpm|[a-zμ]{{0,5}}/[a-zμ]{{1,4}}))? \s*+
+    (?:(?P<inner_flag>{_FLAG}\s)? (?P<unit>{_UNIT}) (?:e?s)?)? \s*+
     (?P<flag>{_FLAG}|\([an]\)|(?<=\s)[an])?
     """,
     re.VERBOSE | re.IGNORECASE,
@@ -59,8 +71,11 @@ def _convert_match(match: re.Match[str] | None) -> float | None:
 
 
 def split_result(text: str) -> ResultCell:
-    """Separate the number of a result such as `<10`, `6.8 H` or `4.1 mmol/L` from its annotations."""
-    if (match := _RESULT.fullmatch(unicodedata.normalize("NFKC", text))) is None:
+    """Separate the number of a result such as `<10`, `6.8 H`, `48 kg` or `120/80` from the rest."""
+    text = unicodedata.normalize("NFKC", text)
+    if pair := _PAIR.fullmatch(text):
+        return ResultCell(pair[1], unit=pair[3])
+    if (match := _RESULT.fullmatch(text)) is None:
         return ResultCell(text)
     is_flagged = bool(match["leading_flag"] or match["inner_flag"] or match["flag"])
     return ResultCell(match["number"], bool(match["bound"]), is_flagged, match["unit"])

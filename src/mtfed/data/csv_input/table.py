@@ -11,6 +11,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
+from mtfed.protocol.base import T
 from mtfed.protocol.errors import ConfigurationError, DataError
 
 SEPARATORS = ",;\t|"
@@ -19,6 +20,9 @@ MISSING_MARKERS = frozenset(
     ["", "-", "--", ".", "\\n", "na", "n/a", "#n/a", "nan", "nat", "<na>", "none", "null"]
 )
 """In lower case: what spreadsheets, databases, R and pandas write for an absent number or time."""
+
+Readings = tuple[T | None, T | None]
+"""A cell's value under each of two conventions, or None where the convention does not fit."""
 
 _QUOTE_ADVICE = "check the quotation marks"
 
@@ -99,7 +103,7 @@ class CsvTable:
                 cells = [row[index].strip() for index in indexes]
                 if next_line_number > line_number + 1:
                     self._check_quoted_lines(line_number, row, indexes)
-                if not any(cells) or (cell_count == 1 and row[0].startswith("```")):  # A Markdown fence.
+                if not any(cells):
                     self.empty_row_count += 1
                 elif cells != header_cells and cells != marked_header_cells:
                     if cell_count > self._width or cell_count not in self._first_lines_by_cell_count:

@@ -10,7 +10,7 @@ import unicodedata
 from datetime import UTC, datetime, timedelta, tzinfo
 from typing import NamedTuple
 
-from mtfed.data.csv_input.conventions import Readings
+from mtfed.data.csv_input.table import Readings
 
 DATE_ORDERS = ("day-first", "month-first")
 OFFSET_ORIGIN = datetime(2000, 1, 1)
@@ -21,7 +21,7 @@ _COMPACT_DATE = re.compile(r"^((?:18|19|2\d|99)\d\d)(\d\d)(\d\d)")
 _PARTS = re.compile(
     r"""
     (?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,\s]+)?
-    (?P<first>\d{1,4}|[a-z]{3,9}) (?:st|nd|rd|th)? (?P<separator>[-/.,\s年]*)
+    (?P<first>\d{1,4}|[a-z]{3,9}) (?:st|nd|rd|th)? [-/.,\s年]*
     (?P<second>(?<!\d)\d{1,2}|[a-z]{3,9}) (?:st|nd|rd|th)? [-/.,\s月]*
     (?P<third>(?<!\d)\d{1,4}) [.日]?
     (?:
@@ -68,7 +68,7 @@ def parse_time(text: str, *, has_date_order: bool) -> TimeCell:
             f"is ambiguous: {match['zone']} can be a time of day or a UTC offset; "
             "write it like 2024-01-31 14:30 or 2024-01-31 00:00-05:00"
         )
-    dates, has_century = _parse_date(*match.group("first", "second", "third", "separator"), has_date_order)
+    dates, has_century = _parse_date(*match.group("first", "second", "third"), has_date_order)
     try:
         time_of_day = _parse_clock(match["clock"] or "0", match["meridiem"] or match["leading_meridiem"])
         zone = _parse_zone(match["zone"]) if match["zone"] else None
@@ -92,9 +92,7 @@ def parse_offset(text: str, unit: str) -> TimeCell:
 
 
 @functools.lru_cache(maxsize=1 << 16)
-def _parse_date(
-    first: str, second: str, third: str, separator: str, has_date_order: bool
-) -> tuple[Readings[datetime], bool]:
+def _parse_date(first: str, second: str, third: str, has_date_order: bool) -> tuple[Readings[datetime], bool]:
     """Return the date read day first and month first, and whether its year has four digits."""
     text = re.sub(r"\bsept\b", "sep", f"{first} {second} {third}")
     if first.isdigit() and len(first) == 4:
@@ -114,10 +112,7 @@ def _parse_date(
     if has_month_name:
         date = _match_formats(text, "%d %b %Y", "%d %B %Y", "%b %d %Y", "%B %d %Y")
         return (date, date), has_century
-    day_first = _match_formats(text, "%d %m %Y")
-    if day_first and separator.startswith(".") and not has_date_order:
-        return (day_first, day_first), has_century  # Locales that separate with dots put the day first.
-    return (day_first, _match_formats(text, "%m %d %Y")), has_century
+    return (_match_formats(text, "%d %m %Y"), _match_formats(text, "%m %d %Y")), has_century
 
 
 def _match_formats(text: str, *date_formats: str) -> datetime | None:

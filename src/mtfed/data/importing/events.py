@@ -5,7 +5,7 @@ from pathlib import Path
 
 import polars as pl
 
-from mtfed.data.features import BIRTH_CODE
+from mtfed.data.dates import is_birth, is_date
 from mtfed.data.importing.layouts import open_export, read_event_rows
 from mtfed.data.importing.parsing import FileParser, is_missing, is_placeholder, record_remark
 from mtfed.data.importing.records import FileSummary, ImportOptions
@@ -54,18 +54,19 @@ class EventImporter:
         assignments = shards.assign_shards(row_counts.group_by("subject_id").agg(pl.sum("row_count")))
         self._resolve_batches(subjects.join(assignments, on="subject_id"))
         # A result replaces a stored one of the same time, but one day can have several results.
+        # Release 0.2.0 stored a date as 00:00, so both times that stand for a date have one key.
         local_time = pl.col("time") + self._zones.utc_offset
-        is_date = local_time == local_time.dt.truncate("1d")
         key = [
-            *map(pl.col, ("subject_id", "time", "code")),
-            *(pl.when(is_date).then(name) for name in ("numeric_value", "text_value")),
+            *map(pl.col, ("subject_id", "code")),
+            pl.when(is_date(local_time)).then(local_time.dt.truncate("1d")).otherwise(local_time),
+            *(pl.when(is_date(local_time)).then(name) for name in ("numeric_value", "text_value")),
         ]
         indexes = assignments["shard_index"].unique()
         for completed_count, index in enumerate(indexes, 1):
             rows = self._scan_batches().filter(shard_index=index).collect()
             stored = shards.read_shard(index, rows.select(_COLUMNS).schema)
             rows = self._correct_births(rows, stored).select(*_COLUMNS, "is_primary")
-            shards.merge_rows(index, stored, rows, key)
+            shards.merge_rows(index, stored, _complete_units(rows, stored), key)
             self._report_progress("Writing shards", completed_count, len(indexes))
 
     def _scan_batches(self) -> pl.LazyFrame:
@@ -99,15 +100,24 @@ class EventImporter:
             ["name", "unit"], keep="first", maintain_order=True
         ).iter_rows():
             self.unit_locations.setdefault((code, unit), f"{summary.path}, line {line_number}")
-        placeholders = batch.filter(is_placeholder("time_0", "time_1"), ~_is_birth("name"))
+        placeholders = batch.filter(is_placeholder("time_0", "time_1"), ~is_birth("name"))
+        dates = batch.filter("is_date", ~is_birth("name"))
         record_remark(summary, "no time, imported as static", batch.filter(is_missing("time")), "name")
-        record_remark(summary, "no time of day, read as 00:00", batch.filter("is_date"), "time")
+        record_remark(summary, "no time of day, read as the end of that day", dates, "time")
         record_remark(summary, "placeholder date, which stands for an unknown time", placeholders, "time")
 
     def _resolve_batches(self, assignments: pl.DataFrame) -> None:
         """Rewrite each batch with its final values, sorted by shard so that a shard reads few row groups."""
         is_text = pl.col("numeric_value").is_null() & ~is_missing("value")
-        is_annotated = pl.col("is_bound") | pl.col("is_flagged") | pl.col("value_unit").is_not_null()
+        # The text is kept unless the number says all of it.
+        has_text = pl.any_horizontal(
+            "is_bound",
+            "is_flagged",
+            pl.col("value_unit").is_not_null(),
+            pl.col("value").str.contains("/"),
+            pl.coalesce("number_0", "number_1").is_null(),
+            is_text,
+        ) & ~is_missing("value")
         for batch_index, (parser, path) in enumerate(self._batches):
             batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=parser.select_number())
             description = "value is not a number, kept only as text_value"
@@ -119,20 +129,20 @@ class EventImporter:
                 "has_century",
                 "line",
                 batch_index=batch_index,
-                time=parser.select_time(),
+                time=parser.select_time(~is_birth("name")),
                 code="name",
-                text_value=pl.when(is_text | is_annotated).then("value"),
+                text_value=pl.when(has_text).then("value"),
             ).join(assignments, on="identifier", maintain_order="left").drop("identifier").sort(
                 "shard_index", maintain_order=True
             ).write_parquet(path, compression="lz4", row_group_size=_ROW_GROUP_SIZE)
 
     def _correct_births(self, rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:
         """Remark on births after most of the subject's events, and move those with a two-digit year."""
-        births = rows.with_row_index().filter(_is_birth("code"))
+        births = rows.with_row_index().filter(is_birth("code"))
         if not births.height:
             return rows
         events = pl.concat([table.select(_COLUMNS[:3]) for table in (rows, stored)], how="vertical_relaxed")
-        events = events.filter(~_is_birth("code"), ~is_placeholder("time"))
+        events = events.filter(~is_birth("code"), ~is_placeholder("time"))
         medians = events.group_by("subject_id").agg(median=pl.median("time"))
         births = births.join(medians, "subject_id").filter(
             pl.col("time") > pl.col("median") + timedelta(days=1)
@@ -148,5 +158,10 @@ class EventImporter:
         )
 
 
-def _is_birth(column: str) -> pl.Expr:
-    return pl.col(column).str.contains(f"(?i)^{BIRTH_CODE}")
+def _complete_units(rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:
+    """Give a result without a unit the unit of the equal stored result, which it would otherwise erase."""
+    key = _COLUMNS[:4]
+    units = stored.select(_COLUMNS).cast(rows.select(_COLUMNS).schema).drop_nulls("unit")
+    units = units.select(*key, stored_unit="unit").unique(key, keep="first")
+    rows = rows.join(units, key, "left", nulls_equal=True, maintain_order="left")
+    return rows.with_columns(unit=pl.coalesce("unit", "stored_unit")).drop("stored_unit")

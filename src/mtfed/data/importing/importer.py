@@ -1,5 +1,6 @@
 """Importing event and label CSV files into a new or an existing MEDS directory."""
 
+import contextlib
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
@@ -16,6 +17,7 @@ from mtfed.data.importing.subjects import assign_subject_ids
 from mtfed.data.importing.units import check_units
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.mapping import CodeMapping, read_directory_mapping, read_mapping
+from mtfed.data.meds import MedsReader, list_label_candidates
 from mtfed.data.meds_writer import write_metadata, write_table
 from mtfed.data.output import stage_output, stage_update
 from mtfed.data.parquet import ParquetReader, translate_errors
@@ -45,7 +47,7 @@ def import_csv(
         shards = ShardSet(events_directory, staging / layout.EVENTS_DIRECTORY, "time")
         zones = ZoneTracker(output_directory, has_zoned_columns=shards.has_zoned_columns)
 
-        label_importer = LabelImporter(output_directory / layout.LABELS_DIRECTORY, options, zones)
+        label_importer = LabelImporter(output_directory, options, zones)
         files = [label_importer.read_file(source) for source in labels]  # Small, so their errors come early.
         event_importer = EventImporter(Path(scratch), options, zones, report_progress)
         files += event_importer.read_files(list(event_paths))
@@ -56,9 +58,7 @@ def import_csv(
 
         check_units(shards, event_importer.unit_locations, mapping)
         subjects = _resolve_subjects(output_directory, shards, event_importer, label_importer, options)
-        tasks = label_importer.write_tasks(
-            staging / layout.LABELS_DIRECTORY, subjects, has_zoned_columns=shards.has_zoned_columns
-        )
+        tasks = label_importer.write_tasks(staging, subjects, has_zoned_columns=shards.has_zoned_columns)
         event_importer.write_shards(shards, subjects.select("identifier", "subject_id"))
 
         codes = event_importer.codes.union(
@@ -69,7 +69,17 @@ def import_csv(
         mapped_count = _write_identifiers(staging, subjects)
         zones.write_record(staging)
     is_zone_unknown = bool(shards.files) and not (zones.is_recorded or shards.has_zoned_columns)
-    zone_warning = f"the new times were converted to UTC; make sure that {output_directory} was in UTC too"
+    warnings = []
+    if is_zone_unknown and zones.has_zone:
+        warnings.append(
+            f"the new times were converted to UTC; make sure that {output_directory} was in UTC too"
+        )
+    with contextlib.suppress(DataError):  # The import is committed, even if other stored files are invalid.
+        if list_label_candidates(output_directory, list(codes)):
+            warnings += [
+                f"code {code!r} holds the labels of task {task}, so it is not used as a feature"
+                for code, task in MedsReader(output_directory).label_codes.items()
+            ]
     return ImportSummary(
         subject_count=subjects.height,
         code_count=len(codes),
@@ -78,7 +88,7 @@ def import_csv(
         files=files,
         tasks=tasks,
         event_changes=shards.changes,
-        warnings=[zone_warning] if is_zone_unknown and zones.has_zone else [],
+        warnings=warnings,
     )
 
 

@@ -7,30 +7,34 @@ from pathlib import Path
 import msgspec
 import polars as pl
 
+from mtfed.data.directory import LABEL_COLUMNS_FILE, LABELS_DIRECTORY
+from mtfed.data.import_records import LabelColumnRecord, read_record
 from mtfed.data.importing.layouts import open_export, read_label_rows
-from mtfed.data.importing.parsing import FileParser, is_placeholder
+from mtfed.data.importing.parsing import FileParser, is_placeholder, record_remark
 from mtfed.data.importing.records import FileSummary, ImportOptions, LabelSource, TaskSummary
 from mtfed.data.importing.shards import ShardSet
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.meds import ROW_KEY
-from mtfed.protocol.base import Name
+from mtfed.protocol.base import Name, format_json
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.text import has_control_character
 
 
 class LabelImporter:
     def __init__(self, directory: Path, options: ImportOptions, zones: ZoneTracker) -> None:
-        """`directory` holds the stored labels, in one subdirectory per task."""
-        self._directory, self._options, self._zones = directory, options, zones
+        self._directory, self._options, self._zones = directory / LABELS_DIRECTORY, options, zones
+        self._stored_record = read_record(directory / LABEL_COLUMNS_FILE, LabelColumnRecord)
+        self._columns = dict(self._stored_record.columns) if self._stored_record else {}
         self._files: list[tuple[FileParser, pl.DataFrame]] = []
-        self._task_names = {_normalize_task(path.name): path.name for path in directory.glob("[!.]*")}
+        self._task_names = {_normalize_task(path.name): path.name for path in self._directory.glob("[!.]*")}
         self.subject_ids: dict[str, int] = {}
 
     def read_file(self, source: LabelSource) -> FileSummary:
         with open_export(source.path, ROW_KEY, self._options) as (table, _):
             parser = FileParser(table, self._options, self._zones, has_labels=True)
             task = source.task or source.path.name.partition(".")[0]
-            batches = list(parser.iterate_batches(read_label_rows(table, task)))
+            row_source = read_label_rows(table, task)
+            batches = list(parser.iterate_batches(row_source))
         if not any(batch.height for batch in batches):
             if self._options.is_append:
                 return parser.summary
@@ -48,6 +52,11 @@ class LabelImporter:
                 raise DataError(f"{source.path} has no row whose task is {task!r}")
             rows = parser.skip_rows(rows, ~pl.col("name").is_in(spellings), "another task", "name")
         names = {name: self._resolve_task_name(source.path, source.task or name) for name in spellings}
+        for name in names.values():
+            self._columns[name] = sorted({*self._columns.get(name, []), *row_source.label_columns})
+        if self._options.prediction_date == "start":
+            description = "no time of day, so that day's events are not used without --prediction-date end"
+            record_remark(parser.summary, description, rows.filter("is_date"), "time")
         parser.summary.imported_row_count = rows.height
         self.subject_ids.update(rows.select("identifier", "subject_id").unique().iter_rows())
         self._files.append((parser, rows.with_columns(task=pl.col("name").replace(names))))
@@ -59,13 +68,15 @@ class LabelImporter:
         """`subjects` has `subject_id` and `has_events` for each `identifier`."""
         if not self._files:
             return {}
+        if (record := LabelColumnRecord(columns=self._columns)) != self._stored_record:
+            (staging_directory / LABEL_COLUMNS_FILE).write_bytes(format_json(record))
         labels = pl.concat(
             rows.select(
                 "identifier",
                 "task",
                 "line",
                 path=pl.lit(str(parser.summary.path)),
-                prediction_time=parser.select_time(),
+                prediction_time=parser.select_time(pl.lit(self._options.prediction_date == "end")),
                 label=pl.coalesce(parser.select_number(), "number_0", "number_1").cast(pl.Float32),
                 is_float=pl.col("value_column") == "float_value",
             )
@@ -73,7 +84,9 @@ class LabelImporter:
         ).join(subjects, on="identifier", maintain_order="left")
         summaries = {}
         for (task,), rows in labels.group_by("task", maintain_order=True):
-            shards = ShardSet(self._directory / task, staging_directory / task, "prediction_time")
+            shards = ShardSet(
+                self._directory / task, staging_directory / LABELS_DIRECTORY / task, "prediction_time"
+            )
             shards.has_zoned_columns |= has_zoned_columns
             if not (shards.files or rows["has_events"].any()):
                 raise DataError(

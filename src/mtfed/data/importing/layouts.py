@@ -22,6 +22,8 @@ class RowSource:
     """`identifier`, `time`, `name` (a code or task), and some of `date`, `value`, `unit`, `value_column`."""
     rows: Iterator[_Row]
     """Each row's line number, and its cells in the order of `fields`."""
+    label_columns: Sequence[str] = ()
+    """The names of the columns that may hold labels, before and after renaming."""
 
 
 @contextlib.contextmanager
@@ -87,7 +89,8 @@ def read_label_rows(table: CsvTable, task: str) -> RowSource:
             value, value_column = next(iter(filled.items()), ("", ""))
             yield line_number, [*cells[:2], cells[2] if "name" in key_columns else task, value, value_column]
 
-    return RowSource(["identifier", "time", "name", "value", "value_column"], iterate_rows())
+    names = [names[index] for index in value_columns.values() for names in (table.header, table.column_names)]
+    return RowSource(["identifier", "time", "name", "value", "value_column"], iterate_rows(), names)
 
 
 def _find_columns(table: CsvTable, **names: str) -> dict[str, int]:

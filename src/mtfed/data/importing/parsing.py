@@ -11,12 +11,13 @@ from typing import Any
 
 import polars as pl
 
-from mtfed.data.csv_input.conventions import ConventionResolver, Conventions
+from mtfed.data.csv_input.date_order import DateOrderResolver
+from mtfed.data.csv_input.decimal_marks import DecimalMarkResolver
 from mtfed.data.csv_input.numbers import parse_number, split_result
 from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable
-from mtfed.data.csv_input.times import DATE_ORDERS, parse_offset, parse_time
+from mtfed.data.csv_input.times import parse_offset, parse_time
+from mtfed.data.dates import END_OF_DAY
 from mtfed.data.identifiers import map_identifier
-from mtfed.data.importing.decimal_marks import DecimalMarkResolver
 from mtfed.data.importing.layouts import RowSource
 from mtfed.data.importing.records import FileSummary, ImportOptions, Remark
 from mtfed.data.importing.zones import ZoneTracker
@@ -32,6 +33,12 @@ _MISSING_IDENTIFIERS = ["", "null", "\\n", "nan", "na", "n/a", "#n/a", "none"]
 _BOOLEANS = {
     **dict.fromkeys(["true", "t", "yes", "y", "是"], 1.0),
     **dict.fromkeys(["false", "f", "no", "n", "否"], 0.0),
+}
+_RESULT_WORDS = _BOOLEANS | {
+    **dict.fromkeys(["positive", "pos", "detected", "reactive", "present", "阳性", "有"], 1.0),
+    **dict.fromkeys(
+        ["negative", "neg", "not detected", "nonreactive", "non-reactive", "absent", "阴性", "无"], 0.0
+    ),
 }
 _EVENT_COLUMNS = {"identifier": "subject_id", "time": "time", "name": "code", "value": "numeric_value"}
 _LABEL_COLUMNS = {"identifier": "subject_id", "time": "prediction_time", "name": "task", "value": "label"}
@@ -73,10 +80,10 @@ class FileParser:
         self._table, self._options, self._zones, self._has_labels = table, options, zones, has_labels
         self._column_names = _LABEL_COLUMNS if has_labels else _EVENT_COLUMNS
         self._zone_kinds: set[bool] = set()
-        self._dates = ConventionResolver(
-            table, Conventions(names=DATE_ORDERS, advice="pass --date-order", choice=options.date_order)
-        )
-        self._numbers = DecimalMarkResolver(table, options.number_format)
+        self._dates = DateOrderResolver(table.path, options.date_order)
+        self._numbers = DecimalMarkResolver(table, options.number_format, "pass --number-format")
+        self._quantitative_codes: set[str] = set()
+        self._codes_with_t: set[str] = set()
         self.summary = FileSummary(table.path)
 
     def iterate_batches(self, source: RowSource) -> Iterator[pl.DataFrame]:
@@ -95,14 +102,27 @@ class FileParser:
             batch = self._parse_batch(pl.DataFrame({"line": lines, **columns}).with_columns(**defaults))
             yield batch.select("line", *_FIELDS, "subject_id", *_TIME_SCHEMA, *_VALUE_SCHEMA)
 
-    def select_time(self) -> pl.Expr:
-        """Return each row's time. Call it after the last batch of the last file."""
+    def select_time(self, is_end_of_day: pl.Expr) -> pl.Expr:
+        """Return each row's time. Call it after the last batch of the last file.
+
+        A date without a time of day gives the start of that day, or its end where `is_end_of_day` holds.
+        """
         index = self._dates.resolve_index()
         offset = pl.when("has_zone").then(0).otherwise(self._zones.utc_offset // _MICROSECOND)
-        return (pl.coalesce(f"time_{index}", f"time_{1 - index}") - offset).cast(TIME_TYPE)
+        time_of_day = pl.when(pl.col("is_date") & is_end_of_day).then(END_OF_DAY // _MICROSECOND).otherwise(0)
+        return (pl.coalesce(f"time_{index}", f"time_{1 - index}") - offset + time_of_day).cast(TIME_TYPE)
 
     def select_number(self) -> pl.Expr:
-        return self._numbers.select_number()
+        """Return each row's number. Call it after the last batch."""
+        word, name = pl.col("value").str.to_lowercase(), pl.col("name")
+        index = self._numbers.resolve_index()
+        other_reading = pl.col(f"number_{1 - index}")
+        if self._options.number_format:  # A code that has only cells with the other mark holds lists.
+            other_reading = pl.when(name.is_in(self._numbers.list_codes(index))).then(other_reading)
+        # Beside measurements, "positive" is not the quantity 1. Without a "T", an "F" may be a sex.
+        is_boolean = ~name.is_in(self._quantitative_codes) & ((word != "f") | name.is_in(self._codes_with_t))
+        boolean = pl.when(is_boolean).then(word.replace_strict(_RESULT_WORDS, default=None))
+        return pl.coalesce(f"number_{index}", other_reading, boolean).cast(pl.Float32)
 
     def skip_rows(self, batch: pl.DataFrame, condition: pl.Expr, reason: str, field: str) -> pl.DataFrame:
         record_remark(self.summary, f"skipped: {reason}", batch.filter(condition), field)
@@ -128,10 +148,21 @@ class FileParser:
         batch = self._parse_column(batch, "time", self._parse_time, _TIME_SCHEMA)
         parse_value = _parse_label if self._has_labels else _parse_result
         batch = self._parse_column(batch, "value", lambda _, text: parse_value(text), _VALUE_SCHEMA)
-        self._numbers.observe_batch(batch)
+        self._observe_values(batch)
         record_remark(self.summary, "value read as its bound", batch.filter("is_bound"), "value")
         record_remark(self.summary, "value read without its flag", batch.filter("is_flagged"), "value")
         return batch
+
+    def _observe_values(self, batch: pl.DataFrame) -> None:
+        first, second, value = map(pl.col, ("number_0", "number_1", "value"))
+        marks = (value.str.contains(mark, literal=True).alias(mark) for mark in ".,")
+        kind = pl.struct("name", first.is_null(), second.is_null(), *marks)
+        cells = batch.filter(first.ne_missing(second)).filter(kind.is_first_distinct())
+        for line_number, text, code, *readings in cells.select("line", value, "name", first, second).rows():
+            self._numbers.observe_cell(line_number, text, (readings[0], readings[1]), code)
+        quantities = batch.filter(~pl.coalesce(first, second).is_in([0.0, 1.0]))
+        self._quantitative_codes.update(quantities["name"].unique())
+        self._codes_with_t.update(batch.filter(value.is_in(["t", "T"]))["name"].unique())
 
     def _parse_column(
         self,
@@ -185,7 +216,7 @@ def _parse_label(text: str) -> tuple[object, ...]:
     if (value := _BOOLEANS.get(text.casefold())) is not None:
         return value, value, False, False, None
     result = _parse_result(text)
-    if result[:2] == (None, None) or result[-1]:
+    if result[:2] == (None, None) or result[-1] or "/" in text:
         raise ValueError("is not a number, true, false, yes or no")
     return result
 

@@ -17,6 +17,8 @@ class ImportOptions:
     """One of `DECIMAL_MARKS`."""
     time_unit: str | None = None
     """The unit of times that are offsets, as a keyword of `timedelta`."""
+    prediction_date: Literal["start", "end"] = "start"
+    """Whether a `prediction_time` without a time of day is the start or the end of that day."""
     renames: Mapping[str, str] = field(default_factory=dict)
     """Maps a column name in the files to the MEDS name, or to "" for a column to ignore."""
     is_wide: bool = False

@@ -12,6 +12,7 @@ from mtfed.data.parquet import ParquetReader, translate_errors
 
 SHARD_ROW_COUNT = 2_000_000
 
+_HAS_VALUE = pl.any_horizontal(pl.col("^.*_value$").is_not_null())
 _ASSIGNMENT_SCHEMA = pl.Schema({"subject_id": pl.Int64, "shard_index": pl.Int64})
 
 
@@ -79,16 +80,22 @@ class ShardSet:
     def merge_rows(
         self, index: int, stored: pl.DataFrame, rows: pl.DataFrame, key: Sequence[pl.Expr]
     ) -> None:
-        """Replace the `stored` rows that share a `key` with `rows`, and stage the shard if it changed."""
+        """Replace the `stored` rows that share a `key` with `rows`, and stage the shard if it changed.
+
+        A row without a value, such as an order, corrects no value.
+        """
         primary_rows, rows = rows.filter("is_primary").drop("is_primary"), rows.drop("is_primary")
         added, replaced_indexes = primary_rows, pl.Series(dtype=pl.get_index_type())
         if stored.height:
             comparable = stored.select(rows.columns).cast(rows.schema)
             added = added.join(comparable, rows.columns, "anti", nulls_equal=True, maintain_order="left")
-            replaced_indexes = (
-                comparable.with_row_index()
-                .join(rows, key, "semi", nulls_equal=True)
-                .join(primary_rows, rows.columns, "anti", nulls_equal=True)["index"]
+            others = comparable.with_row_index().join(primary_rows, rows.columns, "anti", nulls_equal=True)
+            replaced_indexes = pl.concat(
+                old_rows.join(new_rows, key, "semi", nulls_equal=True)["index"]
+                for old_rows, new_rows in (
+                    (others.filter(_HAS_VALUE), rows.filter(_HAS_VALUE)),
+                    (others.remove(_HAS_VALUE), rows),
+                )
             )
         self.changes.added_row_count += added.height
         self.changes.replaced_row_count += len(replaced_indexes)

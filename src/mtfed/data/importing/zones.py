@@ -2,37 +2,21 @@
 
 from datetime import timedelta
 from pathlib import Path
-from typing import Literal
 
-import msgspec
-
+from mtfed.data.directory import IMPORT_FILE
+from mtfed.data.import_records import ZoneRecord, read_record
 from mtfed.data.meds import TimeZoneCheck
-from mtfed.protocol.base import Struct, format_json
-from mtfed.protocol.errors import DataError
-
-IMPORT_FILE = "metadata/import.json"
-"""Not part of MEDS, whose timestamps do not show whether they were converted to UTC."""
-
-
-class _ImportRecord(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
-    utc_offset_seconds: int | None
-    """The offset of the first time that was imported, or None for times without a zone."""
+from mtfed.protocol.base import format_json
 
 
 class ZoneTracker:
     def __init__(self, directory: Path, *, has_zoned_columns: bool) -> None:
         self._check = TimeZoneCheck()
-        self._record: _ImportRecord | None = None
-        path = directory / IMPORT_FILE
-        self.is_recorded = path.exists()
+        self._record = read_record(directory / IMPORT_FILE, ZoneRecord)
+        self.is_recorded = self._record is not None
         if has_zoned_columns:
             self._check.observe_column(f"the data in {directory}", has_zone=True)
-        if self.is_recorded:
-            try:
-                self._record = msgspec.json.decode(path.read_bytes(), type=_ImportRecord)
-            except msgspec.DecodeError as error:
-                raise DataError(f"cannot read {path}: {error}") from error
+        if self._record:
             has_zone = self._record.utc_offset_seconds is not None
             self._check.observe_column(f"an earlier import into {directory}", has_zone=has_zone)
 
@@ -49,7 +33,7 @@ class ZoneTracker:
         """Raise `DataError` if some times have a zone and others have none."""
         self._check.observe_column(description, has_zone=offset is not None)
         seconds = None if offset is None else int(offset.total_seconds())
-        self._record = self._record or _ImportRecord(utc_offset_seconds=seconds)
+        self._record = self._record or ZoneRecord(utc_offset_seconds=seconds)
 
     def write_record(self, staging_directory: Path) -> None:
         if self._record and not self.is_recorded:

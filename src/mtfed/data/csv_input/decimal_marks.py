@@ -1,9 +1,7 @@
-"""Deciding whether the results of a file have a decimal point or a decimal comma."""
-
-import polars as pl
+"""Deciding whether the numbers of a file have a decimal point or a decimal comma."""
 
 from mtfed.data.csv_input.numbers import DECIMAL_MARKS
-from mtfed.data.csv_input.table import CsvTable
+from mtfed.data.csv_input.table import CsvTable, Readings
 from mtfed.protocol.errors import DataError
 
 _CONCLUSIVE_CODE_COUNT = 3
@@ -16,7 +14,9 @@ class DecimalMarkResolver:
     one code do not suffice to settle those of another.
     """
 
-    def __init__(self, table: CsvTable, choice: str | None) -> None:
+    def __init__(self, table: CsvTable, choice: str | None, advice: str) -> None:
+        """`advice` tells the user how to remove an ambiguity."""
+        self._advice = advice
         self._path, self._choice, self._separator = table.path, choice, table.separator
         self._evidence: tuple[dict[str, str], ...] = ({}, {})
         """For each decimal mark and code, a description of the first cell that fits only that mark."""
@@ -25,39 +25,23 @@ class DecimalMarkResolver:
         self._ambiguous_cells: dict[tuple[str, bool], str] = {}
         """By code and by whether the cell has a dot."""
 
-    def observe_batch(self, batch: pl.DataFrame) -> None:
-        has_dot, has_comma = (pl.col("value").str.contains(mark, literal=True) for mark in ".,")
-        cells = (
-            batch.filter(pl.col("number_0").ne_missing(pl.col("number_1")))
-            .select(
-                "line",
-                "value",
-                "name",
-                index=pl.when(pl.col("number_1").is_null())
-                .then(0)
-                .when(pl.col("number_0").is_null())
-                .then(1),
-                has_dot=has_dot,
-                has_comma=has_comma,
-            )
-            .unique(["name", "index", "has_dot", "has_comma"], keep="first", maintain_order=True)
-        )
-        for line_number, text, code, index, *marks in cells.iter_rows():
-            if index is None:
-                self._ambiguous_cells.setdefault((code, marks[0]), f"line {line_number}: {text!r}")
-            else:
-                description = f"line {line_number} has {text!r} ({DECIMAL_MARKS[index]})"
-                self._evidence[index].setdefault(code, description)
-                self._has_grouped_decimal[index] |= all(marks)
+    def observe_cell(self, line_number: int, text: str, readings: Readings[float], code: str = "") -> None:
+        if readings[0] == readings[1]:
+            return
+        if None not in readings:
+            self._ambiguous_cells.setdefault((code, "." in text), f"line {line_number}: {text!r}")
+            return
+        index = int(readings[0] is None)
+        self._evidence[index].setdefault(code, f"line {line_number} has {text!r} ({DECIMAL_MARKS[index]})")
+        self._has_grouped_decimal[index] |= "." in text and "," in text
 
-    def select_number(self) -> pl.Expr:
-        """Return each row's number, or raise `DataError`. Call it after the last batch."""
-        index = self._check_choice(self._choice) if self._choice else self._infer_index()
-        other_reading = pl.col(f"number_{1 - index}")
-        if self._choice:  # A code that has only cells with the other mark holds lists, not numbers.
-            codes = [*self._evidence[index], *(code for code, _ in self._ambiguous_cells)]
-            other_reading = pl.when(pl.col("name").is_in(codes)).then(other_reading)
-        return pl.coalesce(f"number_{index}", other_reading).cast(pl.Float32)
+    def resolve_index(self) -> int:
+        """Return the index of the reading to prefer, or raise `DataError`. Call it after the last cell."""
+        return self._check_choice(self._choice) if self._choice else self._infer_index()
+
+    def list_codes(self, index: int) -> list[str]:
+        """List the codes that have a cell with a mark that fits `DECIMAL_MARKS[index]`."""
+        return [*self._evidence[index], *(code for code, _ in self._ambiguous_cells)]
 
     def _check_choice(self, choice: str) -> int:
         index = DECIMAL_MARKS.index(choice)
@@ -75,7 +59,7 @@ class DecimalMarkResolver:
         if cell:
             raise DataError(
                 f"{self._path}, {cell} is ambiguous: it can be {' or '.join(DECIMAL_MARKS)}{reason}; "
-                "pass --number-format"
+                f"{self._advice}"
             )
         return index
 
