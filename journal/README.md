@@ -24,6 +24,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [differential-privacy](differential-privacy.md) | Differential privacy as a site policy |
 | Data | [features](features.md) | Features from MEDS events |
 | | [csv-import](csv-import.md) | Ambiguous dates and numbers in CSV exports |
+| | [event-leaks](event-leaks.md) | Dates, missing times, label columns and text results |
 | | [synthetic-cohort](synthetic-cohort.md) | The generator behind the quality figures |
 | | [hospital-cohorts](hospital-cohorts.md) | Synthetic cohorts that resemble hospitals |
 | | [event-cache](event-cache.md) | Computing features from events |

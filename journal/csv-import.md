@@ -26,7 +26,7 @@ when nearly every timestamp is distinct. An import runs once, so there is no vec
 - Sample files were rewritten in 256 ways in which people and spreadsheets save them. That led to a specific
   message for serial dates, to stripping NUL padding, to skipping a label file's total row, and to a fix for a
   crash when the summary printed Chinese text under an ASCII locale.
-- A total row in features.csv is skipped only if its std is the sum of the others, because `Total` can be a code.
+- Rules for a total row in features.csv and for Markdown fences were added, and later removed: no export has them.
 - PhysioNet's set C, written with semicolons, decimal commas and `01.01.2000 00:07`, imports to bit-identical
   features.
 
@@ -37,6 +37,7 @@ when nearly every timestamp is distinct. An import runs once, so there is no vec
 | `14.45` as 14:00:00.45; `2024-03-14+08:00` as 08:00 | `fromisoformat` accepts any separator and fractional hours | It gets only full ISO times. Other cells are split, and `strptime` reads the parts |
 | A pH of `7.350` as 7350 | One list, `1,2`, settled the whole file | Evidence counts for its own code. Other codes need a cell with both marks, three codes, or the separator's usual convention; dots as grouping marks need the first, or both of the others |
 | `00417` and `417` as two patients | Only labels without events were compared | All identifiers are compared. Merging by default was rejected: it cannot be undone, and hexadecimal `3e3` is not 3000. Removing all punctuation was rejected too, because it joins `003-11234` and `031-1234` |
+| `03.04.2024` as 3 April beside `03.25.2024` | Dots were taken to mean day first | The column decides, as for `/` |
 | Rows inside two stray quotes | Valid CSV | Refused if a line of the cell has the shape of the row. Refusing every multi-line cell would refuse clinical notes |
 | `1,250` before an empty last column | Surplus empty cells were ignored | Only if every row has as many, and the value is not followed by digits |
 

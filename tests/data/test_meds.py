@@ -5,6 +5,7 @@ from decimal import Decimal
 
 import meds
 import numpy as np
+import polars as pl
 import pyarrow as pa
 import pytest
 from pyarrow import parquet
@@ -151,4 +152,11 @@ def test_uncommitted_files_are_ignored(tmp_path):
     assert (compute_fingerprint(tmp_path), list_tasks(tmp_path)) == (fingerprint, ["death"])
     (tmp_path / "data/_day=1").mkdir()
     (tmp_path / "data/0.parquet").rename(tmp_path / "data/_day=1/0.parquet")
+    np.testing.assert_array_equal(load_features(tmp_path), expected)
+
+
+@pytest.mark.parametrize("data_type", [pl.Categorical, pl.Float64])
+def test_text_columns_may_have_another_type(tmp_path, data_type):
+    expected, column = load_features(write_meds(tmp_path, EVENTS)), pl.lit("1").cast(data_type)
+    write_meds(tmp_path, EVENTS.with_columns(unit=column, text_value=column))
     np.testing.assert_array_equal(load_features(tmp_path), expected)

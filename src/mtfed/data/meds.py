@@ -190,7 +190,7 @@ class MedsReader:
                         self._convert_times(file, batch["time"]),
                         pl.col("code").cast(pl.String),
                         *(
-                            pl.lit(batch.get_column(name, default=None), pl.String).alias(name)
+                            pl.lit(batch.get_column(name, default=None)).cast(pl.String).alias(name)
                             for name in text_columns
                         ),
                         numeric_value=pl.coalesce(*values, pl.lit(None, pl.Float32)),
