@@ -11,6 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import update_affinity
+from mtfed.aggregation.answers import Release, combine_answers
 from mtfed.aggregation.heads import FreshHead, measure_embedding_norm, update_heads
 from mtfed.aggregation.metrics import summarize_validation
 from mtfed.aggregation.optimizer import Transform, compute_encoder_step, create_optimizer
@@ -69,6 +70,7 @@ def aggregate_round(
     parent: Model,
     optimizer_state: Buffer | None,
     receipts: Sequence[Receipt],
+    answers: Sequence[Receipt] = (),
     read_payload: ReadPayload,
     early_sum: UpdateSum | None = None,
     optimizer_factory: Callable[[RoundPlan], Sequence[Transform]] = create_optimizer,
@@ -76,7 +78,8 @@ def aggregate_round(
 ) -> Aggregate:
     """Aggregate the validated updates of `receipts`, or raise `RoundRefusedError`.
 
-    An `optimizer_state` of None resets the momentum. `early_sum` saves time and does not change the result.
+    A masked round needs two validated `answers`. An `optimizer_state` of None resets the momentum.
+    `early_sum` saves time and does not change the result.
     """
     if (plan.base_version, plan.base_model_hash) != (parent_manifest.version, parent_manifest.model_hash):
         raise ValueError(f"version {parent_manifest.version} is not the base of round {plan.round_number}")
@@ -84,9 +87,12 @@ def aggregate_round(
     task_sites = list_task_sites(plan, receipts)
     update_sum = early_sum if early_sum and early_sum.is_subset(receipts) else UpdateSum(layout, plan)
     update_sum.add_updates(receipts, read_payload)
-    sums = update_sum.decode_sums(
-        task for task, sites in task_sites.items() if len(sites) >= plan.quorums.heads[task]
-    )
+    tasks = [task for task, sites in task_sites.items() if len(sites) >= plan.quorums.heads[task]]
+    release = Release()
+    if plan.masking is not None:
+        release = combine_answers(plan.masking, list(map(read_payload, answers)), tasks)
+    tasks = [task for task in tasks if task not in release.tasks_below_minimum]
+    sums = update_sum.decode_sums(tasks, release.mask_sums)
 
     # From here on, no site's values are read. The label counts are those that the plan has published.
     counts = {
@@ -128,7 +134,12 @@ def aggregate_round(
             changed_version=changed_versions.get(task, 0),
         )
         if record.is_stale:
-            head_records[task] = replace(record, withheld_sites=tuple(site_ids))
+            was_below_minimum = task in parent_manifest.heads and parent_manifest.heads[task].is_below_minimum
+            head_records[task] = replace(
+                record,
+                withheld_sites=tuple(site_ids),
+                is_below_minimum=task in release.tasks_below_minimum or was_below_minimum or UNSET,
+            )
             continue
         validation = summarize_validation(
             plan.settings.tasks[task], sums.tasks[task], coverage=delivered[task]
@@ -162,6 +173,7 @@ def aggregate_round(
         settings=plan.settings,
         encoder_quorum=plan.quorums.encoder,
         updates=updates,
+        answers=tuple(answers) or UNSET,
         heads=head_records,
         learning_state=learning_state,
     )

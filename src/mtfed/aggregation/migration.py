@@ -52,6 +52,7 @@ def migrate_version(
         optimizer_state_hash=None,
         is_optimizer_reset=False,
         updates=(),
+        answers=UNSET,
         heads={
             task: _create_head_record(head, is_kept=task in model.heads)
             for task, head in parent_manifest.heads.items()
@@ -78,5 +79,12 @@ def _start_cycle(specification: ModelSpecification, parent: Manifest, *, has_hea
 def _create_head_record(parent: HeadRecord, *, is_kept: bool) -> HeadRecord:
     """A head that is reset has the record of version 0. One that never had its quorum stays stale."""
     if is_kept:
-        return HeadRecord(quorum=parent.quorum, is_stale=True, changed_version=parent.changed_version)
-    return HeadRecord(quorum=parent.quorum, is_stale=parent.is_untrained, changed_version=0)
+        return HeadRecord(
+            quorum=parent.quorum,
+            is_stale=True,
+            changed_version=parent.changed_version,
+            is_below_minimum=parent.is_below_minimum,
+        )
+    return HeadRecord(
+        quorum=parent.quorum, is_stale=parent.is_untrained or bool(parent.is_below_minimum), changed_version=0
+    )

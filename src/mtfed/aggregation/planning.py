@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -14,6 +14,7 @@ from mtfed.aggregation.schedule import (
     compute_whitening_damping,
     plan_cycle,
 )
+from mtfed.aggregation.segments import get_segment_formats
 from mtfed.aggregation.weights import (
     cap_label_counts,
     compute_task_shares,
@@ -25,6 +26,13 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.masking import (
+    ENCODER_SEGMENT,
+    MINIMUM_MASKED_SITE_COUNT,
+    KeyHolder,
+    MaskingTerms,
+    SegmentTerms,
+)
 from mtfed.protocol.rounds import Assignment, Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings
 
@@ -43,6 +51,35 @@ def select_label_counts(
         if tasks:
             selected[site_id] = {task: counts[task] for task in tasks}
     return selected
+
+
+def select_members(
+    settings: Settings,
+    label_counts: Mapping[str, Mapping[str, int]],
+    masked_only_tasks: Mapping[str, Collection[str]],
+    *,
+    minimum_masked_count: float = MINIMUM_MASKED_SITE_COUNT,
+) -> tuple[dict[str, dict[str, int]], bool]:
+    """Return the label counts of the next round's members, and whether that round is masked.
+
+    A site's `masked_only_tasks` count only under masks that are never released for one site alone.
+    """
+
+    def select_counts(protected_tasks: Collection[str]) -> dict[str, dict[str, int]]:
+        permitted_counts = {
+            site_id: {
+                task: count
+                for task, count in counts.items()
+                if task in protected_tasks or task not in masked_only_tasks.get(site_id, ())
+            }
+            for site_id, counts in label_counts.items()
+        }
+        return select_label_counts(settings, permitted_counts)
+
+    members = select_counts(
+        {name for name, task in settings.tasks.items() if 1 not in (task.quorum, settings.encoder_quorum)}
+    )
+    return (members, True) if len(members) >= minimum_masked_count else (select_counts(()), False)
 
 
 def compute_quorums(
@@ -72,8 +109,9 @@ def plan_round(
     previous_quorums: Quorums | None,
     previous_refusal: RefusalReason | None = None,
     retraining_count: int = 0,
+    key_holders: tuple[KeyHolder, KeyHolder, KeyHolder] | None = None,
 ) -> RoundPlan:
-    """Freeze a round on top of `base`. `label_counts` holds every registered, unrevoked site."""
+    """Freeze a round on top of `base`. It is masked if it has `key_holders`. See `select_members`."""
     capped_counts = cap_label_counts(select_label_counts(settings, label_counts), settings.aggregation)
     totals = {task: sum(counts.get(task, 0) for counts in capped_counts.values()) for task in settings.tasks}
     event_counts = estimate_event_counts(settings.tasks, totals, base.learning_state.squared_errors)
@@ -99,6 +137,21 @@ def plan_round(
         )
     quorums = compute_quorums(settings, capped_counts, previous_quorums)
     site_counts = Counter(task for counts in capped_counts.values() for task in counts)
+    masking = None
+    if key_holders is not None:
+        masking = MaskingTerms(
+            round_number=round_number,
+            base_model_hash=base.model_hash,
+            key_holders=key_holders,
+            segments={
+                name: SegmentTerms(
+                    bits=8 * segment.dtype.itemsize,  # type: ignore[arg-type]
+                    length=segment.length,
+                    quorum=quorums.encoder if name == ENCODER_SEGMENT else quorums.heads[name],
+                )
+                for name, segment in get_segment_formats(definition.layout, code, settings.tasks).items()
+            },
+        )
     return RoundPlan(
         epoch=epoch,
         round_number=round_number,
@@ -118,7 +171,10 @@ def plan_round(
         rate=rate,
         weight_decay=compute_weight_decay(settings.aggregation, rate, event_count),
         whitening_damping=compute_whitening_damping(event_count),
-        untrained_tasks=untrained_tasks,
+        untrained_tasks=tuple(
+            task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum
+        ),
+        masking=masking,
     )
 
 
@@ -148,6 +204,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         seconds_remaining=max(seconds_remaining, 0.0),
         code=plan.code,
         task_shares=shares,
+        masking=plan.masking,
         directive=TrainingDirective(
             training=plan.settings.training,
             tasks=plan.settings.tasks,

@@ -11,23 +11,22 @@ from statistics import median_low
 
 import numpy as np
 
+from mtfed.aggregation.segments import Segments, get_segment_formats
 from mtfed.aggregation.terms import Terms, flatten_terms, parse_terms
 from mtfed.aggregation.updates import (
-    ENCODER_SEGMENT,
     RANGE_FACTOR,
-    Segments,
     compute_ranges,
-    get_segment_formats,
     parse_segments,
 )
 from mtfed.aggregation.weights import compute_site_weight
 from mtfed.codec import Vector
 from mtfed.codec.kernels import sum_squares
-from mtfed.codec.residues import center_residues, decode_fixed_point, decode_rotated
+from mtfed.codec.residues import Residues, center_residues, decode_fixed_point, decode_rotated
 from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.base import Buffer, decode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Receipt, RoundPlan, Update
 
 ReadPayload = Callable[[Receipt], Buffer]
@@ -43,7 +42,7 @@ _MINIMUM_RMS = 1e-6
 @dataclass(frozen=True, kw_only=True)
 class RoundSums:
     tasks: Mapping[str, Terms]
-    """The tasks that have their quorum."""
+    """The tasks that have their quorum and their class minimum."""
     mean_delta: Vector
     """The weighted mean of the sites' coefficients. It is empty in a validation round."""
     step_scales: tuple[float, ...]
@@ -80,15 +79,16 @@ class UpdateSum:
             receipt.digest for receipt in receipts
         }
 
-    def decode_sums(self, tasks: Iterable[str]) -> RoundSums:
+    def decode_sums(self, tasks: Iterable[str], mask_sums: Segments) -> RoundSums:
         """Return the sums of the encoder and of `tasks`, or raise `RoundRefusedError` if one is implausible."""
         layout, code = self._layout, self.plan.code
-        task_sums = {task: self._decode_terms(task) for task in tasks}
+        segments = self._segments | {name: self._segments[name] - mask for name, mask in mask_sums.items()}
+        task_sums = {task: self._decode_terms(task, segments[task]) for task in tasks}
         if code is None:
             return RoundSums(
                 tasks=task_sums, mean_delta=np.zeros(0, np.float32), step_scales=(), expected_rms=()
             )
-        residues, reduced = self._segments[ENCODER_SEGMENT], reduce_layout(layout, code.subspace)
+        residues, reduced = segments[ENCODER_SEGMENT], reduce_layout(layout, code.subspace)
         if _compute_rms(center_residues(residues)) > _SATURATED_RMS:
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, "the encoder's sum has overflowed")
         values = decode_rotated(residues, sign_seed=code.subspace.seed, value_count=reduced.parameter_count)
@@ -108,9 +108,9 @@ class UpdateSum:
             ),
         )
 
-    def _decode_terms(self, task: str) -> Terms:
+    def _decode_terms(self, task: str, residues: Residues) -> Terms:
         head_size = self._layout.head_size if self.plan.code else None
-        terms = parse_terms(decode_fixed_point(self._segments[task]), head_size)
+        terms = parse_terms(decode_fixed_point(residues), head_size)
         if np.abs(flatten_terms(terms)).max() > _MAXIMUM_TERM * (self.plan.total_label_counts[task] + 100):
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
         return terms

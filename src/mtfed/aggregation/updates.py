@@ -1,38 +1,33 @@
-"""A site's update: residues that add across sites, in one *segment* for the encoder and one per task."""
+"""A site's update: residues that add across sites, under masks if the plan has them."""
 
 import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 
 from mtfed.aggregation.planning import get_member
-from mtfed.aggregation.terms import Terms, flatten_terms, get_terms_type
+from mtfed.aggregation.segments import Segments, get_segment_formats
+from mtfed.aggregation.terms import Terms, flatten_terms
 from mtfed.codec import Vector
 from mtfed.codec.geometry import check_finite
 from mtfed.codec.residues import (
-    FIXED_POINT_TYPE,
-    Residues,
     encode_fixed_point,
     encode_rotated,
-    get_rotated_length,
 )
 from mtfed.codec.subspace import reduce_layout
+from mtfed.masking.envelopes import mask_segments
 from mtfed.protocol.base import Buffer, decode, encode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
+from mtfed.protocol.masking import ENCODER_SEGMENT, KEY_HOLDER_COUNT, ClassCounts
 from mtfed.protocol.rounds import Assignment, RoundPlan, Update, UpdateSummary, UplinkCode
 
-ENCODER_SEGMENT = ""
-"""The name of the encoder's segment. Every other segment has the name of its task."""
 RANGE_FACTOR = {8: 6.0, 16: 96.0}
 """By bit count: the modulus spans plus or minus this multiple of the expected RMS of the sum."""
 
-_ENVELOPE_SIZE = 1024
-"""A bound on the names, keys and scalars of an update, and of each of its tasks."""
-
-Segments = dict[str, Residues]
+_OVERHEAD_SIZE = 2048
+"""A bound on the names, keys, scalars and envelopes of an update, and of each of its tasks."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -44,37 +39,6 @@ class TrainingResult:
     """The encoder's delta in the round's subspace."""
     step_scales: tuple[float, ...]
     """The magnitude of each tensor's local step. It depends only on the encoder's code."""
-
-
-@dataclass(frozen=True)
-class SegmentFormat:
-    dtype: np.dtype[Any]
-    length: int
-
-    @property
-    def size(self) -> int:
-        return self.length * self.dtype.itemsize
-
-    def parse_residues(self, data: Buffer, name: str) -> Residues:
-        if len(data) != self.size:
-            raise FormatError(
-                f"the segment of {name or 'the encoder'} has {len(data)} bytes, expected {self.size}"
-            )
-        return np.frombuffer(data, self.dtype)
-
-
-def get_segment_formats(
-    layout: Layout, code: UplinkCode | None, tasks: Iterable[str]
-) -> dict[str, SegmentFormat]:
-    """Return the segments of an update that has `tasks`. Without a `code`, the encoder's is empty."""
-    encoder_format = SegmentFormat(np.dtype("<u1"), 0)
-    if code is not None:
-        value_count = reduce_layout(layout, code.subspace).parameter_count
-        encoder_format = SegmentFormat(np.dtype(f"<u{code.bits // 8}"), get_rotated_length(value_count))
-    term_count = get_terms_type(None if code is None else layout.head_size).itemsize // 8
-    return {ENCODER_SEGMENT: encoder_format} | dict.fromkeys(
-        tasks, SegmentFormat(FIXED_POINT_TYPE, term_count)
-    )
 
 
 def compute_ranges(layout: Layout, code: UplinkCode, step_scales: Iterable[float]) -> Vector:
@@ -114,9 +78,13 @@ def encode_update(
     *,
     site_id: str,
     generator: np.random.Generator,
+    classes: ClassCounts = ClassCounts(),
 ) -> bytes:
     """Encode the result of local training. `generator` draws the rounding."""
     segments = encode_segments(layout, assignment, result, generator)
+    envelopes: tuple[bytes, ...] = ()
+    if assignment.masking is not None:
+        segments, envelopes = mask_segments(assignment.masking, segments, site_id=site_id, classes=classes)
     return encode(
         Update(
             site_id=site_id,
@@ -124,6 +92,7 @@ def encode_update(
             base_model_hash=assignment.base_model_hash,
             step_scales=result.step_scales,
             segments={name: residues.data.cast("B") for name, residues in segments.items()},
+            envelopes=envelopes,
         )
     )
 
@@ -139,7 +108,7 @@ def parse_segments(layout: Layout, plan: RoundPlan, update: Update) -> Segments:
 def get_update_size(layout: Layout, code: UplinkCode | None, tasks: Iterable[str]) -> int:
     """Return a size that an update with `tasks` never exceeds."""
     formats = get_segment_formats(layout, code, tasks).values()
-    return sum(value.size + _ENVELOPE_SIZE for value in formats) + 9 * len(layout.tensors)
+    return sum(value.size + _OVERHEAD_SIZE for value in formats) + 9 * len(layout.tensors)
 
 
 def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: Buffer) -> UpdateSummary:
@@ -162,6 +131,8 @@ def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: B
             raise FormatError(f"the tasks must be a non-empty subset of {sorted(member.label_counts)}")
         if len(update.step_scales) != (expected_count := len(layout.tensors) if plan.code else 0):
             raise FormatError(f"step_scales has {len(update.step_scales)} values, expected {expected_count}")
+        if len(update.envelopes) != (expected_count := KEY_HOLDER_COUNT if plan.masking else 0):
+            raise FormatError(f"the update has {len(update.envelopes)} envelopes, expected {expected_count}")
         parse_segments(layout, plan, update)
     except FormatError as error:
         raise RequestError(ErrorCode.INVALID_UPDATE, str(error)) from error

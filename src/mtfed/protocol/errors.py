@@ -123,6 +123,7 @@ class RefusalReason(enum.StrEnum):
     NO_ENCODER_QUORUM = "no_encoder_quorum"
     NON_FINITE_AGGREGATE = "non_finite_aggregate"
     IMPLAUSIBLE_SUM = "implausible_sum"
+    KEY_HOLDERS_LOST = "key_holders_lost"
     UNRECOVERABLE_UPDATE = "unrecoverable_update"
     RESTORED = "restored"
     OUTDATED_PLAN = "outdated_plan"

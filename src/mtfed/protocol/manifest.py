@@ -40,6 +40,8 @@ class HeadRecord(Struct, frozen=True, kw_only=True):
     """Release 0.1.0 stored the parent's metrics here, by `ValidationMetrics` field."""
     is_converged: bool | UnsetType = UNSET
     """Whether the head met its quorum in a validation round, which changes no head."""
+    is_below_minimum: bool | UnsetType = UNSET
+    """Whether the key holders have found too few subjects in a class since the head was last not stale."""
 
     @property
     def state(self) -> str:
@@ -84,6 +86,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     learning_state: LearningState
     specification: SpecificationReference | UnsetType = UNSET
     """It is unset while the model has the specification of version 0."""
+    answers: tuple[Receipt, ...] | UnsetType = UNSET
+    """In a masked round, the receipts of the two key holders' answers that removed the masks."""
 
     @property
     def specification_version(self) -> int:
@@ -96,6 +100,11 @@ class Manifest(Struct, frozen=True, kw_only=True):
     @property
     def receipts(self) -> tuple[Receipt, ...]:
         return tuple(update.receipt for update in self.updates)
+
+    @property
+    def input_receipts(self) -> tuple[Receipt, ...]:
+        """The receipts of all payloads from which the version is recomputed."""
+        return (*self.receipts, *(self.answers or ()))
 
     @property
     def stale_tasks(self) -> tuple[str, ...]:

@@ -21,6 +21,7 @@ from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits, decode_response
 from mtfed.protocol.learning import LearningState, TrainingDirective
+from mtfed.protocol.masking import MaskingTerms, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
 
 PLAN_VERSION: Final = 4
@@ -69,13 +70,14 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     """The fraction of each of the encoder's matrices that the round removes."""
     whitening_damping: NonNegative = 1.0
     untrained_tasks: tuple[Name, ...] = ()
-    """Stale heads that have never been fresh. Their labels do not train the encoder."""
+    """Stale heads that have never been fresh or are below the class minimum. They do not train the encoder."""
     code: UplinkCode | None
     """None in a validation round, which changes no parameter."""
     downlink_bits: BitRate = 32
     """The step's bits per coefficient."""
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each task's noise is divided."""
+    masking: MaskingTerms | None = None
 
 
 class OutdatedPlanError(UnavailableError):
@@ -109,6 +111,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
     task_shares: dict[Name, NonNegative]
     """The weight of the site's encoder delta is the sum of the shares of the tasks in its update."""
     directive: TrainingDirective
+    masking: MaskingTerms | None = None
 
 
 class Update(Struct, frozen=True, kw_only=True):
@@ -120,8 +123,10 @@ class Update(Struct, frozen=True, kw_only=True):
     base_model_hash: Digest
     step_scales: tuple[Annotated[float, Meta(gt=0, le=1e6)], ...]
     """The unit of each tensor's coefficients. It depends on the encoder's code, and on no data."""
-    segments: dict[Annotated[str, Meta(max_length=64)], memoryview]
+    segments: dict[SegmentName, memoryview]
     """The residues of a non-empty subset of the member's tasks and, under the empty name, of the encoder."""
+    envelopes: tuple[bytes, ...] = ()
+    """In a masked round, the ciphertext for each key holder."""
 
     @property
     def tasks(self) -> tuple[str, ...]:

@@ -35,6 +35,10 @@ def create_update_statement(federation_id: str, *, site_id: str, round_number: i
     return encode(("mtfed update 1", federation_id, site_id, round_number, digest))
 
 
+def create_offer_statement(federation_id: str, *, site_id: str, public_key: bytes) -> bytes:
+    return encode(("mtfed key offer 1", federation_id, site_id, public_key))
+
+
 def create_enrollment_statement(
     federation_id: str, *, site_id: str, public_key: bytes, token_hash: Digest | None
 ) -> bytes:

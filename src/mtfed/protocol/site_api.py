@@ -84,6 +84,7 @@ class ExclusionReason(enum.StrEnum):
 
 
 ExcludedTasks = Annotated[dict[Name, ExclusionReason], Meta(max_length=256)]
+TaskNames = Annotated[tuple[Name, ...], Meta(max_length=256)]
 
 
 class Caller(Struct, frozen=True, kw_only=True):
@@ -137,6 +138,7 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
         return self.definition.apply_specification(self.specification)
 
     excluded_tasks: ExcludedTasks = {}
+    masked_only_tasks: TaskNames = ()
     has_registered: bool = False
     """Whether the caller may ever have sent label counts, with any key."""
     budget_spending: BudgetSpending | None = None
@@ -147,6 +149,8 @@ class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
 
     label_counts: LabelCounts
     excluded_tasks: ExcludedTasks = {}
+    masked_only_tasks: TaskNames = ()
+    """The tasks of `label_counts` that the site trains only under masks."""
     budget_spending: BudgetSpending | None = None
     """None keeps the registered value."""
 
@@ -181,11 +185,16 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     """The version of each tag."""
     trust_generation: Count = 0
     excluded_tasks: ExcludedTasks = {}
+    masked_only_tasks: TaskNames = ()
 
 
 def get_registration(response: FederationResponse | PollResponse) -> RegisterTasksRequest:
     """Return what the coordinator has registered for the caller."""
-    return RegisterTasksRequest(label_counts=response.label_counts, excluded_tasks=response.excluded_tasks)
+    return RegisterTasksRequest(
+        label_counts=response.label_counts,
+        excluded_tasks=response.excluded_tasks,
+        masked_only_tasks=response.masked_only_tasks,
+    )
 
 
 class VersionsRequest(Struct, frozen=True, kw_only=True):

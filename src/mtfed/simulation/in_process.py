@@ -1,27 +1,37 @@
 """A federation in one process, for learning experiments.
 
 It calls the planning, policy, training, codec and aggregation code that a cluster runs, and gives the same
-model hashes. It has no network, storage or signatures.
+model hashes. It has no network or storage, and its key holders are never absent.
 """
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from mtfed.aggregation.aggregate import aggregate_round, create_genesis_manifest
+from mtfed.aggregation.answers import extract_envelopes, validate_answer
 from mtfed.aggregation.optimizer import Transform, create_optimizer
-from mtfed.aggregation.planning import create_assignment, plan_round
+from mtfed.aggregation.planning import create_assignment, plan_round, select_members
 from mtfed.aggregation.updates import TrainingResult, validate_update
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, load_site_dataset
+from mtfed.masking.holder import KeyRing, hash_sealed_set
 from mtfed.model.definition import create_definition
 from mtfed.protocol.base import Buffer, encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.manifest import Manifest
-from mtfed.protocol.rounds import Quorums, Receipt, RoundPlan
+from mtfed.protocol.masking import (
+    KEY_HOLDER_COUNT,
+    MINIMUM_MASKED_SITE_COUNT,
+    REQUIRED_ANSWER_COUNT,
+    KeyHolder,
+    MaskingTerms,
+)
+from mtfed.protocol.rounds import Quorums, Receipt, RoundPlan, UpdateSummary
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import Baseline
 from mtfed.site.anchors import select_anchor_versions
@@ -87,6 +97,8 @@ class InProcessFederation:
         self.manifest = create_genesis_manifest(definition, settings=settings, model=initial_model)
         self.anchors: dict[str, Model] = {}
         self.label_counts: dict[str, dict[str, int]] = {}
+        self.minimum_masked_count: float = MINIMUM_MASKED_SITE_COUNT
+        """Infinity turns masking off, for comparisons."""
         self.baselines: dict[str, dict[str, Baseline]] = {}
         self.retraining_count = 0
         """Raising it starts a cycle, as `mtfed admin retrain` does."""
@@ -99,6 +111,7 @@ class InProcessFederation:
         )
         self._optimizer_factory = optimizer_factory
         self._trainers: dict[str, SiteTrainer] = {}
+        self._key_rings: dict[str, KeyRing] = {}
         self._round_number = 0
         self._quorums: Quorums | None = None
         self._optimizer_state: Buffer | None = None
@@ -120,13 +133,27 @@ class InProcessFederation:
 
     def open_round(self) -> RoundPlan:
         self._round_number += 1
+        members, is_masked = select_members(
+            self._settings,
+            self.label_counts,
+            {
+                site_id: trainer.data.admission.masked_only_tasks
+                for site_id, trainer in self._trainers.items()
+            },
+            minimum_masked_count=self.minimum_masked_count,
+        )
+        key_holders = None
+        if is_masked:
+            first, second, third = map(self._create_key_holder, list(members)[:KEY_HOLDER_COUNT])
+            key_holders = first, second, third
         plan = plan_round(
             definition=self.definition,
             epoch=self.manifest.epoch,
             round_number=self._round_number,
             base=self.manifest,
             settings=self._settings,
-            label_counts=self.label_counts,
+            label_counts=members,
+            key_holders=key_holders,
             previous_quorums=self._quorums,
             previous_refusal=self._refusal_reason,
             retraining_count=self.retraining_count,
@@ -160,6 +187,11 @@ class InProcessFederation:
         self, plan: RoundPlan, payloads: Mapping[str, bytes], *, thread_count: int = 1
     ) -> Manifest:
         """Validate and aggregate `payloads`, by site. The result does not depend on `thread_count`."""
+        blobs: dict[str, bytes] = {}
+        receipts = []
+        for site_id, payload in payloads.items():
+            summary = validate_update(self.definition.layout, plan, site_id=site_id, payload=payload)
+            receipts.append(_store_payload(blobs, plan.round_number, site_id, payload, summary))
         try:
             aggregate = aggregate_round(
                 definition=self.definition,
@@ -168,10 +200,9 @@ class InProcessFederation:
                 parent_hash=hash_bytes(encode(self.manifest)),
                 parent=self.model,
                 optimizer_state=self._optimizer_state,
-                receipts=[
-                    self._accept_update(plan, site_id, payload) for site_id, payload in payloads.items()
-                ],
-                read_payload=lambda receipt: payloads[receipt.site_id],
+                receipts=receipts,
+                answers=self._collect_answers(plan.masking, receipts, blobs) if plan.masking else (),
+                read_payload=lambda receipt: blobs[receipt.digest],
                 optimizer_factory=self._optimizer_factory,
                 thread_count=thread_count,
             )
@@ -192,13 +223,41 @@ class InProcessFederation:
         self._optimizer_state = aggregate.optimizer_state
         return self.manifest
 
-    def _accept_update(self, plan: RoundPlan, site_id: str, payload: bytes) -> Receipt:
-        return Receipt(
+    def _create_key_holder(self, site_id: str) -> KeyHolder:
+        site_key = Ed25519PrivateKey.from_private_bytes(derive_site_seed(self.definition.seed, site_id))
+        key_ring = self._key_rings[site_id] = KeyRing(self.definition.federation_id, site_id)
+        return KeyHolder(
             site_id=site_id,
-            round_number=plan.round_number,
-            digest=hash_bytes(payload),
-            size=len(payload),
-            public_key=_PLACEHOLDER_KEY,
-            signature=_PLACEHOLDER_SIGNATURE,
-            summary=validate_update(self.definition.layout, plan, site_id=site_id, payload=payload),
+            site_key=site_key.public_key().public_bytes_raw(),
+            offer=key_ring.create_offer(site_key.sign),
         )
+
+    def _collect_answers(
+        self, terms: MaskingTerms, receipts: Sequence[Receipt], blobs: dict[str, bytes]
+    ) -> list[Receipt]:
+        envelopes = [extract_envelopes(receipt, blobs[receipt.digest]) for receipt in receipts]
+        answers = []
+        for index, site_id in enumerate(terms.holder_ids[:REQUIRED_ANSWER_COUNT]):
+            held_round = self._key_rings[site_id].accept_terms(terms)
+            assert held_round is not None, f"round {terms.round_number} is not the last one that opened"
+            held_round.add_envelopes(parts[index] for parts in envelopes)
+            payload = encode(held_round.answer_round(hash_sealed_set(receipt.digest for receipt in receipts)))
+            summary = validate_answer(terms, receipts, site_id=site_id, payload=payload)
+            answers.append(_store_payload(blobs, terms.round_number, site_id, payload, summary))
+        return answers
+
+
+def _store_payload(
+    blobs: dict[str, bytes], round_number: int, site_id: str, payload: bytes, summary: UpdateSummary
+) -> Receipt:
+    digest = hash_bytes(payload)
+    blobs[digest] = payload
+    return Receipt(
+        site_id=site_id,
+        round_number=round_number,
+        digest=digest,
+        size=len(payload),
+        public_key=_PLACEHOLDER_KEY,
+        signature=_PLACEHOLDER_SIGNATURE,
+        summary=summary,
+    )

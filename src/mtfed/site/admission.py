@@ -7,6 +7,7 @@ import numpy as np
 
 from mtfed.data.classes import split_classes
 from mtfed.data.dataset import Dataset
+from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT, ClassCounts
 from mtfed.protocol.site_api import ExclusionReason, RegisterTasksRequest
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger
@@ -25,23 +26,36 @@ class Admission:
     """The code of each of `explanations`, which is sent to the coordinator."""
     noisy_counts: dict[str, float] = field(default_factory=dict)
     """Under a privacy budget, the divisor of each task's gradient. It is at least its own standard error."""
+    masked_only_tasks: set[str] = field(default_factory=set)
+    """The admitted tasks that have too few subjects in a class for a round without verified masks."""
+    classes: ClassCounts = field(default_factory=ClassCounts)
+    """For the key holders. It is empty under a privacy budget, which needs no minimum and permits no count."""
 
     @property
     def registration(self) -> RegisterTasksRequest:
-        return RegisterTasksRequest(label_counts=self.label_counts, excluded_tasks=self.reasons)
+        return RegisterTasksRequest(
+            label_counts=self.label_counts,
+            excluded_tasks=self.reasons,
+            masked_only_tasks=tuple(sorted(self.masked_only_tasks)),
+        )
 
     def exclude_task(self, task: str, reason: ExclusionReason, explanation: str) -> None:
         self.label_counts.pop(task, None)
+        self.masked_only_tasks.discard(task)
         self.reasons[task], self.explanations[task] = reason, explanation
 
 
 def admit_tasks(policy: Policy, training: Dataset) -> Admission:
-    """Admit each allowed task that has `minimum_subject_count` subjects in each of its classes."""
-    admission = Admission({}, {})
+    """Admit each allowed task that has `minimum_subject_count` subjects, in each class unless it is masked."""
+    minimum = policy.minimum_subject_count
+    admission = Admission({}, {}, classes=ClassCounts(minimum=min(minimum, MAXIMUM_CLASS_COUNT)))
     for task, subject_count in _count_subjects(policy, training).items():
         counts = [len(np.unique(training.subject_ids[rows])) for rows in split_classes(training.labels[task])]
-        if subject_count and min(counts) >= policy.minimum_subject_count:
+        if subject_count and (subject_count if policy.shares_class_minimum else min(counts)) >= minimum:
             admission.label_counts[task] = subject_count
+            admission.classes.counts[task] = min(*counts, MAXIMUM_CLASS_COUNT)
+            if min(counts) < minimum:
+                admission.masked_only_tasks.add(task)
         else:
             class_detail = f", of which {min(counts)} are in its smaller class" * (len(counts) > 1)
             admission.exclude_task(

@@ -8,6 +8,7 @@ from msgspec import Meta
 from mtfed.protocol.base import Count, Name, PositiveCount, Struct
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.site.privacy_budget import PrivacyBudget
 
 
@@ -16,12 +17,19 @@ class Policy(Struct, frozen=True, kw_only=True):
     """None allows every task that has labels."""
     minimum_subject_count: Count = 11
     """The fewest subjects of a task, and of each class of a binary task, behind any update."""
+    class_minimum_scope: Literal["alliance", "site"] = "alliance"
+    """With "alliance", the classes of a masked round need the minimum only in the sum over its sites."""
     reports_metrics: bool = True
     permitted_encoder: str | tuple[str, ...] | None = None
     """The only "package.module:factory" that the site imports. A list prepares for a change of encoder."""
     privacy_budget: PrivacyBudget | None = None
     """It gives a provable bound on what leaves the site. It is off by default, because it costs accuracy and
     ends the site's training (journal/differential-privacy.md). Set it if the coordinator is not trusted."""
+
+    @property
+    def shares_class_minimum(self) -> bool:
+        """Whether the key holders enforce the class minimum in the site's stead."""
+        return self.class_minimum_scope == "alliance" and self.minimum_subject_count <= MAXIMUM_CLASS_COUNT
 
     def allows_task(self, task: str) -> bool:
         return self.allowed_tasks is None or task in self.allowed_tasks

@@ -14,9 +14,10 @@ from mtfed.aggregation.updates import TrainingResult, encode_update
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
 from mtfed.data.label_scale import find_misscaled_tasks
+from mtfed.masking.envelopes import list_protected_tasks
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError
+from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError, VerificationError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import DeclineReason, ExclusionReason
@@ -168,7 +169,6 @@ class SiteTrainer:
         *,
         anchors: Mapping[str, Model] = {},
         baselines: MutableMapping[str, Baseline] | None = None,
-        is_masked: bool = False,
         time_limit_seconds: float = math.inf,
         report_progress: Callable[[], None] = lambda: None,
     ) -> TrainingResult:
@@ -178,9 +178,9 @@ class SiteTrainer:
         from mtfed.model.training import LocalRound
 
         assigned_weights = assignment.directive.loss_weights
-        loss_weights = {
-            task: assigned_weights[task] for task in sorted(assigned_weights.keys() & self._label_counts)
-        }
+        protected_tasks = self._list_protected_tasks(assignment)
+        tasks = self._label_counts.keys() - (self.data.admission.masked_only_tasks - protected_tasks)
+        loss_weights = {task: assigned_weights[task] for task in sorted(assigned_weights.keys() & tasks)}
         if not loss_weights:
             raise DeclineError(
                 DeclineReason.POLICY,
@@ -191,7 +191,7 @@ class SiteTrainer:
             base=base,
             base_model_hash=assignment.base_model_hash,
             subspace=assignment.code.subspace if assignment.code else None,
-            is_masked=is_masked,
+            is_masked=loss_weights.keys() <= protected_tasks,
             baselines={} if baselines is None else baselines,
             directive=msgspec.structs.replace(assignment.directive, loss_weights=loss_weights),
             anchors=anchors,
@@ -202,6 +202,19 @@ class SiteTrainer:
         with translate_errors(DeclineReason.TRAINING_ERROR):
             return self._trainer.train_round(inputs)
 
+    def _list_protected_tasks(self, assignment: Assignment) -> set[str]:
+        """Return the tasks whose class minimum is left to the round's key holders."""
+        terms = assignment.masking
+        if terms is None or not self.configuration.policy.shares_class_minimum:
+            return set()
+        try:
+            if terms.round_number != assignment.round_number:
+                raise VerificationError(f"the terms are those of round {terms.round_number}")
+            return list_protected_tasks(self.definition.federation_id, terms)
+        except VerificationError as error:
+            _logger.warning("applying the class minimum to round %d: %s", assignment.round_number, error)
+            return set()
+
     def encode_result(self, assignment: Assignment, result: TrainingResult, *, site_id: str) -> bytes:
         """Return the update for a result of `run_round`."""
         seed = hash_bytes(encode([self._secret_seed, "rounding", assignment.round_number]))
@@ -211,6 +224,7 @@ class SiteTrainer:
                 assignment,
                 result,
                 site_id=site_id,
+                classes=msgspec.structs.replace(classes, counts=counts),
                 generator=np.random.default_rng(int(seed, 16)),
             )
 

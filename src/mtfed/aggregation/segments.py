@@ -1,0 +1,49 @@
+"""The parts of an update: one *segment* of residues for the encoder, and one per task."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from mtfed.aggregation.terms import get_terms_type
+from mtfed.codec.residues import FIXED_POINT_TYPE, Residues, get_rotated_length
+from mtfed.codec.subspace import reduce_layout
+from mtfed.protocol.base import Buffer
+from mtfed.protocol.definition import Layout
+from mtfed.protocol.errors import FormatError
+from mtfed.protocol.masking import ENCODER_SEGMENT
+from mtfed.protocol.rounds import UplinkCode
+
+Segments = dict[str, Residues]
+
+
+@dataclass(frozen=True)
+class SegmentFormat:
+    dtype: np.dtype[Any]
+    length: int
+
+    @property
+    def size(self) -> int:
+        return self.length * self.dtype.itemsize
+
+    def parse_residues(self, data: Buffer, name: str) -> Residues:
+        if len(data) != self.size:
+            raise FormatError(
+                f"the segment of {name or 'the encoder'} has {len(data)} bytes, expected {self.size}"
+            )
+        return np.frombuffer(data, self.dtype)
+
+
+def get_segment_formats(
+    layout: Layout, code: UplinkCode | None, tasks: Iterable[str]
+) -> dict[str, SegmentFormat]:
+    """Return the segments of an update that has `tasks`. Without a `code`, the encoder's is empty."""
+    encoder_format = SegmentFormat(np.dtype("<u1"), 0)
+    if code is not None:
+        value_count = reduce_layout(layout, code.subspace).parameter_count
+        encoder_format = SegmentFormat(np.dtype(f"<u{code.bits // 8}"), get_rotated_length(value_count))
+    term_count = get_terms_type(None if code is None else layout.head_size).itemsize // 8
+    return {ENCODER_SEGMENT: encoder_format} | dict.fromkeys(
+        tasks, SegmentFormat(FIXED_POINT_TYPE, term_count)
+    )

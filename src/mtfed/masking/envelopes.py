@@ -1,0 +1,90 @@
+"""A site's side of the protocol: checking the terms, masking its residues and encrypting the seeds."""
+
+import secrets
+from collections.abc import Iterable, Mapping
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives import hpke
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+
+from mtfed.codec.residues import Residues
+from mtfed.masking.shares import generate_stream
+from mtfed.protocol.base import decode, encode
+from mtfed.protocol.errors import FormatError, VerificationError
+from mtfed.protocol.masking import (
+    ENCODER_SEGMENT,
+    KEY_HOLDER_COUNT,
+    ClassCounts,
+    Envelope,
+    EnvelopeContents,
+    KeyHolder,
+    MaskingTerms,
+)
+from mtfed.protocol.signing import create_offer_statement, verify_signature
+
+_SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+
+
+def verify_key_holder(federation_id: str, holder: KeyHolder) -> None:
+    """Raise `VerificationError` unless the site has signed its key, and the key is usable."""
+    verify_signature(
+        holder.site_key,
+        signature=holder.offer.signature,
+        statement=create_offer_statement(
+            federation_id, site_id=holder.site_id, public_key=holder.offer.public_key
+        ),
+        subject=f"the key of key holder {holder.site_id}",
+    )
+    try:
+        X25519PrivateKey.generate().exchange(X25519PublicKey.from_public_bytes(holder.offer.public_key))
+    except ValueError as error:
+        raise VerificationError(f"the key of key holder {holder.site_id} has a low order") from error
+
+
+def list_protected_tasks(federation_id: str, terms: MaskingTerms) -> set[str]:
+    """Return the tasks that `terms` never release for one site alone, or raise `VerificationError`."""
+    for holder in terms.key_holders:
+        verify_key_holder(federation_id, holder)
+    identities = ((holder.site_id, holder.site_key, holder.offer.public_key) for holder in terms.key_holders)
+    if any(len(set(values)) < KEY_HOLDER_COUNT for values in zip(*identities, strict=True)):
+        raise VerificationError(f"the key holders {', '.join(terms.holder_ids)} are not distinct")
+    protected = {name for name, segment in terms.segments.items() if segment.quorum > 1}
+    return protected - {ENCODER_SEGMENT} if ENCODER_SEGMENT in protected else set()
+
+
+def mask_segments(
+    terms: MaskingTerms, segments: Mapping[str, Residues], *, site_id: str, classes: ClassCounts
+) -> tuple[dict[str, Residues], tuple[bytes, ...]]:
+    """Return `segments` under new masks, and the ciphertext of each key holder's envelope."""
+    seeds = [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
+    masked = {}
+    for name, residues in segments.items():
+        segment = terms.segments.get(name)
+        if segment is None or (segment.bits, segment.length) != (8 * residues.itemsize, len(residues)):
+            raise FormatError(f"the masking terms do not fit the segment of {name or 'the encoder'}")
+        masked[name] = residues.copy()
+        for seed in seeds:
+            masked[name] += generate_stream(seed, name, segment)[: len(residues)]
+    context = _create_context(terms, site_id, segments)
+    ciphertexts = []
+    for index, holder in enumerate(terms.key_holders):
+        first_seed, second_seed = (seeds[(index + offset) % KEY_HOLDER_COUNT] for offset in (1, 2))
+        contents = encode(EnvelopeContents(seeds=(first_seed, second_seed), classes=classes))
+        public_key = X25519PublicKey.from_public_bytes(holder.offer.public_key)
+        ciphertexts.append(_SUITE.encrypt(contents, public_key, info=context))
+    return masked, tuple(ciphertexts)
+
+
+def open_envelope(terms: MaskingTerms, envelope: Envelope, private_key: X25519PrivateKey) -> EnvelopeContents:
+    """Decrypt `envelope`, or raise `FormatError`."""
+    if not set(envelope.tasks) <= terms.segments.keys():
+        raise FormatError(f"the envelope of site {envelope.site_id} has a task that the terms lack")
+    try:
+        context = _create_context(terms, envelope.site_id, envelope.tasks)
+        return decode(_SUITE.decrypt(envelope.ciphertext, private_key, info=context), EnvelopeContents)
+    except InvalidTag as error:
+        raise FormatError(f"the envelope of site {envelope.site_id} cannot be decrypted") from error
+
+
+def _create_context(terms: MaskingTerms, site_id: str, tasks: Iterable[str]) -> bytes:
+    return encode(("mtfed envelope 1", terms, site_id, sorted(filter(None, tasks))))

@@ -1,0 +1,133 @@
+"""A key holder's side of the protocol. Nothing here may be stored, so that no copy of a site can answer."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from mtfed.codec.residues import Residues
+from mtfed.masking.envelopes import open_envelope
+from mtfed.masking.shares import create_share, generate_stream
+from mtfed.protocol.base import Digest, encode, hash_bytes
+from mtfed.protocol.errors import FormatError, VerificationError
+from mtfed.protocol.masking import ENCODER_SEGMENT, Answer, ClassCounts, Envelope, KeyOffer, MaskingTerms
+from mtfed.protocol.signing import create_offer_statement
+
+
+def hash_sealed_set(update_digests: Iterable[Digest]) -> Digest:
+    return hash_bytes(encode(sorted(update_digests)))
+
+
+class HeldRound:
+    """The sums of one round's streams. It gives one answer, and after that only the same one."""
+
+    def __init__(self, terms: MaskingTerms, index: int, private_key: X25519PrivateKey) -> None:
+        self.terms = terms
+        self._site_id = terms.holder_ids[index]
+        self._private_key: X25519PrivateKey | None = private_key
+        self._digests: dict[str, Digest] = {}
+        self._unreadable_sites: list[str] = []
+        self._classes: defaultdict[str, list[ClassCounts]] = defaultdict(list)
+        """By segment, an entry for each site that has it."""
+        self._sums: tuple[dict[str, Residues], dict[str, Residues]] = ({}, {})
+        self._answer: Answer | None = None
+
+    @property
+    def envelope_count(self) -> int:
+        return len(self._digests)
+
+    def add_envelopes(self, envelopes: Iterable[Envelope]) -> None:
+        """Add the streams of each site's first envelope, unless the answer has been given."""
+        for envelope in envelopes:
+            if self._private_key is None or envelope.site_id in self._digests:
+                continue
+            self._digests[envelope.site_id] = envelope.update_digest
+            try:
+                contents = open_envelope(self.terms, envelope, self._private_key)
+            except FormatError:
+                self._unreadable_sites.append(envelope.site_id)
+                continue
+            for name in {ENCODER_SEGMENT, *envelope.tasks}:
+                self._classes[name].append(contents.classes)
+                for seed, sums in zip(contents.seeds, self._sums, strict=True):
+                    stream = generate_stream(seed, name, self.terms.segments[name])
+                    sums[name] = sums[name] + stream if name in sums else stream
+
+    def answer_round(self, sealed_set_hash: Digest) -> Answer:
+        """Return the answer, or raise `VerificationError` if the added envelopes are another set."""
+        if sealed_set_hash != hash_sealed_set(self._digests.values()):
+            raise VerificationError(
+                f"the sealed set of round {self.terms.round_number} is not the one that "
+                f"key holder {self._site_id} has {'answered for' if self._answer else 'the envelopes of'}"
+            )
+        if self._answer is None:
+            self._answer = self._create_answer(sealed_set_hash)
+            self._private_key, self._sums = None, ({}, {})
+        return self._answer
+
+    def _create_answer(self, sealed_set_hash: Digest) -> Answer:
+        tasks = sorted(self._classes.keys() - {ENCODER_SEGMENT})
+        below_minimum = tuple(task for task in tasks if not _meets_minimum(task, self._classes[task]))
+        released = {
+            name
+            for name, sites in self._classes.items()
+            if len(sites) >= self.terms.segments[name].quorum and name not in below_minimum
+        }
+        if ENCODER_SEGMENT not in released or self._unreadable_sites:
+            released.clear()
+        first_sums, second_sums = self._sums
+        return Answer(
+            site_id=self._site_id,
+            round_number=self.terms.round_number,
+            sealed_set_hash=sealed_set_hash,
+            shares={
+                name: memoryview(create_share(first_sums[name], second_sums[name]).tobytes())
+                for name in released
+            },
+            tasks_below_minimum=below_minimum,
+            unreadable_sites=tuple(sorted(self._unreadable_sites)),
+        )
+
+
+def _meets_minimum(task: str, sites: Sequence[ClassCounts]) -> bool:
+    """Return whether each site has its minimum by itself, or in the sum without the largest count.
+
+    That count is left out because its site could subtract its own terms from the sum.
+    """
+    counts = [site.counts.get(task, 0) for site in sites]
+    shared_count = sum(counts) - max(counts)
+    return all(max(count, shared_count) >= site.minimum for count, site in zip(counts, sites, strict=True))
+
+
+class KeyRing:
+    """The keys of one site process. A key is replaced once a plan names it, so that it decrypts few rounds."""
+
+    def __init__(self, federation_id: str, site_id: str) -> None:
+        self._federation_id, self._site_id = federation_id, site_id
+        self._offered_key = X25519PrivateKey.generate()
+        self._named_key: X25519PrivateKey | None = None
+        """The next plan names it again if the leader has not received the new offer yet."""
+        self._round_number = 0
+
+    def create_offer(self, sign_statement: Callable[[bytes], bytes]) -> KeyOffer:
+        public_key = _get_public_key(self._offered_key)
+        statement = create_offer_statement(self._federation_id, site_id=self._site_id, public_key=public_key)
+        return KeyOffer(public_key=public_key, signature=sign_statement(statement))
+
+    def accept_terms(self, terms: MaskingTerms) -> HeldRound | None:
+        """Return the round's state if `terms` name one of the keys. Each round number is accepted once."""
+        if terms.round_number <= self._round_number:
+            return None
+        keys = {_get_public_key(key): key for key in (self._offered_key, self._named_key) if key}
+        self._round_number, self._named_key = terms.round_number, None
+        for index, holder in enumerate(terms.key_holders):
+            if holder.site_id == self._site_id and (key := keys.get(holder.offer.public_key)):
+                if key is self._offered_key:
+                    self._offered_key = X25519PrivateKey.generate()
+                self._named_key = key
+                return HeldRound(terms, index, key)
+        return None
+
+
+def _get_public_key(private_key: X25519PrivateKey) -> bytes:
+    return private_key.public_key().public_bytes_raw()

@@ -1,0 +1,53 @@
+"""Mask streams, and the shares from which any two key holders' answers give their sum.
+
+Key holder j has the streams `s[j + 1]` and `s[j + 2]`. Its share is `y[j] = (1 + w) s[j + 1] + s[j + 2]`,
+where `w * w + w + 1 = 0`, so `y[j + 1] - w y[j]` is the sum of all three. That is Shamir's scheme over a
+Galois ring, whose elements are pairs of residues. A share thus has the size of one stream, not of two.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
+from mtfed.codec.residues import Residues
+from mtfed.protocol.base import Buffer
+from mtfed.protocol.errors import FormatError
+from mtfed.protocol.masking import KEY_HOLDER_COUNT, SegmentTerms
+
+
+def get_share_size(segment: SegmentTerms) -> int:
+    """Return the bytes of a stream or a share. Their length is the segment's, rounded up to whole pairs."""
+    return (segment.length + segment.length % 2) * segment.bits // 8
+
+
+def parse_share(data: Buffer, segment: SegmentTerms) -> Residues:
+    if len(data) != get_share_size(segment):
+        raise FormatError(f"a share has {len(data)} bytes, expected {get_share_size(segment)}")
+    return np.frombuffer(data, f"<u{segment.bits // 8}")
+
+
+def generate_stream(seed: bytes, name: str, segment: SegmentTerms) -> Residues:
+    """Return the AES-CTR stream of `seed` for the segment `name`."""
+    name_hash = hashes.Hash(hashes.SHA256())
+    name_hash.update(name.encode())
+    cipher = Cipher(algorithms.AES(seed), modes.CTR(name_hash.finalize()[:16]))
+    return parse_share(cipher.encryptor().update(bytes(get_share_size(segment))), segment)
+
+
+def create_share(first_sum: Residues, second_sum: Residues) -> Residues:
+    """Return a key holder's share, from the sums of its first and of its second streams."""
+    return first_sum + _multiply_by_root(first_sum) + second_sum
+
+
+def combine_shares(shares: Mapping[int, Residues]) -> Residues:
+    """Return the sum of the masks from exactly two `shares`, which are keyed by key holder index."""
+    (index,) = (index for index in shares if (index + 1) % KEY_HOLDER_COUNT in shares)
+    return shares[(index + 1) % KEY_HOLDER_COUNT] - _multiply_by_root(shares[index])
+
+
+def _multiply_by_root(values: Residues) -> Residues:
+    """The halves `u` and `v` of `values` stand for `u + v w`."""
+    first, second = values.reshape(2, len(values) // 2)
+    return np.concatenate([-second, first - second])

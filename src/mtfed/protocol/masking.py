@@ -1,0 +1,91 @@
+"""The messages of secure aggregation. `mtfed.masking` has the protocol."""
+
+from typing import Annotated, Final, Literal
+
+from msgspec import Meta
+
+from mtfed.protocol.base import Digest, Name, PositiveCount, PublicKey, Signature, Struct
+
+MINIMUM_MASKED_SITE_COUNT: Final = 5
+"""A round with at least this many members is masked."""
+KEY_HOLDER_COUNT: Final = 3
+REQUIRED_ANSWER_COUNT: Final = 2
+MAXIMUM_CLASS_COUNT: Final = 11
+"""Class counts are capped at this value, so the key holders can enforce no higher minimum."""
+ENCODER_SEGMENT: Final = ""
+"""The name of the encoder's segment. Every other segment has the name of its task."""
+
+SegmentName = Annotated[str, Meta(max_length=64)]
+ClassCount = Annotated[int, Meta(ge=0, le=MAXIMUM_CLASS_COUNT)]
+Seed = Annotated[bytes, Meta(min_length=32, max_length=32)]
+
+
+class KeyOffer(Struct, frozen=True, kw_only=True):
+    """An X25519 key whose private part exists only in the memory of one site process."""
+
+    public_key: PublicKey
+    signature: Signature
+    """The site's signature of `signing.create_offer_statement`."""
+
+
+class KeyHolder(Struct, frozen=True, kw_only=True):
+    site_id: Name
+    site_key: PublicKey
+    offer: KeyOffer
+
+
+class SegmentTerms(Struct, frozen=True, kw_only=True):
+    bits: Literal[8, 16, 64]
+    length: Annotated[int, Meta(ge=0, le=2**31)]
+    quorum: PositiveCount
+
+
+class MaskingTerms(Struct, frozen=True, kw_only=True):
+    """The rules of one round's masks. An envelope can be decrypted only under the terms that its site saw."""
+
+    round_number: PositiveCount
+    base_model_hash: Digest
+    key_holders: tuple[KeyHolder, KeyHolder, KeyHolder]
+    segments: dict[SegmentName, SegmentTerms]
+
+    @property
+    def holder_ids(self) -> tuple[str, ...]:
+        return tuple(holder.site_id for holder in self.key_holders)
+
+
+class ClassCounts(Struct, frozen=True, kw_only=True):
+    """What the key holders need to enforce one site's class minimum."""
+
+    minimum: ClassCount = 0
+    counts: dict[Name, ClassCount] = {}
+    """The subjects in the smaller class of each task. A task that is absent has 0."""
+
+
+class EnvelopeContents(Struct, frozen=True, kw_only=True):
+    seeds: tuple[Seed, Seed]
+    """Those of the two indexes after the key holder's own, cyclically."""
+    classes: ClassCounts
+
+
+class Envelope(Struct, frozen=True, kw_only=True):
+    """What one key holder receives of one update."""
+
+    site_id: Name
+    update_digest: Digest
+    tasks: tuple[Name, ...]
+    ciphertext: bytes
+    """The `EnvelopeContents`, encrypted with HPKE."""
+
+
+class Answer(Struct, frozen=True, kw_only=True):
+    """One key holder's share of the sum of the masks of a sealed set."""
+
+    format_version: Literal[1] = 1
+    site_id: Name
+    round_number: PositiveCount
+    sealed_set_hash: Digest
+    shares: dict[SegmentName, memoryview]
+    """It has only the segments that meet their quorum and their class minimum."""
+    tasks_below_minimum: tuple[Name, ...]
+    unreadable_sites: tuple[Name, ...]
+    """The sites whose envelope is invalid. If there is one, the answer has no share."""
