@@ -7,6 +7,7 @@ machine that returns free memory to its host, the first touch of the page cache 
 """
 
 import itertools
+import math
 import resource
 import sys
 import tempfile
@@ -17,9 +18,11 @@ from pathlib import Path
 
 from mtfed import codec
 from mtfed.aggregation.aggregate import create_genesis_manifest
+from mtfed.aggregation.codes import STEP_BITS, UPDATE_SIZE
+from mtfed.codec.subspace import reduce_layout, select_shapes
 from mtfed.model.export import export_model, load_export
 from mtfed.protocol.base import T
-from mtfed.protocol.definition import Definition, Layout, TensorSpec
+from mtfed.protocol.definition import Definition, Layout, Subspace, TensorSpec
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import Settings
 from mtfed.storage.files import write_atomically
@@ -41,7 +44,7 @@ def measure_stage(name: str, function: Callable[[], T]) -> T:
 
 
 def create_definition(parameter_count: int) -> Definition:
-    shape = (parameter_count // TENSOR_COUNT,)
+    shape = (math.isqrt(parameter_count // TENSOR_COUNT),) * 2
     tensors = tuple(
         TensorSpec(name=str(index), shape=shape, is_quantized=True, initial_bound=0.1)
         for index in range(TENSOR_COUNT)
@@ -68,14 +71,16 @@ def main() -> None:
     layout = definition.layout
     codec.compile_kernels()
     model = codec.create_initial_model(layout, definition.seed)
+    subspace = Subspace(seed=bytes(32), shapes=select_shapes(layout, code_count=0, value_count=UPDATE_SIZE))
     step = codec.encode_step(
         layout,
-        encoder_delta=model.encoder,
+        subspace=subspace,
+        coefficients=model.encoder[: reduce_layout(layout, subspace).parameter_count],
         parent_factors=[1.0] * len(layout.tensors),
         heads={},
         training_heads={},
         sign_seed=bytes(32),
-        bits=0.57,
+        bits=STEP_BITS,
     )
     model = codec.apply_step(layout, model, step)  # Version 0 has no pending change to apply.
     for _ in range(REPETITION_COUNT):

@@ -18,13 +18,12 @@ from msgspec.structs import replace
 from mtfed import codec
 from mtfed.admin.client import AdminClient
 from mtfed.admin.provisioning import initialize_cluster
-from mtfed.aggregation.metrics import summarize_reports
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataDump, ReplicaAddress, ReplicaPaths
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, IncludedUpdate, Manifest, RoundResult
 from mtfed.protocol.rounds import Receipt, UpdateSummary
-from mtfed.protocol.validation import SUM_NAMES, ValidationReport
+from mtfed.protocol.validation import ValidationSummary
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore
@@ -45,17 +44,16 @@ def add_sites(manifest: Manifest, site_count: int) -> Manifest:
             size=1,
             public_key=bytes(32),
             signature=bytes(64),
-            summary=UpdateSummary(encoder_norm=1.0, tasks=tasks),
+            summary=UpdateSummary(tasks=tasks),
         )
         for site_id, tasks in site_tasks.items()
     ]
-    sums = dict(zip(SUM_NAMES, range(70, 10, -10), strict=True))
-    report = ValidationReport(subject_count=777, is_perturbed=True, **sums)
+    summary = ValidationSummary(site_count=site_count, subject_count=777, coverage=1, auroc=0.8, log_loss=0.3)
     heads = {
         task: replace(
             head,
             site_weights={site_id: 0.1 for site_id, tasks in site_tasks.items() if task in tasks},
-            parent_validation=summarize_reports(manifest.settings.tasks[task], [report]),
+            parent_validation=summary,
         )
         for task, head in manifest.heads.items()
     }

@@ -11,13 +11,14 @@ from pathlib import Path
 
 import numpy as np
 
-from mtfed.aggregation.metrics import summarize_reports
+from mtfed.aggregation.metrics import summarize_validation
+from mtfed.aggregation.terms import create_terms, flatten_terms
 from mtfed.data.dataset import load_site_dataset
 from mtfed.model.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.export import Export, load_export
 from mtfed.model.task_types import create_task_type
-from mtfed.model.validation import create_validation_report
+from mtfed.model.validation import add_validation_terms, create_validation_report
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationSummary
 
@@ -43,10 +44,14 @@ def score_sites(export: Export, sites_directory: Path) -> dict[str, SiteRows]:
 
 def summarize_sites(task: TaskSettings, sites: SiteRows, seed: int | None) -> ValidationSummary:
     keys = [None if seed is None else f"{seed} {index}".encode() for index in range(len(sites))]
-    return summarize_reports(
-        task,
-        [create_validation_report(task, *rows, noise_key=key) for rows, key in zip(sites, keys, strict=True)],
-    )
+    total = create_terms(None)
+    for rows, key in zip(sites, keys, strict=True):
+        terms = create_terms(None)
+        add_validation_terms(terms, create_validation_report(task, *rows, noise_key=key), "", None)
+        flatten_terms(total)[:] += flatten_terms(terms)
+    summary = summarize_validation(task, total, coverage=1)
+    assert summary is not None
+    return summary
 
 
 def format_percentiles(summaries: list[ValidationSummary], name: str) -> str:

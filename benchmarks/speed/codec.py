@@ -13,51 +13,59 @@ from collections.abc import Callable
 import numpy as np
 
 from mtfed import codec
+from mtfed.aggregation.codes import STEP_BITS, UPDATE_SIZE
 from mtfed.cli.output import print_table
+from mtfed.codec.residues import decode_rotated, encode_rotated
+from mtfed.codec.subspace import reduce_layout, select_shapes
 from mtfed.model.encoder import Encoder
-from mtfed.protocol.definition import Layout
+from mtfed.protocol.definition import Layout, Subspace
 
 SIGN_SEED = codec.derive_sign_seed(0, 1, "uplink")
-SUMMED_COUNT = 64
+CODE_COUNT = 32
 
 
 def measure_milliseconds(function: Callable[[], object]) -> float:
     return 1000 * statistics.median(timeit.repeat(function, number=1, repeat=5, timer=time.process_time))
 
 
-def measure_rate(layout: Layout, bits: float) -> list[str]:
-    delta = np.random.default_rng(0).standard_normal(layout.parameter_count, dtype=np.float32)
-    encode = functools.partial(codec.encode_delta, layout, delta, sign_seed=SIGN_SEED, bits=bits)
-    payload = encode()
-    step = codec.encode_step(
+def measure_size(layout: Layout, update_size: int) -> list[str]:
+    shapes = select_shapes(layout, code_count=CODE_COUNT, value_count=update_size)
+    subspace, generator = Subspace(seed=SIGN_SEED, shapes=shapes), np.random.default_rng(0)
+    value_count = reduce_layout(layout, subspace).parameter_count
+    coefficients = generator.standard_normal(value_count, dtype=np.float32) / 6
+    encode_update = functools.partial(
+        encode_rotated, coefficients, sign_seed=SIGN_SEED, dtype=np.dtype("<u1"), generator=generator
+    )
+    encode_step = functools.partial(
+        codec.encode_step,
         layout,
-        encoder_delta=delta,
+        subspace=subspace,
+        coefficients=coefficients,
         parent_factors=[0.99] * len(layout.tensors),
         heads={},
         training_heads={},
         sign_seed=SIGN_SEED,
-        bits=bits,
+        bits=STEP_BITS,
     )
+    residues, step = encode_update(), encode_step()
     parent = codec.apply_step(layout, codec.create_initial_model(layout, 0), step)
-    error = np.mean(np.square(codec.decode_delta(layout, payload, sign_seed=SIGN_SEED) - delta))
-    copies = [(0.1, bytearray(payload)) for _ in range(SUMMED_COUNT)]
-    total = codec.DeltaSum(layout, exponent=24)
     milliseconds = [
-        measure_milliseconds(encode),
+        measure_milliseconds(encode_update),
+        measure_milliseconds(lambda: residues + residues),
+        measure_milliseconds(lambda: decode_rotated(residues, sign_seed=SIGN_SEED, value_count=value_count)),
+        measure_milliseconds(encode_step),
         measure_milliseconds(lambda: codec.hash_model(codec.apply_step(layout, parent, step))),
-        measure_milliseconds(lambda: codec.measure_delta_norm(layout, payload)),
-        measure_milliseconds(lambda: total.add_deltas(copies)) / SUMMED_COUNT,
     ]
-    return [f"{value:.4g}" for value in (bits, len(payload) / 1e6, error, *milliseconds)]
+    return [f"{value:.4g}" for value in (residues.nbytes / 1e6, len(step) / 1e6, *milliseconds)]
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--encoder", default="40m")
-    encoder_layout = Encoder(parser.parse_args().encoder, 32).layout
+    encoder_layout = Encoder(parser.parse_args().encoder, CODE_COUNT).layout
     codec.compile_kernels()
     print_table(
-        ["Bits", "MB", "Squared error", "Encode", "Apply and hash", "Validate", "Accumulate"],
-        [measure_rate(encoder_layout, bits) for bits in (0.02, 0.08, 0.3, 1, 2.01)],
+        ["Update MB", "Step MB", "Encode update", "Add", "Decode sum", "Encode step", "Apply and hash"],
+        [measure_size(encoder_layout, size) for size in (UPDATE_SIZE // 4, UPDATE_SIZE, 4 * UPDATE_SIZE)],
         title=f"{encoder_layout.parameter_count:,} parameters (CPU milliseconds, median of 5)",
     )

@@ -18,10 +18,7 @@ PLAN = RoundPlan(
     base_version=4,
     base_model_hash=DIGEST,
     settings=SETTINGS,
-    members={
-        site_id: Member(label_counts=dict.fromkeys(tasks, 50), uplink_bits=1)
-        for site_id, tasks in SITE_TASKS.items()
-    },
+    members={site_id: Member(label_counts=dict.fromkeys(tasks, 50)) for site_id, tasks in SITE_TASKS.items()},
     quorums=Quorums(encoder=3, heads={"common": 2, "rare": 2}),
     task_weights={},
     total_label_counts={},

@@ -1,20 +1,17 @@
-"""The link estimate, the upload budget and the choice of a preferred replica."""
+"""The link estimate, the time limit of training and the choice of a preferred replica."""
 
 from collections import Counter
 
 import pytest
 
 from mtfed.admin.certificates import CertificateAuthority
-from mtfed.protocol.definition import Layout, TensorSpec
-from mtfed.protocol.learning import TrainingDirective, TrainingSettings
-from mtfed.protocol.rounds import Assignment
 from mtfed.simulation.egress import create_unlogged_egress
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
-from mtfed.site.link import LinkEstimator, UploadBudget
+from mtfed.site.link import LinkEstimator
 from mtfed.site.state import Credential, Identity
 
-LAYOUT = Layout(tensors=(TensorSpec(name="weight", shape=(40_000_000,), is_quantized=True),), head_size=65)
+UPDATE_SIZE = 400_000
 
 
 def create_link(megabits):
@@ -22,27 +19,6 @@ def create_link(megabits):
     if megabits is not None:
         link.add_sample(500_000, 4 / megabits)
     return link
-
-
-def create_budget(megabits, *, layout=LAYOUT, bits=0.57):
-    directive = TrainingDirective(
-        training=TrainingSettings(),
-        tasks={},
-        loss_weights={"sepsis": 1},
-        total_label_counts={},
-        affinity={},
-    )
-    assignment = Assignment(
-        epoch=1,
-        round_number=1,
-        base_version=0,
-        base_model_hash="",
-        seconds_remaining=510,
-        uplink_bits=bits,
-        minimum_uplink_bits=0.24,
-        directive=directive,
-    )
-    return UploadBudget(layout, assignment, create_link(megabits))
 
 
 def test_a_small_transfer_leaves_the_link_unknown():
@@ -60,38 +36,15 @@ def test_one_slow_piece_outweighs_many_fast_ones():
 
 
 @pytest.mark.parametrize("megabits", [0.05, 0.1, 0.25, 1, 100])
-@pytest.mark.parametrize("seconds_remaining", [30, 60, 120, 300, 510])
-def test_training_and_upload_together_meet_every_deadline_that_can_be_met(megabits, seconds_remaining):
-    budget = create_budget(megabits)
-    training_seconds = budget.get_training_seconds(seconds_remaining)
-    bits = budget.choose_bits(seconds_remaining - training_seconds)
-    fastest_seconds = 40 * 0.24 / megabits
-
-    assert 0.24 <= bits <= 0.57
-    if fastest_seconds < seconds_remaining:
-        assert budget.is_feasible(seconds_remaining)
-        assert training_seconds + 40 * bits / megabits < seconds_remaining
-    elif fastest_seconds > seconds_remaining + 5:
-        assert not budget.is_feasible(seconds_remaining)
+@pytest.mark.parametrize("seconds_remaining", [120, 300, 510])
+def test_training_leaves_time_for_the_upload(megabits, seconds_remaining):
+    link = create_link(megabits)
+    training_seconds = link.get_training_seconds(UPDATE_SIZE, seconds_remaining)
+    assert 0 < training_seconds < seconds_remaining - link.get_transfer_seconds(UPDATE_SIZE)
 
 
-@pytest.mark.parametrize("megabits", [None, 0.25, 1])
-def test_the_assigned_rate_is_kept_while_there_is_time(megabits):
-    budget = create_budget(megabits)
-    training_seconds = budget.get_training_seconds(510)
-    assert training_seconds > 350
-    assert budget.choose_bits(510 - training_seconds) == pytest.approx(0.57, abs=2e-4)
-
-
-@pytest.mark.parametrize(
-    ("parameter_count", "bits", "expected"),
-    [(40_000_000, 0.08, True), (40_000_000, 1, False), (9000, 8, False)],
-)
-def test_the_probe_is_skipped_if_the_upload_can_safely_measure_the_link(parameter_count, bits, expected):
-    layout = Layout(
-        tensors=(TensorSpec(name="a", shape=(parameter_count,), is_quantized=True),), head_size=65
-    )
-    assert create_budget(None, layout=layout, bits=bits).can_skip_probe(510) == expected
+def test_a_low_estimate_does_not_keep_a_site_from_training():
+    assert create_link(0.001).get_training_seconds(UPDATE_SIZE, 510) > 100
 
 
 def test_sites_spread_evenly_over_the_replicas_and_over_the_survivors():

@@ -31,5 +31,5 @@ def create_receipt(site_id, *, round_number, tasks):
         size=1,
         public_key=bytes(32),
         signature=bytes(64),
-        summary=UpdateSummary(encoder_norm=1, tasks=tasks),
+        summary=UpdateSummary(tasks=tasks),
     )

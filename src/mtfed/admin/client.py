@@ -96,6 +96,10 @@ class AdminClient(Archive):
     async def pause_training(self) -> None:
         await self.call_endpoint(admin_api.PAUSE, admin_api.PauseRequest(is_paused=True))
 
+    async def request_retraining(self) -> None:
+        request = admin_api.RetrainRequest(retraining_count=(await self.get_status()).retraining_count + 1)
+        await self.call_endpoint(admin_api.RETRAIN, request)
+
     async def resume_training(self) -> None:
         await self.call_endpoint(admin_api.PAUSE, admin_api.PauseRequest(is_paused=False))
 

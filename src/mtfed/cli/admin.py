@@ -142,6 +142,13 @@ def resume_rounds(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTOR
     print_line("Resumed.")
 
 
+@app.command("retrain")
+def request_retraining(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+    """Start a training cycle from the latest version, with the next round."""
+    run_with_client(admin_directory, lambda client: client.request_retraining())
+    print_line("The next round starts a training cycle.")
+
+
 @app.command("exclude-absent")
 def exclude_absent_sites(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
     """Recompute the quorums without the sites that cannot take part. Each rejoins when it returns."""

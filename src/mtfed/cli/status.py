@@ -11,11 +11,21 @@ from rich.text import Text
 
 from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, run_with_client
 from mtfed.cli.output import JsonOption, format_time, print_json, print_line, print_table
-from mtfed.protocol.admin_api import ClusterStatus, SiteStatus, TaskStatus, format_names
+from mtfed.protocol.admin_api import ClusterStatus, CycleStatus, SiteStatus, TaskStatus, format_names
 from mtfed.protocol.cluster import Service
+from mtfed.protocol.learning import CycleReason
 from mtfed.protocol.site_api import ExclusionReason
 
 _MAXIMUM_DEFAULT_SITE_COUNT = 20
+_CYCLE_REASONS = {
+    CycleReason.START: "it is the first one",
+    CycleReason.REQUEST: "`mtfed admin retrain` asked for it",
+    CycleReason.MIGRATION: "the model was changed",
+    CycleReason.NEW_TASK: "a task began to train",
+    CycleReason.GROWTH: "a task's labels grew",
+    CycleReason.RETURN: "a task's sites returned",
+    CycleReason.SHIFT: "a task's validation loss rose",
+}
 
 
 def show_status(
@@ -32,6 +42,8 @@ def show_status(
         return
     print_line(f"{status.name}: version {status.latest.version}, epoch {status.epoch}", style="bold")
     print_line(_describe_activity(status))
+    if status.cycle is not None:
+        print_line(_describe_cycle(status.cycle))
     if status.has_pending_migration:
         print_line("A change of the model is pending. It is committed before the next round.")
     _print_tasks(status)
@@ -72,6 +84,15 @@ def _describe_activity(status: ClusterStatus) -> str:
     if status.seconds_to_next_round:
         return f"The next round opens in {status.seconds_to_next_round:.0f} s."
     return "Waiting for the next round."
+
+
+def _describe_cycle(cycle: CycleStatus) -> str:
+    origin = f"started on version {cycle.base_version}, because {_CYCLE_REASONS[cycle.reason]}."
+    if cycle.state == "training":
+        description = f"Training: the cycle {origin}"
+    else:
+        description = f"Converged: rounds only validate. The last cycle {origin}"
+    return description + " The next round starts a new cycle, as requested." * cycle.has_pending_request
 
 
 def _describe_awaited_sites(status: ClusterStatus, site_ids: Sequence[str]) -> str:

@@ -170,7 +170,7 @@ class _Replica:
         ingest = Ingest(view, history, replicator, metrics, thread_count=thread_count)
         follower = RoundFollower(view, election, replicator, aggregator, metrics)
         committer = RoundCommitter(view, history, replicator, aggregator, credentials, metrics)
-        migrator = Migrator(view, history, replicator, aggregator, credentials)
+        migrator = Migrator(view, history, replicator, aggregator, committer)
 
         self._catch_up = functools.partial(
             catch_up_replica,

@@ -9,6 +9,7 @@ from mtfed.protocol.base import Count, Digest, Name, PositiveCount, Struct
 from mtfed.protocol.cluster import MetadataDump, ReplicaAddress
 from mtfed.protocol.endpoint import Empty, Endpoint
 from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.learning import CycleReason
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.rounds import Quorums
 from mtfed.protocol.settings import Settings
@@ -44,6 +45,12 @@ class PauseRequest(Struct, frozen=True, kw_only=True):
     """While paused, no round opens. An open round finishes."""
 
     is_paused: bool
+
+
+class RetrainRequest(Struct, frozen=True, kw_only=True):
+    """Raises the federation's count of requests to `retraining_count`, so a repetition has no effect."""
+
+    retraining_count: PositiveCount
 
 
 class ApplyRequest(Struct, frozen=True, kw_only=True):
@@ -145,6 +152,17 @@ class TaskStatus(Struct, frozen=True, kw_only=True):
     """Set if the head cannot meet its quorum until an operator acts."""
 
 
+class CycleStatus(Struct, frozen=True, kw_only=True):
+    """The training cycle of the current round or, between rounds, of the latest version."""
+
+    state: Literal["training", "converged"]
+    reason: CycleReason
+    base_version: Count
+    """The version on which its first round trained."""
+    has_pending_request: bool
+    """Whether the next round starts another cycle, because of `mtfed admin retrain`."""
+
+
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
     address: ReplicaAddress
     state: Literal["ready", "joining", "unreachable"]
@@ -180,6 +198,9 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     required_site_count: PositiveCount = 1
     """The next round waits until this many sites have registered a task."""
     tasks: dict[Name, TaskStatus] = {}
+    cycle: CycleStatus | None = None
+    """None until a round of this release has opened."""
+    retraining_count: Count = 0
 
 
 def format_names(names: Sequence[str], *, maximum_count: int = 8) -> str:
@@ -191,6 +212,7 @@ def format_names(names: Sequence[str], *, maximum_count: int = 8) -> str:
 INVITE = Endpoint("/v1/admin/invite", InviteRequest, RegistryResponse)
 REVOKE = Endpoint("/v1/admin/revoke", RevokeRequest, RegistryResponse)
 PAUSE = Endpoint("/v1/admin/pause", PauseRequest, Empty)
+RETRAIN = Endpoint("/v1/admin/retrain", RetrainRequest, Empty)
 APPLY = Endpoint("/v1/admin/apply", ApplyRequest, Empty)
 APPLY_MODEL = Endpoint("/v1/admin/apply-model", ApplyModelRequest, Empty)
 EXCLUDE_ABSENT = Endpoint("/v1/admin/exclude-absent", Empty, ExcludeResponse)

@@ -12,7 +12,7 @@ from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import MetricSummary, ValidationSummary
 
 SNAPSHOT_INTERVAL = 16
-"""Replicas write a snapshot of every version that is a multiple of this."""
+"""Replicas have a snapshot of every version that is a multiple of this."""
 CHECKPOINT_INTERVAL = 256
 """The snapshots of the multiples of this are never deleted, which bounds the steps of a rebuild."""
 
@@ -134,6 +134,8 @@ class VersionRecord(Struct, frozen=True, kw_only=True):
     step_size: Count
     stale_tasks: tuple[Name, ...]
     signature: bytes = b""
+    model_round_number: Count | UnsetType = UNSET
+    """After a validation round, the round that made the model. All versions of a model share one snapshot."""
 
 
 class RoundResult(Struct, frozen=True, kw_only=True):

@@ -23,6 +23,7 @@ SIGNED_VERSION_FIELDS = (
     "step_hash",
     "step_size",
     "stale_tasks",
+    "model_round_number",
 )
 """A site cannot verify a field that it skips, so an addition to this list needs a new `Capability`."""
 

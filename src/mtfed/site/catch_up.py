@@ -1,12 +1,13 @@
 """Bringing a site's model up to the latest version, by steps or from a snapshot."""
 
+import itertools
 import logging
 import shutil
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Protocol
 
-from mtfed.codec import Model, parse_model
+from mtfed.codec import UNCHANGED_STEP_HASH, Model, parse_model
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError, VerificationError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
@@ -67,8 +68,9 @@ class CatchUp:
     async def advance_version(self, latest: VersionRecord) -> None:
         """Move toward the verified `latest`. It may return before that, to be called with a newer one."""
         loaded, known = self._store.loaded, self._client.egress.known_version
-        # One step that applies to the installed version shows by itself that it descends from it.
-        if known and not (loaded and loaded.version == known.version == latest.version - 1):
+        # One step that changes the installed model as announced shows by itself that it descends from it.
+        is_next = known and loaded and loaded.version == known.version == latest.version - 1
+        if not is_next or latest.step_hash == UNCHANGED_STEP_HASH:
             await self._verify_lineage(latest)
         if loaded is not None and loaded.version >= latest.version:
             if loaded.model_hash == latest.model_hash:
@@ -114,8 +116,10 @@ class CatchUp:
             await self._install_seed(await self._get_record(0, records))
         if records[0].version > base_version + 1:
             records = await self._list_records(base_version + 1, records[-1])
-        for record in records:
-            if record.version > base_version:
+        for record, successor in itertools.zip_longest(records, records[1:]):
+            # The last of consecutive validation rounds stands for all of them.
+            is_skipped = successor and record.step_hash == successor.step_hash == UNCHANGED_STEP_HASH
+            if record.version > base_version and not is_skipped:
                 await self._install_step(record)
 
     def _get_snapshot_costs(self, base_version: int | None, latest: VersionRecord) -> dict[int, int]:
@@ -177,7 +181,12 @@ class CatchUp:
         try:
             model = await run_computation(
                 lambda: derive_next_model(
-                    self._definition, loaded.model, record, path.read_bytes(), self._thread_count
+                    self._definition,
+                    loaded.model,
+                    loaded.model_hash,
+                    record,
+                    path.read_bytes(),
+                    self._thread_count,
                 )
             )
         except VerificationError:

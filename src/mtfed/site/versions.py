@@ -197,11 +197,11 @@ class VersionStore:
         return None
 
     def _save_model(self, loaded: LoadedModel, installed: InstalledVersion | None) -> None:
-        """Write `loaded`, and only then delete the other models that are not anchors."""
+        """Write `loaded` unless its model is unchanged, and only then delete the other models that are not anchors."""
         key = create_model_key(loaded.version, loaded.model_hash)
         anchor_versions = set(installed.anchor_versions.values() if installed else ())
         try:
-            if not self._blobs.contains_blob(key):
+            if not self._blobs.contains_blob(key) and not self._blobs.link_blob(key):
                 self._blobs.put_blob(key, iterate_snapshot_parts(loaded.model))
             for other in self._blobs.list_keys(BlobKind.SNAPSHOT):
                 if other != key and other.round_number not in anchor_versions:

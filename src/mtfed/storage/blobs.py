@@ -74,6 +74,16 @@ class BlobStore:
             _check_digest(key, hash_file(file))
         replace_durably(path, self.get_path(key))
 
+    def link_blob(self, key: BlobKey) -> bool:
+        """Store `key` as a hard link to a blob of the same kind and digest. Return whether there was one."""
+        source = next((other for other in self.list_keys(key.kind) if other.digest == key.digest), None)
+        if source is not None:
+            path = self.get_path(key)
+            with translate_write_errors(path):
+                path.hardlink_to(self.get_path(source))
+                synchronize_path(path.parent)
+        return source is not None
+
     def get_blob(self, key: BlobKey) -> bytes | None:
         """Return the verified blob, or None if it is missing. A corrupt file is removed."""
         try:

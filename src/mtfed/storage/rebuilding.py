@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from mtfed import codec
 from mtfed.codec import Model
+from mtfed.protocol.base import Digest
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import VerificationError
@@ -34,12 +35,19 @@ def derive_initial_model(definition: Definition, record: VersionRecord) -> Model
 
 
 def derive_next_model(
-    definition: Definition, parent: Model, record: VersionRecord, step: bytes, thread_count: int
+    definition: Definition,
+    parent: Model,
+    parent_hash: Digest,
+    record: VersionRecord,
+    step: bytes,
+    thread_count: int,
 ) -> Model:
     """Derive a version from its parent, or raise `VerificationError` if it does not match `record`.
 
     Replicas, sites, exports and audits all follow the history through this function.
     """
+    if (record.step_hash, record.model_hash) == (codec.UNCHANGED_STEP_HASH, parent_hash):
+        return parent
     return codec.apply_verified_step(definition.layout, parent, step, record, thread_count=thread_count)
 
 
@@ -86,7 +94,13 @@ class Rebuilder:
             records = await self.list_versions(start, min(MAXIMUM_VERSION_COUNT, last_version + 1 - start))
             async for record, step in map_concurrently(read_step, records):
                 model = await asyncio.to_thread(
-                    derive_next_model, self.definition, version.model, record, step, self.thread_count
+                    derive_next_model,
+                    self.definition,
+                    version.model,
+                    version.record.model_hash,
+                    record,
+                    step,
+                    self.thread_count,
                 )
                 version = RebuiltVersion(record, model)
                 yield version

@@ -138,6 +138,7 @@ def encode_result(result: RoundResult) -> dict[str, bytes]:
 def create_version_record(
     manifest: Manifest,
     *,
+    parent: VersionRecord | None = None,
     snapshot_size: int,
     step_size: int,
     federation_id: str,
@@ -154,6 +155,8 @@ def create_version_record(
         step_size=step_size,
         stale_tasks=manifest.stale_tasks,
     )
+    if parent is not None and parent.model_hash == record.model_hash:
+        record = replace(record, model_round_number=get_snapshot_key(parent).round_number)
     return sign_version(federation_id, record, signing_key)
 
 
@@ -166,7 +169,8 @@ def get_manifest_key(record: VersionRecord) -> BlobKey:
 
 
 def get_snapshot_key(record: VersionRecord) -> BlobKey:
-    return BlobKey(kind=BlobKind.SNAPSHOT, round_number=record.round_number, digest=record.model_hash)
+    round_number = record.round_number if record.model_round_number is UNSET else record.model_round_number
+    return BlobKey(kind=BlobKind.SNAPSHOT, round_number=round_number, digest=record.model_hash)
 
 
 def get_step_key(record: VersionRecord) -> BlobKey:

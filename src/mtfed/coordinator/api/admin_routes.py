@@ -52,6 +52,7 @@ class AdminRoutes:
             serving.create_route(admin_api.INVITE, self._invite_site, authorize=authorize),
             serving.create_route(admin_api.REVOKE, self._revoke_site, authorize=authorize),
             serving.create_route(admin_api.PAUSE, self._set_paused, authorize=authorize),
+            serving.create_route(admin_api.RETRAIN, self._request_retraining, authorize=authorize),
             serving.create_route(admin_api.APPLY, self._apply_settings, authorize=authorize),
             serving.create_route(
                 admin_api.APPLY_MODEL,
@@ -82,6 +83,10 @@ class AdminRoutes:
 
     async def _set_paused(self, request: admin_api.PauseRequest) -> Empty:
         await registry.set_paused(self._view, is_paused=request.is_paused)
+        return Empty()
+
+    async def _request_retraining(self, request: admin_api.RetrainRequest) -> Empty:
+        await registry.request_retraining(self._view, request.retraining_count)
         return Empty()
 
     async def _apply_settings(self, request: admin_api.ApplyRequest) -> Empty:

@@ -19,12 +19,13 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.liveness import Moment
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
-from mtfed.protocol.admin_api import ClusterStatus, ReplicaStatus, RoundStatus
+from mtfed.protocol.admin_api import ClusterStatus, CycleStatus, ReplicaStatus, RoundStatus
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.learning import Cycle
 from mtfed.protocol.rounds import OutdatedPlanError, RoundPlan
-from mtfed.storage.records import RoundRecord, RoundState
+from mtfed.storage.records import RoundRecord, RoundState, SettingsRecord
 
 _PEER_TIMEOUT_SECONDS = 1.0
 _ALERT_INTERVAL_SECONDS = 15.0
@@ -128,6 +129,10 @@ class StatusReporter:
             refusal_reason=refusal_reason,
             has_pending_migration=bool(view.settings.migration_hash),
             required_site_count=round_logic.get_required_site_count(record, view.settings),
+            cycle=_describe_cycle(
+                (plan if current_round and plan else manifest).learning_state.cycle, settings
+            ),
+            retraining_count=settings.retraining_count or 0,
             is_stalled=stall is not None,
             alerts=(
                 *([stall] if stall else []),
@@ -179,3 +184,14 @@ async def _find_plan(history: History, record: RoundRecord) -> RoundPlan | None:
         return None if record.plan_hash is None else await history.get_plan(record)
     except OutdatedPlanError:
         return None
+
+
+def _describe_cycle(cycle: Cycle | None, settings: SettingsRecord) -> CycleStatus | None:
+    if cycle is None or not cycle.reason:
+        return None
+    return CycleStatus(
+        state="converged" if cycle.has_ended else "training",
+        reason=cycle.reason,
+        base_version=cycle.base_version,
+        has_pending_request=(cycle.retraining_count or 0) != (settings.retraining_count or 0),
+    )

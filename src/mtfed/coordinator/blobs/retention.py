@@ -52,15 +52,15 @@ class BlobRetention:
     async def delete_expired_snapshots(self) -> None:
         latest = self._view.round.latest
         retained_rounds = {
-            (await self._history.get_version(version)).round_number
-            for version in list_retained_snapshots(latest.version)
+            await self._get_snapshot_round(version)
+            for version in (*list_retained_snapshots(latest.version), latest.version)
         }
         stored_rounds = [
             key.round_number
             for key in await asyncio.to_thread(self._replicator.blobs.list_keys, BlobKind.SNAPSHOT)
         ]
         for version in self._view.tags.versions.values():
-            tagged_round = (await self._history.get_version(version)).round_number
+            tagged_round = await self._get_snapshot_round(version - version % SNAPSHOT_INTERVAL)
             retained_rounds.add(
                 max((number for number in stored_rounds if number <= tagged_round), default=0)
             )
@@ -70,11 +70,17 @@ class BlobRetention:
 
         await asyncio.to_thread(_delete_blobs, self._replicator.blobs, (BlobKind.SNAPSHOT,), is_expired)
 
+    async def _get_snapshot_round(self, version: int) -> int:
+        return records.get_snapshot_key(await self._history.get_version(version)).round_number
+
     async def repair_checkpoints(self) -> None:
         """Fetch each missing checkpoint, or rebuild it from the previous one if no replica has it."""
         rebuilder = self._history.create_rebuilder(thread_count=1)
-        for version in range(CHECKPOINT_INTERVAL, self._view.round.latest.version, CHECKPOINT_INTERVAL):
-            key = records.get_snapshot_key(await self._history.get_version(version))
+        checkpoints = {
+            records.get_snapshot_key(await self._history.get_version(version)): version
+            for version in range(CHECKPOINT_INTERVAL, self._view.round.latest.version, CHECKPOINT_INTERVAL)
+        }
+        for key, version in checkpoints.items():
             if await self._replicator.repair_blobs([key]):
                 model = await rebuilder.rebuild_model(version)
                 await asyncio.to_thread(self._replicator.blobs.put_blob, key, iterate_snapshot_parts(model))

@@ -131,6 +131,15 @@ async def set_paused(view: ClusterView, *, is_paused: bool) -> None:
     await _update_record(view, SETTINGS_KEY, lambda: replace(view.settings, is_paused=is_paused))
 
 
+async def request_retraining(view: ClusterView, retraining_count: int) -> None:
+    def raise_count() -> SettingsRecord:
+        return replace(
+            view.settings, retraining_count=max(view.settings.retraining_count or 0, retraining_count)
+        )
+
+    await _update_record(view, SETTINGS_KEY, raise_count)
+
+
 async def apply_settings(view: ClusterView, settings: Settings) -> None:
     await _update_record(view, SETTINGS_KEY, lambda: create_settings_record(view.settings, settings))
 

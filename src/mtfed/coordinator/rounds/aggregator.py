@@ -109,11 +109,11 @@ class Aggregator:
         if loaded_version is not None and loaded_version > record.version:
             raise UnavailableError(f"version {record.version} is superseded by version {loaded_version}")
         manifest = await self._history.get_manifest(record)
-        optimizer_state = None
-        if loaded_version != record.version - 1:
-            optimizer_state = await self._read_optimizer_state(manifest)
+        is_successor = loaded_version == record.version - 1
+        optimizer_state = None if is_successor else await self._read_optimizer_state(manifest)
+        lacks_state = optimizer_state is None and manifest.optimizer_state_hash is not None
         aggregate = None
-        if optimizer_state is None and manifest.updates:
+        if manifest.updates and (is_successor or lacks_state):
             aggregate = await self._recompute_version(record, manifest)
         if aggregate is not None:
             self._version = _Version(record, manifest, aggregate.model, aggregate.optimizer_state)
@@ -224,9 +224,7 @@ class Aggregator:
         return rebuilt.model
 
     async def _store_snapshot(self, record: VersionRecord, model: Model) -> None:
-        if record.version % SNAPSHOT_INTERVAL == 0:
-            key = records.get_snapshot_key(record)
+        blobs, key = self._replicator.blobs, records.get_snapshot_key(record)
+        if record.version % SNAPSHOT_INTERVAL == 0 and not blobs.contains_blob(key):
             with contextlib.suppress(StorageError):  # Snapshots are a cache.
-                await asyncio.to_thread(
-                    self._replicator.blobs.put_blob, key, codec.iterate_snapshot_parts(model)
-                )
+                await asyncio.to_thread(blobs.put_blob, key, codec.iterate_snapshot_parts(model))

@@ -2,10 +2,11 @@
 
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
+from mtfed.aggregation.aggregate import Aggregate
 from mtfed.codec import measure_snapshot_size
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
@@ -16,7 +17,7 @@ from mtfed.coordinator.rounds.aggregator import Aggregator, OptimizerStateLostEr
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
-from mtfed.protocol.manifest import Refusal, RoundResult
+from mtfed.protocol.manifest import Refusal, RoundResult, VersionRecord
 from mtfed.protocol.rounds import OutdatedPlanError, Receipt
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
@@ -45,7 +46,6 @@ class RoundCommitter:
     async def finish_round(
         self, record: RoundRecord, conditions: dict[str, int], receipts: Sequence[Receipt]
     ) -> None:
-        # A version that was signed before a rotation of the key must not commit after it.
         conditions |= self._view.get_conditions(records.TRUST_KEY)
         sealed_at = self._view.round_changed_at
         result = RoundResult(
@@ -53,7 +53,8 @@ class RoundCommitter:
         )
         is_superseded = False
         try:
-            result, blobs = await self._prepare_commit(record, result, receipts)
+            aggregate = await self._aggregator.aggregate_round(record, receipts)
+            result, blobs = self.prepare_version(result, record.latest, aggregate)
         except OutdatedPlanError as error:
             is_superseded = True
             refusal = RoundRefusedError(RefusalReason.OUTDATED_PLAN, str(error))
@@ -66,37 +67,28 @@ class RoundCommitter:
             reset = replace(record, is_optimizer_reset=True)
             await self._view.commit_transaction(conditions=conditions, puts={ROUND_KEY: encode(reset)})
             return
-        reach_failpoint(Failpoint.COMMIT_AGGREGATED, record.round_number)
-        aggregated_at = time.monotonic()
-        conditions |= await self._replicator.store_blobs_durably(blobs)
-        reach_failpoint(Failpoint.COMMIT_DURABLE, record.round_number)
-        result = replace(result, finished_at=time.time(), seal_to_finish_seconds=time.monotonic() - sealed_at)
-        finished = replace(record, state=RoundState.FINISHED, latest=result.version or record.latest)
-        if is_superseded:
-            finished = replace(finished, plan_hash=None)  # The next round opens at once, at either pace.
-        if await self._view.commit_transaction(
-            conditions=conditions,
-            puts={ROUND_KEY: encode(finished), **records.encode_result(result)},
-            deleted_prefixes=[records.RECEIPT_PREFIX],
-        ):
-            reach_failpoint(Failpoint.COMMIT_WRITTEN, record.round_number)
+        aggregation_seconds = time.monotonic() - sealed_at
+        # Without a plan hash the next round opens at once, at either pace.
+        record = replace(record, plan_hash=None) if is_superseded else record
+        if committed := await self.commit_result(record, result, blobs, conditions, sealed_at=sealed_at):
             outcome = "refused" if result.version is None else "committed"
             self._metrics.finished_rounds.labels(outcome).inc()
-            self._metrics.seal_to_finish_seconds.observe(result.seal_to_finish_seconds)
+            self._metrics.seal_to_finish_seconds.observe(committed.seal_to_finish_seconds)
             details = {
-                "version": finished.latest.version,
+                "version": (result.version or record.latest).version,
                 "update_count": len(receipts),
-                "aggregation_seconds": round(aggregated_at - sealed_at, 3),
-                "seal_to_finish_seconds": round(result.seal_to_finish_seconds, 3),
+                "aggregation_seconds": round(aggregation_seconds, 3),
+                "seal_to_finish_seconds": round(committed.seal_to_finish_seconds, 3),
             }
             _logger.info("%s round %d", outcome, record.round_number, extra=details)
 
-    async def _prepare_commit(
-        self, record: RoundRecord, result: RoundResult, receipts: Sequence[Receipt]
+    def prepare_version(
+        self, result: RoundResult, parent: VersionRecord, aggregate: Aggregate
     ) -> tuple[RoundResult, dict[BlobKey, bytes]]:
-        aggregate = await self._aggregator.aggregate_round(record, receipts)
+        """Return `result` with its signed version, and the version's permanent blobs."""
         version = records.create_version_record(
             aggregate.manifest,
+            parent=parent,
             snapshot_size=measure_snapshot_size(aggregate.model),
             step_size=len(aggregate.step),
             federation_id=self._credentials.federation_id,
@@ -106,6 +98,41 @@ class RoundCommitter:
             records.get_step_key(version): aggregate.step,
             records.get_manifest_key(version): encode(aggregate.manifest),
         }
+
+    async def commit_result(
+        self,
+        record: RoundRecord,
+        result: RoundResult,
+        blobs: dict[BlobKey, bytes],
+        conditions: dict[str, int],
+        *,
+        puts: Mapping[str, bytes] = {},
+        sealed_at: float | None = None,
+    ) -> RoundResult | None:
+        """Make `blobs` durable, and then finish the round with `result`. Return None if a condition failed.
+
+        Every version and refusal passes through here. `conditions` must have `TRUST_KEY` as of before
+        `prepare_version`: a version that was signed before a rotation of the key must not commit after it.
+        """
+        reach_failpoint(Failpoint.COMMIT_AGGREGATED, result.round_number)
+        conditions |= await self._replicator.store_blobs_durably(blobs)
+        reach_failpoint(Failpoint.COMMIT_DURABLE, result.round_number)
+        seconds = 0.0 if sealed_at is None else time.monotonic() - sealed_at
+        result = replace(result, finished_at=time.time(), seal_to_finish_seconds=seconds)
+        finished = replace(
+            record,
+            round_number=result.round_number,
+            state=RoundState.FINISHED,
+            latest=result.version or record.latest,
+        )
+        if not await self._view.commit_transaction(
+            conditions=conditions,
+            puts={ROUND_KEY: encode(finished), **records.encode_result(result), **puts},
+            deleted_prefixes=[records.RECEIPT_PREFIX],
+        ):
+            return None
+        reach_failpoint(Failpoint.COMMIT_WRITTEN, result.round_number)
+        return result
 
     def _prepare_refusal(
         self, result: RoundResult, receipts: Sequence[Receipt], error: RoundRefusedError

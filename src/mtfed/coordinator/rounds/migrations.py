@@ -6,24 +6,22 @@ exactly once, and no round spans two specifications.
 
 import asyncio
 import logging
-import time
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from mtfed.aggregation.aggregate import Aggregate
 from mtfed.aggregation.migration import migrate_version
-from mtfed.codec import measure_snapshot_size
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
-from mtfed.coordinator.cluster.credentials import Credentials
 from mtfed.coordinator.cluster.registry import create_settings_record
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.aggregator import Aggregator
+from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.protocol.admin_api import ApplyModelRequest
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, UnavailableError
-from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
-from mtfed.runtime.failpoints import Failpoint, reach_failpoint
+from mtfed.protocol.manifest import RoundResult
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, TRUST_KEY, RoundRecord
 
@@ -37,13 +35,13 @@ class Migrator:
         history: History,
         replicator: Replicator,
         aggregator: Aggregator,
-        credentials: Credentials,
+        committer: RoundCommitter,
     ) -> None:
         self._view = view
         self._history = history
         self._replicator = replicator
         self._aggregator = aggregator
-        self._credentials = credentials
+        self._committer = committer
 
     async def schedule_migration(self, request: ApplyModelRequest) -> None:
         """Store the settings and the migration in one transaction. They replace any pending migration."""
@@ -81,29 +79,22 @@ class Migrator:
         try:
             if step is None:
                 raise FormatError("no replica has its step")
-            manifest, version = await self._create_version(previous, step)
+            aggregate = await self._create_version(previous, step)
         except FormatError as error:  # A recovery from a minority can lose the step or its base.
             _logger.error("discarding the pending migration; repeat `mtfed admin apply`: %s", error)
             await view.commit_transaction(conditions=conditions, puts=puts)
             return
-        round_number = version.round_number
-        reach_failpoint(Failpoint.COMMIT_AGGREGATED, round_number)
-        conditions |= await self._replicator.store_blobs_durably(
-            {records.get_step_key(version): step, records.get_manifest_key(version): encode(manifest)}
+        result, blobs = self._committer.prepare_version(
+            RoundResult(round_number=aggregate.manifest.round_number), previous.latest, aggregate
         )
-        reach_failpoint(Failpoint.COMMIT_DURABLE, round_number)
         # Without a plan hash the next round opens at once, at either pace.
-        puts[ROUND_KEY] = encode(replace(previous, round_number=round_number, latest=version, plan_hash=None))
-        puts |= records.encode_result(
-            RoundResult(round_number=round_number, version=version, finished_at=time.time())
-        )
-        if await view.commit_transaction(conditions=conditions, puts=puts):
-            reach_failpoint(Failpoint.COMMIT_WRITTEN, round_number)
-            _logger.info(
-                "committed the migration of round %d", round_number, extra={"version": version.version}
-            )
+        if await self._committer.commit_result(
+            replace(previous, plan_hash=None), result, blobs, conditions, puts=puts
+        ):
+            details = {"version": aggregate.manifest.version}
+            _logger.info("committed the migration of round %d", result.round_number, extra=details)
 
-    async def _create_version(self, previous: RoundRecord, step: bytes) -> tuple[Manifest, VersionRecord]:
+    async def _create_version(self, previous: RoundRecord, step: bytes) -> Aggregate:
         manifest, model = await asyncio.to_thread(
             migrate_version,
             step,
@@ -114,10 +105,4 @@ class Migrator:
             parent_hash=previous.latest.manifest_hash,
             parent=await self._aggregator.load_model(previous.latest),
         )
-        return manifest, records.create_version_record(
-            manifest,
-            snapshot_size=measure_snapshot_size(model),
-            step_size=len(step),
-            federation_id=self._credentials.federation_id,
-            signing_key=self._credentials.get_signing_key(self._history.definition),
-        )
+        return Aggregate(manifest=manifest, step=step, model=model, optimizer_state=None)

@@ -9,17 +9,18 @@ export function describeActivity(status) {
   const { settings, sites, latest } = status;
   const siteCount = sites.filter((site) => Object.keys(site.label_counts).length).length;
   const schedule = `A round opens at least every ${formatCountdown(settings.round_seconds)}.`;
+  const activity = status.cycle?.state === "converged" ? "Converged" : "Training";
   if (status.is_stalled) return ["Stalled", "critical", schedule];
   if (status.is_paused) return ["Paused", "warning", "No round opens until `mtfed admin resume`."];
   if (status.current_round?.is_extended) return ["Waiting for a quorum", "warning", ""];
-  if (status.current_round) return ["Training", "good", ""];
+  if (status.current_round) return [activity, "good", ""];
   if (latest.version >= (settings.last_version ?? Infinity)) {
     return ["Finished", "neutral", `last_version is ${settings.last_version}.`];
   }
   if (siteCount < status.required_site_count) {
     return ["Waiting for sites", "warning", `${siteCount} of ${status.required_site_count} have registered a task.`];
   }
-  return ["Training", "good", schedule];
+  return [activity, "good", schedule];
 }
 
 function createStateBadges(status) {
