@@ -50,15 +50,20 @@ def export_version(
 
 
 def export_site_version(
-    state_directory: str | Path, output_directory: str | Path, *, tag: str | None = None
+    state_directory: str | Path, output_directory: str | Path, *, tag: str | None = None, shared: bool = False
 ) -> int:
     """Export a site's version, or the one that has `tag`, without the network, and return its number.
 
-    mtfed.export_site_version("site-state", "model")
+        mtfed.export_site_version("site-state", "model")
+
+    The heads are adapted to the site's data. With `shared`, the export is the federation's version.
     """
     from mtfed.site import export
 
-    return export.export_site_version(Path(state_directory), Path(output_directory), tag=tag).version
+    result = export.export_site_version(
+        Path(state_directory), Path(output_directory), tag=tag, is_shared=shared
+    )
+    return result.manifest.version
 
 
 def load_model(directory: str | Path, *, device: str = "auto") -> "Predictor":

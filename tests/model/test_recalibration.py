@@ -1,4 +1,4 @@
-"""`mtfed recalibrate`, and exports whose encoder must not score."""
+"""`mtfed recalibrate`, adapted exports, and exports whose encoder must not score."""
 
 import json
 from datetime import datetime
@@ -10,7 +10,9 @@ import safetensors.torch
 from msgspec.structs import replace
 
 import mtfed
-from mtfed.model.export import export_model, load_export
+from mtfed.data.dataset import load_site_dataset
+from mtfed.model.adaptation import adapt_export
+from mtfed.model.export import export_model, load_export, write_export
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.errors import ConfigurationError, DataError, DataWarning, VerificationError
 from mtfed.protocol.learning import TaskSettings
@@ -113,6 +115,35 @@ def test_a_changed_tensor_of_a_recalibrated_export_is_refused(
     safetensors.torch.save_file(tensors | {name: tensors[name] + 1}, tmp_path / "model.safetensors")
     with pytest.raises(VerificationError, match=r"model\.safetensors"):
         load_export(tmp_path)
+
+
+def write_adapted_export(model_directory, data_directory, output_directory):
+    export = load_export(model_directory)
+    dataset = load_site_dataset(data_directory, features=export.definition.features, tasks=TASKS)
+    write_export(output_directory, adapt_export(export, dataset))
+    return mtfed.load_model(output_directory)
+
+
+def test_an_adapted_export_can_be_recalibrated_and_is_verified(model_directory, data_directory, tmp_path):
+    adapted = write_adapted_export(model_directory, data_directory, tmp_path / "adapted")
+    assert json.loads((tmp_path / "adapted/export.json").read_text())["format_version"] == 3
+    assert adapted.evaluate(data_directory, split="held_out")["days"].r2 > 0.9
+    adapted.recalibrate(write_hospital(tmp_path / "data", offset=2), tmp_path / "shifted")
+    before, after = (item.model.heads["days"] for item in (adapted.export, load_export(tmp_path / "shifted")))
+    assert np.array_equal(after[:-1], before[:-1]) and after[-1] == pytest.approx(before[-1] + 5, abs=0.01)
+    path = tmp_path / "adapted/model.safetensors"
+    tensors = safetensors.torch.load(path.read_bytes())
+    safetensors.torch.save_file(tensors | {"heads.days.weight": tensors["heads.days.weight"] + 1}, path)
+    with pytest.raises(VerificationError, match="head of task days"):
+        load_export(tmp_path / "adapted")
+
+
+def test_labels_in_another_unit_adapt_no_head(model_directory, tmp_path):
+    with pytest.warns(UserWarning, match="task days is not adapted"):
+        adapted = write_adapted_export(
+            model_directory, write_hospital(tmp_path / "data", offset=50), tmp_path
+        )
+    assert "days" not in adapted.recalibrations
 
 
 def test_a_task_without_positives_is_left_as_it_is(model_directory, tmp_path):

@@ -37,13 +37,13 @@ async def wait_until(condition, *, timeout_seconds=120):
         await asyncio.sleep(0.03)
 
 
-def write_labels(directory, task, subject_count):
+def write_labels(directory, task, subject_count, *, positive_interval=2):
     (directory / "labels" / task).mkdir(parents=True, exist_ok=True)
     pl.DataFrame(
         {
             "subject_id": range(subject_count),
             "prediction_time": [datetime(2024, 1, 2)] * subject_count,
-            "boolean_value": [index % 2 == 0 for index in range(subject_count)],
+            "boolean_value": [index % positive_interval == 0 for index in range(subject_count)],
         }
     ).write_parquet(directory / "labels" / task / "0.parquet")
 

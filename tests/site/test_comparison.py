@@ -39,7 +39,7 @@ async def test_a_model_of_other_labels_loses_on_the_held_out_subjects_and_nothin
     pl.read_parquet(labels_path).with_columns(~pl.col("boolean_value")).write_parquet(labels_path)
     files = {path: path.read_bytes() for path in state.directory.rglob("*") if path.is_file()}
 
-    arguments = ("site", "compare", "--state-directory", state.directory)
+    arguments = ("site", "compare", "--state-directory", state.directory, "--shared")
     result = json.loads((await asyncio.to_thread(invoke_successfully, *arguments, "--json")).stdout)
     mortality = result["tasks"]["mortality"]
     assert (result["split"], mortality["subject_count"], mortality["verdict"]) == ("held_out", 100, "worse")
@@ -51,6 +51,8 @@ async def test_a_model_of_other_labels_loses_on_the_held_out_subjects_and_nothin
     }
     text = await asyncio.to_thread(invoke_successfully, *arguments)
     assert "this site alone is better" in text.stdout
+    adapted = (await asyncio.to_thread(compare_models, state.directory)).tasks["mortality"].metrics["auroc"]
+    assert adapted.federation.value > mortality["metrics"]["auroc"]["federation"]["value"]
     # The egress log is one of these files.
     assert files == {path: path.read_bytes() for path in state.directory.rglob("*") if path.is_file()}
 

@@ -1,15 +1,18 @@
 """`mtfed site export`, against the administrator's export of the same version."""
 
 import asyncio
+import shutil
 
+import numpy as np
 import pytest
 from aiohttp import web
 
 import mtfed
 from mtfed.admin.export import export_version
-from mtfed.protocol.errors import ConfigurationError, UnavailableError, VerificationError
+from mtfed.protocol.errors import ConfigurationError, DataError, UnavailableError, VerificationError
+from mtfed.site.configuration import Policy
 from mtfed.site.retained import RetainedFiles
-from tests.site.federation import list_installations, wait_for_installation, wait_until
+from tests.site.federation import list_installations, wait_for_installation, wait_until, write_labels
 from tests.support.commands import invoke_successfully
 
 
@@ -20,7 +23,9 @@ async def wait_for_retention(versions, version):
 async def check_export(federation, state, *, tag=None):
     """Export at the site, compare the files with the administrator's, and return the version."""
     actual, expected = federation.directory / "actual", federation.directory / "expected"
-    version = await asyncio.to_thread(mtfed.export_site_version, state.directory, actual, tag=tag)
+    version = await asyncio.to_thread(
+        mtfed.export_site_version, state.directory, actual, tag=tag, shared=True
+    )
     await export_version(federation.admin, version, output_directory=expected)
     assert {path.name: path.read_bytes() for path in actual.iterdir()} == {
         path.name: path.read_bytes() for path in expected.iterdir()
@@ -40,6 +45,34 @@ async def test_a_site_exports_while_it_trains(start_federation):
         previous_version, version = version, await check_export(federation, state)
         assert version > previous_version
     assert len(list(RetainedFiles(state).installed.directory.iterdir())) <= 2
+
+
+async def test_the_default_export_adapts_the_allowed_heads_and_says_so(start_federation, tmp_path):
+    federation = await start_federation(minimum_site_count=2, encoder_quorum=2)
+    state = await federation.enroll_site(policy=Policy(allowed_tasks=("sepsis",)))
+    for site in (state, await federation.enroll_site("beta")):
+        federation.start_site(site)
+    await wait_for_retention(RetainedFiles(state).installed, 1)
+    await federation.stop_site(state)
+    write_labels(tmp_path / "alpha-data", "sepsis", 300, positive_interval=10)
+    files = {path: path.read_bytes() for path in state.directory.rglob("*") if path.is_file()}
+
+    directory = tmp_path / "actual"
+    arguments = ("site", "export", "--state-directory", state.directory, "--output-directory", directory)
+    result = await asyncio.to_thread(invoke_successfully, *arguments)
+    assert "adapted to this site's data: sepsis." in result.stdout
+    assert "patient data" in (directory / "PRIVACY.txt").read_text()
+    adapted = mtfed.load_model(directory)
+    predictions = adapted.predict(tmp_path / "alpha-data", tasks=["sepsis"])
+    assert predictions["prediction"].mean() == pytest.approx(0.1, abs=0.02)
+    assert files == {path: path.read_bytes() for path in state.directory.rglob("*") if path.is_file()}
+
+    shutil.rmtree(tmp_path / "alpha-data")
+    with pytest.raises(DataError, match="--shared reads no data"):
+        await asyncio.to_thread(invoke_successfully, *arguments)
+    await check_export(federation, state)  # It also removes the adapted export's additional files.
+    shared_heads = mtfed.load_model(directory).export.model.heads
+    assert np.array_equal(adapted.export.model.heads["mortality"], shared_heads["mortality"])
 
 
 async def test_a_missing_manifest_delays_no_round_and_leaves_the_previous_version(start_federation, tmp_path):

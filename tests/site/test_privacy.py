@@ -13,7 +13,7 @@ from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.errors import ConfigurationError, FormatError
 from mtfed.protocol.rounds import Update
-from mtfed.protocol.site_api import Caller, DeclineReason, DeclineRequest, ExclusionReason
+from mtfed.protocol.site_api import Caller, DeclineReason, DeclineRequest, ExclusionReason, Miscalibration
 from mtfed.site.activity import read_activity
 from mtfed.site.audit import audit_site
 from mtfed.site.client import connect_site
@@ -67,7 +67,7 @@ def test_the_privacy_page_lists_exactly_the_fields_that_leave_a_site():
     page = (Path(__file__).parents[2] / "docs" / "privacy.md").read_text()
     documented = set(re.findall(r"^\| `([A-Z]\w+\.[^`]+)` \|", page, flags=re.MULTILINE))
     assert documented == {path for path, _ in list_outbound_fields()}
-    assert all(f"`{reason}`" in page for reason in (*DeclineReason, *ExclusionReason))
+    assert all(f"`{reason}`" in page for reason in (*DeclineReason, *ExclusionReason, *Miscalibration))
 
 
 def test_no_outbound_field_is_free_text():

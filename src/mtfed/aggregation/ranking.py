@@ -18,9 +18,9 @@ _STANDARD_ERROR_COUNT = 2.0
 _POPULATION_BIN_WIDTH = 0.01
 _MINIMUM_SCORE_DROP = 0.02
 _MINIMUM_CALIBRATION_COVERAGE = 0.5
-_CALIBRATION_Z_LIMIT = 3.0
-_RISK_RATIO_LIMIT = 1.25
-_RELATIVE_BIAS_LIMIT = 0.25
+CALIBRATION_Z_LIMIT = 3.0
+RISK_RATIO_LIMIT = 1.25
+RELATIVE_BIAS_LIMIT = 0.25
 """The limit of a regression task's mean error, relative to its root mean squared error."""
 
 
@@ -120,12 +120,12 @@ def _estimate_unshared_fraction(first: ValidationSummary, second: ValidationSumm
 
 def _is_miscalibrated(summary: ValidationSummary) -> bool:
     """Return whether the mean error is both statistically significant and large."""
-    if summary.mean_error is None or abs(summary.calibration_z_score or 0.0) < _CALIBRATION_Z_LIMIT:
+    if summary.mean_error is None or abs(summary.calibration_z_score or 0.0) < CALIBRATION_Z_LIMIT:
         return False
     if summary.squared_error is not None:
-        return abs(summary.mean_error) > _RELATIVE_BIAS_LIMIT * math.sqrt(summary.squared_error)
+        return abs(summary.mean_error) > RELATIVE_BIAS_LIMIT * math.sqrt(summary.squared_error)
     ratio = summary.predicted_over_observed
-    return ratio is None or not 1 / _RISK_RATIO_LIMIT <= ratio <= _RISK_RATIO_LIMIT
+    return ratio is None or not 1 / RISK_RATIO_LIMIT <= ratio <= RISK_RATIO_LIMIT
 
 
 def _describe_calibration(summary: ValidationSummary) -> str:

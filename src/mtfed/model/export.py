@@ -3,11 +3,12 @@
 | File | Content |
 |---|---|
 | `model.safetensors` | `encoder.<name>` for each tensor, `heads.<task>.weight` and `heads.<task>.bias` |
-| `training_state.bin` | Only in format 2: what the model hash covers besides those tensors |
+| `training_state.bin` | From format 2: what the model hash covers besides those tensors |
 | `export.json` | `ExportSummary`: the version, and each task's type, label scaling and stale mark |
 | `manifest.json` | The version's manifest |
 | `definition.json` | The encoder's name, its layout and the feature schema |
-| `recalibration.json` | Only in format 2: the `Recalibration` of each head whose bias a hospital shifted |
+| `recalibration.json` | From format 2: the `Recalibration` of each head that a hospital changed |
+| `PRIVACY.txt` | With `recalibration.json`: a notice that the export depends on that hospital's data |
 """
 
 import tempfile
@@ -20,6 +21,7 @@ import msgspec
 import numpy as np
 import safetensors.torch
 import torch
+from numpy.typing import NDArray
 from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, hash_model
@@ -48,7 +50,15 @@ _SUMMARY_FILE_NAME = "export.json"
 _MANIFEST_FILE_NAME = "manifest.json"
 _DEFINITION_FILE_NAME = "definition.json"
 _RECALIBRATION_FILE_NAME = "recalibration.json"
-_OPTIONAL_FILE_NAMES = {_TRAINING_STATE_FILE_NAME, _RECALIBRATION_FILE_NAME}
+_NOTICE_FILE_NAME = "PRIVACY.txt"
+_NOTICE = b"""\
+The heads that recalibration.json lists were fitted to one hospital's patient data. Their parameters and the
+figures in that file can reveal single patients and their labels, and no minimum count or privacy budget
+protects them. Handle this directory as you handle those records.
+
+To pass the model on, use `mtfed site export --shared`, which writes the federation's version unchanged.
+"""
+_OPTIONAL_FILE_NAMES = {_TRAINING_STATE_FILE_NAME, _RECALIBRATION_FILE_NAME, _NOTICE_FILE_NAME}
 
 
 class TaskSummary(Struct, frozen=True, kw_only=True):
@@ -59,8 +69,8 @@ class TaskSummary(Struct, frozen=True, kw_only=True):
 
 
 class ExportSummary(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2] = 1
-    """2 if the export has training state, is recalibrated, or follows a migration."""
+    format_version: Literal[1, 2, 3] = 1
+    """2 if the export has training state, is recalibrated, or follows a migration. 3 if it is adapted."""
     federation: str
     version: Count
     model_hash: Digest
@@ -72,7 +82,9 @@ class ExportSummary(Struct, frozen=True, kw_only=True):
     """The heads in the tensor file, including those of removed tasks. An absent head is all zeros."""
 
 
-class Recalibration(Struct, frozen=True, kw_only=True):
+class Recalibration(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The difference between an exported head and the federation's."""
+
     federation_bias: Finite
     """The head's bias in the version, which the model hash covers."""
     offset: Finite
@@ -81,6 +93,21 @@ class Recalibration(Struct, frozen=True, kw_only=True):
     mean_label: Finite
     mean_prediction: Finite
     """The mean prediction for those rows before the recalibration."""
+    federation_weights: tuple[Finite, ...] = ()
+    weight_offsets: tuple[Finite, ...] = ()
+    """The same two values for each weight of an adapted head. Otherwise both are empty."""
+
+    def __post_init__(self) -> None:
+        if len(self.federation_weights) != len(self.weight_offsets):
+            raise ValueError("federation_weights and weight_offsets differ in length")
+
+    def get_federation_values(self) -> NDArray[np.float64]:
+        """Return the version's values at the end of the head: the bias, or all parameters."""
+        return np.array([*self.federation_weights, self.federation_bias])
+
+    def compute_exported_values(self) -> Vector:
+        values = self.get_federation_values() + np.array([*self.weight_offsets, self.offset])
+        return np.asarray(values, dtype=np.float32)
 
 
 @dataclass(frozen=True)
@@ -88,7 +115,7 @@ class Export:
     definition: Definition
     manifest: Manifest
     model: Model
-    """Its biases include the offsets of `recalibrations`."""
+    """Its heads include the offsets of `recalibrations`."""
     recalibrations: Mapping[str, Recalibration] = field(default_factory=dict)
 
 
@@ -99,19 +126,36 @@ def export_model(output_directory: Path, *, definition: Definition, manifest: Ma
     )
 
 
-def shift_bias(
-    export: Export, task: str, offset: float, *, row_count: int, mean_label: float, mean_prediction: float
+def shift_head(
+    export: Export,
+    task: str,
+    offset: float,
+    *,
+    weight_offsets: NDArray[np.float64] | None = None,
+    row_count: int,
+    mean_label: float,
+    mean_prediction: float,
 ) -> Export:
-    """Return `export` with `offset` added to the bias of `task`, and with a record of that."""
+    """Return `export` with `offset` added to the bias of `task`, and with a record of that.
+
+    `weight_offsets` are relative to the federation's weights. Without them, the weights stay as they are.
+    """
     head, previous = export.model.heads[task], export.recalibrations.get(task)
+    federation_weights = previous.federation_weights if previous else ()
+    offsets = previous.weight_offsets if previous else ()
+    if weight_offsets is not None:
+        federation_weights = federation_weights or tuple(head[:-1].tolist())
+        offsets = tuple(weight_offsets.tolist())
     recalibration = Recalibration(
         federation_bias=previous.federation_bias if previous else float(head[-1]),
         offset=offset + (previous.offset if previous else 0),
         row_count=row_count,
         mean_label=mean_label,
         mean_prediction=mean_prediction,
+        federation_weights=federation_weights,
+        weight_offsets=offsets,
     )
-    model = _replace_bias(export.model, task, recalibration.federation_bias + recalibration.offset)
+    model = _replace_head_suffix(export.model, task, recalibration.compute_exported_values())
     return replace(export, model=model, recalibrations={**export.recalibrations, task: recalibration})
 
 
@@ -133,8 +177,10 @@ def write_export(output_directory: Path, export: Export) -> None:
         documents[_TRAINING_STATE_FILE_NAME] = serialize_training_state(model)
     if export.recalibrations:
         documents[_RECALIBRATION_FILE_NAME] = format_json(export.recalibrations)
+    is_adapted = any(record.weight_offsets for record in export.recalibrations.values())
+    is_extended = documents.keys() & _OPTIONAL_FILE_NAMES or model.specification
     summary = ExportSummary(
-        format_version=2 if documents.keys() & _OPTIONAL_FILE_NAMES or model.specification else 1,
+        format_version=3 if is_adapted else 2 if is_extended else 1,
         federation=definition.name,
         version=manifest.version,
         model_hash=manifest.model_hash,
@@ -150,6 +196,8 @@ def write_export(output_directory: Path, export: Export) -> None:
         },
         head_names=tuple(sorted(model.heads)),
     )
+    if export.recalibrations:
+        documents[_NOTICE_FILE_NAME] = _NOTICE
     _write_tensors(output_directory / _TENSORS_FILE_NAME, tensors)
     for file_name, text in (documents | {_SUMMARY_FILE_NAME: format_json(summary)}).items():
         write_atomically(output_directory / file_name, text, mode=0o644)
@@ -188,7 +236,7 @@ def load_export(directory: Path) -> Export:
         file_names.append(_RECALIBRATION_FILE_NAME)
         recalibrations = _read_json(directory / _RECALIBRATION_FILE_NAME, dict[Name, Recalibration])
     hashes = {
-        _TENSORS_FILE_NAME: (hash_model(_restore_biases(path, model, recalibrations)), manifest.model_hash)
+        _TENSORS_FILE_NAME: (hash_model(_restore_heads(path, model, recalibrations)), manifest.model_hash)
     }
     for name in file_names:
         hashes[name] = (hash_bytes((directory / name).read_bytes()), summary.file_hashes.get(name, "none"))
@@ -201,22 +249,22 @@ def load_export(directory: Path) -> Export:
     return Export(definition, manifest, model, recalibrations)
 
 
-def _restore_biases(path: Path, model: Model, recalibrations: Mapping[str, Recalibration]) -> Model:
-    """Return the federation's version, after checking each recalibrated bias of the tensor file `path`."""
+def _restore_heads(path: Path, model: Model, recalibrations: Mapping[str, Recalibration]) -> Model:
+    """Return the federation's version, after checking each changed head of the tensor file `path`."""
     for task, record in recalibrations.items():
-        expected = np.float32(record.federation_bias + record.offset)
-        if task not in model.heads or model.heads[task][-1] != expected:
+        expected = record.compute_exported_values()
+        if task not in model.heads or not np.array_equal(model.heads[task][-len(expected) :], expected):
             raise VerificationError(
-                f"the bias of task {task} in {path} is not {expected}, which {_RECALIBRATION_FILE_NAME} "
-                "records; recalibrate the version again"
+                f"the head of task {task} in {path} is not the one that {_RECALIBRATION_FILE_NAME} "
+                "records; export or recalibrate the version again"
             )
-        model = _replace_bias(model, task, record.federation_bias)
+        model = _replace_head_suffix(model, task, record.get_federation_values())
     return model
 
 
-def _replace_bias(model: Model, task: str, bias: float) -> Model:
+def _replace_head_suffix(model: Model, task: str, values: NDArray[np.floating]) -> Model:
     head = model.heads[task].copy()
-    head[-1] = bias
+    head[-len(values) :] = values
     return replace(model, heads={**model.heads, task: head})
 
 

@@ -52,3 +52,18 @@ def _compute_signed_ranks(keys: NDArray[Any], weights: Values) -> Values:
     key_weights = np.bincount(indexes, weights)
     ranks: Values = 2 * key_weights.cumsum() - key_weights - weights.sum()
     return ranks[indexes]
+
+
+def compute_design_effect(values: Values, subject_ids: NDArray[np.int64]) -> float:
+    """Return the factor by which the correlation of a subject's rows raises the variance of the mean.
+
+    The estimate has a prior of one subject whose rows are identical.
+    """
+    subjects, subject_indexes = np.unique(subject_ids, return_inverse=True)
+    deviations, rows_per_subject = values - values.mean(), len(values) / len(subjects)
+    estimate = rows_per_subject
+    if np.ptp(values) > 0:
+        estimate = float(
+            np.square(np.bincount(subject_indexes, deviations)).sum() / (deviations @ deviations)
+        )
+    return max(1.0, estimate + (rows_per_subject - estimate) / len(subjects))

@@ -17,7 +17,7 @@ from mtfed.data.output import stage_output
 from mtfed.model.encoder import load_encoder
 from mtfed.model.encoder_checks import check_trained_encoder
 from mtfed.model.evaluation import compute_outputs, score_outputs
-from mtfed.model.export import Export, Recalibration, shift_bias, write_export
+from mtfed.model.export import Export, Recalibration, shift_head, write_export
 from mtfed.model.recalibration import MINIMUM_SUBJECT_COUNT, count_minority_subjects, fit_offset
 from mtfed.model.task_types import BinaryTask, create_task_type
 from mtfed.protocol.errors import ConfigurationError, DataError, StaleHeadWarning
@@ -129,7 +129,7 @@ class Predictor:
                 message = f"task {name} is not recalibrated: a class has only {subject_count} subjects"
                 warnings.warn(message, stacklevel=2)
                 continue
-            export = shift_bias(
+            export = shift_head(
                 export,
                 name,
                 fit_offset(task_type, outputs, labels),

@@ -4,6 +4,8 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from mtfed.codec import Model
+from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.model.metrics import Values
 from mtfed.model.task_types import BinaryTask, TaskType
 
@@ -24,6 +26,24 @@ def fit_offset(task_type: TaskType, outputs: Values, labels: Values) -> float:
         radius /= 2
         offset += radius if task_type.compute_means(values + offset).mean() < mean_target else -radius
     return offset
+
+
+def select_trained_heads(model: Model, dataset: SiteDataset) -> list[str]:
+    """Return the tasks that have training labels in `dataset`, and whose head has ever been trained."""
+    counts = dataset.training.get_label_counts()
+    return [name for name, count in counts.items() if count and np.any(model.heads.get(name, 0))]
+
+
+def select_labelled_rows(
+    dataset: SiteDataset, name: str, *, row_count: int | None = None
+) -> list[tuple[Dataset, NDArray[np.intp]]]:
+    """Return each part of `dataset` with its rows of task `name`: all, or a fixed sample of `row_count`."""
+    training, validation = dataset.training, dataset.validation
+    rows = np.flatnonzero(~np.isnan(np.concatenate([training.labels[name], validation.labels[name]])))
+    if row_count is not None and len(rows) > row_count:
+        rows = np.sort(np.random.default_rng(0).choice(rows, row_count, replace=False))
+    is_training = rows < training.row_count
+    return [(training, rows[is_training]), (validation, rows[~is_training] - training.row_count)]
 
 
 def count_minority_subjects(task_type: TaskType, labels: Values, subject_ids: NDArray[np.int64]) -> int:

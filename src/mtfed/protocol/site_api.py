@@ -86,6 +86,16 @@ class ExclusionReason(enum.StrEnum):
 ExcludedTasks = Annotated[dict[Name, ExclusionReason], Meta(max_length=256)]
 
 
+class Miscalibration(enum.StrEnum):
+    """How a head's mean prediction for a site's subjects compares with their mean label."""
+
+    TOO_HIGH = "too_high"
+    TOO_LOW = "too_low"
+
+
+MiscalibratedTasks = Annotated[dict[Name, Miscalibration], Meta(max_length=256)]
+
+
 class Caller(Struct, frozen=True, kw_only=True):
     site_id: Name
     known_version: KnownVersion | None
@@ -137,6 +147,7 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
         return self.definition.apply_specification(self.specification)
 
     excluded_tasks: ExcludedTasks = {}
+    miscalibrated_tasks: MiscalibratedTasks = {}
     has_registered: bool = False
     """Whether the caller may ever have sent label counts, with any key."""
     budget_spending: BudgetSpending | None = None
@@ -147,6 +158,7 @@ class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
 
     label_counts: LabelCounts
     excluded_tasks: ExcludedTasks = {}
+    miscalibrated_tasks: MiscalibratedTasks = {}
     budget_spending: BudgetSpending | None = None
     """None keeps the registered value."""
 
@@ -181,11 +193,16 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     """The version of each tag."""
     trust_generation: Count = 0
     excluded_tasks: ExcludedTasks = {}
+    miscalibrated_tasks: MiscalibratedTasks = {}
 
 
 def get_registration(response: FederationResponse | PollResponse) -> RegisterTasksRequest:
     """Return what the coordinator has registered for the caller."""
-    return RegisterTasksRequest(label_counts=response.label_counts, excluded_tasks=response.excluded_tasks)
+    return RegisterTasksRequest(
+        label_counts=response.label_counts,
+        excluded_tasks=response.excluded_tasks,
+        miscalibrated_tasks=response.miscalibrated_tasks,
+    )
 
 
 class VersionsRequest(Struct, frozen=True, kw_only=True):

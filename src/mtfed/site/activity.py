@@ -33,6 +33,8 @@ class SiteActivity(Struct, frozen=True, kw_only=True):
     """What currently keeps the site from taking part."""
     excluded_tasks: dict[str, str] = {}
     """Why the policy excludes each of these tasks."""
+    miscalibrated_tasks: dict[str, str] = {}
+    """The mean prediction and mean label of each task in which they are far apart."""
 
 
 def read_activity(state: SiteState) -> SiteActivity:
@@ -70,6 +72,12 @@ class ActivityRecorder:
             for task, explanation in explanations.items():
                 _logger.warning("task %s is left out: %s", task, explanation)
             self._write_activity(replace(self._activity, excluded_tasks=explanations))
+
+    def set_miscalibrated_tasks(self, explanations: dict[str, str]) -> None:
+        if explanations != self._activity.miscalibrated_tasks:
+            for task in sorted(explanations.keys() - self._activity.miscalibrated_tasks.keys()):
+                _logger.warning("task %s is miscalibrated: %s", task, explanations[task])
+            self._write_activity(replace(self._activity, miscalibrated_tasks=explanations))
 
     def _write_activity(self, activity: SiteActivity) -> None:
         self._activity = activity

@@ -9,15 +9,15 @@ from mtfed.data.assembly import hash_subjects
 from mtfed.data.dataset import Dataset, SiteDataset, load_dataset, load_site_dataset
 from mtfed.data.directory import HELD_OUT_SPLIT, TUNING_SPLIT
 from mtfed.data.meds import MedsReader
+from mtfed.model.adaptation import adapt_export
 from mtfed.model.baseline import LocalBaseline
 from mtfed.model.bootstrap import TaskComparison, compare_outputs
-from mtfed.model.export import Export
 from mtfed.model.prediction import Predictor
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
-from mtfed.site.retained import read_retained_version
+from mtfed.site.export import read_shared_export
 from mtfed.site.state import SiteState
 
 _EARLY_STOPPING_FRACTION = 0.1
@@ -37,16 +37,18 @@ def compare_models(
     *,
     tag: str | None = None,
     task_names: Collection[str] = (),
+    is_shared: bool = False,
     report_progress: ProgressCallback = ignore_progress,
 ) -> Comparison:
-    """Compare the version that has `tag` (default: the site's) on `task_names` (default: all with labels)."""
+    """Compare the version that has `tag` (default: the site's) on `task_names` (default: all with labels).
+
+    Unless `is_shared`, its heads are first adapted to the subjects that the local model is trained on.
+    """
     state = SiteState(state_directory)
-    manifest, model = read_retained_version(state, tag=tag)
-    definition = state.read_definition().apply_specification(model.specification)
-    configuration = state.read_configuration()
+    export = read_shared_export(state, tag=tag)
+    definition, configuration = export.definition, state.read_configuration()
     configuration.policy.check_encoder(definition)
     directory, device = configuration.data_directory, configuration.resources.device
-    export = Export(definition, manifest, model)
     predictor = Predictor(export, device=device, report_progress=report_progress)
     requested = predictor.select_tasks(task_names)
     allowed = {name: task for name, task in requested.items() if configuration.policy.allows_task(name)}
@@ -72,6 +74,9 @@ def compare_models(
         reasons = "; ".join(f"{name}: {reason}" for name, reason in omitted_tasks.items())
         raise DataError(f"no task can be compared on {directory}: {reasons or 'none has labels'}")
 
+    if not is_shared:
+        export = adapt_export(export, dataset, device=device, report_progress=report_progress)
+        predictor = Predictor(export, device=device, report_progress=report_progress)
     federation_outputs = predictor.compute_outputs(test, tasks)
     baseline = LocalBaseline(definition, tasks, dataset, device=device)
     baseline.train_models(report_progress)

@@ -25,6 +25,7 @@ from mtfed.protocol.site_api import (
     RegisterTasksRequest,
 )
 from mtfed.site.activity import ActivityRecorder
+from mtfed.site.calibration import CalibrationMonitor
 from mtfed.site.catch_up import CatchUp
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.compute import run_computation
@@ -70,6 +71,7 @@ class _SiteLoop:
         self._retainer = VersionRetainer(state, client, self._store)
         self._trainers = TrainerCache(state)
         self._recorder = ActivityRecorder(state)
+        self._calibration = CalibrationMonitor(self._recorder, progress)
         self._participation = Participation(state, client, self._store, self._recorder, progress)
         self._epoch = 0
         self._handled_round = 0
@@ -170,7 +172,7 @@ class _SiteLoop:
         self._failure = None
         if assignment is None:
             with contextlib.suppress(DeclineError):
-                await self._prepare_trainer(federation)
+                await self._check_calibration(federation, await self._prepare_trainer(federation))
         elif assignment.base_model_hash == response.latest.model_hash:
             await self._answer_assignment(
                 federation, assignment, response_time + assignment.seconds_remaining
@@ -216,7 +218,13 @@ class _SiteLoop:
             await self._participation.decline_round(assignment.epoch, assignment.round_number, error)
         else:
             await self._participation.answer_assignment(assignment, trainer, deadline=deadline)
+            await self._check_calibration(federation, trainer)
         self._handled_round = assignment.round_number
+
+    async def _check_calibration(self, federation: FederationResponse, trainer: SiteTrainer) -> None:
+        assert self._store.loaded is not None
+        await self._calibration.check_version(trainer, federation.tasks, self._store.loaded)
+        await self._register_label_counts()
 
     async def _prepare_trainer(self, federation: FederationResponse) -> SiteTrainer:
         """Apply the current policy and data, and register the label counts if the coordinator has others."""
@@ -244,11 +252,12 @@ class _SiteLoop:
         if (admission := self._trainers.admission) is None:
             return
         self._recorder.set_excluded_tasks(admission.explanations)
+        registration = self._calibration.create_registration(admission)
         spending = read_spending(self._state) or self._spending
-        if (admission.registration, spending) != (self._registration, self._spending):
-            request = replace(admission.registration, budget_spending=spending)
+        if (registration, spending) != (self._registration, self._spending):
+            request = replace(registration, budget_spending=spending)
             await self._client.call_endpoint(site_api.REGISTER_TASKS, request)
-            self._registration, self._spending = admission.registration, spending
+            self._registration, self._spending = registration, spending
 
     def _update_urls(self, response: PollResponse) -> None:
         self._client.set_urls(response.urls)

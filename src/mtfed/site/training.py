@@ -119,6 +119,8 @@ class SiteTrainer:
 
     def __init__(self, configuration: SiteConfiguration, definition: Definition, data: PermittedData) -> None:
         self.configuration = configuration
+        self.definition = definition
+        self.data = data
         self._label_counts = data.label_counts
         with translate_errors(DeclineReason.POLICY):
             configuration.policy.check_encoder(definition)

@@ -18,7 +18,7 @@ from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.rounds import Quorums, Receipt
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import sign_version
-from mtfed.protocol.site_api import BudgetSpending, ExcludedTasks
+from mtfed.protocol.site_api import BudgetSpending, ExcludedTasks, MiscalibratedTasks
 
 LIVE_PREFIX = "live/"
 FEDERATION_KEY = "live/federation"
@@ -99,10 +99,11 @@ class LeaderRecord(Struct, frozen=True, kw_only=True):
     round_age_seconds: float
 
 
-class SiteRecord(Struct, frozen=True, kw_only=True):
+class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     public_key: PublicKey | None = None
     label_counts: dict[Name, PositiveCount] = {}
     excluded_tasks: ExcludedTasks = {}
+    miscalibrated_tasks: MiscalibratedTasks = {}
     is_revoked: bool = False
     unused_token_hash: Digest | None = None
     used_token_hash: Digest | None = None

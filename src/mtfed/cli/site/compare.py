@@ -4,7 +4,13 @@ from typing import TYPE_CHECKING
 
 from mtfed.cli.model import METRIC_TITLES, TasksOption, print_warnings
 from mtfed.cli.output import JsonOption, print_json, print_line, print_table, print_warning, show_progress
-from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption, TagOption, limit_threads
+from mtfed.cli.site.options import (
+    DEFAULT_STATE_DIRECTORY,
+    SharedOption,
+    StateDirectoryOption,
+    TagOption,
+    limit_threads,
+)
 
 if TYPE_CHECKING:
     from mtfed.model.bootstrap import Estimate
@@ -21,6 +27,7 @@ def show_comparison(
     state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY,
     tag: TagOption = None,
     tasks: TasksOption = None,
+    is_shared: SharedOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Show whether joining helped: the federation's model against one trained here alone. Nothing is sent."""
@@ -29,7 +36,11 @@ def show_comparison(
 
     with print_warnings(), show_progress() as report_progress:
         comparison = compare_models(
-            state_directory, tag=tag, task_names=tasks or (), report_progress=report_progress
+            state_directory,
+            tag=tag,
+            task_names=tasks or (),
+            is_shared=is_shared,
+            report_progress=report_progress,
         )
     for name, reason in comparison.omitted_tasks.items():
         print_warning(f"task {name} is not compared: {reason}")

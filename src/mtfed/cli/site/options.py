@@ -19,6 +19,10 @@ StateDirectoryOption = Annotated[
 TagOption = Annotated[
     str | None, typer.Option(help="Use the version that has this tag.", show_default="the site's version")
 ]
+SharedOption = Annotated[
+    bool,
+    typer.Option("--shared", help="Use the federation's heads, without adapting them to this site's data."),
+]
 
 
 def limit_threads(state_directory: Path) -> None:

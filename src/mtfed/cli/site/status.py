@@ -37,6 +37,8 @@ def show_status(
         )
     for task, explanation in status.excluded_tasks.items():
         print_line(f"Task {task} is left out: {explanation}.")
+    for task, explanation in status.miscalibrated_tasks.items():
+        print_line(f"Task {task} is miscalibrated: {explanation}.", style="yellow")
     if status.blocking_error:
         print_line(f"Problem: {status.blocking_error}", style="red")
     if status.coordinator_error:

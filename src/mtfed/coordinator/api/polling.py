@@ -88,6 +88,7 @@ class Polling:
             task_names=tuple(view.settings.settings.tasks),
             label_counts=view.sites[site.site_id].label_counts,
             excluded_tasks=view.sites[site.site_id].excluded_tasks,
+            miscalibrated_tasks=view.sites[site.site_id].miscalibrated_tasks,
             urls=self._peers.list_api_urls(),
             tags=view.tags.versions,
             trust_generation=view.trust.generation,

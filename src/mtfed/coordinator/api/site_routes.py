@@ -167,6 +167,7 @@ class SiteRoutes:
             tasks=self._view.settings.settings.tasks,
             label_counts=self._view.sites[site.site_id].label_counts,
             excluded_tasks=self._view.sites[site.site_id].excluded_tasks,
+            miscalibrated_tasks=self._view.sites[site.site_id].miscalibrated_tasks,
             has_registered=bool(self._view.sites[site.site_id].has_registered),
             budget_spending=self._view.sites[site.site_id].budget_spending,
             urls=self._peers.list_api_urls(),

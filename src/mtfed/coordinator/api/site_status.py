@@ -1,5 +1,6 @@
 """Each site's outcome, and the alerts that concern sites. Pure functions."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from mtfed.coordinator.rounds.liveness import LivenessTable, Moment, Observation
@@ -61,6 +62,7 @@ def list_site_statuses(
             state="revoked" if site.is_revoked else "invited" if site.public_key is None else "enrolled",
             label_counts=label_counts.get(site_id, {}),
             excluded_tasks=site.excluded_tasks,
+            miscalibrated_tasks=site.miscalibrated_tasks,
             outcome=get_outcome(site_id, process, update_round),
             decline_reason=failure_reason or (decline.decline_reason if decline else None),
             declined_round=decline.declined_round if decline else None,
@@ -115,5 +117,15 @@ def list_site_alerts(sites: Sequence[SiteStatus], table: LivenessTable, now: flo
         alerts.append(
             f"sites have installed a version that this cluster has lost: {format_names(diverged)}. "
             "Its disk may have been rolled back; docs/operations.md describes how to continue"
+        )
+    flagged = defaultdict(list)
+    for site in sites:
+        for task, direction in site.miscalibrated_tasks.items() if site.state == "enrolled" else ():
+            flagged[task, direction].append(site.site_id)
+    for (task, direction), site_ids in sorted(flagged.items()):
+        alerts.append(
+            f"the mean prediction of task {task} is {direction.replace('_', ' ')} at sites: "
+            f"{format_names(site_ids)}. Check that they define the label as the others do; "
+            "`mtfed site export` adapts the head to each"
         )
     return alerts

@@ -93,11 +93,13 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
         counts = {task: count for task, count in request.label_counts.items() if task in known}
         reasons = {task: reason for task, reason in request.excluded_tasks.items() if task in known}
         times = dict.fromkeys(site.label_counts, time.time()) | site.withdrawal_times
+        flags = {task: flag for task, flag in request.miscalibrated_tasks.items() if task in known}
         record = replace(
             site,
             label_counts=counts,
             excluded_tasks=reasons,
             withdrawal_times={task: times[task] for task in times if task not in counts},
+            miscalibrated_tasks=flags,
             has_registered=True,
             budget_spending=request.budget_spending or site.budget_spending,
         )
