@@ -5,7 +5,9 @@ from datetime import datetime
 import numpy as np
 import polars as pl
 import pytest
+from msgspec.structs import replace
 
+from mtfed.data.codes import CodeMatcher
 from mtfed.data.dataset import load_dataset, load_site_dataset, load_unlabelled_dataset
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.protocol.definition import FeatureSpec
@@ -236,6 +238,12 @@ def test_verified_code_is_exempt(tmp_path, mismatch):
         ("local_code,code\nBUN,HR\nBUN,BUN", "line 3: an earlier line"),
         ("local_code,code\n,HR", "local_code is empty"),
         ("local_code,unit,code\nBUN,mg/dL,HR", "maps 'BUN', but not in unit ''"),
+        ("local_code,unit,code,factor\nBUN,mmol/L,BUN,1.2", "maps 'BUN', but not in unit ''"),
+        ("local_code,code,factor\nBUN,,1.2", "line 2: code is empty"),
+        ("local_code,code,offset\nBUN,,3", "line 2: code is empty"),
+        ("local_code,code,verified\nBUN,,yes", "line 2: code is empty"),
+        ("local_code,code,factor\nBUN,BUN,#N/A", "line 2: factor is #N/A"),
+        ("local_code,code\nBUN,#REF!", "line 2: code is #REF!"),
     ],
 )
 def test_invalid_mapping_names_the_cause(tmp_path, mapping, message):
@@ -246,3 +254,92 @@ def test_invalid_mapping_names_the_cause(tmp_path, mapping, message):
 def test_mapping_to_an_unknown_code_is_reported(tmp_path):
     (warning,) = load_site(write_site(tmp_path, EVENTS, "local_code,code\nBUN,UREA")).warnings
     assert "maps to 'UREA', which the schema lacks" in warning
+
+
+def test_conversion_that_matches_no_result_is_reported(tmp_path):
+    events = EVENTS.with_columns(unit=pl.lit("mg/dL"))
+    mapping = "local_code,unit,code,factor\nBUN,mmol/L,BUN,2.8\n"
+    with pytest.raises(DataMismatchError, match="no line matches the results of 'BUN' in unit 'mg/dL'"):
+        load_site(write_site(tmp_path, events, mapping))
+    assert load_site(tmp_path, [replace(FEATURES[0], unit="mg/dL"), *FEATURES[1:]]).warnings == ()
+    assert load_site(write_site(tmp_path, events, mapping + "BUN,mg/dL,BUN,\n")).warnings == ()
+    (warning,) = load_site(write_site(tmp_path, events, "local_code,code,factor\nBNU,BUN,2.8")).warnings
+    assert "converts 'bnu' to 'BUN'" in warning
+
+
+def write_partly_tested_site(directory, tested_count, admission_code):
+    events = [(subject, subtract_hours(12), admission_code, None) for subject in range(SUBJECT_COUNT)]
+    events += [(subject, subtract_hours(12), "SEX", None) for subject in range(SUBJECT_COUNT)]
+    return write_site(directory, pl.concat([EVENTS.filter(tested_count > SUBJECT), create_events(events)]))
+
+
+@pytest.mark.parametrize("tested_count", [80, 40])
+def test_admitted_subjects_without_results_are_trained_on(tmp_path, tested_count):
+    dataset = load_site(write_partly_tested_site(tmp_path, tested_count, "ADMISSION"))
+    assert dataset.training.row_count + dataset.validation.row_count == SUBJECT_COUNT
+    assert f"{SUBJECT_COUNT - tested_count} of 100 rows have no code of the schema" in dataset.warnings[0]
+
+
+def test_events_at_the_birth_do_not_hide_a_missing_shard(tmp_path):
+    with pytest.raises(DataMismatchError, match="20 of 100 rows have no event with a time"):
+        load_site(write_partly_tested_site(tmp_path, 80, "MEDS_BIRTH"))
+
+
+def test_site_without_a_department_is_told_every_absent_code(tmp_path):
+    ventilator = [FeatureSpec(code=f"VENTILATOR_{index}", mean=9, std=3) for index in range(12)]
+    ward_tests = EVENTS.with_columns(code="WARD_TEST_" + CODE.str.slice(0, 1))
+    dataset = load_site(write_site(tmp_path, pl.concat([EVENTS, ward_tests])), (*FEATURES, *ventilator))
+    (warning,) = dataset.warnings
+    assert all(repr(spec.code) in warning for spec in ventilator)
+
+
+@pytest.mark.parametrize(
+    ("local_code", "code", "is_match"),
+    [
+        ("ICD10//E11.9", "ICD10//E119", True),
+        ("icd10:s72001a", "ICD10//S72.001A", True),
+        ("DIAGNOSIS//ICD//9//401.9", "DIAGNOSIS//ICD//9//4019", True),
+        ("I48.0", "I480", True),
+        ("Heart Rate", "HEART_RATE", True),
+        ("DOSE//12.5", "DOSE//125", False),
+        ("BLOOD_GROUP//A-", "BLOOD_GROUP//A+", False),
+        ("NEUTROPHILS#", "NEUTROPHILS%", False),
+    ],
+)
+def test_spellings_of_a_code_match(local_code, code, is_match):
+    assert CodeMatcher([FeatureSpec(code=code)]).find_index(local_code) == (0 if is_match else None)
+
+
+@pytest.mark.parametrize(
+    "template", ["ICD-9//0{}", "ICD9//{}", "ICD9//{}.0", "DX:ICD9CM:0{}", "ICD9//CM//0{}"]
+)
+def test_codes_that_resemble_absent_ones_are_named(tmp_path, template):
+    drugs = [f"DRUG//{index}" for index in range(20)]
+    features = (*FEATURES, *(FeatureSpec(code=code) for code in drugs))
+    features += tuple(FeatureSpec(code=f"ICD9//0{3800 + index}") for index in range(10))
+
+    def load_renamed_site(renamed_count):
+        codes = drugs + [
+            (template if index < renamed_count else "ICD9//0{}").format(3800 + index) for index in range(10)
+        ]
+        events = create_events([(subject, NOW, code, None) for subject, code in enumerate(codes)])
+        return load_site(write_site(tmp_path, pl.concat([EVENTS, events])), features)
+
+    (warning,) = load_renamed_site(1).warnings
+    assert f"{template.format(3800)!r} resemble 'ICD9//03800'" in warning
+    with pytest.raises(DataMismatchError, match="resemble 'ICD9//03800'"):
+        load_renamed_site(10)
+
+
+def test_family_with_only_local_codes_is_reported(tmp_path):
+    def load_replaced_site(**scaling):
+        features = [FeatureSpec(code=f"FAMILY//{name}", **scaling) for name in "ABCDEFGHIJ"]
+        events = [(subject, NOW, f"FAMILY//{subject % 12}", scaling.get("mean")) for subject in range(100)]
+        return load_site(
+            write_site(tmp_path, pl.concat([EVENTS, create_events(events)])), (*FEATURES, *features)
+        )
+
+    (warning,) = load_replaced_site().warnings
+    assert "'FAMILY//J'; if they have local names, such as 'FAMILY//0'" in warning
+    with pytest.raises(DataMismatchError, match="such as 'FAMILY//0'"):
+        load_replaced_site(mean=5, std=1)

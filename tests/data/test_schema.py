@@ -17,7 +17,7 @@ NORMAL_VALUES = np.random.default_rng(0).normal(size=1000)
     "text",
     [
         "code,mean,std\n血小板,1200.5,1.125\nVENT,,\n",
-        "\ufeffFeatures\r\n\r\nCode;Unit;STD;Mean\r\n血小板;x;1,125;1.200,5\r\n;;;\r\nVENT\r\n",
+        "\ufeffFeatures\r\n\r\nCode;Remark;STD;Mean\r\n血小板;x;1,125;1.200,5\r\n;;;\r\nVENT\r\n",
         'code\tmean\tstd\n"血小板"\t1,200.5\t1.125\nVENT\tNA\tNA',
     ],
 )

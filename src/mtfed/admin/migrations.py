@@ -36,11 +36,9 @@ async def plan_model_change(
     added = [feature.code for feature in target.features if feature not in retained]
     removed = [feature.code for feature in definition.features if feature not in pairs]
     rescaled = [new.code for old, new in pairs.items() if (old.mean, old.std) != (new.mean, new.std)]
-    descriptions = [
-        f"{verb} codes: {format_names(codes)}."
-        for verb, codes in {"Added": added, "Removed": removed, "Rescaled": rescaled}.items()
-        if codes
-    ]
+    changed_units = [new.code for old, new in pairs.items() if old.unit != new.unit]
+    changes = {"Added": added, "Removed": removed, "Rescaled": rescaled, "Changed the unit of": changed_units}
+    descriptions = [f"{verb} codes: {format_names(codes)}." for verb, codes in changes.items() if codes]
     if list(target_indexes.values()) != sorted(target_indexes.values()):
         descriptions.append("The order of the codes changes.")
     if target.encoder != definition.encoder:

@@ -1,7 +1,7 @@
 """The in-memory form of a dataset."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,6 +21,8 @@ class Dataset:
     """[row_count] per task, unscaled. NaN where a row has no label for the task."""
     subject_ids: NDArray[np.int64]
     prediction_times: NDArray[np.datetime64]
+    label_units: Mapping[str, str] = field(default_factory=dict)
+    """The unit that the site states for a task's labels."""
 
     @property
     def row_count(self) -> int:
@@ -36,6 +38,7 @@ class Dataset:
             labels={task: labels[rows] for task, labels in self.labels.items()},
             subject_ids=self.subject_ids[rows],
             prediction_times=self.prediction_times[rows],
+            label_units=self.label_units,
         )
 
 

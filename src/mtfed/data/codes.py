@@ -1,15 +1,23 @@
 """Mapping a dataset's local codes, and matching them to the schema."""
 
+import functools
+import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import polars as pl
 
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.mapping import CodeMapping, MappingRule, normalize_code
+from mtfed.data.unit_names import normalize_unit
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
+
+CONVERTED_PREFIX = "converted "
+"""It precedes the local unit of a value that the mapping has converted to the schema's unit."""
+_ICD_DOT = re.compile(r"(?:(?<=[a-z]\d\w)|(?<=\d\d))\.(?=\w)")
+_ICD_CODE = re.compile(r"icd|(?<![^\W_])[a-z]\d\w\.\w{1,4}$")
 
 
 def apply_mapping(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
@@ -21,12 +29,23 @@ def apply_mapping(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
     rules = [_select_rule(mapping, *key) for key in keys.iter_rows()]
     conversions = keys.select("code", "unit").with_columns(
         mapped_code=pl.Series([rule.code for rule in rules], dtype=pl.String),
+        mapped_unit=pl.Series(
+            [
+                CONVERTED_PREFIX + (unit or "") if rule.is_conversion else unit
+                for rule, unit in zip(rules, keys["unit"], strict=True)
+            ],
+            dtype=pl.String,
+        ),
         factor=pl.Series([rule.factor for rule in rules], dtype=pl.Float64),
         offset=pl.Series([rule.offset for rule in rules], dtype=pl.Float64),
     )
     return (
         events.join(conversions, on=["code", "unit"], nulls_equal=True, maintain_order="left")
-        .with_columns((value * pl.col("factor") + pl.col("offset")).cast(pl.Float32), code="mapped_code")
+        .with_columns(
+            (value * pl.col("factor") + pl.col("offset")).cast(pl.Float32),
+            code="mapped_code",
+            unit="mapped_unit",
+        )
         .select(events.columns)
         .drop_nulls("code")
     )
@@ -35,34 +54,48 @@ def apply_mapping(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
 def _select_rule(mapping: CodeMapping, code: str, unit: str | None, has_value: bool) -> MappingRule:
     if rule := mapping.find_rule(code, unit):
         return rule
-    mapped_code = mapping.renamed_codes.get(normalize_code(code))
-    if mapped_code and has_value:
+    if has_value and mapping.needs_rule(code, unit):
         raise DataMismatchError(
             "wrong_unit",
             f"{MAPPING_FILE} maps {code!r}, but not in unit {unit or ''!r}; add a line for that unit",
         )
-    return MappingRule(code=mapped_code or code)
+    return MappingRule(code=mapping.renamed_codes.get(normalize_code(code), code))
+
+
+def get_stated_unit(unit: str | None) -> str | None:
+    """Return the `unit` of a mapped event, or None if it has none or the mapping has converted it."""
+    return unit.strip() if unit and normalize_unit(unit) and not unit.startswith(CONVERTED_PREFIX) else None
+
+
+def _normalize_spelling(code: str) -> str:
+    key = normalize_code(code)
+    return re.sub(r"[\s_/:]+", " ", _ICD_DOT.sub("", key) if _ICD_CODE.search(key) else key)
 
 
 class CodeMatcher:
     """Finds the schema's index for a code.
 
-    A code without an exact match still matches a single schema code that differs only in letter case or
-    surrounding spaces. MEDS allows a suffix after `MEDS_BIRTH`, so such a code matches `MEDS_BIRTH`.
+    A code without an exact match still matches a single schema code that differs only in letter case, or
+    else one that also differs in its separators or the dot of an ICD code. MEDS allows a suffix after
+    `MEDS_BIRTH`, so such a code matches `MEDS_BIRTH`.
     """
 
     def __init__(self, features: Sequence[FeatureSpec]) -> None:
         self.features = features
-        keys = [normalize_code(spec.code) for spec in features]
-        key_counts = Counter(keys)
-        self._normalized_indexes = {key: index for index, key in enumerate(keys) if key_counts[key] == 1}
-        self._exact_indexes = {spec.code: index for index, spec in enumerate(features)}
+        self._indexes: dict[Callable[[str], str], dict[str, int]] = {}
+        for normalize in (str.strip, normalize_code, _normalize_spelling):
+            keys = [normalize(spec.code) for spec in features]
+            key_counts = Counter(keys)
+            self._indexes[normalize] = {key: index for index, key in enumerate(keys) if key_counts[key] == 1}
+        self.find_index = functools.cache(self._search_index)
 
-    def find_index(self, code: str) -> int | None:
-        index = self._exact_indexes.get(code.strip(), self._normalized_indexes.get(normalize_code(code)))
-        if index is None and code.strip().upper().startswith(BIRTH_CODE):
-            return self._exact_indexes.get(BIRTH_CODE)
-        return index
+    def _search_index(self, code: str) -> int | None:
+        for normalize, indexes in self._indexes.items():
+            if (index := indexes.get(normalize(code))) is not None:
+                return index
+        return (
+            self._indexes[str.strip].get(BIRTH_CODE) if code.strip().upper().startswith(BIRTH_CODE) else None
+        )
 
     def add_code_indexes(self, events: pl.DataFrame) -> pl.DataFrame:
         """Add the column `code_index`, which is null for a code outside the schema."""

@@ -4,16 +4,19 @@ Each loader applies the directory's code mapping, and raises `DataMismatchError`
 the schema.
 """
 
+import warnings
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
 
 from mtfed.data.arrays import Dataset, Features, SiteDataset
 from mtfed.data.cache import read_cache, write_cache
-from mtfed.data.directory import compute_fingerprint, list_tasks, select_labelled_tasks
+from mtfed.data.directory import compute_fingerprint, list_tasks, read_label_unit, select_labelled_tasks
 from mtfed.data.features import FEATURE_FORMAT_VERSION
+from mtfed.data.label_scale import find_misscaled_tasks
 from mtfed.protocol.base import T, encode, hash_bytes
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataError
+from mtfed.protocol.errors import DataError, DataWarning
 from mtfed.protocol.learning import TaskSettings
 from mtfed.storage.files import translate_write_errors
 
@@ -42,9 +45,10 @@ def load_site_dataset(
 
     With `cache_directory`, which holds one dataset, the events are a read-only memory map.
     """
-    return _load_consistently(
+    dataset = _load_consistently(
         directory, lambda: _load_through_cache(directory, features, tasks, cache_directory)
     )
+    return replace(dataset, training=_add_label_units(dataset.training, directory))
 
 
 def _load_through_cache(
@@ -79,9 +83,12 @@ def load_dataset(
     """Load the rows of `split`, or all rows, for those of `tasks` that have labels."""
     from mtfed.data.assembly import assemble_dataset
 
-    return _load_consistently(
+    dataset = _load_consistently(
         directory, lambda: assemble_dataset(directory, features, _select_task_types(directory, tasks), split)
     )
+    for task, message in find_misscaled_tasks(_add_label_units(dataset, directory), tasks).items():
+        warnings.warn(f"task {task}: {message}", DataWarning, stacklevel=2)
+    return dataset
 
 
 def load_unlabelled_dataset(
@@ -116,6 +123,11 @@ def _load_consistently(directory: Path, load_data: Callable[[], T]) -> T:
             if compute_fingerprint(directory) == fingerprint:
                 return result
     raise DataError(f"the files in {directory} changed during each of {_ATTEMPT_COUNT} attempts to read them")
+
+
+def _add_label_units(dataset: Dataset, directory: Path) -> Dataset:
+    units = {task: unit for task in dataset.labels if (unit := read_label_unit(directory, task))}
+    return replace(dataset, label_units=units)
 
 
 def _select_task_types(directory: Path, tasks: Mapping[str, TaskSettings]) -> dict[str, str]:

@@ -1,25 +1,37 @@
 """Deriving features.csv from a reference dataset, or from several sites' summaries."""
 
 import math
-import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
 import numpy as np
 import polars as pl
+from msgspec import UNSET
 
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.scaling import estimate_scaling, round_scaling
 from mtfed.data.schema import DEFAULT_CODE_COUNT, MAXIMUM_CODE_COUNT
-from mtfed.data.summary import CodeStatistics, SiteSummary, ValueSummary
-from mtfed.data.units import is_other_scale
+from mtfed.data.summary import CodeStatistics, SiteSummary, ValueSummary, find_common_unit
+from mtfed.data.unit_names import is_equal_by_valence, normalize_unit
+from mtfed.data.units import (
+    estimate_lower_quartile,
+    is_other_scale,
+    is_unambiguous_unit,
+    keeps_lower_quartile,
+)
+from mtfed.data.vocabulary import get_family_prefix
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import ConfigurationError, DataError
 
 _ADDITIONAL_CODE_COUNT = 192
 _MINIMUM_PREVALENCE = 0.005
+_IMPOSSIBLE_RATIO = 50
+"""Means that differ by more than this contradict the unit that both sites state."""
+
+_Scaling = tuple[float, float, str | None]
+"""A mean, a std and their unit."""
 
 
 def derive_features(
@@ -33,7 +45,7 @@ def derive_features(
     minimum_count = max(2, _MINIMUM_PREVALENCE * statistics.subject_count)
     codes = select_codes(statistics.subject_counts, statistics.value_counts, minimum_count, code_count)
     scalings = {
-        code: estimate_scaling(table["numeric_value"].to_numpy())
+        code: (*estimate_scaling(table["numeric_value"].to_numpy()), find_common_unit(table))
         for code, table in statistics.iterate_values(codes)
     }
     return _create_features(codes, scalings)
@@ -85,8 +97,7 @@ def select_codes(
     family_sizes: Counter[tuple[str, bool]] = Counter()
     family_ranks = {}
     for code in ranking:
-        prefix = re.match(r"[^/:]+(?=[/:])", code)
-        family = prefix[0] if prefix else "", value_counts[code] > 0
+        family = get_family_prefix(code), value_counts[code] > 0
         family_ranks[code] = family_sizes[family]
         family_sizes[family] += 1
     candidates = [code for code in ranking[DEFAULT_CODE_COUNT:] if subject_counts[code] >= minimum_count]
@@ -98,21 +109,34 @@ def select_codes(
 
 def _pool_values(
     code: str, summaries: Mapping[str, ValueSummary], report_warning: Callable[[str], None]
-) -> tuple[float, float]:
-    """Pool the moments of the sites whose unit agrees with that of the site with the median mean."""
-    # A site whose values are constant, such as one with a single ward, shows no unit.
-    names = sorted((name for name in summaries if summaries[name].std), key=lambda name: summaries[name].mean)
-    excluded_names = []
-    if names:
-        median_name = names[len(names) // 2]
-        median = summaries[median_name]
-        excluded_names = [name for name in names if _has_other_unit(summaries[name], median)]
+) -> _Scaling:
+    """Pool the moments of the sites whose unit agrees with that of a reference site.
+
+    Among the sites that state the most common unit, or else among all, that site has the median mean.
+    """
+    # A site whose values are constant, such as one with a single ward, shows no unit by its range.
+    names = sorted(
+        (name for name, entry in summaries.items() if entry.std or entry.unit),
+        key=lambda name: summaries[name].mean,
+    )
+    unit_counts = Counter(normalize_unit(summaries[name].unit) for name in names if summaries[name].unit)
+    common_unit = max(unit_counts, key=unit_counts.__getitem__, default="")
+    candidates = [name for name in names if normalize_unit(summaries[name].unit) == common_unit]
+    candidates = [name for name in candidates if not summaries[name].is_verified] or candidates
+    reference_name = candidates[len(candidates) // 2] if candidates else min(summaries)
+    reference = summaries[reference_name]
+    excluded_names = [name for name in names if _has_other_unit(code, summaries[name], reference)]
+    stating_names = [name for name in excluded_names if summaries[name].unit]
+    has_majority = 2 * len(excluded_names) < len(names) and len(stating_names) < (
+        unit_counts[common_unit] or 1
+    )
     for name in excluded_names:
         message = (
-            f"code {code!r} has mean {summaries[name].mean:g} in {name}, but {median.mean:g} in "
-            f"{median_name}; a site converts its units in {MAPPING_FILE}"
+            f"code {code!r} has mean {_describe_mean(summaries[name])} in {name}, but "
+            f"{_describe_mean(reference)} in {reference_name}; a site converts its units in {MAPPING_FILE}, "
+            "or marks the code as verified there"
         )
-        if 2 * len(excluded_names) >= len(names):
+        if not has_majority:
             raise DataError(message)
         report_warning(f"{message}. The scaling leaves out {name}")
     counts, means, stds = np.array(
@@ -123,25 +147,42 @@ def _pool_values(
         ]
     ).T
     mean = np.average(means, weights=counts) if np.ptp(means) else means[0]
-    return round_scaling(mean, math.sqrt(np.average(stds**2 + (means - mean) ** 2, weights=counts)))
+    std = math.sqrt(np.average(stds**2 + (means - mean) ** 2, weights=counts))
+    return *round_scaling(mean, std), reference.unit
 
 
-def _has_other_unit(site: ValueSummary, reference: ValueSummary) -> bool:
-    if abs(site.mean - reference.mean) > 3 * max(site.std, reference.std):
+def _describe_mean(values: ValueSummary) -> str:
+    return f"{values.mean:g}" + (f" in unit {values.unit!r}" if values.unit else "")
+
+
+def _has_other_unit(code: str, site: ValueSummary, reference: ValueSummary) -> bool:
+    """Compare the stated units. Only where one is missing does the range decide."""
+    low, high = sorted([site, reference], key=lambda values: values.mean)
+    is_same_unit = False
+    if site.unit and reference.unit:
+        is_same_unit = normalize_unit(site.unit) == normalize_unit(reference.unit)
+        if not is_same_unit:
+            return not is_equal_by_valence(site.unit, reference.unit, site.mean, reference.mean)
+    if (
+        site.is_verified
+        or not (site.std and reference.std)
+        or is_unambiguous_unit(code, low.unit, low.mean, high.mean)
+    ):
+        return False
+    if is_same_unit:
+        return high.mean > _IMPOSSIBLE_RATIO * low.mean > 0 and high.std < high.mean
+    if high.mean - low.mean > 3 * max(site.std, reference.std):
         return True
-    low, high = sorted([site.mean, reference.mean])
-    if low <= 0:
+    if low.mean <= 0 or keeps_lower_quartile(estimate_lower_quartile(low.mean, low.std), high.mean, high.std):
         return False
     variation = max(site.std / site.mean, reference.std / reference.mean)
-    return is_other_scale(high / low, variation, 1 / (1 / site.subject_count + 1 / reference.subject_count))
+    subject_count = 1 / (1 / site.subject_count + 1 / reference.subject_count)
+    return is_other_scale(high.mean / low.mean, variation, subject_count)
 
 
-def _create_features(
-    codes: Collection[str], scalings: Mapping[str, tuple[float, float]]
-) -> tuple[FeatureSpec, ...]:
-    return tuple(
-        FeatureSpec(code=code, mean=scalings[code][0], std=scalings[code][1])
-        if code in scalings
-        else FeatureSpec(code=code)
-        for code in sorted(codes)
-    )
+def _create_features(codes: Collection[str], scalings: Mapping[str, _Scaling]) -> tuple[FeatureSpec, ...]:
+    specs = {
+        code: FeatureSpec(code=code, mean=mean, std=std, unit=unit or UNSET)
+        for code, (mean, std, unit) in scalings.items()
+    }
+    return tuple(specs.get(code) or FeatureSpec(code=code) for code in sorted(codes))

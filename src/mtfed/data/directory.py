@@ -19,6 +19,8 @@ MAPPING_FILE = "metadata/code_mapping.csv"
 IMPORT_FILE = "metadata/import.json"
 LABEL_COLUMNS_FILE = "metadata/label_columns.json"
 """Neither is part of MEDS: see `mtfed.data.import_records`."""
+LABEL_UNIT_FILE = "unit.txt"
+"""Not part of MEDS: the unit of a regression task's labels, in the task's directory."""
 
 TRAIN_SPLIT = "train"
 TUNING_SPLIT = "tuning"
@@ -64,14 +66,26 @@ def list_event_files(directory: Path) -> list[Path]:
 
 
 def list_label_files(directory: Path, task: str) -> list[Path]:
-    """List the label files of `task`, whose directory may be named in another letter case."""
+    return list_parquet_files(_find_task_directory(directory, task))
+
+
+def read_label_unit(directory: Path, task: str) -> str:
+    """Read the unit that the MEDS `directory` states for the labels of `task`. Empty is unstated."""
+    path = _find_task_directory(directory, task) / LABEL_UNIT_FILE
+    try:
+        return path.read_text(encoding="utf-8-sig").strip() if path.exists() else ""
+    except UnicodeError as error:
+        raise DataError(f"{path} is not UTF-8 text; save it as UTF-8") from error
+
+
+def _find_task_directory(directory: Path, task: str) -> Path:
+    """Find the directory of `task`, which may be named in another letter case."""
     path = directory / LABELS_DIRECTORY / task
-    if not path.exists():
-        path = min(
-            (other for other in path.parent.glob("*") if other.name.casefold() == task.casefold()),
-            default=path,
-        )
-    return list_parquet_files(path)
+    if path.exists():
+        return path
+    return min(
+        (other for other in path.parent.glob("*") if other.name.casefold() == task.casefold()), default=path
+    )
 
 
 def list_all_label_files(directory: Path) -> list[Path]:
@@ -116,6 +130,7 @@ def compute_fingerprint(directory: Path) -> str:
     paths = list_event_files(directory) + list_all_label_files(directory)
     names = (SPLITS_FILE, MAPPING_FILE, IMPORT_FILE, LABEL_COLUMNS_FILE)
     paths += [directory / name for name in names if (directory / name).exists()]
+    paths += sorted((directory / LABELS_DIRECTORY).glob(f"*/{LABEL_UNIT_FILE}"))
     entries = []
     for path in paths:
         status = path.stat()

@@ -1,30 +1,73 @@
-"""The check that a regression task's labels fit its `mean` and `std`."""
+"""The check that a regression task's labels fit its `unit`, `mean` and `std`."""
 
+import math
 from collections.abc import Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
 from mtfed.data.arrays import Dataset
+from mtfed.data.directory import LABEL_UNIT_FILE, LABELS_DIRECTORY
+from mtfed.data.unit_names import normalize_unit
 from mtfed.protocol.learning import TaskSettings
 
 STANDARDIZED_LABEL_LIMIT = 20.0
 """Training clips standardized labels to this magnitude, so that an impossible one does not destabilize it."""
 
 _MAXIMUM_CLIPPED_FRACTION = 0.25
+_CASE_MIX_RATIO = 3.0
+_OTHER_UNIT_RATIO = 4.5
+"""Between the ratio that a case mix reaches and that of days to weeks."""
+_STANDARD_ERROR_LIMIT = 3.0
 
 
 def find_misscaled_tasks(dataset: Dataset, tasks: Mapping[str, TaskSettings]) -> dict[str, str]:
-    """Return a message for each task whose head would learn the clipping limit instead of the labels."""
-    messages = {}
-    for name, labels in dataset.labels.items():
-        if (task := tasks[name]).type != "regression":
-            continue
-        values = labels[~np.isnan(labels)].astype(np.float64)
-        clipped_count = np.count_nonzero(np.abs(values - task.mean) > STANDARDIZED_LABEL_LIMIT * task.std)
-        if clipped_count > _MAXIMUM_CLIPPED_FRACTION * len(values):
-            messages[name] = (
-                f"{clipped_count} of its {len(values)} labels are over {STANDARDIZED_LABEL_LIMIT:g} std from "
-                f"the task's mean (mean = {task.mean:g}, std = {task.std:g}); convert their unit, or ask the "
-                "administrator for a task with their mean and std"
-            )
-    return messages
+    """Return a message for each task whose labels have another unit, or would mostly be clipped."""
+    return {
+        name: message
+        for name in dataset.labels
+        if tasks[name].type == "regression" and (message := _describe_mismatch(dataset, name, tasks[name]))
+    }
+
+
+def _describe_mismatch(dataset: Dataset, name: str, task: TaskSettings) -> str | None:
+    unit, task_unit = dataset.label_units.get(name), task.unit or None
+    has_stated_units = bool(normalize_unit(unit) and normalize_unit(task_unit))
+    if has_stated_units and normalize_unit(unit) != normalize_unit(task_unit):
+        return f"its labels have the unit {unit!r}, but the task has {task_unit!r}; convert the labels"
+    is_labelled = ~np.isnan(dataset.labels[name])
+    values = dataset.labels[name][is_labelled].astype(np.float64)
+    scaling = f"mean = {task.mean:g}, std = {task.std:g}"
+    clipped_count = np.count_nonzero(np.abs(values - task.mean) > STANDARDIZED_LABEL_LIMIT * task.std)
+    if clipped_count > _MAXIMUM_CLIPPED_FRACTION * len(values):
+        return (
+            f"{clipped_count} of its {len(values)} labels are over {STANDARDIZED_LABEL_LIMIT:g} std from "
+            f"the task's mean ({scaling}); convert their unit, or ask the administrator for a task with "
+            "their mean and std"
+        )
+    if not has_stated_units and _has_other_magnitude(values, dataset.subject_ids[is_labelled], task):
+        return (
+            f"its labels have the median {np.median(values):.4g}, but the task has {scaling}; convert their "
+            f"unit. If it is correct, state it in {LABELS_DIRECTORY}/{name}/{LABEL_UNIT_FILE}"
+            + ("" if task_unit else ", and ask the administrator to set the task's unit")
+        )
+    return None
+
+
+def _has_other_magnitude(
+    values: NDArray[np.float64], subject_ids: NDArray[np.int64], task: TaskSettings
+) -> bool:
+    """Detect a factor beyond case mix and sampling error. A label of 0 is the same in every unit."""
+    magnitudes = np.abs(values[values != 0])
+    subject_count = len(np.unique(subject_ids[values != 0]))
+    if not subject_count or (task.mean, task.std) == (0, 1):  # The default scaling describes no labels.
+        return False
+    # Each direction takes the estimates that are closest to each other, so that skew explains no ratio.
+    is_signed = values.min() < 0 < values.max()
+    smallest = max(abs(task.mean), task.std / 2 * is_signed)
+    largest = math.hypot(task.mean, task.std) if is_signed or not values.all() else abs(task.mean) or task.std
+    mean = np.minimum(magnitudes, np.quantile(magnitudes, 0.99, method="lower")).mean()
+    ratio = max(smallest / mean, min(mean, 1.25 * np.median(magnitudes)) / largest)
+    variation = min(task.std / (smallest or task.std), 2)
+    margin = _STANDARD_ERROR_LIMIT * variation / math.sqrt(subject_count)
+    return bool(ratio > _OTHER_UNIT_RATIO and math.log(ratio / _CASE_MIX_RATIO) > margin)

@@ -2,20 +2,22 @@
 
 import difflib
 import functools
-import unicodedata
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from mtfed.data.csv_input.table import CsvTable, open_table
+from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, open_table
 from mtfed.data.directory import MAPPING_FILE
-from mtfed.data.schema import NumberColumns, unescape_code
+from mtfed.data.schema import NumberColumns, read_rows, unescape_code
+from mtfed.data.unit_names import normalize_unit
 from mtfed.protocol.errors import DataError
 
 _REQUIRED_COLUMNS = ("local_code", "code")
 _OPTIONAL_COLUMNS = ("unit", "factor", "offset", "verified")
 _FACTOR_SYNONYMS = ("scale", "multiplier", "divisor", "conversion", "coefficient")
-_BOOLEANS = {"yes": True, "true": True, "1": True, "no": False, "false": False, "0": False, "": False}
+_BOOLEANS = dict.fromkeys(("yes", "true", "1"), True) | dict.fromkeys(
+    ("no", "false", "0", *MISSING_MARKERS), False
+)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -26,6 +28,8 @@ class MappingRule:
     """The schema's code. None discards the events."""
     factor: float = 1.0
     offset: float = 0.0
+    is_conversion: bool = field(default=False, compare=False)
+    """Whether the line has a factor or an offset. Even a factor of 1 replaces the events' unit."""
     is_verified: bool = False
     """Whether the hospital confirms its data for `code`, which exempts the code from the inspection."""
 
@@ -40,13 +44,28 @@ class CodeMapping:
 
         Letter case is ignored, unless two rules differ only in it.
         """
-        for unit_key in (normalize_unit(unit or ""), ""):
+        for unit_key in (normalize_unit(unit), ""):
             spellings = self.rules.get((normalize_code(local_code), unit_key), {})
             if len(spellings) == 1:
                 return next(iter(spellings.values()))
             if rule := spellings.get(local_code.strip()):
                 return rule
         return None
+
+    def needs_rule(self, local_code: str, unit: str | None) -> bool:
+        """Whether a result of `local_code` that has no rule for its `unit` is an error."""
+        key = normalize_code(local_code)
+        return key in self.renamed_codes or (key in self.converted_codes and not normalize_unit(unit))
+
+    @functools.cached_property
+    def converted_codes(self) -> dict[str, str]:
+        """The schema's code for each normalized local code whose values a rule changes."""
+        return {
+            key: rule.code
+            for (key, _), spellings in self.rules.items()
+            for rule in spellings.values()
+            if rule.code and (rule.factor, rule.offset) != (1, 0)
+        }
 
     @functools.cached_property
     def renamed_codes(self) -> dict[str, str]:
@@ -66,11 +85,6 @@ def normalize_code(code: str) -> str:
     return code.strip().casefold()
 
 
-def normalize_unit(unit: str) -> str:
-    """Make units equal that differ only in letter case, spaces or the spelling of the prefix micro."""
-    return "".join(unicodedata.normalize("NFKC", unit).casefold().replace("\u03bc", "u").split())
-
-
 def read_directory_mapping(directory: Path) -> CodeMapping:
     """Read the mapping of the MEDS `directory`. The result is empty without a mapping file."""
     path = directory / MAPPING_FILE
@@ -83,7 +97,7 @@ def read_mapping(path: Path) -> CodeMapping:
         indexes = {name: table.find_column(name) for name in (*_REQUIRED_COLUMNS, *_OPTIONAL_COLUMNS)}
         _check_other_columns(table, indexes)
         columns = [name for name, index in indexes.items() if index is not None]
-        rows = {line: dict(zip(columns, cells, strict=True)) for line, cells in table.iterate_rows(columns)}
+        rows = dict(read_rows(table, columns))
         numbers = NumberColumns(table)
         for line_number, row in rows.items():
             numbers.add_row(line_number, {name: row.get(name, "") for name in ("factor", "offset")})
@@ -97,15 +111,23 @@ def read_mapping(path: Path) -> CodeMapping:
             raise DataError(f"{location}: factor is 0; leave it empty for values that need no conversion")
         if verified not in _BOOLEANS:
             raise DataError(f"{location}: verified is {row['verified']!r}; it must be yes, no or empty")
+        if not row["code"] and ((factor or 1, offset or 0) != (1, 0) or _BOOLEANS[verified]):
+            raise DataError(
+                f"{location}: code is empty, which discards {local_code!r}, but the line also converts or "
+                "verifies it; enter the schema's code, or clear factor, offset and verified"
+            )
         rule = MappingRule(
             code=unescape_code(row["code"]) or None,
             factor=factor or 1.0,
             offset=offset or 0.0,
+            is_conversion=factor is not None or bool(offset),
             is_verified=_BOOLEANS[verified],
         )
         spellings = rules.setdefault((normalize_code(local_code), normalize_unit(row.get("unit", ""))), {})
         if spellings.setdefault(local_code, rule) != rule:
             raise DataError(f"{location}: an earlier line maps {local_code!r} in the same unit differently")
+        if rule.is_conversion:
+            spellings[local_code] = rule
     return CodeMapping(rules)
 
 

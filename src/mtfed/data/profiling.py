@@ -32,10 +32,11 @@ class Profile:
     """The codes that the mapping exempts from the inspection."""
     unknown_mapped_codes: Sequence[str]
     """The codes that the mapping produces and the schema lacks."""
+    mapping: CodeMapping
     rows: pl.DataFrame
     """`ROW_KEY` of the rows to train on or to score."""
     subjects: pl.DataFrame
-    """One row per subject that has an event. The statistics cover the schema's codes."""
+    """One row per subject that has an event. Only `minimum_unmatched_time` covers other codes."""
     series: pl.DataFrame
     """One row per code, unit and subject, for up to `SAMPLE_SUBJECT_COUNT` subjects per code and unit."""
     unmatched_event_counts: Counter[str]
@@ -84,7 +85,7 @@ class Profile:
 class EventProfiler:
     def __init__(self, matcher: CodeMatcher, mapping: CodeMapping, rows: pl.DataFrame) -> None:
         features = self._features = matcher.features
-        self._rows = rows.select(ROW_KEY)
+        self._mapping, self._rows = mapping, rows.select(ROW_KEY)
         indexes = {rule: matcher.find_index(rule.code) for rule in mapping.list_rules() if rule.code}
         self._unknown_mapped_codes = sorted(
             {str(rule.code) for rule, index in indexes.items() if index is None}
@@ -135,7 +136,7 @@ class EventProfiler:
         limited = matched.join(self._hash_limits, on=_SAMPLE_KEY, how="left", nulls_equal=True)
         self._series.append(_summarize_series(limited.remove(pl.col("hash_limit") < _SUBJECT_HASH)))
         matched = matched.filter(is_placeholder=False)
-        self._subjects += [_summarize_subjects(matched), unmatched.select(pl.col("subject_id").unique())]
+        self._subjects += [_summarize_subjects(matched), _summarize_unmatched_events(events)]
         if sum(table.height for table in (*self._series[1:], *self._subjects[1:])) > _MERGE_ROW_COUNT:
             self._merge_tables()
         return matched
@@ -146,6 +147,7 @@ class EventProfiler:
             features=self._features,
             verified_indexes=self._verified_indexes,
             unknown_mapped_codes=self._unknown_mapped_codes,
+            mapping=self._mapping,
             rows=self._rows,
             subjects=self._subjects[0],
             series=self._series[0],
@@ -209,6 +211,19 @@ def _summarize_subjects(events: pl.DataFrame) -> pl.DataFrame:
     time = pl.col("valid_time")
     return events.group_by("subject_id").agg(
         static_count=time.null_count(), timed_count=time.count(), minimum_time=time.min()
+    )
+
+
+def _summarize_unmatched_events(events: pl.DataFrame) -> pl.DataFrame:
+    """The events at a birth, such as the sex, count as static."""
+    births = events.filter(pl.col("code").str.starts_with(BIRTH_CODE))
+    birth_times = births.group_by("subject_id").agg(birth_time=pl.min("time"))
+    return (
+        events.filter(pl.col("code_index").is_null())
+        .join(birth_times, on="subject_id", how="left")
+        .select("subject_id", pl.when(pl.col("time").ne_missing(pl.col("birth_time"))).then("time"))
+        .group_by("subject_id")
+        .agg(minimum_unmatched_time=pl.min("time"))
     )
 
 

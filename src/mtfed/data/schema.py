@@ -2,24 +2,30 @@
 
 import csv
 import io
-from collections.abc import Mapping, Sequence
+import re
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
+
+from msgspec import UNSET
 
 from mtfed.data.csv_input.decimal_marks import DecimalMarkResolver
 from mtfed.data.csv_input.numbers import parse_number
 from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, Readings, open_table
 from mtfed.data.features import BIRTH_CODE
+from mtfed.data.unit_names import normalize_unit
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.text import has_control_character
 from mtfed.storage.files import write_atomically
 
 COLUMNS = ("code", "mean", "std")
+_UNIT_COLUMNS = ("unit", "units")
 DEFAULT_CODE_COUNT = 64
 MAXIMUM_CODE_COUNT = 4096
 
 # A spreadsheet evaluates a cell that starts with one of these, unless an apostrophe precedes it.
 _ESCAPED_PREFIXES = ("=", "+", "-", "@", "'")
+_SPREADSHEET_ERROR = re.compile(r"#(N/A|NV|[A-Z/0]+[!?])", re.IGNORECASE)
 
 
 class NumberColumns:
@@ -48,6 +54,19 @@ class NumberColumns:
         }
 
 
+def read_rows(table: CsvTable, columns: Sequence[str]) -> Iterator[tuple[int, dict[str, str]]]:
+    """Yield each row's line number and its cells by column. A failed formula is not an empty cell."""
+    for line_number, cells in table.iterate_rows(columns):
+        row = dict(zip(columns, cells, strict=True))
+        for column, cell in row.items():
+            if _SPREADSHEET_ERROR.fullmatch(cell):
+                raise DataError(
+                    f"{table.path}, line {line_number}: {column} is {cell}, a spreadsheet's error; "
+                    "enter its value, or leave the cell empty"
+                )
+        yield line_number, row
+
+
 def unescape_code(cell: str) -> str:
     """Remove the apostrophe that stops a spreadsheet from evaluating `cell`."""
     return cell[1:] if cell.startswith("'") and cell[1:].startswith(_ESCAPED_PREFIXES) else cell
@@ -56,10 +75,12 @@ def unescape_code(cell: str) -> str:
 def read_features(path: Path) -> tuple[FeatureSpec, ...]:
     """Read features.csv, or raise `DataError`. The row order is the model's feature order."""
     line_numbers: dict[str, int] = {}
+    units: dict[str, str] = {}
     with open_table(path, COLUMNS) as (table, _):
         numbers = NumberColumns(table)
-        for line_number, (cell, *cells) in table.iterate_rows(COLUMNS):
-            code, location = unescape_code(cell), f"{path}, line {line_number}"
+        unit_column = next((name for name in _UNIT_COLUMNS if table.find_column(name) is not None), None)
+        for line_number, row in read_rows(table, [*COLUMNS, *filter(None, [unit_column])]):
+            code, location = unescape_code(row["code"]), f"{path}, line {line_number}"
             if not code:
                 raise DataError(f"{location}: the code is empty")
             if has_control_character(code):
@@ -68,7 +89,8 @@ def read_features(path: Path) -> tuple[FeatureSpec, ...]:
                 raise DataError(f"{location}: code {code!r} is already on line {line_numbers[code]}")
             if len(line_numbers) == MAXIMUM_CODE_COUNT:
                 raise DataError(f"{path} has more than {MAXIMUM_CODE_COUNT} codes")
-            numbers.add_row(line_number, dict(zip(COLUMNS[1:], cells, strict=True)))
+            numbers.add_row(line_number, {name: row[name] for name in COLUMNS[1:]})
+            units[code] = " ".join(unescape_code(row.get(unit_column or "", "")).split())
             line_numbers[code] = line_number
     if not line_numbers:
         raise DataError(f"{path} lists no code")
@@ -81,7 +103,8 @@ def read_features(path: Path) -> tuple[FeatureSpec, ...]:
                 f"{path}, line {line_number}: code {code!r} has mean {mean} and std {std}; "
                 "give a mean and a positive std, or leave both empty for a code without a value"
             )
-        features.append(FeatureSpec(code=code, mean=mean, std=std))
+        unit = units[code] if mean is not None and normalize_unit(units[code]) else UNSET
+        features.append(FeatureSpec(code=code, mean=mean, std=std, unit=unit))
     return tuple(features)
 
 
@@ -99,10 +122,17 @@ def read_new_features(path: Path) -> tuple[FeatureSpec, ...]:
 def format_features(features: Sequence[FeatureSpec]) -> str:
     text = io.StringIO()
     writer = csv.writer(text, lineterminator="\n")
-    writer.writerow(COLUMNS)
+    column_count = len(COLUMNS) + any(spec.unit for spec in features)
+    writer.writerow((*COLUMNS, "unit")[:column_count])
     for spec in features:
-        writer.writerow(("'" * spec.code.startswith(_ESCAPED_PREFIXES) + spec.code, spec.mean, spec.std))
+        writer.writerow(
+            (_escape_cell(spec.code), spec.mean, spec.std, _escape_cell(spec.unit or ""))[:column_count]
+        )
     return text.getvalue()
+
+
+def _escape_cell(text: str) -> str:
+    return "'" * text.startswith(_ESCAPED_PREFIXES) + text
 
 
 def write_features(path: Path, features: Sequence[FeatureSpec]) -> None:

@@ -8,11 +8,15 @@ from typing import Literal
 import msgspec
 import numpy as np
 import polars as pl
+from msgspec.structs import replace
 
+from mtfed.data.codes import get_stated_unit
 from mtfed.data.directory import HELD_OUT_SPLIT
 from mtfed.data.features import BIRTH_CODE
+from mtfed.data.mapping import normalize_code, read_directory_mapping
 from mtfed.data.meds import EVENT_SCHEMA, MedsReader
 from mtfed.data.scaling import clip_outliers, mark_sentinels
+from mtfed.data.unit_names import normalize_unit
 from mtfed.protocol.base import Count, Finite, NonNegative, PositiveCount, Struct
 from mtfed.protocol.errors import DataError
 
@@ -27,6 +31,9 @@ class ValueSummary(Struct, frozen=True, kw_only=True):
     subject_count: PositiveCount
     mean: Finite
     std: NonNegative
+    unit: str | None = None
+    is_verified: bool = False
+    """Whether the site's mapping confirms that the values have the alliance's unit."""
 
 
 class CodeSummary(Struct, frozen=True, kw_only=True):
@@ -38,7 +45,7 @@ class CodeSummary(Struct, frozen=True, kw_only=True):
 class SiteSummary(Struct, frozen=True, kw_only=True):
     """Every count is rounded down to a multiple of 10."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     subject_count: Count
     codes: dict[str, CodeSummary]
     """The codes that more than 10 subjects have."""
@@ -65,10 +72,12 @@ class CodeStatistics:
         self.value_counts: dict[str, int] = dict(counts.select("code", "numeric_value").iter_rows())
 
     def iterate_values(self, codes: list[str]) -> Iterator[tuple[str, pl.DataFrame]]:
-        """Yield `subject_id` and the finite `numeric_value` for each of `codes` that has one."""
+        """Yield `subject_id`, `unit` and the finite `numeric_value` for each of `codes` that has one."""
         is_selected = pl.col("code").is_in(codes) & pl.col("numeric_value").is_finite()
         values = pl.concat(
-            events.filter(is_selected).select("code", "subject_id", "numeric_value")
+            events.filter(is_selected).select(
+                "code", "subject_id", "numeric_value", pl.col("unit").cast(pl.Categorical)
+            )
             for events in self._iterate_events()
         )
         for (code,), table in values.group_by("code"):
@@ -91,7 +100,17 @@ def summarize_site(directory: Path) -> SiteSummary:
         raise DataError(
             f"no code of {directory} has the {_SMALL_CELL_LIMIT + 1} subjects that a summary needs"
         )
-    values = {code: _summarize_values(table) for code, table in statistics.iterate_values(codes)}
+    rules = read_directory_mapping(directory).list_rules()
+    verified_codes = {normalize_code(rule.code) for rule in rules if rule.code and rule.is_verified}
+    values = {
+        code: replace(
+            moments,
+            unit=find_common_unit(table, _SMALL_CELL_LIMIT + 1),
+            is_verified=normalize_code(code) in verified_codes,
+        )
+        for code, table in statistics.iterate_values(codes)
+        if (moments := _summarize_values(table.drop("unit")))
+    }
     return SiteSummary(
         subject_count=_round_count(statistics.subject_count),
         codes={
@@ -101,6 +120,16 @@ def summarize_site(directory: Path) -> SiteSummary:
             for code in codes
         },
     )
+
+
+def find_common_unit(values: pl.DataFrame, minimum_subject_count: int = 1) -> str | None:
+    """Return the most common spelling of the unit of one code's `values`, unless they have several units."""
+    counts = values.group_by("unit").agg(pl.col("subject_id").n_unique())
+    spellings = [(count, name) for unit, count in counts.iter_rows() if (name := get_stated_unit(unit))]
+    if len({normalize_unit(name) for _, name in spellings}) != 1:
+        return None
+    count, name = max(spellings)
+    return " ".join(name.split()) if count >= minimum_subject_count else None
 
 
 def format_summary(summary: SiteSummary) -> bytes:

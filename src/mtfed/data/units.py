@@ -1,34 +1,92 @@
-"""Deciding whether a code's values have another unit than the schema's.
+"""Judging from their range whether a code's values have another unit than the schema's.
 
-The tests count subjects, not events, because one subject's repeated results are not independent. Their
-limits leave room for differences in case mix. journal/data-inspection.md has the measurements behind them.
+A range is weak evidence, so the callers compare stated units first. The tests count subjects, not events,
+because one subject's repeated results are not independent. journal/data-inspection.md and
+journal/stated-units.md have the measurements behind the limits.
 """
 
+import enum
 import math
+import re
 
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from mtfed.data.unit_names import normalize_unit
+
 _EVIDENCE_LIMIT = 14.0
 """The negative logarithm of the probability with which valid data may fail a tail test."""
-_TAIL_TESTS = ((3.0, 0.25, 0.5), (10.0, 0.05, 0.15), (30.0, 0.005, 0.05))
+_TAIL_TESTS = ((3.0, 0.25, 0.5), (10.0, 0.05, 0.15))
 """A distance in std, the fraction of valid subjects that may be beyond it, and the least fraction refused."""
+_IMPOSSIBLE_TAIL_TEST = (30.0, 0.005, 0.05)
 _STANDARD_ERROR_LIMIT = 4.0
 _MINIMUM_SUBJECT_COUNT = 5
 _CATEGORY_COUNT_LIMIT = 10
+_UNAMBIGUOUS_RATIOS = {
+    normalize_unit(unit): ratio
+    for unit, ratio in {"years": math.inf, "mg/dL": 5, "g/dL": 5, "cm": 5, "mmHg": 5, "/min": 5}.items()
+}
+"""No other unit of the same quantity gives numbers that are larger by up to this ratio."""
+_AGE_CODE = re.compile(r"(?<![a-z])age(?![a-z])|年龄", re.IGNORECASE)
+_MAXIMUM_AGE_YEARS = 120
+_QUARTILE_SCORE = 0.6745
 
 
-def has_other_unit(series: pl.DataFrame, mean: float, std: float) -> bool:
-    """Compare `series`, the rows of `Profile.series` that have values of one code, with the schema."""
+class Deviation(enum.IntEnum):
+    NONE = 0
+    CASE_MIX = 1
+    """The values are far below the schema's, in a way that a selection of patients explains."""
+    OTHER_UNIT = 2
+    IMPOSSIBLE = 3
+    """No patients have such values, whatever unit the events state."""
+
+
+def classify_range(
+    series: pl.DataFrame, *, code: str, unit: str | None, mean: float, std: float
+) -> Deviation:
+    """Compare `series`, the rows of `Profile.series` with values of `code` in `unit`, with the schema."""
     values = (series["value_sum"] / series["value_count"]).to_numpy()
     if len(values) < 3 or _is_indicator(series, mean):
-        return False
+        return Deviation.NONE
+    scores = (values - mean) / std
+    is_impossible = _has_distant_subjects(scores, *_IMPOSSIBLE_TAIL_TEST)
+    is_distant = is_impossible or any(_has_distant_subjects(scores, *test) for test in _TAIL_TESTS)
     is_rescaled = _is_rescaled(values, series["value_count"].to_numpy(), mean, std)
-    is_deviating = _has_distant_subjects((values - mean) / std) or (
-        is_rescaled and not _is_categorical(series, mean)
+    if not (is_distant or (is_rescaled and not _is_categorical(series, mean))) or _is_elapsed_time(series):
+        return Deviation.NONE
+    if is_impossible:
+        return Deviation.IMPOSSIBLE
+    is_case_mix = is_unambiguous_unit(code, unit, float(values.mean()), mean) or (
+        not is_distant
+        and values.mean() < mean
+        and (
+            keeps_lower_quartile(float(np.quantile(values, 0.25)), mean, std)
+            or _is_undetectable(series["minimum_value"].to_numpy(), mean, std)
+        )
     )
-    return is_deviating and not _is_elapsed_time(series)
+    return Deviation.CASE_MIX if is_case_mix else Deviation.OTHER_UNIT
+
+
+def is_unambiguous_unit(code: str, unit: str | None, site_mean: float, mean: float) -> bool:
+    """Decide whether no conversion of `unit` can explain a `site_mean` that is below the schema's `mean`."""
+    ratio = _UNAMBIGUOUS_RATIOS.get(normalize_unit(unit), 10 if not unit and _AGE_CODE.search(code) else 1)
+    is_age_in_days = ratio > 5 and mean > _MAXIMUM_AGE_YEARS
+    return mean / ratio < site_mean < mean and not is_age_in_days
+
+
+def keeps_lower_quartile(quartile: float, mean: float, std: float) -> bool:
+    """Decide whether a site's lower `quartile` is at least half of the schema's.
+
+    Healthy patients lower the mean because they lack the high values. A unit also lowers the low values.
+    """
+    return 2 * quartile > estimate_lower_quartile(mean, std)
+
+
+def estimate_lower_quartile(mean: float, std: float) -> float:
+    """Return the lower quartile of the log-normal distribution with a positive `mean` and `std`."""
+    variance = math.log1p((std / mean) ** 2)
+    return mean * math.exp(-variance / 2 - _QUARTILE_SCORE * math.sqrt(variance))
 
 
 def is_other_scale(ratio: float, variation: float, subject_count: float) -> bool:
@@ -42,17 +100,31 @@ def is_other_scale(ratio: float, variation: float, subject_count: float) -> bool
     return ratio > refused_ratio and math.log(ratio / valid_ratio) > margin
 
 
-def _has_distant_subjects(scores: NDArray[np.float64]) -> bool:
-    """Test each tail with the Chernoff bound on a binomial count."""
-    for distance, valid_fraction, refused_fraction in _TAIL_TESTS:
-        fraction = float(max(np.mean(scores > distance), np.mean(scores < -distance)))
-        if fraction >= refused_fraction:
-            divergence = fraction * math.log(fraction / valid_fraction)
-            if fraction < 1:
-                divergence += (1 - fraction) * math.log((1 - fraction) / (1 - valid_fraction))
-            if len(scores) * divergence > _EVIDENCE_LIMIT:
-                return True
-    return False
+def _has_distant_subjects(
+    scores: NDArray[np.float64], distance: float, valid_fraction: float, refused_fraction: float
+) -> bool:
+    """Test a tail with the Chernoff bound on a binomial count."""
+    fraction = float(max(np.mean(scores > distance), np.mean(scores < -distance)))
+    if fraction < refused_fraction:
+        return False
+    divergence = fraction * math.log(fraction / valid_fraction)
+    if fraction < 1:
+        divergence += (1 - fraction) * math.log((1 - fraction) / (1 - valid_fraction))
+    return len(scores) * divergence > _EVIDENCE_LIMIT
+
+
+def _is_undetectable(minimums: NDArray[np.float64], mean: float, std: float) -> bool:
+    """Recognize a skewed marker such as troponin, which healthy subjects have at the detection limit.
+
+    That limit is a few steps of the last reported decimal. Its ratio to `mean` is too large for a molar
+    conversion such as bilirubin's, and too small for a factor of 1,000.
+    """
+    quartile = float(np.quantile(minimums, 0.25, method="lower"))
+    if not (std > mean and 225 * quartile < mean < 3000 * quartile):
+        return False
+    step = 10 ** math.floor(math.log10(1.001 * quartile))
+    step_counts = minimums[minimums <= np.median(minimums)] / step
+    return quartile < 5.5 * step and np.allclose(step_counts, step_counts.round(), atol=1e-3)
 
 
 def _is_rescaled(values: NDArray[np.float64], counts: NDArray[np.uint32], mean: float, std: float) -> bool:

@@ -19,6 +19,8 @@ class FeatureSpec(Struct, frozen=True, kw_only=True):
     code: str
     mean: Finite | None = None
     std: Positive | None = None
+    unit: str | UnsetType = UNSET
+    """The unit of `mean` and `std`, if the schema states it."""
     is_optional: bool | UnsetType = UNSET
     """It is set for a code that a migration added. A site that lacks such a code still fits the schema."""
 

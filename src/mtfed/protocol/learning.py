@@ -18,6 +18,8 @@ class TaskSettings(Struct, frozen=True, kw_only=True):
     mean: Finite = 0.0
     std: Positive = 1.0
     """Regression labels are scaled by `mean` and `std`."""
+    unit: Annotated[str, Meta(pattern=r"\A[^\x00-\x1f\x7f]+\Z", max_length=64)] | UnsetType = UNSET
+    """The unit of `mean` and `std`. A site whose labels state another unit does not train the task."""
     related: dict[Name, Correlation] = {}
     """The expected correlation of this task's risk with other tasks' risks. It is the affinity's prior."""
 

@@ -4,35 +4,48 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 from mtfed.data.importing.shards import ShardSet
-from mtfed.data.mapping import CodeMapping, normalize_code, normalize_unit
+from mtfed.data.mapping import CodeMapping, normalize_code
+from mtfed.data.unit_names import normalize_unit
 from mtfed.protocol.errors import DataError
 
 
 def check_units(shards: ShardSet, locations: Mapping[tuple[str, str], str], mapping: CodeMapping) -> None:
     """Check the stored `shards` together with `locations`, which is keyed by imported code and unit."""
     stored = {
-        (code, unit): "stored already"
+        (code, unit or ""): "stored already"
         for batch in shards.iterate_batches(["code", "unit", "numeric_value"])
-        for code, unit in batch.drop_nulls().select("code", "unit").unique().iter_rows()
+        for code, unit in batch.drop_nulls(["code", "numeric_value"]).select("code", "unit").unique().rows()
     }
-    imported_codes = {normalize_code(code) for code, _ in locations}
-    descriptions: defaultdict[str, dict[str, str]] = defaultdict(dict)
-    converted_units = {
-        normalize_code(code): f"{unit!r} ({location})"
-        for (code, unit), location in (stored | dict(locations)).items()
-        if mapping.find_rule(code, unit) is not mapping.find_rule(code)
-    }
+    units_by_code: defaultdict[str, dict[tuple[str, str], str]] = defaultdict(dict)
     for (code, unit), location in (stored | dict(locations)).items():
-        if normalize_code(code) in converted_units and mapping.find_rule(code, unit) is None:
-            raise DataError(
-                f"code {code!r} has results in the units {converted_units[normalize_code(code)]} and "
-                f"{unit!r} ({location}), but the mapping has no line for {unit!r}; add one with --mapping"
-            )
-        # A rule without a unit applies to every unit, so it distinguishes none.
-        if unit and mapping.find_rule(code, unit) is mapping.find_rule(code):
-            descriptions[normalize_code(code)].setdefault(normalize_unit(unit), f"{unit!r} ({location})")
-        if normalize_code(code) in imported_codes and len(units := descriptions[normalize_code(code)]) > 1:
-            raise DataError(
-                f"code {code!r} has results in the units {' and '.join(units.values())}. Pass --mapping with "
-                "a CSV file that has the columns local_code, unit, code and factor, and a line for each unit"
-            )
+        units_by_code[normalize_code(code)][code, unit] = location
+    imported_codes = {normalize_code(code) for code, _ in locations}
+    conflicts = [
+        conflict
+        for key, units in sorted(units_by_code.items())
+        if (conflict := _describe_conflict(units, mapping, is_imported=key in imported_codes))
+    ]
+    if conflicts:
+        raise DataError(
+            f"{'; '.join(conflicts)}. Pass --mapping with a CSV file that has the columns local_code, unit, "
+            "code and factor, and a line for each unit"
+        )
+
+
+def _describe_conflict(
+    locations: Mapping[tuple[str, str], str], mapping: CodeMapping, *, is_imported: bool
+) -> str | None:
+    """`locations` has the units of one code's results."""
+    descriptions: dict[str, str] = {}
+    for (_, unit), location in locations.items():
+        descriptions.setdefault(normalize_unit(unit), f"{unit!r} ({location})")
+    # A rule without a unit applies to every unit, so it distinguishes none.
+    shared = {key for key in locations if mapping.find_rule(*key) is mapping.find_rule(key[0])}
+    unmapped = sorted(key for key in locations if mapping.find_rule(*key) is None)
+    code, units = min(locations)[0], " and ".join(descriptions.values())
+    if is_imported and len({normalize_unit(unit) for _, unit in shared} - {""}) > 1:
+        return f"code {code!r} has results in the units {units}"
+    has_mapped_unit = is_imported and len(shared) < len(locations)
+    if missing := [repr(key[1]) for key in unmapped if has_mapped_unit or mapping.needs_rule(*key)]:
+        return f"code {code!r} has results in {units}, but the mapping has no line for {', '.join(missing)}"
+    return None

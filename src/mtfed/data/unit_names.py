@@ -1,0 +1,92 @@
+"""Comparing the names of units, as laboratory systems and people spell them."""
+
+import functools
+import re
+import unicodedata
+
+from mtfed.data.csv_input.table import MISSING_MARKERS
+
+_UNSTATED_UNITS = MISSING_MARKERS | {"unk", "unknown", "?"}
+_SPELLINGS = {
+    "g": "gm gms gram grams gramme grammes",
+    "l": "liter liters litre litres ltr",
+    "mol": "mole moles",
+    "eq": "equiv",
+    "u": "iu ui unit units intunit intunits",
+    "m": "meter meters metre metres",
+    "s": "sec secs second seconds 秒",
+    "min": "mins minute minutes 分 分钟",
+    "h": "hr hrs hour hours 小时",
+    "d": "day days 天",
+    "wk": "wks week weeks 周",
+    "mo": "mos month months 月",
+    "a": "y yr yrs year years yo yearsold 岁 年",
+    "lb": "lbs pound pounds lb_av",
+    "in": "inch inches in_i",
+    "c": "°c degc degreec degreesc cel celsius degreescelsius",
+    "f": "°f degf degreef degreesf fahrenheit degreesfahrenheit",
+    "%": "percent pct",
+    "mmhg": "torr",
+    "ml": "cc",
+    "ul": "mm3 cumm cmm",
+    "": "1 # cell cells count beat beats breath breaths insp 次",
+    "10^3": "k thou thous thousand 1000",
+    "10^6": "mil mill million",
+    "copies": "cop copy",
+}
+_SYMBOLS = {spelling: symbol for symbol, spellings in _SPELLINGS.items() for spelling in spellings.split()}
+_REPLACEMENTS = (
+    (r"\bper\b", "/"),
+    (r"[\s\[\]()]|\{.*?\}|\.$", ""),
+    (r"^(bpm|rpm)$", "/min"),
+    (r"^(m?g|gm)%$", r"\1/dl"),
+    (r"100ml$", "dl"),
+    (r"^[x\u00d7*]?10(?:\*\*|[*^e~])?\+?(3|6|9|12)(?=/)", r"10^\1"),
+    (r"^m(?=/(ul|mcl|mm3)$)", "10^6"),
+)
+_PREFIX_EXPONENTS = {
+    prefix: exponent
+    for exponent, prefixes in {
+        3: "k kilo",
+        -1: "d deci",
+        -2: "c centi",
+        -3: "m milli",
+        -6: "u mc micro \u03bc",
+        -9: "n nano",
+        -12: "p pico",
+        -15: "f femto",
+    }.items()
+    for prefix in prefixes.split()
+}
+_PREFIXED_SYMBOLS = ("g", "l", "mol", "eq", "u", "m", "s")
+
+
+@functools.lru_cache(maxsize=4096)
+def normalize_unit(unit: str | None) -> str:
+    """Return a key that is equal for equal units, such as `ng/mL` and `mcg/L`. It is empty for no unit."""
+    text = unicodedata.normalize("NFKC", (unit or "").replace("\u00ba", "°")).casefold().strip()
+    if text in _UNSTATED_UNITS:
+        return ""
+    for pattern, replacement in _REPLACEMENTS:
+        text = re.sub(pattern, replacement, text)
+    exponents, symbols = zip(*map(_parse_term, text.split("/")), strict=True)
+    return f"10^{exponents[0] - sum(exponents[1:])} {'/'.join(symbols)}"
+
+
+def is_equal_by_valence(unit: str, other_unit: str, mean: float, other_mean: float) -> bool:
+    """Decide from two means whether `mEq/L` is `mmol/L`, as for sodium. Calcium has a factor of 2."""
+    keys = {normalize_unit(name).replace(" eq", " mol") for name in (unit, other_unit)}
+    low, high = sorted([abs(mean), abs(other_mean)])
+    return len(keys) == 1 and (high < 1.4 * low or min(mean, other_mean) < 0)
+
+
+def _parse_term(term: str) -> tuple[int, str]:
+    """Return the power of ten and the symbol of a term such as `mcg`."""
+    term = _SYMBOLS.get(term, term)
+    if match := re.fullmatch(r"10\^(\d{1,2})", term):
+        return int(match[1]), ""
+    for prefix, exponent in _PREFIX_EXPONENTS.items():
+        rest = term.removeprefix(prefix)
+        if rest != term and (symbol := _SYMBOLS.get(rest, rest)) in _PREFIXED_SYMBOLS:
+            return exponent, symbol
+    return 0, term

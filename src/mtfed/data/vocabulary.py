@@ -1,0 +1,54 @@
+"""Finding the local codes that resemble a code of the schema without matching it."""
+
+import re
+import unicodedata
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable
+from itertools import chain
+
+
+def get_family_prefix(code: str) -> str:
+    """Return `ICD10` for `ICD10//I10` and `ICD10:I10`, and an empty string for a code without a prefix."""
+    prefix = re.match(r"[^/:]+(?=[/:])", code)
+    return prefix[0] if prefix else ""
+
+
+def find_similar_codes(
+    absent_codes: Iterable[str], schema_codes: Collection[str], local_codes: Iterable[str]
+) -> dict[str, str]:
+    """Pair each of `absent_codes` with the first of `local_codes` that may be another spelling of it.
+
+    Such a code differs only in punctuation and leading zeros, or has the same prefix and ends in the same
+    identifier. Or it is in no family of the schema, and has every word that the schema has in that code
+    alone, as `ICD9:401.9` has of `DIAGNOSIS//ICD//9//4019`.
+    """
+    prefixes = set(map(get_family_prefix, schema_codes)) - {""}
+    word_counts = Counter(word for code in schema_codes for word in set(_split_words(code)))
+    codes_by_key: dict[str, str] = {}
+    codes_by_word: defaultdict[str, list[str]] = defaultdict(list)
+    for code in local_codes:
+        for key in _list_keys(code):
+            codes_by_key.setdefault(key, code)
+        if get_family_prefix(code) not in prefixes:
+            for word in _split_words(code):
+                codes_by_word[word].append(code)
+    pairs = {}
+    for code in absent_codes:
+        unique_words = {word for word in _split_words(code) if word_counts[word] == 1}
+        candidates = min((codes_by_word[word] for word in sorted(unique_words)), key=len, default=[])
+        matches = (other for other in candidates if unique_words.issubset(_split_words(other)))
+        if match := next(filter(None, chain(map(codes_by_key.get, _list_keys(code)), matches)), None):
+            pairs[code] = match
+    return pairs
+
+
+def _list_keys(code: str) -> list[str]:
+    words, prefix = _split_words(code), get_family_prefix(code)
+    has_identifier = prefix and words and re.fullmatch(r"\w\d\d\w*", words[-1])
+    return ["".join(words)] + ([f"{prefix} {words[-1]}"] if has_identifier else [])
+
+
+def _split_words(code: str) -> list[str]:
+    """Split `code` into words, without the dots, leading zeros and `.0` that a spreadsheet adds or drops."""
+    text = re.sub(r"\b(\d{4,})\.0\b", r"\1", unicodedata.normalize("NFKC", code).casefold())
+    return [word.lstrip("0") for word in re.findall(r"[^\W_]+", re.sub(r"\.(?=\d)", "", text))]
