@@ -267,22 +267,23 @@ def test_conversion_that_matches_no_result_is_reported(tmp_path):
     assert "converts 'bnu' to 'BUN'" in warning
 
 
-def write_partly_tested_site(directory, tested_count, admission_code):
-    events = [(subject, subtract_hours(12), admission_code, None) for subject in range(SUBJECT_COUNT)]
-    events += [(subject, subtract_hours(12), "SEX", None) for subject in range(SUBJECT_COUNT)]
+def write_partly_tested_site(directory, tested_count, admission_code, hours):
+    events = [(subject, subtract_hours(hours), admission_code, None) for subject in range(SUBJECT_COUNT)]
+    events += [(subject, subtract_hours(hours), "SEX", None) for subject in range(SUBJECT_COUNT)]
     return write_site(directory, pl.concat([EVENTS.filter(tested_count > SUBJECT), create_events(events)]))
 
 
 @pytest.mark.parametrize("tested_count", [80, 40])
 def test_admitted_subjects_without_results_are_trained_on(tmp_path, tested_count):
-    dataset = load_site(write_partly_tested_site(tmp_path, tested_count, "ADMISSION"))
+    dataset = load_site(write_partly_tested_site(tmp_path, tested_count, "ADMISSION", 10))
     assert dataset.training.row_count + dataset.validation.row_count == SUBJECT_COUNT
     assert f"{SUBJECT_COUNT - tested_count} of 100 rows have no code of the schema" in dataset.warnings[0]
 
 
-def test_events_at_the_birth_do_not_hide_a_missing_shard(tmp_path):
+@pytest.mark.parametrize("hours", [34, 36], ids=["time", "date"])
+def test_events_at_the_birth_do_not_hide_a_missing_shard(tmp_path, hours):
     with pytest.raises(DataMismatchError, match="20 of 100 rows have no event with a time"):
-        load_site(write_partly_tested_site(tmp_path, 80, "MEDS_BIRTH"))
+        load_site(write_partly_tested_site(tmp_path, 80, "MEDS_BIRTH", hours))
 
 
 def test_site_without_a_department_is_told_every_absent_code(tmp_path):

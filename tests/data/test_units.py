@@ -7,8 +7,9 @@ from msgspec import UNSET
 
 from mtfed.data.dataset import load_dataset, load_site_dataset
 from mtfed.data.derivation import combine_summaries, derive_features
-from mtfed.data.directory import LABEL_UNIT_FILE
+from mtfed.data.directory import LABEL_UNIT_FILE, read_label_unit
 from mtfed.data.importing.importer import import_csv
+from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.label_scale import find_misscaled_tasks
 from mtfed.data.schema import read_features, write_features
 from mtfed.data.summary import read_summary, summarize_site
@@ -66,6 +67,21 @@ def test_import_accepts_synonyms_and_names_every_conflict(tmp_path):
         import_csv([path], tmp_path / "meds")
     path.write_text(text)
     assert import_csv([path], tmp_path / "meds").files[0].imported_row_count == 4
+
+
+def test_import_records_the_unit_of_the_labels(tmp_path):
+    def import_labels(*units):
+        rows = (f"1,2024-03-01 0{index}:00,2.5,{unit}\n" for index, unit in enumerate(units))
+        (tmp_path / "stay.csv").write_text("subject_id,prediction_time,label,Unit\n" + "".join(rows))
+        labels, options = [LabelSource(path=tmp_path / "stay.csv")], ImportOptions(is_append=True)
+        import_csv([tmp_path / "events.csv"], tmp_path / "meds", labels=labels, options=options)
+        return read_label_unit(tmp_path / "meds", "stay")
+
+    (tmp_path / "events.csv").write_text("subject_id,time,code\n1,,A")
+    assert import_labels("ICU", "A") == ""
+    assert import_labels("days", "", "day") == "day"
+    with pytest.raises(DataError, match=r"'hours' .*line 2.* and 'day' \(stored already"):
+        import_labels("hours")
 
 
 def draw_values(mean, std, count=100):

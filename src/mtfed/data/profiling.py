@@ -3,11 +3,12 @@
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import polars as pl
 
 from mtfed.data.codes import CodeMatcher
+from mtfed.data.dates import END_OF_DAY
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import EVENT_SCHEMA, ROW_KEY
@@ -218,10 +219,11 @@ def _summarize_unmatched_events(events: pl.DataFrame) -> pl.DataFrame:
     """The events at a birth, such as the sex, count as static."""
     births = events.filter(pl.col("code").str.starts_with(BIRTH_CODE))
     birth_times = births.group_by("subject_id").agg(birth_time=pl.min("time"))
+    is_at_birth = (pl.col("time") - pl.col("birth_time")).is_in([timedelta(0), END_OF_DAY])
     return (
         events.filter(pl.col("code_index").is_null())
         .join(birth_times, on="subject_id", how="left")
-        .select("subject_id", pl.when(pl.col("time").ne_missing(pl.col("birth_time"))).then("time"))
+        .select("subject_id", pl.when(~is_at_birth.fill_null(False)).then("time"))
         .group_by("subject_id")
         .agg(minimum_unmatched_time=pl.min("time"))
     )

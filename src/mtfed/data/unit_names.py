@@ -73,6 +73,12 @@ def normalize_unit(unit: str | None) -> str:
     return f"10^{exponents[0] - sum(exponents[1:])} {'/'.join(symbols)}"
 
 
+def is_known_unit(unit: str) -> bool:
+    """Tell a unit of measurement from other text, such as the name of a ward."""
+    symbols = normalize_unit(unit).partition(" ")[2].split("/")
+    return symbols != [""] and all(symbol in _SPELLINGS for symbol in symbols)
+
+
 def is_equal_by_valence(unit: str, other_unit: str, mean: float, other_mean: float) -> bool:
     """Decide from two means whether `mEq/L` is `mmol/L`, as for sodium. Calcium has a factor of 2."""
     keys = {normalize_unit(name).replace(" eq", " mol") for name in (unit, other_unit)}

@@ -13,6 +13,7 @@ from mtfed.data.importing.layouts import open_export, read_label_rows
 from mtfed.data.importing.parsing import FileParser, is_placeholder, record_remark
 from mtfed.data.importing.records import FileSummary, ImportOptions, LabelSource, TaskSummary
 from mtfed.data.importing.shards import ShardSet
+from mtfed.data.importing.units import stage_label_unit
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.meds import ROW_KEY
 from mtfed.protocol.base import Name, format_json
@@ -75,6 +76,7 @@ class LabelImporter:
                 "identifier",
                 "task",
                 "line",
+                "unit",
                 path=pl.lit(str(parser.summary.path)),
                 prediction_time=parser.select_time(pl.lit(self._options.prediction_date == "end")),
                 label=pl.coalesce(parser.select_number(), "number_0", "number_1").cast(pl.Float32),
@@ -95,6 +97,8 @@ class LabelImporter:
                     f"{subjects.filter('has_events')['identifier'].min()!r}"
                 )
             summaries[task] = _write_task(shards, task, rows)
+            if summaries[task].type == "regression":
+                stage_label_unit(self._directory.parent, staging_directory, task, rows)
         return summaries
 
     def _resolve_task_name(self, path: Path, spelling: str) -> str:

@@ -76,6 +76,8 @@ def read_label_rows(table: CsvTable, task: str) -> RowSource:
             f"{', '.join(LABEL_VALUE_COLUMNS)}, or as the task ({task})"
         )
     key_columns = _find_columns(table, identifier="subject_id", time="prediction_time", name="task")
+    key_columns |= _find_columns(table, unit="units") | _find_columns(table, unit="unit")
+    default_names = [] if "name" in key_columns else [task]
 
     def iterate_rows() -> Iterator[_Row]:
         for line_number, cells in table.iterate_cells([*key_columns.values(), *value_columns.values()]):
@@ -87,10 +89,12 @@ def read_label_rows(table: CsvTable, task: str) -> RowSource:
                     "exactly one must hold the label. To ignore a column, pass --rename COLUMN="
                 )
             value, value_column = next(iter(filled.items()), ("", ""))
-            yield line_number, [*cells[:2], cells[2] if "name" in key_columns else task, value, value_column]
+            yield line_number, [*cells[: len(key_columns)], value, value_column, *default_names]
 
     names = [names[index] for index in value_columns.values() for names in (table.header, table.column_names)]
-    return RowSource(["identifier", "time", "name", "value", "value_column"], iterate_rows(), names)
+    return RowSource(
+        [*key_columns, "value", "value_column", *["name"] * len(default_names)], iterate_rows(), names
+    )
 
 
 def _find_columns(table: CsvTable, **names: str) -> dict[str, int]:

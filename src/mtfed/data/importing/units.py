@@ -1,11 +1,15 @@
-"""Refusing a code whose results are in several units that no mapping tells apart."""
+"""Refusing results of one code, or labels of one task, in several units that no mapping tells apart."""
 
 from collections import defaultdict
 from collections.abc import Mapping
+from pathlib import Path
 
+import polars as pl
+
+from mtfed.data.directory import LABEL_UNIT_FILE, LABELS_DIRECTORY, read_label_unit
 from mtfed.data.importing.shards import ShardSet
 from mtfed.data.mapping import CodeMapping, normalize_code
-from mtfed.data.unit_names import normalize_unit
+from mtfed.data.unit_names import is_known_unit, normalize_unit
 from mtfed.protocol.errors import DataError
 
 
@@ -49,3 +53,22 @@ def _describe_conflict(
     if missing := [repr(key[1]) for key in unmapped if has_mapped_unit or mapping.needs_rule(*key)]:
         return f"code {code!r} has results in {units}, but the mapping has no line for {', '.join(missing)}"
     return None
+
+
+def stage_label_unit(directory: Path, staging_directory: Path, task: str, rows: pl.DataFrame) -> None:
+    """Record the `unit` of the label `rows`, unless that column holds something else, such as wards."""
+    first_rows = rows.unique("unit", keep="first", maintain_order=True).select("unit", "path", "line")
+    locations = {
+        unit: f"{path}, line {line}" for unit, path, line in first_rows.rows() if normalize_unit(unit)
+    }
+    if not locations or not all(map(is_known_unit, locations)):
+        return
+    if stored_unit := read_label_unit(directory, task):
+        locations[stored_unit] = "stored already"
+    if len(set(map(normalize_unit, locations))) > 1:
+        units = " and ".join(f"{unit!r} ({location})" for unit, location in locations.items())
+        raise DataError(f"the {task} labels have the units {units}; convert them to one unit")
+    if not stored_unit:
+        path = staging_directory / LABELS_DIRECTORY / task / LABEL_UNIT_FILE
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(f"{min(locations)}\n", encoding="utf-8")
