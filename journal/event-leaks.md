@@ -26,8 +26,7 @@ procedures preceded an admission of the same day; now none does.
 
 1 January is no evidence, because relative times start there. The test uses local time: 08:00 in China is 00:00 UTC.
 The features of PhysioNet 2012 and 2019 are bit-identical. The rule needs a pass of its own over three columns: a first
-load of either took 6.4 to 7.5 CPU-seconds against 5.2 to 5.7 (three runs each), before the test for midnight became an
-integer remainder.
+load of PhysioNet 2012 took 6.2 to 7.9 CPU-seconds against 6.2 to 6.9 (three alternating runs on a loaded machine).
 
 A prediction time that is only a date stays at 00:00, since its end would show that day's outcome. A table whose features
 and labels share one date therefore needs `--prediction-date end`. Inferring that from the other times was rejected: one

@@ -206,6 +206,15 @@ def test_a_row_without_a_value_or_unit_erases_neither(append_rows, directory, ti
     assert rows == [(6.5, "mmol/L"), (None, None)]
 
 
-def test_a_date_replaces_the_midnight_that_an_earlier_release_stored(append_rows, directory):
-    append_rows("1,2024-03-01 00:00,K,4\n1,2024-03-01 00:00,SURGERY,")
-    assert append_rows("1,2024-03-01,K,4\n1,2024-03-01,SURGERY,").event_changes == ChangeCounts(2, 2, 0)
+def test_a_repeated_export_upgrades_what_an_earlier_release_stored(append_rows, directory):
+    stored = {"code": ["K", "SURGERY", "VENT"], "numeric_value": [4.0, None, None]}
+    table = pl.DataFrame({"subject_id": 1, "time": datetime(2024, 3, 1), **stored})
+    write_table(directory / "data/0.parquet", table.with_columns(text_value=pl.Series([None, None, "no"])))
+    summary = append_rows("1,2024-03-01,K,4\n1,2024-03-01,SURGERY,\n1,2024-03-01,VENT,no")
+    assert summary.event_changes == ChangeCounts(3, 3, 0)
+
+
+def test_a_word_is_no_number_beside_stored_measurements(append_rows, directory):
+    append_rows("1,2024-03-01 06:00,HCG,250,IU/L")
+    append_rows("2,2024-03-02 06:00,HCG,positive")
+    assert read_values(directory) == [(1, 250), (2, None)]

@@ -19,6 +19,7 @@ from numpy.typing import DTypeLike, NDArray
 from mtfed.data.channels import STATIC_TIME, EventArrays, compute_checkpoints
 from mtfed.data.event_table import EventTable
 from mtfed.data.features import BIRTH_CODE
+from mtfed.data.text_results import is_quantity
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.storage.files import translate_write_errors
 
@@ -100,7 +101,7 @@ class EventTableBuilder(contextlib.ExitStack):
             pl.col("numeric_value").fill_null(math.nan),
             bucket=pl.col("subject_id").hash() % len(self._buckets),
         )
-        quantities = events.filter(~pl.col("numeric_value").fill_nan(None).is_in([0.0, 1.0]))
+        quantities = events.filter(is_quantity(pl.col("numeric_value")))
         self._is_indicator[quantities["code_index"].unique().to_numpy()] = False
         for (bucket,), part in table.partition_by("bucket", as_dict=True, include_key=False).items():
             self._buckets[bucket].append(self._unsorted_events.append_items(part.to_numpy(structured=True)))

@@ -11,6 +11,7 @@ from mtfed.data.importing.parsing import FileParser, is_missing, is_placeholder,
 from mtfed.data.importing.records import FileSummary, ImportOptions
 from mtfed.data.importing.shards import ShardSet
 from mtfed.data.importing.zones import ZoneTracker
+from mtfed.data.text_results import is_quantity
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback
 
@@ -32,6 +33,7 @@ class EventImporter:
         self.subjects = pl.DataFrame(
             schema={"identifier": pl.String, "subject_id": pl.Int64, "row_count": pl.get_index_type()}
         )
+        self._quantitative_codes: set[str] = set()
         self.codes: set[str] = set()
         self.unit_locations: dict[tuple[str, str], str] = {}
         """Where each code first has a number in each unit. An empty unit stands for none."""
@@ -52,6 +54,10 @@ class EventImporter:
         """Merge the staged events into `shards`. `subjects` has the `subject_id` of each `identifier`."""
         row_counts = self.subjects.drop("subject_id").join(subjects, on="identifier")
         assignments = shards.assign_shards(row_counts.group_by("subject_id").agg(pl.sum("row_count")))
+        for batch in shards.iterate_batches(["code", "numeric_value"]):
+            self._quantitative_codes.update(
+                batch.filter(is_quantity(pl.col("numeric_value")))["code"].unique()
+            )
         self._resolve_batches(subjects.join(assignments, on="subject_id"))
         # A result replaces a stored one of the same time, but one day can have several results.
         # Release 0.2.0 stored a date as 00:00, so both times that stand for a date have one key.
@@ -59,7 +65,9 @@ class EventImporter:
         key = [
             *map(pl.col, ("subject_id", "code")),
             pl.when(is_date(local_time)).then(local_time.dt.truncate("1d")).otherwise(local_time),
-            *(pl.when(is_date(local_time)).then(name) for name in ("numeric_value", "text_value")),
+            pl.when(is_date(local_time)).then(
+                pl.coalesce("text_value", pl.col("numeric_value").cast(pl.String))
+            ),
         ]
         indexes = assignments["shard_index"].unique()
         for completed_count, index in enumerate(indexes, 1):
@@ -93,9 +101,9 @@ class EventImporter:
     def _summarize_batch(self, summary: FileSummary, batch: pl.DataFrame) -> None:
         summary.imported_row_count += batch.height
         self.codes.update(batch["name"].unique())
-        results = batch.select(
-            "name", pl.col("unit").fill_null(""), "line", pl.coalesce("number_0", "number_1")
-        ).drop_nulls()
+        number = pl.coalesce("number_0", "number_1")
+        self._quantitative_codes.update(batch.filter(is_quantity(number))["name"].unique())
+        results = batch.select("name", pl.col("unit").fill_null(""), "line", number).drop_nulls()
         for code, unit, line_number, _ in results.unique(
             ["name", "unit"], keep="first", maintain_order=True
         ).iter_rows():
@@ -119,7 +127,10 @@ class EventImporter:
             is_text,
         ) & ~is_missing("value")
         for batch_index, (parser, path) in enumerate(self._batches):
-            batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=parser.select_number())
+            # Beside measurements, "positive" is not the quantity 1.
+            boolean = pl.when(~pl.col("name").is_in(self._quantitative_codes)).then(parser.select_boolean())
+            number = pl.coalesce(parser.select_number(), boolean)
+            batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=number)
             description = "value is not a number, kept only as text_value"
             record_remark(parser.summary, description, batch.filter(is_text), "value")
             batch.select(

@@ -82,7 +82,6 @@ class FileParser:
         self._zone_kinds: set[bool] = set()
         self._dates = DateOrderResolver(table.path, options.date_order)
         self._numbers = DecimalMarkResolver(table, options.number_format, "pass --number-format")
-        self._quantitative_codes: set[str] = set()
         self._codes_with_t: set[str] = set()
         self.summary = FileSummary(table.path)
 
@@ -114,15 +113,17 @@ class FileParser:
 
     def select_number(self) -> pl.Expr:
         """Return each row's number. Call it after the last batch."""
-        word, name = pl.col("value").str.to_lowercase(), pl.col("name")
         index = self._numbers.resolve_index()
         other_reading = pl.col(f"number_{1 - index}")
         if self._options.number_format:  # A code that has only cells with the other mark holds lists.
-            other_reading = pl.when(name.is_in(self._numbers.list_codes(index))).then(other_reading)
-        # Beside measurements, "positive" is not the quantity 1. Without a "T", an "F" may be a sex.
-        is_boolean = ~name.is_in(self._quantitative_codes) & ((word != "f") | name.is_in(self._codes_with_t))
-        boolean = pl.when(is_boolean).then(word.replace_strict(_RESULT_WORDS, default=None))
-        return pl.coalesce(f"number_{index}", other_reading, boolean).cast(pl.Float32)
+            other_reading = pl.when(pl.col("name").is_in(self._numbers.list_codes(index))).then(other_reading)
+        return pl.coalesce(f"number_{index}", other_reading).cast(pl.Float32)
+
+    def select_boolean(self) -> pl.Expr:
+        """Return 1 or 0 for a word such as "yes". Without a "T" for the same code, an "F" may be a sex."""
+        word = pl.col("value").str.to_lowercase()
+        is_boolean = (word != "f") | pl.col("name").is_in(self._codes_with_t)
+        return pl.when(is_boolean).then(word.replace_strict(_RESULT_WORDS, default=None).cast(pl.Float32))
 
     def skip_rows(self, batch: pl.DataFrame, condition: pl.Expr, reason: str, field: str) -> pl.DataFrame:
         record_remark(self.summary, f"skipped: {reason}", batch.filter(condition), field)
@@ -160,8 +161,6 @@ class FileParser:
         cells = batch.filter(first.ne_missing(second)).filter(kind.is_first_distinct())
         for line_number, text, code, *readings in cells.select("line", value, "name", first, second).rows():
             self._numbers.observe_cell(line_number, text, (readings[0], readings[1]), code)
-        quantities = batch.filter(~pl.coalesce(first, second).is_in([0.0, 1.0]))
-        self._quantitative_codes.update(quantities["name"].unique())
         self._codes_with_t.update(batch.filter(value.is_in(["t", "T"]))["name"].unique())
 
     def _parse_column(
