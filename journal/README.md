@@ -59,6 +59,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [site-export](site-export.md) | Exporting at a site |
 | | [site-comparison](site-comparison.md) | Did joining help, and recalibration |
 | | [installation](installation.md) | Installing by role |
+| | [kernel-cache](kernel-cache.md) | Compiled kernels after an upgrade or a corruption |
 | Simulation | [simulator-processes](simulator-processes.md) | 1,000 real site processes on one machine |
 | | [link-shaping](link-shaping.md) | Link shaping and the load generator |
 | | [fault-injection](fault-injection.md) | Injecting faults without root |
