@@ -1,5 +1,6 @@
 """Replicas start while there is no quorum."""
 
+import asyncio
 import signal
 
 import pytest
@@ -7,7 +8,8 @@ import pytest
 from mtfed.protocol.errors import ConfigurationError, FormatError, UnavailableError
 from mtfed.storage.dump import dump_stopped_member
 from mtfed.storage.etcd.disk import mark_for_bootstrap
-from tests.storage.corruption import overwrite_database_header
+from mtfed.storage.etcd.gateway import Message
+from tests.storage.corruption import find_log, overwrite_database_header
 
 
 @pytest.mark.parametrize("new_cluster", [1, 3, 5], indirect=True)
@@ -137,3 +139,19 @@ async def test_dump_includes_entries_that_the_member_does_not_know_to_be_committ
         cluster.kill_all()
     dump = await dump_stopped_member(leader.paths, leader.configuration)
     assert dump.entries["uncommitted"] == b"value"
+
+
+@pytest.mark.parametrize("write_count", [1, 2100])  # etcd takes a snapshot every 2,000 entries.
+async def test_dump_reads_a_database_that_is_ahead_of_its_log(cluster, write_count):
+    """etcd can apply a committed entry before it has flushed that entry to its own log."""
+    replica = cluster.replicas[0]
+    replica.kill()
+    old_log = find_log(replica.disk.etcd_directory).read_bytes()
+    await cluster.start()
+    for start in range(0, write_count, 100):
+        await asyncio.gather(*(cluster.write_keys(replica, 1) for _ in range(min(100, write_count - start))))
+    await replica.gateway.call_endpoint("/v3/maintenance/hash", {}, Message)  # It flushes the database.
+    cluster.kill_all()
+    find_log(replica.disk.etcd_directory).write_bytes(old_log)
+    dump = await dump_stopped_member(replica.paths, replica.configuration)
+    assert dump.entries.keys() >= cluster.acknowledged_revisions.keys()

@@ -17,23 +17,29 @@ def install_failing_etcd(directory, monkeypatch, *, version, line=""):
     monkeypatch.setenv("MTFED_ETCD", str(path))
 
 
+FATAL_LINES = {
+    "3.5.30": (
+        '{"level":"fatal","msg":"invalid downgrade; server version is lower than determined cluster version",'
+        '"current-server-version":"3.5.30","determined-cluster-version":"3.7"}'
+    ),
+    "3.6.13": r'{"level":"fatal","msg":"discovery failed","error":"version \"3.7.0\" is not supported"}',
+}
+
+
+@pytest.mark.parametrize("version", FATAL_LINES)
 async def test_data_of_a_newer_etcd_stops_the_replicas_and_names_both_versions(
-    cluster, tmp_path, monkeypatch
+    cluster, tmp_path, monkeypatch, version
 ):
     members = await cluster.list_members(cluster.replicas[0])
     cluster.kill_all()
-    line = (
-        '{"level":"fatal","msg":"invalid downgrade; server version is lower than determined cluster version",'
-        '"current-server-version":"3.5.30","determined-cluster-version":"3.7"}'
-    )
     with monkeypatch.context() as patch:
-        install_failing_etcd(tmp_path, patch, version="3.5.30", line=line)
+        install_failing_etcd(tmp_path, patch, version=version, line=FATAL_LINES[version])
         for replica in cluster.replicas:
             replica.start()
     await cluster.wait_until(lambda: not all(replica.is_running for replica in cluster.replicas))
     cluster.kill_all()
     logs = "".join(replica.read_log() for replica in cluster.replicas)
-    assert "is etcd 3.5.30, but the cluster's data needs etcd 3.7" in logs
+    assert f"is etcd {version}, but the cluster's data needs etcd 3.7." in logs
     assert "coordinator recover" not in logs
 
     await cluster.start()

@@ -18,7 +18,11 @@ _ENVIRONMENT_FAILURE = re.compile(
     "no space left|quota exceeded|file too large|read-only file system|permission denied|too many open files"
     "|out of memory|cannot allocate|temporarily unavailable|already in use|already locked|tls: "
 )
-_DOWNGRADE = re.compile(r'invalid downgrade.*"(?:determined|target)-cluster-version":"([0-9.]+)"')
+_DOWNGRADE = re.compile(
+    r'invalid downgrade.*"(?:determined|target)-cluster-version":"([0-9.]+)"'
+    r'|version \\"([0-9]+\.[0-9]+)\.0\\" is not supported'  # The storage schema check of etcd 3.6.
+)
+_COMMIT_BEYOND_LOG = re.compile(r"state\.commit ([0-9]+) is out of range")
 
 
 class EtcdOutput:
@@ -51,7 +55,13 @@ class EtcdOutput:
     def required_version(self) -> str | None:
         """The cluster's version, if etcd exited because its own version does not match it."""
         match = _DOWNGRADE.search(self._fatal_line)
-        return match[1] if match else None
+        return match[1] or match[2] if match else None
+
+    @property
+    def required_log_index(self) -> int | None:
+        """The commit index, if etcd exited because its log does not have that entry."""
+        match = _COMMIT_BEYOND_LOG.search(self._fatal_line)
+        return int(match[1]) if match else None
 
     def describe_exit(self) -> str:
         return f"etcd exited: {(self._fatal_line or self._last_error_line)[:1000]}"

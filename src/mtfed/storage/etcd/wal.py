@@ -55,18 +55,25 @@ def read_log_state(etcd_directory: Path) -> LogState | None:
     return _summarize_segments(segments[-1:]) or _summarize_segments(segments[-2:])
 
 
-def mark_log_committed(etcd_directory: Path, log: LogState) -> None:
-    """Append a hard state whose commit index is the end of `log`. Use it only on a copy of a member."""
+def commit_log(etcd_directory: Path, log: LogState, commit_index: int) -> None:
+    """Extend `log` with empty entries up to `commit_index`, and commit it. Use it only on a member's copy."""
+    messages = [
+        (_RecordType.ENTRY, wal_messages.Entry(term=log.current_term, index=index))
+        for index in range(log.last_index + 1, commit_index + 1)
+    ]
+    messages.append((_RecordType.STATE, wal_messages.HardState(term=log.current_term, commit=commit_index)))
     segment = _list_segments(etcd_directory)[-1]
     *_, last_record = _iterate_records(segment)
-    state = wal_messages.HardState(term=log.current_term, commit=log.last_index).SerializeToString()
-    crc = google_crc32c.extend(last_record.crc, state)
-    record = wal_messages.Record(type=_RecordType.STATE, crc=crc, data=state).SerializeToString()
-    padding = -len(record) % 8
-    header = _FRAME_HEADER.pack(len(record) | (0x80 | padding if padding else 0) << _LENGTH_BITS)
+    crc = last_record.crc
     with segment.open("r+b") as file:
         file.seek(last_record.end_offset)
-        file.write(header + record + bytes(padding))
+        for record_type, message in messages:
+            data = message.SerializeToString()
+            crc = google_crc32c.extend(crc, data)
+            record = wal_messages.Record(type=record_type, crc=crc, data=data).SerializeToString()
+            padding = -len(record) % 8
+            header = _FRAME_HEADER.pack(len(record) | (0x80 | padding if padding else 0) << _LENGTH_BITS)
+            file.write(header + record + bytes(padding))
         file.truncate()
 
 
