@@ -43,3 +43,9 @@ budget. The coordinator now keeps whether a site has ever registered, and the to
 | Count the site's updates in the manifests | Not built. It scans the whole history at each start, and misses refused rounds and released counts |
 | Record each site's last round in the commit | Not built. It adds a metadata write per site and round, also for sites without a budget |
 | **The site registers its spent cost after each round, and adopts a higher one at its start** | Chosen. A false value can only stop the site early. It lags by one update if the site dies before its next poll |
+
+## The noise's tails
+
+Noise came from 52 uniform bits, so it ended at 8.2 standard deviations, and a larger output proved a subject's presence.
+The calculated probability of that was 3e-9 at ε = 20 and δ = 1e-12, and 0.02 at ε = 50 and δ = 1e-6. With 128 bits and
+a separate sign it ends at 13.1, and the probability is below δ / 1,000 for every permitted budget.

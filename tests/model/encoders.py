@@ -2,6 +2,7 @@
 
 import torch
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 
 
 class Plain(nn.Module):
@@ -73,6 +74,27 @@ class Bfloat16(Plain):
         super().__init__(code_count, channel_count)
         self.middle = nn.Linear(8, 8).requires_grad_(False)
         self.to(torch.bfloat16)
+
+
+class Bfloat16Lstm(nn.Module):
+    def __init__(self, code_count, channel_count):
+        super().__init__()
+        self.recurrence = nn.LSTM(channel_count, 8, batch_first=True, dtype=torch.bfloat16)
+
+    def forward(self, features):
+        return self.recurrence(features.bfloat16())[0][:, -1]
+
+
+class Checkpointed(Plain):
+    def __init__(self, code_count, channel_count):
+        super().__init__(code_count, channel_count)
+        self.last = nn.Linear(8, 8)
+
+    def forward(self, features):
+        hidden = super().forward(features)
+        return (
+            checkpoint(self.last, hidden, use_reentrant=True) if hidden.requires_grad else self.last(hidden)
+        )
 
 
 class Attention(nn.Module):

@@ -6,8 +6,10 @@ import shutil
 
 import numpy as np
 import pytest
+import scipy.stats
 
 from benchmarks.exposure.audit import audit_budget
+from mtfed.model.noise import convert_to_normal, draw_normal_vector
 from mtfed.protocol import admin_api
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import FormatError, StorageError, UnavailableError
@@ -33,12 +35,22 @@ def create_ledger(path, budget=BUDGET):
 
 
 @pytest.mark.usefixtures("single_threaded_torch")
-@pytest.mark.parametrize("encoder", ["small", "Plain"])
+@pytest.mark.parametrize("encoder", ["small", "Plain", "Irregular", "Checkpointed"])
 def test_an_extreme_subject_reaches_but_does_not_exceed_the_bound(tmp_path, encoder):
     definition, model = training_setup.define_federation(tmp_path, encoder)
     budget, dataset = PrivacyBudget(epsilon=50, round_count=1), training_setup.create_dataset(400)
     result = audit_budget(definition, model, Settings(tasks=training_setup.TASKS), dataset, budget, 2000)
     assert 0.8 < result.separation / budget.round_cost**0.5 < 1.04  # The standard error is 0.012.
+
+
+@pytest.mark.parametrize("delta", [1e-12, 1e-3])
+def test_the_end_of_the_noise_is_negligible_under_the_largest_budget(delta):
+    """An output beyond the noise's range proves that a subject is present."""
+    lowest, highest = sorted(convert_to_normal(np.array([[0, 0], [0, 1]], np.uint64)))
+    assert lowest == -highest
+    shift = PrivacyBudget(epsilon=50, delta=delta).total_cost ** 0.5
+    assert scipy.stats.norm.sf(highest - shift) < delta / 1000
+    assert scipy.stats.kstest(draw_normal_vector(bytes(32), 100_000), "norm").statistic < 0.005
 
 
 def test_a_reopened_ledger_spends_exactly_the_budget(tmp_path):

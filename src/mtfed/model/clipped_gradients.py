@@ -1,10 +1,11 @@
 """Gradient sums to which one subject adds a bounded norm, whatever the model and the subject's data."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.nn import functional
 
 from mtfed.model.architectures import BuiltinEncoder
@@ -61,7 +62,8 @@ def sum_gradients(encoder: Encoder, inputs: PublicInputs, block: Block) -> tuple
         outputs = torch.func.functional_call(module, {"input_bias": biases}, block.features)
         variables = [biases]
     else:
-        outputs, variables = encoder.embed(block.features), [*encoder.parameters.values()]
+        with torch.backends.cudnn.flags(enabled=False):  # Its RNNs have no backward pass in evaluation mode.
+            outputs, variables = encoder.embed(block.features), [*encoder.parameters.values()]
     embeddings = outputs.detach().cpu()
     head_outputs = functional.linear(embeddings, inputs.heads[:, :-1], inputs.heads[:, -1])
     columns = zip(inputs.task_types, head_outputs.T, block.targets.T, strict=True)
@@ -78,14 +80,23 @@ def sum_gradients(encoder: Encoder, inputs: PublicInputs, block: Block) -> tuple
     # A gradient is scaled to the size of its errors, which needs no knowledge of the encoder's scale.
     errors *= inputs.loss_weights
     output_gradients = (errors.float() * inputs.error_limits) @ inputs.training_weights
-    gradients = torch.autograd.grad(
-        (outputs * output_gradients.to(encoder.device)).sum(), variables, materialize_grads=True
-    )
+    gradients = _compute_gradients((outputs * output_gradients.to(encoder.device)).sum(), variables, module)
     norms = errors.norm(dim=1) / _sum_by_subject(errors.norm(dim=1), block).clamp(min=_ENCODER_ERROR_LIMIT)
     if isinstance(module, BuiltinEncoder):
         layer_inputs = _normalize(module.filter_codes(block.features).detach())
         return head_sum, ((layer_inputs.T * norms) @ _normalize(gradients[0])).flatten()
     return head_sum, norms.sum() * _normalize(torch.cat([gradient.flatten() for gradient in gradients]))
+
+
+def _compute_gradients(loss: Tensor, variables: list[Tensor], module: nn.Module) -> Sequence[Tensor]:
+    if isinstance(module, BuiltinEncoder):
+        return torch.autograd.grad(loss, variables)
+    # `autograd.grad` would fail on reentrant checkpointing, and keep an embedding's gradient sparse.
+    gradients = [torch.zeros_like(variable) for variable in variables]
+    for variable, gradient in zip(variables, gradients, strict=True):
+        variable.grad = gradient
+    torch.autograd.backward(loss)
+    return gradients
 
 
 def _sum_by_subject(values: Tensor, block: Block) -> Tensor:

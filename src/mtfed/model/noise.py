@@ -17,9 +17,18 @@ def derive_key(secret_seed: bytes, *context: str | bytes) -> bytes:
 
 def draw_normal_vector(key: bytes, size: int) -> NDArray[np.float64]:
     """Return standard normal numbers from a cryptographic stream, so that none predicts another."""
-    integers = np.frombuffer(blake3.blake3(key=key).digest(8 * size), "<u8") >> np.uint64(12)
-    values: NDArray[np.float64] = torch.special.ndtri(torch.from_numpy((integers + 0.5) / 2**52)).numpy()
-    return values
+    return convert_to_normal(np.frombuffer(blake3.blake3(key=key).digest(16 * size), "<u8").reshape(size, 2))
+
+
+def convert_to_normal(words: NDArray[np.uint64]) -> NDArray[np.float64]:
+    """Map each row of two uniform words to a standard normal number, with tails out to 13.1.
+
+    One bit is the sign, and the others are a probability below 1/2, where floats have the precision for a
+    long tail. A subject shifts a release by at most 7.1 standard deviations under the largest budget.
+    """
+    probabilities = words[:, 0] * 2.0**-65 + (words[:, 1] | np.uint64(1)) * 2.0**-129
+    values: NDArray[np.float64] = torch.special.ndtri(torch.from_numpy(probabilities)).numpy()
+    return np.where(words[:, 1] & np.uint64(1), values, -values)
 
 
 @dataclass(frozen=True)
