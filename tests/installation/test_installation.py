@@ -41,10 +41,10 @@ def test_make_refuses_an_old_python_before_it_creates_an_environment(tmp_path):
 @pytest.mark.parametrize("is_corrupt", [False, True])
 def test_an_etcd_release_is_installed_if_its_checksum_matches(tmp_path, is_corrupt):
     architecture = "amd64" if platform.machine() == "x86_64" else "arm64"
-    name = f"etcd-v3.5.30-{sys.platform}-{architecture}"
-    write_executable(tmp_path / name / "etcd", "echo 'etcd Version: 3.5.30'")
+    name = f"etcd-v3.5.36-{sys.platform}-{architecture}"
+    write_executable(tmp_path / name / "etcd", "echo 'etcd Version: 3.5.36'")
     archive_format = "zip" if sys.platform == "darwin" else "gztar"
-    archive = Path(shutil.make_archive(str(tmp_path / "v3.5.30" / name), archive_format, tmp_path, name))
+    archive = Path(shutil.make_archive(str(tmp_path / "v3.5.36" / name), archive_format, tmp_path, name))
     digest = hashlib.sha256(archive.read_bytes() + b"x" * is_corrupt).hexdigest()
     archive.with_name("SHA256SUMS").write_text(f"{digest}  {archive.name}\n")
     write_executable(tmp_path / "old/etcd", "echo 'etcd Version: 3.4.23'")
@@ -53,9 +53,30 @@ def test_an_etcd_release_is_installed_if_its_checksum_matches(tmp_path, is_corru
         tmp_path / "bin",
         ETCD_RELEASES_URL=tmp_path.as_uri(),
         MTFED_ETCD="",
+        TMPDIR=os.devnull,  # A temporary directory may be mounted noexec, so the script must not need one.
         PATH=f"{tmp_path / 'old'}:{os.environ['PATH']}",
     )
     assert (result.returncode, (tmp_path / "bin/etcd").exists()) == (int(is_corrupt), not is_corrupt)
+    assert not list((tmp_path / "bin").glob(".*"))
+
+
+def test_a_cpu_that_polars_does_not_support_gets_an_error(tmp_path):
+    program = """
+import importlib.machinery, importlib.util, sys
+
+package = importlib.util.find_spec("polars")
+spec = importlib.machinery.PathFinder.find_spec("polars._cpu_check", package.submodule_search_locations)
+module = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(module)
+module.check_cpu_flags = lambda _, check_flags=module.check_cpu_flags: check_flags("+avx2")
+module._read_cpu_flags = lambda: {"avx2": False}
+
+from mtfed.cli.main import main
+main()
+"""
+    result = run_process(sys.executable, "-c", program, "data", "synthesize", "--output-directory", tmp_path)
+    assert result.returncode == 1
+    assert result.stderr.startswith("error: this CPU") and "polars[rtcompat]" in result.stderr
 
 
 def test_the_demo_uses_one_replica_if_etcd_is_too_old(tmp_path, monkeypatch):

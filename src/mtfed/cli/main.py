@@ -4,6 +4,7 @@ import io
 import os
 import signal
 import sys
+import warnings
 from typing import Annotated, NoReturn
 
 import typer
@@ -28,6 +29,8 @@ from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
 
 _TRAINING_LIBRARIES = ("polars", "pyarrow", "torch")
 """The modules that deploy/replica does not install."""
+_CPU_WARNING = "Missing required CPU features"
+"""The start of the warning that Polars gives before an illegal instruction would end the process."""
 
 app = typer.Typer(
     help="Multi-task federated learning for hospitals.", no_args_is_help=True, pretty_exceptions_enable=False
@@ -76,6 +79,7 @@ def main() -> None:
         for signal_number in (signal.SIGTERM, signal.SIGHUP):
             if signal.getsignal(signal_number) != signal.SIG_IGN:
                 signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
+    warnings.filterwarnings("error", _CPU_WARNING, RuntimeWarning)
     try:
         app()
     except (MtfedError, OSError) as error:
@@ -87,6 +91,13 @@ def main() -> None:
             f"the locale's encoding, {error.encoding}, cannot represent "
             f"{error.object[error.start : error.end]!r}; "
             "use a UTF-8 locale (LC_ALL=C.UTF-8) and UTF-8 file names"
+        )
+    except RuntimeWarning as error:
+        if not str(error).startswith(_CPU_WARNING):
+            raise
+        _exit_with_error(
+            "this CPU lacks instructions that the default build of Polars needs, such as AVX2; run "
+            "`pip install 'polars[rtcompat]'`, or give the virtual machine its host's CPU type"
         )
     except ModuleNotFoundError as error:
         if error.name not in _TRAINING_LIBRARIES:

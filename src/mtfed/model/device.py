@@ -1,6 +1,8 @@
 """Choosing the device on which an encoder runs."""
 
+import contextlib
 import logging
+from collections.abc import Iterator
 
 import torch
 
@@ -43,5 +45,20 @@ def _probe_device(name: str) -> torch.device:
 
 def has_bfloat16_instructions(device: torch.device) -> bool:
     """Return whether `device` is a CPU with AVX-512 BF16. Without it, bfloat16 is slower than float32."""
-    # PyTorch 2.5 has no public query.
-    return device.type == "cpu" and torch.cpu._is_avx512_bf16_supported()  # noqa: SLF001
+    # PyTorch 2.5 has no public query. The second one is false if ONEDNN_MAX_CPU_ISA excludes bfloat16.
+    return (
+        device.type == "cpu"
+        and torch.cpu._is_avx512_bf16_supported()  # noqa: SLF001
+        and torch.ops.mkldnn._is_mkldnn_bf16_supported()  # noqa: SLF001
+    )
+
+
+@contextlib.contextmanager
+def cast_operands(device: torch.device) -> Iterator[None]:
+    """Run a module of mixed dtypes under autocast: to bfloat16 if `device` has it, and else to float32."""
+    is_cuda_native = device.type == "cuda" and torch.cuda.get_device_capability(device) >= (8, 0)
+    is_native = is_cuda_native or has_bfloat16_instructions(device)
+    with torch.autocast(device.type):
+        # The constructor refuses float32. Its exit restores the previous dtype.
+        torch.set_autocast_dtype(device.type, torch.bfloat16 if is_native else torch.float32)
+        yield

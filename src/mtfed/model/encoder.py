@@ -13,7 +13,7 @@ from torch import Tensor, nn
 
 from mtfed.data.features import CHANNEL_COUNT, VALUE_LIMIT
 from mtfed.model.architectures import BUILTIN_FACTORIES, EMBEDDING_SIZE, BuiltinEncoder
-from mtfed.model.device import select_device
+from mtfed.model.device import cast_operands, select_device
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition, Layout, TensorSpec
 from mtfed.protocol.errors import ConfigurationError
@@ -116,7 +116,7 @@ class Encoder:
     def embed(self, features: Tensor) -> Tensor:
         """Map `[row_count, code_count, CHANNEL_COUNT]` to float32 `[row_count, embedding_size]`."""
         if self.uses_bfloat16:
-            with torch.autocast(self.device.type, dtype=torch.bfloat16):
+            with cast_operands(self.device):
                 embeddings = cast(Tensor, self.module(features)).float()
         else:
             embeddings = self.module(features)
