@@ -3,11 +3,12 @@
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import polars as pl
 
 from mtfed.data.codes import CodeMatcher
+from mtfed.data.dates import END_OF_DAY
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import EVENT_SCHEMA, ROW_KEY
@@ -32,10 +33,11 @@ class Profile:
     """The codes that the mapping exempts from the inspection."""
     unknown_mapped_codes: Sequence[str]
     """The codes that the mapping produces and the schema lacks."""
+    mapping: CodeMapping
     rows: pl.DataFrame
     """`ROW_KEY` of the rows to train on or to score."""
     subjects: pl.DataFrame
-    """One row per subject that has an event. The statistics cover the schema's codes."""
+    """One row per subject that has an event. Only `minimum_unmatched_time` covers other codes."""
     series: pl.DataFrame
     """One row per code, unit and subject, for up to `SAMPLE_SUBJECT_COUNT` subjects per code and unit."""
     unmatched_event_counts: Counter[str]
@@ -84,7 +86,7 @@ class Profile:
 class EventProfiler:
     def __init__(self, matcher: CodeMatcher, mapping: CodeMapping, rows: pl.DataFrame) -> None:
         features = self._features = matcher.features
-        self._rows = rows.select(ROW_KEY)
+        self._mapping, self._rows = mapping, rows.select(ROW_KEY)
         indexes = {rule: matcher.find_index(rule.code) for rule in mapping.list_rules() if rule.code}
         self._unknown_mapped_codes = sorted(
             {str(rule.code) for rule, index in indexes.items() if index is None}
@@ -135,7 +137,7 @@ class EventProfiler:
         limited = matched.join(self._hash_limits, on=_SAMPLE_KEY, how="left", nulls_equal=True)
         self._series.append(_summarize_series(limited.remove(pl.col("hash_limit") < _SUBJECT_HASH)))
         matched = matched.filter(is_placeholder=False)
-        self._subjects += [_summarize_subjects(matched), unmatched.select(pl.col("subject_id").unique())]
+        self._subjects += [_summarize_subjects(matched), _summarize_unmatched_events(events)]
         if sum(table.height for table in (*self._series[1:], *self._subjects[1:])) > _MERGE_ROW_COUNT:
             self._merge_tables()
         return matched
@@ -146,6 +148,7 @@ class EventProfiler:
             features=self._features,
             verified_indexes=self._verified_indexes,
             unknown_mapped_codes=self._unknown_mapped_codes,
+            mapping=self._mapping,
             rows=self._rows,
             subjects=self._subjects[0],
             series=self._series[0],
@@ -209,6 +212,20 @@ def _summarize_subjects(events: pl.DataFrame) -> pl.DataFrame:
     time = pl.col("valid_time")
     return events.group_by("subject_id").agg(
         static_count=time.null_count(), timed_count=time.count(), minimum_time=time.min()
+    )
+
+
+def _summarize_unmatched_events(events: pl.DataFrame) -> pl.DataFrame:
+    """The events at a birth, such as the sex, count as static."""
+    births = events.filter(pl.col("code").str.starts_with(BIRTH_CODE))
+    birth_times = births.group_by("subject_id").agg(birth_time=pl.min("time"))
+    is_at_birth = (pl.col("time") - pl.col("birth_time")).is_in([timedelta(0), END_OF_DAY])
+    return (
+        events.filter(pl.col("code_index").is_null())
+        .join(birth_times, on="subject_id", how="left")
+        .select("subject_id", pl.when(~is_at_birth.fill_null(False)).then("time"))
+        .group_by("subject_id")
+        .agg(minimum_unmatched_time=pl.min("time"))
     )
 
 
