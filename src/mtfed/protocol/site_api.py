@@ -87,6 +87,16 @@ ExcludedTasks = Annotated[dict[Name, ExclusionReason], Meta(max_length=256)]
 TaskNames = Annotated[tuple[Name, ...], Meta(max_length=256)]
 
 
+class Miscalibration(enum.StrEnum):
+    """How a head's mean prediction for a site's subjects compares with their mean label."""
+
+    TOO_HIGH = "too_high"
+    TOO_LOW = "too_low"
+
+
+MiscalibratedTasks = Annotated[dict[Name, Miscalibration], Meta(max_length=256)]
+
+
 class Caller(Struct, frozen=True, kw_only=True):
     site_id: Name
     known_version: KnownVersion | None
@@ -139,6 +149,7 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
 
     excluded_tasks: ExcludedTasks = {}
     masked_only_tasks: TaskNames = ()
+    miscalibrated_tasks: MiscalibratedTasks = {}
     has_registered: bool = False
     """Whether the caller may ever have sent label counts, with any key."""
     budget_spending: BudgetSpending | None = None
@@ -151,6 +162,7 @@ class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
     excluded_tasks: ExcludedTasks = {}
     masked_only_tasks: TaskNames = ()
     """The tasks of `label_counts` that the site trains only under masks."""
+    miscalibrated_tasks: MiscalibratedTasks = {}
     budget_spending: BudgetSpending | None = None
     """None keeps the registered value."""
 
@@ -186,6 +198,7 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     trust_generation: Count = 0
     excluded_tasks: ExcludedTasks = {}
     masked_only_tasks: TaskNames = ()
+    miscalibrated_tasks: MiscalibratedTasks = {}
 
 
 def get_registration(response: FederationResponse | PollResponse) -> RegisterTasksRequest:
@@ -194,6 +207,7 @@ def get_registration(response: FederationResponse | PollResponse) -> RegisterTas
         label_counts=response.label_counts,
         excluded_tasks=response.excluded_tasks,
         masked_only_tasks=response.masked_only_tasks,
+        miscalibrated_tasks=response.miscalibrated_tasks,
     )
 
 

@@ -18,7 +18,7 @@ from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.rounds import Quorums, Receipt
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import sign_version
-from mtfed.protocol.site_api import BudgetSpending, ExcludedTasks
+from mtfed.protocol.site_api import BudgetSpending, ExcludedTasks, MiscalibratedTasks
 
 LIVE_PREFIX = "live/"
 FEDERATION_KEY = "live/federation"
@@ -101,10 +101,11 @@ class LeaderRecord(Struct, frozen=True, kw_only=True):
     round_age_seconds: float
 
 
-class SiteRecord(Struct, frozen=True, kw_only=True):
+class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     public_key: PublicKey | None = None
     label_counts: dict[Name, PositiveCount] = {}
     excluded_tasks: ExcludedTasks = {}
+    miscalibrated_tasks: MiscalibratedTasks = {}
     is_revoked: bool = False
     unused_token_hash: Digest | None = None
     used_token_hash: Digest | None = None
@@ -138,6 +139,7 @@ def encode_result(result: RoundResult) -> dict[str, bytes]:
 def create_version_record(
     manifest: Manifest,
     *,
+    parent: VersionRecord | None = None,
     snapshot_size: int,
     step_size: int,
     federation_id: str,
@@ -154,6 +156,8 @@ def create_version_record(
         step_size=step_size,
         stale_tasks=manifest.stale_tasks,
     )
+    if parent is not None and parent.model_hash == record.model_hash:
+        record = replace(record, model_round_number=get_snapshot_key(parent).round_number)
     return sign_version(federation_id, record, signing_key)
 
 
@@ -166,7 +170,8 @@ def get_manifest_key(record: VersionRecord) -> BlobKey:
 
 
 def get_snapshot_key(record: VersionRecord) -> BlobKey:
-    return BlobKey(kind=BlobKind.SNAPSHOT, round_number=record.round_number, digest=record.model_hash)
+    round_number = record.round_number if record.model_round_number is UNSET else record.model_round_number
+    return BlobKey(kind=BlobKind.SNAPSHOT, round_number=round_number, digest=record.model_hash)
 
 
 def get_step_key(record: VersionRecord) -> BlobKey:

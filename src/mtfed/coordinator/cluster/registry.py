@@ -93,11 +93,13 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
         counts = {task: count for task, count in request.label_counts.items() if task in known}
         reasons = {task: reason for task, reason in request.excluded_tasks.items() if task in known}
         times = dict.fromkeys(site.label_counts, time.time()) | site.withdrawal_times
+        flags = {task: flag for task, flag in request.miscalibrated_tasks.items() if task in known}
         record = replace(
             site,
             label_counts=counts,
             excluded_tasks=reasons,
             withdrawal_times={task: times[task] for task in times if task not in counts},
+            miscalibrated_tasks=flags,
             has_registered=True,
             budget_spending=request.budget_spending or site.budget_spending,
         )
@@ -129,6 +131,15 @@ async def exclude_sites(view: ClusterView, site_ids: Iterable[str]) -> None:
 
 async def set_paused(view: ClusterView, *, is_paused: bool) -> None:
     await _update_record(view, SETTINGS_KEY, lambda: replace(view.settings, is_paused=is_paused))
+
+
+async def request_retraining(view: ClusterView, retraining_count: int) -> None:
+    def raise_count() -> SettingsRecord:
+        return replace(
+            view.settings, retraining_count=max(view.settings.retraining_count or 0, retraining_count)
+        )
+
+    await _update_record(view, SETTINGS_KEY, raise_count)
 
 
 async def apply_settings(view: ClusterView, settings: Settings) -> None:
