@@ -1,4 +1,4 @@
-"""How soon a 1 Mbps site takes part again after an hour offline, and from an empty disk.
+"""How soon a 1 Mbps site takes part again after a day offline, and from an empty disk.
 
 python -m benchmarks.speed.catch_up --output-directory DIR
 
@@ -22,7 +22,7 @@ from mtfed.site.egress_log import read_records
 from mtfed.site.records import InstallRecord
 
 ROUND_SECONDS = 600
-MISSED_VERSION_COUNT = 6
+MISSED_VERSION_COUNT = 144
 LATE_SITES = ("offline", "empty")
 
 
@@ -99,9 +99,7 @@ async def run_benchmark(directory: Path, *, version: int, speedup: float) -> Non
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output-directory", type=Path, required=True)
-    parser.add_argument(
-        "--version", type=int, default=79, help="79 needs a snapshot and 15 steps, the worst case"
-    )
+    parser.add_argument("--version", type=int, default=159, help="the version at which both sites start")
     parser.add_argument("--speedup", type=float, default=1, help="multiplies the link rate and the pace")
     arguments = parser.parse_args()
     asyncio.run(

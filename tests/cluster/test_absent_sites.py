@@ -101,7 +101,8 @@ async def test_one_command_continues_after_most_sites_have_left(start_cluster):
     replica = cluster.replicas["replica-1"]
     await replica.stop()
     await replica.start()
-    assert (await get_site_status(cluster.admin, "site-001")).seconds_since_seen > 3
+    status = await get_site_status(cluster.admin, "site-001")
+    assert (status.outcome, status.seconds_since_seen) == ("absent", None)
 
 
 async def test_a_site_that_never_finishes_delays_only_one_round(start_cluster, small_cohort):

@@ -5,37 +5,45 @@ import math
 
 import pytest
 
-from mtfed.coordinator.rounds.liveness import LivenessTable, Moment
+from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
 from mtfed.protocol.site_api import Caller, DeclineReason, Phase, PollRequest
 
 SITE = Caller(site_id="a", known_version=None, instance_id=1)
 SECOND_PROCESS = Caller(site_id="a", known_version=None, instance_id=2)
+OTHER_SITE = Caller(site_id="b", known_version=None, instance_id=1)
 
 
-def create_moment(now, *, round_number=5, outage=(-math.inf, 0)):
-    return Moment(now, round_number, min(now, 100), now > 102, *outage)
+def create_context(now, *, round_number=5, opened_at=100, latest_version=0, outage=(-math.inf, 0)):
+    return RoundContext(now, round_number, min(now, opened_at), latest_version, *outage)
 
 
 def create_table(observer_id=1):
     """Return a table in which the site has been training since time 101."""
     table = LivenessTable(observer_id)
-    table.record_request(SITE, Phase.TRAINING, create_moment(101))
+    table.record_request(SITE, Phase.TRAINING, create_context(101))
     return table
 
 
-def list_awaited_times(table, *times, **options):
-    return [now for now in times if table.is_awaited("a", create_moment(now, **options))]
+def list_awaited_times(table, *times, quorum=1, **options):
+    """Site b, which makes up the quorum, has been ready since time 50."""
+    awaited_times = []
+    for now in times:
+        for request_time in (50, now):
+            table.record_request(OTHER_SITE, Phase.IDLE, create_context(request_time, opened_at=50))
+        if "a" in table.select_awaited_sites(["a", "b"], create_context(now, **options), quorum=quorum):
+            awaited_times.append(now)
+    return awaited_times
 
 
 def merge_tables(destination, source):
-    for observation in source.list_observations(["a"]):
-        destination.merge_observation(observation)
+    for process in source.list_processes(["a"]):
+        destination.merge_process(process)
 
 
 def test_a_silent_site_is_awaited_for_13_seconds_and_again_if_it_resumes():
     table = create_table()
     assert list_awaited_times(table, 113.9, 114) == [113.9]
-    table.record_request(SITE, Phase.TRAINING, create_moment(116))
+    table.record_request(SITE, Phase.TRAINING, create_context(116))
     assert list_awaited_times(table, 117) == [117]
 
 
@@ -48,9 +56,9 @@ def test_a_site_whose_connection_closed_is_awaited_for_3_seconds():
 def test_a_transfer_on_a_slow_link_postpones_the_timeout():
     table = create_table()
     table.record_request(
-        SITE, Phase.DOWNLOADING, create_moment(102), transfer_size=500_000, uplink_kilobits_per_second=250
+        SITE, Phase.DOWNLOADING, create_context(102), transfer_size=500_000, uplink_kilobits_per_second=250
     )
-    table.record_request(SITE, Phase.DOWNLOADING, create_moment(103))
+    table.record_request(SITE, Phase.DOWNLOADING, create_context(103))
     assert list_awaited_times(table, 130.9, 131) == [130.9]
     table.start_timeout("a", 1, 104, is_disconnected=True)  # A heartbeat timed out behind the transfer.
     assert list_awaited_times(table, 120.9, 121) == [120.9]
@@ -61,7 +69,7 @@ def test_a_transfer_on_a_slow_link_postpones_the_timeout():
 def test_a_site_that_polls_a_silent_replica_is_awaited_until_it_could_have_failed_over():
     table = LivenessTable(1)
     poll = PollRequest(handled_round=4, wait_seconds=25)
-    table.record_request(SITE, Phase.IDLE, create_moment(99), poll=poll)
+    table.record_request(SITE, Phase.IDLE, create_context(99), poll=poll)
     assert list_awaited_times(table, 130) == [130]
     table.start_timeout("a", 1, 100, is_disconnected=False)
     assert list_awaited_times(table, 112, 113) == [112]
@@ -70,7 +78,7 @@ def test_a_site_that_polls_a_silent_replica_is_awaited_until_it_could_have_faile
 @pytest.mark.parametrize("phase", [Phase.CATCHING_UP, Phase.STALLED])
 def test_a_site_that_is_behind_or_stalled_is_not_awaited(phase):
     table = create_table()
-    table.record_request(SITE, phase, create_moment(102))
+    table.record_request(SITE, phase, create_context(102))
     assert list_awaited_times(table, 102) == []
 
 
@@ -84,12 +92,54 @@ def test_a_decline_applies_to_one_round():
 def test_a_process_that_starts_during_a_round_is_awaited_only_for_its_upload():
     table = create_table()
     table.start_timeout("a", 1, 103, is_disconnected=True)
-    table.record_request(SECOND_PROCESS, Phase.TRAINING, create_moment(104))
+    table.record_request(SECOND_PROCESS, Phase.TRAINING, create_context(104))
     assert list_awaited_times(table, 107) == []
-    assert list_awaited_times(table, 107, round_number=6) == [107]
-    table.record_request(SECOND_PROCESS, Phase.UPLOADING, create_moment(108))
+    assert list_awaited_times(table, 107, round_number=6, opened_at=106) == [107]
+    table.record_request(SECOND_PROCESS, Phase.UPLOADING, create_context(108))
     assert list_awaited_times(table, 109) == [109]
     assert table.list_duplicated_sites(since=0) == []
+
+
+def test_a_late_process_is_awaited_if_the_round_needs_it_to_start():
+    table = LivenessTable(1)
+    table.record_request(SITE, Phase.IDLE, create_context(110))
+    assert list_awaited_times(table, 111) == []
+    assert list_awaited_times(table, 111, quorum=2) == [111]
+
+
+@pytest.mark.parametrize("phase", [Phase.LOADING, Phase.CATCHING_UP])
+def test_a_process_is_ready_only_once_it_has_loaded_and_caught_up(phase):
+    table = LivenessTable(1)
+    table.record_request(SITE, phase, create_context(99))
+    table.record_request(SITE, Phase.TRAINING, create_context(104))
+    assert list_awaited_times(table, 105) == []
+    assert list_awaited_times(table, 105, round_number=6, opened_at=105) == [105]
+
+
+def test_a_process_that_was_absent_when_the_round_opened_is_awaited_in_the_next():
+    table = create_table()
+    table.record_request(SITE, Phase.TRAINING, create_context(130, round_number=6, opened_at=120))
+    assert list_awaited_times(table, 131, round_number=6, opened_at=120) == []
+    assert list_awaited_times(table, 131, round_number=7, opened_at=131) == [131]
+
+
+def test_a_backoff_outlasts_any_number_of_restarts():
+    table = create_table()
+    table.record_miss("a", create_context(102), wait_seconds=30)
+    for now in range(110, 170, 10):
+        process = Caller(site_id="a", known_version=None, instance_id=now)
+        table.record_request(process, Phase.IDLE, create_context(now))
+    assert list_awaited_times(table, 163, round_number=6, opened_at=158) == []
+    assert list_awaited_times(table, 163, round_number=6, opened_at=162) == [163]
+
+
+def test_a_wait_for_a_catch_up_starts_a_backoff_only_if_the_site_is_gone():
+    table = create_table()
+    table.record_request(SITE, Phase.DOWNLOADING, create_context(102, latest_version=4))
+    table.record_miss("a", create_context(103), wait_seconds=30)
+    assert table.get_backoff("a").miss_count == 0
+    table.record_miss("a", create_context(115), wait_seconds=30)
+    assert table.get_backoff("a").miss_count == 1
 
 
 def test_sites_get_time_to_reconnect_after_an_outage_of_the_cluster():
@@ -100,20 +150,20 @@ def test_sites_get_time_to_reconnect_after_an_outage_of_the_cluster():
 
 def test_a_site_that_delays_rounds_in_vain_is_skipped_for_longer_each_time_until_it_delivers():
     table, skipped_seconds = create_table(), []
-    for round_number in range(5, 9):
-        table.record_miss("a", create_moment(102, round_number=round_number), weight=1, round_seconds=10)
-        skipped_seconds += [item.skipped_until - 102 for item in table.list_observations(["a"])]
-    assert skipped_seconds == [0, 20, 60, 140]
-    assert list_awaited_times(table, 103, round_number=9) == []
-    table.record_delivery(SITE, 9)
-    assert list_awaited_times(table, 103, round_number=10) == [103]
+    for round_number in range(5, 10):
+        table.record_miss("a", create_context(102, round_number=round_number), wait_seconds=10)
+        skipped_seconds += [table.get_backoff("a").ends_at - 102]
+    assert skipped_seconds == [20, 80, 320, 1280, 1280]
+    assert list_awaited_times(table, 103, round_number=10) == []
+    table.record_delivery(SITE, 10)
+    assert list_awaited_times(table, 103, round_number=11) == [103]
 
 
 def test_a_declining_copy_does_not_exclude_the_original_and_is_detected():
     table = create_table()
     for now in (102, 105, 108):
-        table.record_request(SECOND_PROCESS, Phase.IDLE, create_moment(now))
-        table.record_request(SITE, Phase.TRAINING, create_moment(now))
+        table.record_request(SECOND_PROCESS, Phase.IDLE, create_context(now))
+        table.record_request(SITE, Phase.TRAINING, create_context(now))
     table.record_decline(SECOND_PROCESS, 5, DeclineReason.POLICY)
     assert list_awaited_times(table, 109) == [109]
     assert table.is_copy(SECOND_PROCESS, 109) and not table.is_copy(SITE, 109)
@@ -125,7 +175,7 @@ def test_reports_give_the_same_result_in_any_order():
     merge_tables(stale, first)
     merge_tables(second, first)
     first.start_timeout("a", 1, 103, is_disconnected=True)
-    second.record_request(SITE, Phase.TRAINING, create_moment(104))
+    second.record_request(SITE, Phase.TRAINING, create_context(104))
     for sources, expected in [((stale, first), []), ((stale, first, second), [116])]:
         for ordered_sources in itertools.permutations(sources):
             leader = LivenessTable(3)

@@ -138,7 +138,7 @@ async def test_a_site_abandons_its_training_when_the_round_closes(start_federati
     monkeypatch.setattr(progress, "COMPUTATION_TIMEOUT_SECONDS", 1.0)
     may_continue = threading.Event()
 
-    class BlockingProgress(progress.Progress):
+    class BlockingProgress(progress.PhaseTracker):
         def report_progress(self):
             if threading.current_thread() is not threading.main_thread():
                 may_continue.wait()

@@ -145,6 +145,39 @@ async def test_a_site_resumes_its_upload_after_an_outage_that_affects_no_other_s
     assert len({exchange.host for exchange in federation.proxy.exchanges if decode_piece(exchange)}) == 1
 
 
+@pytest.mark.parametrize(("reset_count", "probe_seconds"), [(2, 0), (3, 0), (1, 1.5)])
+async def test_an_interrupted_upload_resumes_at_the_replica_that_has_its_pieces(
+    start_federation, reset_count, probe_seconds
+):
+    """After the first piece, requests to its replica are reset. With a slow probe, one is never answered."""
+    federation = await start_federation(encoder=MEDIUM_ENCODER, codec=UNCOMPRESSED)
+    site = await federation.enroll_site()
+    receiver_host = federation.proxy.exchanges[0].host
+    interruptions = []
+
+    async def interrupt_upload(exchange, forward):
+        is_affected = exchange.host == receiver_host and len(federation.list_pieces()) > 1
+        if is_affected and exchange.path == site_api.UPLOAD.path and len(interruptions) < reset_count:
+            interruptions.append(exchange)
+            return await asyncio.Event().wait() if probe_seconds else None
+        if is_affected and exchange.path in (site_api.PROBE.path, site_api.HEARTBEAT.path) and probe_seconds:
+            has_failed_over = (
+                federation.proxy.select_exchanges(site_api.UPLOAD.path)[-1].host != receiver_host
+            )
+            await (asyncio.sleep(probe_seconds) if has_failed_over else asyncio.Event().wait())
+        return await forward()
+
+    federation.proxy.intercept = interrupt_upload
+    federation.start_site(site)
+    await federation.wait_for_version(1)
+
+    assert len(interruptions) == reset_count
+    assert {exchange.host for exchange in federation.proxy.exchanges if decode_piece(exchange)} == {
+        receiver_host
+    }
+    assert [piece.offset for piece in federation.list_pieces()].count(0) == 1
+
+
 @pytest.mark.parametrize("stored_piece_count", [0, 1])
 async def test_a_site_leaves_a_replica_that_answers_but_cannot_store(start_federation, stored_piece_count):
     federation = await start_federation(encoder=MEDIUM_ENCODER, codec=UNCOMPRESSED)

@@ -18,7 +18,7 @@ from mtfed.protocol.errors import ConfigurationError, ErrorCode, VerificationErr
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.site.activity import read_activity
 from mtfed.site.audit import audit_site
-from mtfed.site.catch_up import choose_snapshot
+from mtfed.site.catch_up import STEP_OVERHEAD_SIZE, choose_snapshot
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.egress_log import read_records
 from mtfed.site.loop import run_site
@@ -53,23 +53,33 @@ for crash_round, crash_step in enumerate(sys.argv[2:], start=1):
 
 def create_records(first_version, last_version, step_size):
     return [
-        create_version_record(version, snapshot_size=1600, step_size=step_size)
+        create_version_record(version, step_size=step_size)
         for version in range(first_version, last_version + 1)
     ]
 
 
 @pytest.mark.parametrize(
-    ("base_version", "snapshot_costs", "expected"),
+    ("base_version", "snapshot_kilobytes", "expected"),
     [
-        (94, {96: 1600}, None),
-        (43, {96: 1600, 80: 1600}, None),
-        (42, {96: 1600, 80: 1600}, 96),
-        (0, {96: 1600, 80: 1000}, 80),
-        (None, {96: 1600, 0: 1600}, 96),
+        (94, {96: 160}, None),
+        (43, {96: 160, 80: 160}, None),
+        (42, {96: 160, 80: 160}, 96),
+        (0, {96: 160, 80: 100}, 80),
+        (None, {96: 160, 0: 160}, 96),
     ],
 )
-def test_catch_up_takes_the_route_with_the_fewest_bytes(base_version, snapshot_costs, expected):
-    assert choose_snapshot(base_version, snapshot_costs, create_records(68, 100, 30)) == expected
+def test_catch_up_takes_the_route_with_the_fewest_bytes(base_version, snapshot_kilobytes, expected):
+    snapshot_costs = {version: 1000 * size for version, size in snapshot_kilobytes.items()}
+    records = create_records(1, 100, 3000 - STEP_OVERHEAD_SIZE)
+    assert choose_snapshot(base_version, snapshot_costs, records) == expected
+
+
+@pytest.mark.parametrize(
+    ("early_step_size", "late_step_size", "expected"), [(100, 400_000, None), (400_000, 100, 992)]
+)
+def test_the_latest_steps_do_not_stand_for_the_earlier_ones(early_step_size, late_step_size, expected):
+    records = create_records(1, 900, early_step_size) + create_records(901, 1000, late_step_size)
+    assert choose_snapshot(0, {992: 160_000_000}, records) == expected
 
 
 async def test_a_site_that_is_killed_at_each_step_delivers_each_update_once(start_federation):
@@ -154,7 +164,11 @@ async def test_a_site_that_is_far_behind_follows_the_steps_if_no_snapshot_is_ser
     late = await federation.enroll_site("beta", registers_tasks=True)
     federation.start_site(late)
     await wait_for_installation(late, 36)
-    assert [record.version for record in list_installations(late)] == list(range(37))
+    installations = list_installations(late)
+    assert [record.source for record in installations] == ["seed"] + ["step"] * (len(installations) - 1)
+    assert [record.version for record in installations[-16:]] == list(range(21, 37))
+    steps = [exchange.path for exchange in federation.proxy.exchanges if exchange.path.endswith("/step")]
+    assert sorted(steps) == sorted(f"/v1/site/versions/{version}/step" for version in range(1, 37))
 
 
 async def test_a_corrupt_local_model_is_fetched_again_without_going_backwards(start_federation):

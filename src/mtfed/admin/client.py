@@ -12,7 +12,6 @@ from typing import Self
 
 import aiohttp
 import msgspec
-import tenacity
 
 from mtfed.admin.archive import Archive
 from mtfed.admin.directory import AdminDirectory
@@ -23,6 +22,7 @@ from mtfed.protocol.client import call_endpoint, fetch_bytes
 from mtfed.protocol.cluster import BlobKey, MetadataDump, Service
 from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, UnavailableError
+from mtfed.protocol.failover import Failover
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import Invitation, VersionsRequest
@@ -31,7 +31,6 @@ from mtfed.runtime.text import has_control_character
 from mtfed.storage.records import get_update_key
 
 _MAXIMUM_RESPONSE_SIZE = 16 * 1024**3
-_RETRY_INTERVAL_SECONDS = 0.25
 _REQUEST_TIMEOUT_SECONDS = 10.0
 _MINIMUM_BYTES_PER_SECOND = 100_000
 _TRANSFER_TIMEOUT_SECONDS = 60.0
@@ -54,8 +53,7 @@ class AdminClient(Archive):
         self.configuration = self._directory.read_configuration()
         super().__init__(self.configuration.definition_hash)
         self._advertised_urls = tuple(address.get_url(Service.API) for address in self.configuration.replicas)
-        self._urls = list(urls or self._advertised_urls)
-        self._timeout_seconds = timeout_seconds
+        self._failover = Failover(urls or self._advertised_urls, retry_seconds=timeout_seconds)
 
     async def __aenter__(self) -> Self:
         context = ssl.create_default_context(cafile=self._directory.ca_certificate)
@@ -235,24 +233,7 @@ class AdminClient(Archive):
         )
 
     async def _run_with_failover(self, send_request: _RequestSender[T]) -> T:
-        retrying = tenacity.AsyncRetrying(
-            retry=tenacity.retry_if_exception_type(UnavailableError),
-            wait=tenacity.wait_fixed(_RETRY_INTERVAL_SECONDS),
-            stop=tenacity.stop_after_delay(self._timeout_seconds),
-            reraise=True,
-        )
-        return await retrying(self._try_each_replica, send_request)
-
-    async def _try_each_replica(self, send_request: _RequestSender[T]) -> T:
-        failures = []
-        for url in tuple(self._urls):
-            try:
-                return await self._send_with_token(send_request, url)
-            except UnavailableError as error:
-                failures.append(f"\n  {error}")
-                self._urls.remove(url)
-                self._urls.append(url)
-        raise UnavailableError("no replica is available:" + "".join(failures))
+        return await self._failover.retry_operation(lambda url: self._send_with_token(send_request, url))
 
     async def _send_with_token(self, send_request: _RequestSender[T], url: str) -> T:
         """Read the token for each request, so that a rotation does not interrupt a long command."""

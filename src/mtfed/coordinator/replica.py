@@ -165,7 +165,7 @@ class _Replica:
         repair = BlobRepair(view, history, replicator, alerts)
         retention = BlobRetention(view, history, replicator)
 
-        self._monitor = monitor = SiteMonitor(view, peers, paths.data_directory)
+        self._monitor = monitor = SiteMonitor(view, peers)
         aggregator = Aggregator(history, replicator, alerts, thread_count=thread_count)
         ingest = Ingest(view, history, replicator, metrics, thread_count=thread_count)
         follower = RoundFollower(view, election, replicator, aggregator, metrics)

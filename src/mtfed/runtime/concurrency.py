@@ -3,7 +3,7 @@
 import asyncio
 import os
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Coroutine, Iterable
 from typing import Any, TypeVar
 
 _CONCURRENT_CALL_COUNT = 8
@@ -40,7 +40,7 @@ async def run_concurrently(awaitables: Iterable[Awaitable[Any]]) -> None:
 
 async def map_concurrently(
     function: Callable[[T], Awaitable[ResultT]], items: Iterable[T]
-) -> AsyncIterator[ResultT]:
+) -> AsyncGenerator[ResultT, None]:
     """Yield the results in order, with up to `_CONCURRENT_CALL_COUNT` calls in flight."""
     pending: deque[asyncio.Future[ResultT]] = deque()
     try:

@@ -10,7 +10,7 @@ from mtfed.protocol.site_api import DeclineReason, Miscalibration, Phase, Regist
 from mtfed.site.activity import ActivityRecorder
 from mtfed.site.admission import Admission
 from mtfed.site.compute import run_computation
-from mtfed.site.progress import Progress
+from mtfed.site.progress import PhaseTracker
 from mtfed.site.training import DeclineError, SiteTrainer, translate_errors
 from mtfed.site.versions import LoadedModel
 
@@ -21,7 +21,7 @@ _logger = logging.getLogger(__name__)
 
 
 class CalibrationMonitor:
-    def __init__(self, recorder: ActivityRecorder, progress: Progress) -> None:
+    def __init__(self, recorder: ActivityRecorder, progress: PhaseTracker) -> None:
         self._recorder = recorder
         self._progress = progress
         self._interval_index = 0

@@ -1,16 +1,21 @@
 """Bringing a site's model up to the latest version, by steps or from a snapshot."""
 
+import asyncio
+import contextlib
+import itertools
 import logging
 import shutil
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Protocol
 
-from mtfed.codec import Model, parse_model
+from mtfed.codec import Model, apply_step, parse_model
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import ErrorCode, RequestError, VerificationError
+from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, VerificationError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
+from mtfed.runtime.concurrency import map_concurrently
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
@@ -18,6 +23,13 @@ from mtfed.site.records import Source
 from mtfed.site.versions import DivergedHistoryError, LoadedModel
 from mtfed.storage.files import translate_write_errors
 from mtfed.storage.rebuilding import derive_initial_model, derive_next_model
+
+STEP_OVERHEAD_SIZE = 700
+"""The bytes that a site receives for each version besides its step: the record and the response's header."""
+_SMALL_STEP_SIZE = 16 * 1024
+"""Round trips bound the download of smaller steps, so several are in flight at once."""
+_INSTALLATION_INTERVAL_SECONDS = 3.0
+"""Hashing and storing a model takes longer than a small step, so a long replay installs only this often."""
 
 _logger = logging.getLogger(__name__)
 
@@ -40,13 +52,14 @@ def choose_snapshot(
     """Return the snapshot that leaves the fewest bytes to download, or None if the steps alone do.
 
     `snapshot_costs` has the missing bytes of each candidate version, and `records` ends with the latest
-    version. A step that is not in `records` is taken to be as large as the latest.
+    version. An earlier step counts as empty, so the result is exact once `records` has the route's steps.
     """
     latest = records[-1]
+    step_totals = [0, *itertools.accumulate(record.step_size for record in reversed(records))]
 
     def get_step_bytes(version: int) -> int:
-        listed = [record.step_size for record in records if record.version > version]
-        return sum(listed) + (latest.version - version - len(listed)) * latest.step_size
+        step_count = latest.version - version
+        return step_totals[min(step_count, len(records))] + step_count * STEP_OVERHEAD_SIZE
 
     costs: dict[int | None, int] = {} if base_version is None else {None: get_step_bytes(base_version)}
     costs |= {version: cost + get_step_bytes(version) for version, cost in snapshot_costs.items()}
@@ -78,16 +91,20 @@ class CatchUp:
             loaded = None
         seed_version = None if self._definition.has_initial_snapshot else 0
         base_version = loaded.version if loaded else seed_version
-        records = [latest]
-        if loaded is None or loaded.version + 1 < latest.version:
-            oldest_candidate = latest.version - 2 * SNAPSHOT_INTERVAL
-            records = await self._list_records(max(base_version or 0, oldest_candidate), latest)
         with translate_write_errors(self._directory):
             self._directory.mkdir(exist_ok=True)
         costs = self._get_snapshot_costs(base_version, latest)
         if base_version is None and not costs:
             self._missing_snapshots.clear()  # The next attempt asks for each of them again.
-        snapshot_version = choose_snapshot(base_version, costs, records)
+        records = [latest]
+        while True:
+            snapshot_version = choose_snapshot(base_version, costs, records)
+            start_version = (base_version if snapshot_version is None else snapshot_version) or 0
+            if (count := min(records[0].version - start_version - 1, MAXIMUM_VERSION_COUNT)) <= 0:
+                break
+            records[:0] = await self._client.list_versions(
+                self._definition, records[0].version - count, count
+            )
         if snapshot_version is None:
             await self._follow_steps(records)
         else:
@@ -108,15 +125,33 @@ class CatchUp:
                 )
 
     async def _follow_steps(self, records: Sequence[VersionRecord]) -> None:
-        """Apply up to `MAXIMUM_VERSION_COUNT` steps to the held model, or else to version 0."""
-        base_version = self._store.loaded.version if self._store.loaded else 0
+        """Apply the steps of `records` to the held model, or else to version 0, while later ones download."""
         if self._store.loaded is None:
             await self._install_seed(await self._get_record(0, records))
-        if records[0].version > base_version + 1:
-            records = await self._list_records(base_version + 1, records[-1])
-        for record in records:
-            if record.version > base_version:
-                await self._install_step(record)
+        assert self._store.loaded is not None
+        model, installed_at = self._store.loaded.model, time.monotonic()
+        pending = [record for record in records if record.version > self._store.loaded.version]
+        link_lock = asyncio.Lock()
+
+        async def download_step(record: VersionRecord) -> tuple[VersionRecord, Path]:
+            assert record.step_hash is not None
+            path = self._directory / f"step-{record.version}-{record.step_hash}"
+            async with link_lock if record.step_size > _SMALL_STEP_SIZE else contextlib.nullcontext():
+                await self._client.download_artifact(
+                    record.version, "step", path, digest=record.step_hash, size=record.step_size
+                )
+            return record, path
+
+        async with contextlib.aclosing(map_concurrently(download_step, pending)) as downloads:
+            async for record, path in downloads:
+                reach_failpoint(Failpoint.SITE_STEP_DOWNLOADED, record.round_number)
+                is_recent = records[-1].version - record.version < SNAPSHOT_INTERVAL
+                is_installed = is_recent or time.monotonic() - installed_at > _INSTALLATION_INTERVAL_SECONDS
+                model = await self._apply_step(model, record, path, verifies_model=is_installed)
+                if is_installed:
+                    await self._store.install_version(record, model, "step")
+                    installed_at = time.monotonic()
+                path.unlink()
 
     def _get_snapshot_costs(self, base_version: int | None, latest: VersionRecord) -> dict[int, int]:
         newest = latest.version - latest.version % SNAPSHOT_INTERVAL
@@ -131,12 +166,6 @@ class CatchUp:
             for version, cost in costs.items()
             if lowest_version <= version <= latest.version and version not in self._missing_snapshots
         }
-
-    async def _list_records(self, first_version: int, latest: VersionRecord) -> list[VersionRecord]:
-        if first_version == latest.version:
-            return [latest]
-        count = min(MAXIMUM_VERSION_COUNT, latest.version - first_version + 1)
-        return await self._client.list_versions(self._definition, first_version, count)
 
     async def _get_record(self, version: int, records: Sequence[VersionRecord]) -> VersionRecord:
         listed = [record for record in records if record.version == version]
@@ -165,27 +194,21 @@ class CatchUp:
         await self._store.wait_until_saved()
         path.unlink()
 
-    async def _install_step(self, record: VersionRecord) -> None:
-        loaded = self._store.loaded
-        assert loaded is not None and record.step_hash is not None
-        path = self._directory / f"step-{record.version}-{record.step_hash}"
-        await self._client.download_artifact(
-            record.version, "step", path, digest=record.step_hash, size=record.step_size
-        )
-        reach_failpoint(Failpoint.SITE_STEP_DOWNLOADED, record.round_number)
+    async def _apply_step(
+        self, parent: Model, record: VersionRecord, path: Path, *, verifies_model: bool
+    ) -> Model:
+        def derive_model() -> Model:
+            step = path.read_bytes()
+            if verifies_model:
+                return derive_next_model(self._definition, parent, record, step, self._thread_count)
+            return apply_step(self._definition.layout, parent, step, thread_count=self._thread_count)
 
         try:
-            model = await run_computation(
-                lambda: derive_next_model(
-                    self._definition, loaded.model, record, path.read_bytes(), self._thread_count
-                )
-            )
-        except VerificationError:
+            return await run_computation(derive_model)
+        except (VerificationError, FormatError):
             await self._verify_lineage(record)
             _logger.warning(
-                "the local copy of version %d is corrupt and will be fetched again", loaded.version
+                "the local model before version %d is corrupt and will be fetched again", record.version
             )
             await self._store.discard_model()
             raise
-        await self._store.install_version(record, model, "step")
-        path.unlink()

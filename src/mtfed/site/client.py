@@ -6,7 +6,6 @@ async with connect_site(state) as client:
 
 import asyncio
 import contextlib
-import itertools
 import logging
 import math
 import random
@@ -22,15 +21,18 @@ from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import (
     ConfigurationError,
     ErrorCode,
+    MtfedError,
     RequestError,
     StorageError,
     UnavailableError,
     VerificationError,
 )
+from mtfed.protocol.failover import Failover
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import Artifact, PollRequest, PollResponse, ProbeRequest, VersionsRequest
 from mtfed.protocol.trust import follow_chain
+from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.site.egress import Egress
 from mtfed.site.egress_log import EgressLog
 from mtfed.site.link import LinkEstimator
@@ -38,20 +40,21 @@ from mtfed.site.state import AnnouncedUrls, Identity, SiteState, SiteTrust, read
 
 _BASE_TIMEOUT_SECONDS = 4.0
 _MAXIMUM_TIMEOUT_SECONDS = 30.0
-_MAXIMUM_BACKOFF_SECONDS = 5.0
+_PROBE_STAGGER_SECONDS = 0.25
 _FAILBACK_SECONDS = 15.0
 _MINIMUM_SEGMENT_SIZE = 64 * 1024
 _MAXIMUM_MANIFEST_SIZE = 64 * 1024**2
 _PROBE_SIZE = 64 * 1024
-_RETRIED_CODES = (ErrorCode.UNAUTHORIZED, ErrorCode.UNKNOWN_VERSION)
-"""Another of the site's keys, or another replica, may accept the request."""
+_EMPTY_PROBE = ProbeRequest(padding=b"", response_size=0)
 _logger = logging.getLogger(__name__)
 
 
-class SiteClient:
+class SiteClient(Failover):
     """Retries each operation over the replicas until it succeeds or is refused permanently."""
 
     maximum_segment_size = 2**62
+    minimum_retry_count = 1
+    """A command tries its other key even if there is only one replica."""
 
     def __init__(
         self,
@@ -62,6 +65,9 @@ class SiteClient:
     ) -> None:
         """`read_identity` reloads the keys after a refusal. A command passes `retries_forever=False`."""
         self.egress = egress
+        if not (urls := self._rank_urls(egress.identity.urls)):
+            raise ConfigurationError(f"the invitation has no https URL: {list(egress.identity.urls)}")
+        super().__init__(urls, retry_seconds=math.inf if retries_forever else 0)
         self.link = LinkEstimator(maximum_kilobits_per_second=egress.network.maximum_kilobits_per_second)
         self.timeout_seconds = _BASE_TIMEOUT_SECONDS
         """Grows while requests time out, so that an overloaded cluster is not flooded with retries."""
@@ -70,24 +76,17 @@ class SiteClient:
         self.on_transfer_progress: Callable[[], None] = lambda: None
         self.on_trust_verified: Callable[[SiteTrust], None] = lambda _: None
         self._read_identity = read_identity
-        self._retries_forever = retries_forever
-        self._expected_round_time = self._start_time = time.monotonic()
-        self.url = ""
-        self.urls: list[str] = []
-        """In this site's order of preference."""
-        self.set_urls(egress.identity.urls)
-        if not self.urls:
-            raise ConfigurationError(f"the invitation has no https URL: {list(egress.identity.urls)}")
+        self._expected_round_time = self._start_time = self._release_time = time.monotonic()
 
     def set_urls(self, urls: Sequence[str]) -> None:
+        self.urls = self._rank_urls(urls) or self.urls
+        if self.url not in self.urls:
+            self.url = self.urls[0]
+
+    def _rank_urls(self, urls: Sequence[str]) -> list[str]:
         """Rank the replicas by rendezvous hashing, which also spreads the sites of a dead one evenly."""
         usable = {url.rstrip("/") for url in self.egress.network.urls or urls if url.startswith("https://")}
-        if usable and usable != set(self.urls):
-            self.urls = sorted(
-                usable, key=lambda url: hash_bytes(encode((self.egress.identity.site_id, url)))
-            )
-            if self.url not in usable:
-                self.url = self.urls[0]
+        return sorted(usable, key=lambda url: hash_bytes(encode((self.egress.identity.site_id, url))))
 
     async def call_endpoint(
         self, endpoint: Endpoint[RequestT, ResponseT], request: RequestT, *, wait_seconds: float = 0.0
@@ -152,16 +151,17 @@ class SiteClient:
         self, version: int, artifact: Artifact, path: Path, *, digest: Digest, size: int
     ) -> None:
         """Resume the download into `path` and verify it. Corrupt bytes are fetched from another replica."""
-        release_time = time.monotonic()
         first_byte_time = math.inf
 
         async def limit_bandwidth(chunk_size: int) -> None:
-            nonlocal release_time, first_byte_time
+            nonlocal first_byte_time
             self.on_transfer_progress()
             now = time.monotonic()
             first_byte_time = min(first_byte_time, now)
-            release_time = max(release_time, now - 0.1) + self.link.get_minimum_seconds(chunk_size)
-            await asyncio.sleep(release_time - now)
+            self._release_time = max(self._release_time, now - 0.1) + self.link.get_minimum_seconds(
+                chunk_size
+            )
+            await asyncio.sleep(self._release_time - now)
 
         async def download_segment(url: str) -> bool:
             nonlocal first_byte_time
@@ -223,41 +223,58 @@ class SiteClient:
                         site_api.PASSIVE_POLL,
                         timeout_seconds=_BASE_TIMEOUT_SECONDS,
                     )
-                    self.url = preferred_url
+                    self.url = self.urls[0]
+
+    async def probe_replica(self, url: str, timeout_seconds: float) -> None:
+        """Raise `UnavailableError` unless the replica at `url` answers. A refusal is an answer too."""
+        with contextlib.suppress(RequestError):
+            await self.egress.call_endpoint(
+                url, site_api.PROBE, _EMPTY_PROBE, timeout_seconds=timeout_seconds
+            )
 
     async def retry_operation(self, operation: Callable[[str], Awaitable[T]]) -> T:
-        """Await `operation(url)` until a replica answers. A `VerificationError` counts as no answer."""
-        for failure_count in itertools.count(1):
-            url = self.url
-            try:
-                result = await operation(url)
-                break
-            except (UnavailableError, RequestError, VerificationError) as error:
-                await self.handle_failure(url, error, failure_count)
+        result = await super().retry_operation(operation)
         self.timeout_seconds = max(_BASE_TIMEOUT_SECONDS, 0.8 * self.timeout_seconds)
         return result
 
-    async def handle_failure(self, url: str, error: Exception, failure_count: int) -> None:
-        """Raise `error` if it is permanent. Otherwise, select the next replica or key and back off."""
-        code = error.code if isinstance(error, RequestError) else None
-        if isinstance(error, StorageError) or code not in (None, *_RETRIED_CODES):
-            raise error
-        is_limited = not self._retries_forever or code is ErrorCode.UNKNOWN_VERSION
-        if is_limited and failure_count > len(self.urls):
-            raise error
-        if self._retries_forever and failure_count.bit_count() == 1:
-            _logger.warning("request failed (attempt %d): %s", failure_count, error)
-        if is_timeout(error):
-            self.timeout_seconds = min(_MAXIMUM_TIMEOUT_SECONDS, 2 * self.timeout_seconds)
-        if code == ErrorCode.UNAUTHORIZED:
-            self._select_next_credential()
-        self.select_replica_after(url)
-        exponent = min(10.0, failure_count / len(self.urls))
-        await asyncio.sleep(random.uniform(0.2, 1) * min(_MAXIMUM_BACKOFF_SECONDS, 0.15 * 2**exponent))
+    async def leave_replica(self, url: str, error: Exception) -> None:
+        """After a timeout, select the first replica to answer, so that more silent ones cost no more time."""
+        if self.url == url and len(self.urls) > 2 and is_timeout(error):
+            answering_url = await self._find_answering_replica(self._list_urls_after(url)[:-1])
+            if answering_url in self.urls:
+                self.url = answering_url
+        await super().leave_replica(url, error)
 
-    def select_replica_after(self, url: str) -> None:
-        if url in self.urls:
-            self.url = self.urls[(self.urls.index(url) + 1) % len(self.urls)]
+    async def _find_answering_replica(self, urls: Sequence[str]) -> str | None:
+        async def probe_after_delay(index: int, url: str) -> str:
+            await asyncio.sleep(index * _PROBE_STAGGER_SECONDS)
+            await self.probe_replica(url, _BASE_TIMEOUT_SECONDS)
+            return url
+
+        probes = [asyncio.create_task(probe_after_delay(index, url)) for index, url in enumerate(urls)]
+        try:
+            for probe in asyncio.as_completed(probes):
+                with contextlib.suppress(UnavailableError):
+                    return await probe
+            return None
+        finally:
+            await cancel_tasks(probes)
+
+    def _handle_failure(self, error: MtfedError, failure_count: int) -> bool:
+        """Another replica may have the version or intact bytes, and another key may be accepted."""
+        match error:
+            case RequestError(code=ErrorCode.UNAUTHORIZED):
+                self._select_next_credential()
+            case RequestError(code=ErrorCode.UNKNOWN_VERSION) if failure_count <= len(self.urls):
+                pass
+            case UnavailableError() | VerificationError() if not isinstance(error, StorageError):
+                if is_timeout(error):
+                    self.timeout_seconds = min(_MAXIMUM_TIMEOUT_SECONDS, 2 * self.timeout_seconds)
+            case _:
+                return False
+        if self._retry_seconds and failure_count.bit_count() == 1:
+            _logger.warning("request failed (attempt %d): %s", failure_count, error)
+        return True
 
     def _select_next_credential(self) -> None:
         if self._read_identity is not None:

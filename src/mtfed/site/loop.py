@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import random
 import time
 from pathlib import Path
 from typing import NoReturn
@@ -14,7 +13,7 @@ from mtfed.codec import compile_kernels
 from mtfed.protocol import site_api
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, StorageError
-from mtfed.protocol.manifest import VersionRecord
+from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import (
     BudgetSpending,
@@ -31,14 +30,13 @@ from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.compute import run_computation
 from mtfed.site.participation import Participation
 from mtfed.site.privacy_ledger import read_spending, reconcile_ledger
-from mtfed.site.progress import Progress
+from mtfed.site.progress import PhaseTracker
 from mtfed.site.retention import VersionRetainer
 from mtfed.site.state import AnnouncedUrls, EpochNotAcceptedError, SiteState, check_epoch, verify_definition
 from mtfed.site.training import DeclineError, SiteTrainer, TrainerCache
 from mtfed.site.versions import DivergedHistoryError, VersionStore
 from mtfed.storage.files import lock_directory
 
-_MAXIMUM_BACKOFF_SECONDS = 10.0
 _TOLERATED_FAILURE_COUNT = 2
 """Rounds keep waiting for a site after this many consecutive failures of unknown cause."""
 _LOAD_RETRY_FACTOR = 4
@@ -48,9 +46,9 @@ ASSIGNMENT_LIFETIME_SECONDS = 2.0
 """After a longer catch-up the site polls again, so as not to train for a round that has closed."""
 
 
-async def run_site(state_directory: Path, *, progress: Progress | None = None) -> None:
+async def run_site(state_directory: Path, *, progress: PhaseTracker | None = None) -> None:
     """Take part in every round until cancelled. Raises `RequestError` if the site is revoked."""
-    state, progress = SiteState(state_directory), progress or Progress()
+    state, progress = SiteState(state_directory), progress or PhaseTracker()
     state.read_definition()
     with lock_directory(state_directory):
         await run_computation(compile_kernels)  # Otherwise a round would wait 10 s for the compiler.
@@ -59,7 +57,7 @@ async def run_site(state_directory: Path, *, progress: Progress | None = None) -
 
 
 class _SiteLoop:
-    def __init__(self, state: SiteState, client: SiteClient, progress: Progress) -> None:
+    def __init__(self, state: SiteState, client: SiteClient, progress: PhaseTracker) -> None:
         definition = state.read_definition()
         thread_count = state.read_configuration().resources.thread_count
         self._state = state
@@ -79,6 +77,8 @@ class _SiteLoop:
         self._spending: BudgetSpending | None = None
         self._announced_urls: tuple[str, ...] = ()
         self._previous_lag = math.inf
+        self._futile_pass_count = 0
+        """The catch-up passes that ended no nearer to the latest version, since the site last kept pace."""
         self._failure_count = 0
         self._failure: DeclineError | None = None
         """The error that last ended the loop, until the site holds the latest version again."""
@@ -101,16 +101,14 @@ class _SiteLoop:
             await self._store.wait_until_saved()
 
     async def _handle_failure(self, error: Exception) -> None:
-        self._failure_count = min(self._failure_count + 1, 16)
+        self._failure_count += 1
         self._failure = _classify_failure(error)
         self._progress.enter_phase(Phase.CONNECTING, "the coordinator")
         self._publish_blocking_error()
         if isinstance(error, RequestError) and error.code == ErrorCode.REVOKED:
             raise error
-        self._client.select_replica_after(self._client.url)
-        await asyncio.sleep(
-            random.uniform(0.5, 1) * min(_MAXIMUM_BACKOFF_SECONDS, 0.1 * 2**self._failure_count)
-        )
+        await self._client.leave_replica(self._client.url, error)
+        await self._client.wait_before_retry(self._failure_count * len(self._client.urls))
 
     async def _publish_blocking_error_periodically(self) -> NoReturn:
         while True:
@@ -165,7 +163,7 @@ class _SiteLoop:
             if is_outdated or not self._store.has_version(response.latest):
                 return True
         else:
-            self._previous_lag = math.inf
+            self._previous_lag, self._futile_pass_count = math.inf, 0
         assert self._store.loaded is not None
         if self._store.loaded.model.specification != federation.specification:
             return False  # The site trains only with the specification that the version's signature covers.
@@ -192,17 +190,25 @@ class _SiteLoop:
             raise
 
     async def _advance_version(self, latest: VersionRecord) -> None:
-        """Rounds do not wait for a site that is catching up, unless it would otherwise never arrive."""
+        """Rounds wait for a site that is catching up only if it gains nothing on them otherwise.
+
+        They then wait for as long as it gains. If that does not help either, it asks half as often each time.
+        """
         lag = self._count_missing_versions(latest)
-        is_awaited = lag <= 1 or lag >= self._previous_lag != math.inf
+        self._futile_pass_count = (
+            0 if lag <= 1 else self._futile_pass_count + (lag >= self._previous_lag != math.inf)
+        )
+        is_awaited = lag <= 1 or self._futile_pass_count.bit_count() == 1
         self._progress.enter_phase(
             Phase.DOWNLOADING if is_awaited else Phase.CATCHING_UP,
             f"the download of version {latest.version}",
         )
         self._previous_lag = math.inf
         await self._catch_up.advance_version(latest)
-        if lag > 1 and self._count_missing_versions(latest) < lag:
-            self._previous_lag = lag
+        if lag > 1:
+            # A pass without progress is futile only if its snapshot was deleted during the download.
+            has_advanced = self._count_missing_versions(latest) < lag
+            self._previous_lag = lag if has_advanced else lag + SNAPSHOT_INTERVAL
 
     def _count_missing_versions(self, latest: VersionRecord) -> float:
         if self._store.loaded is not None:

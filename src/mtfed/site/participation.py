@@ -18,7 +18,7 @@ from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
 from mtfed.site.configuration import Policy
 from mtfed.site.link import RELIABLE_SAMPLE_SIZE, UploadBudget
-from mtfed.site.progress import Progress
+from mtfed.site.progress import PhaseTracker
 from mtfed.site.records import UpdateRecord
 from mtfed.site.state import SiteState, read_recomputable_file
 from mtfed.site.training import DeclineError, SiteTrainer, translate_errors
@@ -49,7 +49,7 @@ class Participation:
         client: SiteClient,
         store: VersionStore,
         recorder: ActivityRecorder,
-        progress: Progress,
+        progress: PhaseTracker,
     ) -> None:
         self._state = state
         self._client = client

@@ -21,12 +21,11 @@ _MAXIMUM_COMPUTATION_TIMEOUT_SECONDS = 60.0
 _TRANSFER_TIMEOUT_SECONDS = 30.0
 _FIRST_HEARTBEAT_SECONDS = 1.0
 """Work that ends sooner needs no heartbeat."""
-_RETRY_SECONDS = 0.25
 
 _logger = logging.getLogger(__name__)
 
 
-class Progress:
+class PhaseTracker:
     """The current phase, and when it last advanced. `report_progress` can be called from any thread."""
 
     def __init__(self) -> None:
@@ -36,11 +35,9 @@ class Progress:
         self._subject = ""
         self._progress_time = time.monotonic()
         self._longest_batch_seconds = 0.0
-        self._previous_longest_batch_seconds = 0.0
         self._idle_time = self._phase_time = self._progress_time
         self._phase_seconds = defaultdict[str, float](float)
         self._is_busy = asyncio.Event()
-        self._failure_count = 0
 
     def enter_phase(self, phase: Phase, subject: str = "") -> None:
         """`subject` tells the site's operator what the phase waits for. It does not leave the site."""
@@ -48,9 +45,6 @@ class Progress:
         self._record_phase_time()
         if self.phase is Phase.IDLE:
             self._idle_time = self._progress_time
-        if phase is Phase.TRAINING:
-            self._previous_longest_batch_seconds = self._longest_batch_seconds
-            self._longest_batch_seconds = 0.0
         self.phase, self._subject = phase, subject
         if phase is Phase.IDLE:
             self._is_busy.clear()
@@ -79,17 +73,15 @@ class Progress:
 
     @property
     def is_stalled(self) -> bool:
-        """The timeout of training adapts to a machine whose batches are slow."""
+        """The timeout of training adapts to the longest batch that this process has seen."""
         match self.phase:
             case Phase.IDLE:
                 return False
             case Phase.LOADING:
                 timeout_seconds = COMPUTATION_TIMEOUT_SECONDS
             case Phase.TRAINING:
-                batch_seconds = max(self._longest_batch_seconds, self._previous_longest_batch_seconds)
-                timeout_seconds = min(
-                    max(2 * batch_seconds, COMPUTATION_TIMEOUT_SECONDS), _MAXIMUM_COMPUTATION_TIMEOUT_SECONDS
-                )
+                timeout_seconds = max(2 * self._longest_batch_seconds, COMPUTATION_TIMEOUT_SECONDS)
+                timeout_seconds = min(timeout_seconds, _MAXIMUM_COMPUTATION_TIMEOUT_SECONDS)
             case _:
                 timeout_seconds = _TRANSFER_TIMEOUT_SECONDS
         return time.monotonic() - self._progress_time > timeout_seconds
@@ -115,28 +107,29 @@ class Progress:
 
     async def _send_heartbeats(self, client: SiteClient) -> NoReturn:
         """Keep one heartbeat in flight whenever the site is not polling."""
+        failure_count = 0
         while True:
             await self._is_busy.wait()
             if (delay_seconds := self._idle_time + _FIRST_HEARTBEAT_SECONDS - time.monotonic()) > 0:
                 await asyncio.sleep(delay_seconds)
             elif self.phase is not Phase.IDLE:
-                await self._send_heartbeat(client)
+                url = client.url
+                try:
+                    await self._send_heartbeat(client, url)
+                    failure_count = 0
+                except MtfedError as error:  # The site's other requests meet the same error, and report it.
+                    self._report_transfer_progress()  # No transfer can advance without a replica.
+                    failure_count += 1
+                    await client.leave_replica(url, error)
+                    await client.wait_before_retry(failure_count)
 
-    async def _send_heartbeat(self, client: SiteClient) -> None:
-        url = client.url
+    async def _send_heartbeat(self, client: SiteClient, url: str) -> None:
         request = HeartbeatRequest(
             phase=Phase.STALLED if self.is_stalled else self.phase,
             closed_round=self.closed_round,
             uplink_kilobits_per_second=client.link.kilobits_per_second,
         )
-        try:
-            response = await client.egress.call_endpoint(
-                url, site_api.HEARTBEAT, request, timeout_seconds=HEARTBEAT_SECONDS + client.timeout_seconds
-            )
-        except MtfedError:  # The site's other requests meet the same error, and report it.
-            self._report_transfer_progress()  # No transfer can advance without a replica.
-            self._failure_count += 1
-            client.select_replica_after(url)
-            await asyncio.sleep(min(HEARTBEAT_SECONDS, _RETRY_SECONDS * self._failure_count))
-        else:
-            self.closed_round, self._failure_count = response.closed_round, 0
+        response = await client.egress.call_endpoint(
+            url, site_api.HEARTBEAT, request, timeout_seconds=HEARTBEAT_SECONDS + client.timeout_seconds
+        )
+        self.closed_round = response.closed_round

@@ -1,6 +1,7 @@
 """The resumable upload of one encoded update."""
 
 import asyncio
+import contextlib
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -9,18 +10,17 @@ from mtfed.protocol import site_api
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError, VerificationError
 from mtfed.protocol.rounds import Receipt
-from mtfed.protocol.site_api import ProbeRequest, UploadRequest, UploadResponse
+from mtfed.protocol.site_api import UploadRequest, UploadResponse
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.client import SiteClient, is_timeout
 
 _SLOWEST_BYTES_PER_SECOND = 12_500
 """A piece times out below this rate even if its replica answers, because its connection is dead."""
-_EMPTY_PROBE = ProbeRequest(padding=b"", response_size=0)
 _INGEST_TIMEOUT_SECONDS = 60.0
-_MAXIMUM_MISMATCH_COUNT = 5
-_MAXIMUM_RETURN_COUNT = 2
-"""Returns to a replica without progress there. One with a full disk answers, but stores nothing."""
+_MAXIMUM_ATTEMPT_COUNT = 5
+"""Bounds the returns to a replica without progress there, the probes of each, and the digest mismatches."""
+_RETURN_TIMEOUT_SECONDS = 2.5
 
 
 async def upload_update(
@@ -37,105 +37,104 @@ async def upload_update(
     has left, so an abandoned update cannot have been accepted. Without `is_resumed`, no replica has a part
     of the update yet.
     """
-    return await _Upload(client, round_number, payload).send_payload(should_abandon, is_resumed=is_resumed)
+    upload = _Upload(client, round_number, payload, is_resumed=is_resumed)
+    while upload.receipt is None:
+        if not upload.has_sent_last_piece and should_abandon(len(payload) - (upload.offset or 0)):
+            return None
+        await client.retry_operation(upload.send_next_piece)
+    return upload.receipt
 
 
 class _Upload:
-    def __init__(self, client: SiteClient, round_number: int, payload: bytes) -> None:
+    def __init__(self, client: SiteClient, round_number: int, payload: bytes, *, is_resumed: bool) -> None:
         self._client = client
         self._round_number = round_number
         self._payload = payload
         self._digest = hash_bytes(payload)
+        self.receipt: Receipt | None = None
+        self.offset = None if is_resumed else 0
+        """The offset that the receiver expects. After a failure it is unknown."""
+        self.has_sent_last_piece = False
         self._receiver_url: str | None = None
         """The replica that has the pieces sent so far."""
+        self._acknowledged_size = 0
+        """The bytes since the last failure."""
         self._highest_offsets = Counter[str]()
         self._return_counts = Counter[str]()
-        """By replica, since its highest offset last rose."""
-        self._has_sent_last_piece = False
-        self._failure_count = 0
+        """By replica, since its highest offset last rose. One with a full disk answers but stores nothing."""
+        self._mismatch_count = 0
 
-    async def send_payload(
-        self, should_abandon: Callable[[int], bool], *, is_resumed: bool
-    ) -> Receipt | None:
-        mismatch_count = 0
-        should_return_to_receiver = False
-        while True:
-            url, start_time = self._client.url, time.monotonic()
-            try:
-                # Each further attempt first asks for the status, so nothing that arrived is sent again.
-                response = await self._send_piece(url, 0, b"") if is_resumed else UploadResponse(offset=0)
-                is_resumed = True
-                if (
-                    response.receipt is None
-                    and self._receiver_url is not None
-                    and self._receiver_url != url
-                    and self._return_counts[self._receiver_url] < _MAXIMUM_RETURN_COUNT
-                    and (
-                        should_return_to_receiver
-                        or await self._answers_promptly(self._receiver_url, start_time)
-                    )
-                ):
-                    self._return_counts[self._receiver_url] += 1
-                    self._client.url, self._receiver_url = self._receiver_url, None
-                    continue
-                return await self._send_remainder(url, response, should_abandon)
-            except (UnavailableError, RequestError, VerificationError) as error:
-                if isinstance(error, RequestError) and error.code == ErrorCode.DIGEST_MISMATCH:
-                    mismatch_count += 1
-                    if mismatch_count == _MAXIMUM_MISMATCH_COUNT:
-                        raise
-                    self._receiver_url = None
-                    error = VerificationError(str(error))
-                # Unless the receiver alone is silent, the fault may be in the site's own link or proxy.
-                should_return_to_receiver = not (url == self._receiver_url and is_timeout(error))
-                self._failure_count += 1
-                await self._client.handle_failure(url, error, self._failure_count)
-
-    async def _answers_promptly(self, url: str, start_time: float) -> bool:
-        """Whether `url` answers about as quickly as the replica that was asked at `start_time`."""
-        timeout_seconds = 0.5 + 2 * (time.monotonic() - start_time)
+    async def send_next_piece(self, url: str) -> None:
+        """Send one piece to `url` or, after a failure, to the replica that has the earlier pieces."""
+        offset, self.offset = self.offset, None
         try:
-            await self._client.egress.call_endpoint(
-                url, site_api.PROBE, _EMPTY_PROBE, timeout_seconds=timeout_seconds
-            )
-        except UnavailableError:
-            return False
-        return True
-
-    async def _send_remainder(
-        self, url: str, response: UploadResponse, should_abandon: Callable[[int], bool]
-    ) -> Receipt | None:
-        acknowledged_size = 0
-        while response.receipt is None:
-            offset = response.offset
-            if offset >= len(self._payload):
-                response = await self._wait_for_receipt(url)
-                continue
-            unsent_size = len(self._payload) - offset
-            if not self._has_sent_last_piece and should_abandon(unsent_size):
-                return None
-            size = self._client.link.get_piece_size(
-                acknowledged_size=acknowledged_size, unsent_size=unsent_size
-            )
-            piece = self._payload[offset : offset + size]
-            self._receiver_url = url
-            self._has_sent_last_piece |= len(piece) >= unsent_size
-            response = await self._send_piece(url, offset, piece)
-            reach_failpoint(Failpoint.SITE_PIECE_SENT, self._round_number)
-            if response.receipt is None and response.offset <= offset:
-                raise UnavailableError(f"{url} did not advance the upload beyond offset {offset}")
-            if response.offset > self._highest_offsets[url]:
-                self._highest_offsets[url], self._return_counts[url] = response.offset, 0
-            self._failure_count = 0
-            self._client.on_transfer_progress()
-            acknowledged_size += len(piece)
-        if response.receipt.digest != self._digest or response.receipt.round_number != self._round_number:
+            if offset is None:
+                self._acknowledged_size = 0
+                url, response = await self._find_receiver(url)
+            else:
+                response = UploadResponse(offset=offset)
+            if response.receipt is None:
+                self._receiver_url = url
+                response = await self._advance_upload(url, response.offset)
+        except UnavailableError as error:
+            if is_timeout(error) and not self._highest_offsets:
+                self._receiver_url = None  # A silent replica without a confirmed piece is not worth a probe.
+            raise
+        except RequestError as error:
+            self._mismatch_count += error.code == ErrorCode.DIGEST_MISMATCH
+            if error.code != ErrorCode.DIGEST_MISMATCH or self._mismatch_count == _MAXIMUM_ATTEMPT_COUNT:
+                raise
+            self._receiver_url = None
+            raise VerificationError(str(error)) from error
+        receipt = response.receipt
+        if receipt and (receipt.digest, receipt.round_number) != (self._digest, self._round_number):
             raise VerificationError(f"{url} returned the receipt of another update")
-        return response.receipt
+        self.offset, self.receipt = response.offset, receipt
+        self._client.url = url
+
+    async def _find_receiver(self, url: str) -> tuple[str, UploadResponse]:
+        """Return the replica to continue at, and its status, so that nothing that arrived is sent again."""
+        start_time, receiver_url = time.monotonic(), self._receiver_url or url
+        response = await self._send_piece(url, 0, b"")
+        if response.receipt or receiver_url == url or not await self._can_return_to(receiver_url, start_time):
+            return url, response
+        return receiver_url, await self._send_piece(receiver_url, 0, b"")
+
+    async def _can_return_to(self, url: str, start_time: float) -> bool:
+        """Whether `url` answers, not much slower than the replica that was asked at `start_time`."""
+        if self._return_counts[url] >= _MAXIMUM_ATTEMPT_COUNT:
+            return False
+        self._return_counts[url] += 1
+        timeout_seconds = _RETURN_TIMEOUT_SECONDS + 2 * (time.monotonic() - start_time)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                for _ in range(_MAXIMUM_ATTEMPT_COUNT):
+                    with contextlib.suppress(UnavailableError):
+                        await self._client.probe_replica(url, timeout_seconds)
+                        return True
+        return False
+
+    async def _advance_upload(self, url: str, offset: int) -> UploadResponse:
+        unsent_size = len(self._payload) - offset
+        if unsent_size <= 0:
+            return await self._wait_for_receipt(url)
+        size = self._client.link.get_piece_size(
+            acknowledged_size=self._acknowledged_size, unsent_size=unsent_size
+        )
+        self.has_sent_last_piece |= size >= unsent_size
+        response = await self._send_piece(url, offset, self._payload[offset : offset + size])
+        reach_failpoint(Failpoint.SITE_PIECE_SENT, self._round_number)
+        if response.receipt is None and response.offset <= offset:
+            raise UnavailableError(f"{url} did not advance the upload beyond offset {offset}")
+        if response.offset > self._highest_offsets[url]:
+            self._highest_offsets[url], self._return_counts[url] = response.offset, 0
+        self._client.on_transfer_progress()
+        self._acknowledged_size += size
+        return response
 
     async def _wait_for_receipt(self, url: str) -> UploadResponse:
         """Keep asking a replica that has every byte and is still validating or replicating them."""
-        self._receiver_url, self._has_sent_last_piece = url, True
+        self.has_sent_last_piece = True
         deadline = time.monotonic() + _INGEST_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             response = await self._send_piece(url, 0, b"")
@@ -160,7 +159,7 @@ class _Upload:
         )
         if not piece:
             # A replica that has the whole update holds the request for a moment, to answer with the receipt.
-            timeout_seconds = client.timeout_seconds * (2 if self._has_sent_last_piece else 1)
+            timeout_seconds = client.timeout_seconds * (2 if self.has_sent_last_piece else 1)
             return await client.egress.call_endpoint(
                 url, site_api.UPLOAD, request, timeout_seconds=timeout_seconds
             )
@@ -204,9 +203,4 @@ class _Upload:
                 response_time = latest_time
                 continue
             response_time = time.monotonic()
-            try:
-                await self._client.egress.call_endpoint(
-                    url, site_api.PROBE, _EMPTY_PROBE, timeout_seconds=self._client.timeout_seconds
-                )
-            except RequestError:
-                continue  # A refusal also shows that the replica is alive.
+            await self._client.probe_replica(url, self._client.timeout_seconds)

@@ -93,7 +93,7 @@ class AdminRoutes:
         return Empty()
 
     async def _exclude_absent(self, _: Empty) -> admin_api.ExcludeResponse:
-        if self._monitor.get_moment().is_recovering:
+        if self._monitor.get_context().is_recovering:
             raise UnavailableError("running sites may still be reconnecting to this replica")
         sites = (await self._status.get_cluster_status()).sites
         site_ids = tuple(site.site_id for site in sites if site.label_counts and not site.is_available)

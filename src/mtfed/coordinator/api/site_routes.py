@@ -179,13 +179,13 @@ class SiteRoutes:
     async def _register_tasks(self, site: AuthenticatedSite, request: site_api.RegisterTasksRequest) -> Empty:
         """A request that changes nothing here is repeated after the site's next poll."""
         # A site that fails must not raise the quorums, least of all after `admin exclude-absent`.
-        is_premature = (
+        would_raise_quorums = (
             site.caller.failure_reason
             and request.label_counts
             and not self._view.sites[site.site_id].label_counts
         )
         self._monitor.record_request(site, Phase.CONNECTING)
-        if not is_premature and not self._monitor.table.is_copy(site.caller, time.monotonic()):
+        if not would_raise_quorums and not self._monitor.table.is_copy(site.caller, time.monotonic()):
             await registry.register_tasks(self._view, site.site_id, request)
         return Empty()
 

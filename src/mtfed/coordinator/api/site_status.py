@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
-from mtfed.coordinator.rounds.liveness import LivenessTable, Moment, Observation
+from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext
 from mtfed.protocol.admin_api import SiteOutcome, SiteStatus, format_names
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.rounds import Receipt, RoundPlan
@@ -18,7 +18,7 @@ _STALLING_REFUSAL_COUNT = 2
 def list_site_statuses(
     sites: Mapping[str, SiteRecord],
     table: LivenessTable,
-    moment: Moment,
+    context: RoundContext,
     *,
     label_counts: Mapping[str, dict[str, int]],
     plan: RoundPlan | None,
@@ -28,8 +28,8 @@ def list_site_statuses(
 ) -> tuple[SiteStatus, ...]:
     """`uploaded` has the receipts of the current round, and `included` those of the latest version."""
 
-    def get_outcome(site_id: str, process: Observation | None, update_round: int) -> SiteOutcome:
-        if process is None or moment.now >= process.expires_at:
+    def get_outcome(site_id: str, process: ProcessRecord | None, update_round: int) -> SiteOutcome:
+        if process is None or context.now >= process.expires_at:
             return "absent"
         if process.failure_reason is DeclineReason.OUTDATED_RELEASE:
             return "outdated"
@@ -40,21 +40,21 @@ def list_site_statuses(
             return "declined"
         if process.phase in (Phase.STALLED, Phase.CATCHING_UP):
             return "stalled" if process.phase is Phase.STALLED else "behind"
-        if has_declined or max(process.missed_round, process.late_round) > update_round:
+        if has_declined or process.backoff.missed_round > update_round:
             return "late"
         is_included = site_id in included and included[site_id].round_number == last_finished_round
         return "included" if is_included else "active"
 
     def get_status(site_id: str, site: SiteRecord) -> SiteStatus:
-        observations = table.list_observations([site_id])
-        process = _select_process(observations, moment.now)
+        processes = table.list_processes([site_id])
+        process = _select_process(processes, context.now)
         receipt = uploaded.get(site_id) or included.get(site_id)
         member = None if plan is None else plan.members.get(site_id)
         update_round = max(
-            [receipt.round_number if receipt else 0, *(item.delivered_round for item in observations)]
+            [receipt.round_number if receipt else 0, *(item.delivered_round for item in processes)]
         )
-        declines = [observation for observation in observations if observation.declined_round > update_round]
-        decline = max(declines, key=lambda observation: observation.declined_round, default=None)
+        declines = [process for process in processes if process.declined_round > update_round]
+        decline = max(declines, key=lambda process: process.declined_round, default=None)
         rates = [source.uplink_kilobits_per_second for source in (process, receipt) if source is not None]
         failure_reason = process.failure_reason if process else None
         return SiteStatus(
@@ -68,8 +68,8 @@ def list_site_statuses(
             declined_round=decline.declined_round if decline else None,
             uplink_kilobits_per_second=next(filter(None, rates), None),
             uplink_bits=None if member is None else member.uplink_bits,
-            phase=process.phase if process and moment.now < process.expires_at else None,
-            seconds_since_seen=max(0.0, moment.now - process.seen_at) if process else None,
+            phase=process.phase if process and context.now < process.expires_at else None,
+            seconds_since_seen=max(0.0, context.now - process.seen_at) if process else None,
             installed_version=process.installed_version if process else None,
             last_update_round=update_round or None,
         )
@@ -77,10 +77,10 @@ def list_site_statuses(
     return tuple(get_status(site_id, site) for site_id, site in sorted(sites.items()))
 
 
-def _select_process(observations: Sequence[Observation], now: float) -> Observation | None:
+def _select_process(processes: Sequence[ProcessRecord], now: float) -> ProcessRecord | None:
     """Return the process that was seen last, but prefer a running one to a copy that fails."""
     return max(
-        observations,
+        processes,
         key=lambda process: (now < process.expires_at and not process.failure_reason, process.seen_at),
         default=None,
     )

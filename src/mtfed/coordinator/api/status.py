@@ -17,7 +17,7 @@ from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds import round_logic
-from mtfed.coordinator.rounds.liveness import Moment
+from mtfed.coordinator.rounds.liveness import RoundContext
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.admin_api import ClusterStatus, ReplicaStatus, RoundStatus
 from mtfed.protocol.cluster import ReplicaAddress
@@ -72,13 +72,13 @@ class StatusReporter:
         plan = await _find_plan(self._history, record)
         refused_round_count, refusal_reason = await _describe_refusals(self._history, record)
         is_current = view.round.round_number == record.round_number
-        moment = dataclasses.replace(self._monitor.get_moment(), round_number=record.round_number)
+        context = dataclasses.replace(self._monitor.get_context(), round_number=record.round_number)
         settings = view.settings
         label_counts = select_label_counts(settings.settings, view.get_label_counts())
         sites = list_site_statuses(
             view.sites,
             self._monitor.table,
-            moment,
+            context,
             label_counts=label_counts,
             plan=plan,
             uploaded=view.receipts if is_current else {},
@@ -108,9 +108,9 @@ class StatusReporter:
                 record, view.settings, age_seconds=view.round_age_seconds
             )
         elif plan is not None:
-            current_round = self._get_round_status(record, plan, moment)
+            current_round = self._get_round_status(record, plan, context)
         stall = None
-        if not moment.is_recovering and (current_round is not None or seconds_to_next_round is not None):
+        if not context.is_recovering and (current_round is not None or seconds_to_next_round is not None):
             stall = describe_stall(sites, plan, refused_round_count, refusal_reason)
         return ClusterStatus(
             name=self._history.definition.name,
@@ -132,7 +132,7 @@ class StatusReporter:
             is_stalled=stall is not None,
             alerts=(
                 *([stall] if stall else []),
-                *list_site_alerts(sites, self._monitor.table, moment.now),
+                *list_site_alerts(sites, self._monitor.table, context.now),
                 *self._alerts.task_messages.values(),
             ),
         )
@@ -145,7 +145,7 @@ class StatusReporter:
                 messages = (await self.get_cluster_status()).alerts if self._election.is_leader else ()
                 self._alerts.set_site_alerts(set(messages) - set(self._alerts.task_messages.values()))
 
-    def _get_round_status(self, record: RoundRecord, plan: RoundPlan, moment: Moment) -> RoundStatus:
+    def _get_round_status(self, record: RoundRecord, plan: RoundPlan, context: RoundContext) -> RoundStatus:
         view, is_open = self._view, record.state is RoundState.OPEN
         seconds_remaining = round_logic.get_seconds_remaining(
             plan,
@@ -161,7 +161,7 @@ class StatusReporter:
             head_receipt_counts=dict(round_logic.count_head_receipts(view.receipts.values())),
             quorums=plan.quorums,
             is_extended=is_open and view.round_age_seconds >= plan.settings.deadline_seconds,
-            awaited_sites=tuple(sorted(self._monitor.list_awaited_sites(plan, moment))) if is_open else (),
+            awaited_sites=tuple(sorted(self._monitor.list_awaited_sites(plan, context))) if is_open else (),
         )
 
     async def _get_replica_status(self, address: ReplicaAddress) -> ReplicaStatus:

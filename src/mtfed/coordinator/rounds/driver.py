@@ -161,13 +161,13 @@ class RoundDriver:
     def _decide_seal(self, record: RoundRecord, plan: RoundPlan) -> bool:
         """Return whether to seal the round now. If so, record the sites that it waited for in vain."""
         view, monitor = self._view, self._monitor
-        moment, receipt_count = monitor.get_moment(), len(view.receipts)
+        context, receipt_count = monitor.get_context(), len(view.receipts)
         # Every receipt wakes the driver, so checking each member every time would take quadratic time.
-        if moment.now < self._next_check_time and not self._awaited_sites <= view.receipts.keys():
+        if context.now < self._next_check_time and not self._awaited_sites <= view.receipts.keys():
             return False
-        self._next_check_time = moment.now + _TICK_SECONDS
-        self._awaited_sites = set(monitor.list_awaited_sites(plan, moment))
-        self._wait_times.record_awaited_sites(self._awaited_sites, moment, receipt_count=receipt_count)
+        self._next_check_time = context.now + _TICK_SECONDS
+        self._awaited_sites = set(monitor.list_awaited_sites(plan, context))
+        self._wait_times.record_awaited_sites(self._awaited_sites, context, receipt_count=receipt_count)
         if not round_logic.should_seal_round(
             plan,
             receipt_count=receipt_count,
@@ -178,15 +178,12 @@ class RoundDriver:
         ):
             return False
         if receipt_count >= plan.quorums.encoder:
-            for site_id in self._wait_times.list_delaying_sites(plan):
-                weight = 2 if site_id in self._awaited_sites else 1  # It held the round to its deadline.
-                monitor.table.record_miss(
-                    site_id, moment, weight=weight, round_seconds=plan.settings.round_seconds
-                )
+            for site_id, wait_seconds in self._wait_times.seconds.items():
+                monitor.table.record_miss(site_id, context, wait_seconds=wait_seconds)
         missing_sites = sorted(plan.members.keys() - view.receipts.keys())
         details = {
             "open_seconds": round(view.round_age_seconds, 3),
-            "seconds_since_last_receipt": round(self._wait_times.get_elapsed_seconds(moment), 3),
+            "seconds_since_last_receipt": round(self._wait_times.get_elapsed_seconds(context), 3),
             "last_site": next(reversed(view.receipts), None),
             "missing_count": len(missing_sites),
             "missing_sites": missing_sites[:_LOGGED_SITE_COUNT],

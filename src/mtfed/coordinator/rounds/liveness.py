@@ -1,12 +1,16 @@
 """Which sites are running, and which of them a round waits for. Pure: the caller supplies the time.
 
+The rule: a round waits for a member that was ready when the round started, for as long as it keeps working.
+A process is ready from its first poll until it falls behind or is absent when a round opens. A site for
+which a round waited in vain is not ready during a backoff that is proportional to that wait.
+
 This decides only when a round seals and what the status shows, so it is kept outside the metadata store.
-journal/liveness.md explains the rules and their constants.
+journal/liveness.md explains the constants.
 """
 
 import itertools
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Self
 
@@ -19,23 +23,35 @@ SILENCE_TIMEOUT_SECONDS = 13.0
 """A site is absent this long after its last request."""
 RECONNECT_TIMEOUT_SECONDS = 3.0
 """A site is absent this long after its connection closed, unless it has reached any replica again."""
+_READINESS_TOLERANCE_SECONDS = 3.0
+"""A process that is ready this long after the start of a round delays it by at most as much."""
+_BACKOFF_FACTORS = (2, 8, 32, 128)
+"""The backoff as a multiple of the wait, by the number of misses since the site's last update."""
+_CATCH_UP_PHASES = (Phase.IDLE, Phase.DOWNLOADING, Phase.CATCHING_UP)
 _MAXIMUM_TRANSFER_SECONDS = 30.0
 _ASSUMED_KILOBITS_PER_SECOND = 1000
-_MAXIMUM_MISS_COUNT = 7
 _MAXIMUM_INSTANCE_COUNT = 3
 _DUPLICATE_OVERLAP_SECONDS = 5.0
 """The last request of a process that has exited can arrive this long after its successor's first."""
 
 
-class Observation(Struct, frozen=True, kw_only=True, array_like=True):
+class Backoff(Struct, frozen=True, kw_only=True, array_like=True):
+    missed_round: int = 0
+    """The last round that waited for the site and got no update."""
+    miss_count: int = 0
+    ends_at: float = -math.inf
+
+
+class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
     """What the replicas know about one process of a site. Times are on the holder's monotonic clock."""
 
     site_id: Name
     instance_id: int
     first_seen_at: float
     seen_at: float
-    quiet_at: float
-    """The timeout starts here: at the last request, the end of a poll or the closing of the connection."""
+    timeout_started_at: float
+    """The time of the last request, the end of a poll or the closing of the connection."""
+    ready_at: float = math.inf
     transfer_ends_at: float = -math.inf
     """A transfer can delay the site's requests until then, so the timeout starts no earlier."""
     is_disconnected: bool = False
@@ -43,6 +59,8 @@ class Observation(Struct, frozen=True, kw_only=True, array_like=True):
     failure_reason: DeclineReason | None = None
     installed_version: int | None = None
     handled_round: int = 0
+    catch_up_round: int = 0
+    """The last round during which the process fetched more than one version."""
     uplink_kilobits_per_second: int | None = None
     observer_id: int = 0
     """Identifies the replica process that received the last request."""
@@ -51,34 +69,31 @@ class Observation(Struct, frozen=True, kw_only=True, array_like=True):
 
     # Any replica can raise these round numbers.
     delivered_round: int = 0
-    late_round: int = 0
-    """The last round that the process joined after the round's first receipt."""
     declined_round: int = 0
     decline_reason: DeclineReason | None = None
-    missed_round: int = 0
-    """The last round that waited for the process and got no update."""
-    miss_count: int = 0
-    skipped_until: float = -math.inf
+    backoff: Backoff = Backoff()
+    """It belongs to the site, so each new process inherits it."""
 
     @property
     def expires_at(self) -> float:
         timeout_seconds = RECONNECT_TIMEOUT_SECONDS if self.is_disconnected else SILENCE_TIMEOUT_SECONDS
-        return max(self.quiet_at, self.transfer_ends_at) + timeout_seconds
+        return max(self.timeout_started_at, self.transfer_ends_at) + timeout_seconds
 
     def shift_times(self, seconds: float) -> Self:
         """Return a copy for a clock that is `seconds` ahead."""
-        names = ("first_seen_at", "seen_at", "quiet_at", "transfer_ends_at", "skipped_until")
-        return replace(self, **{name: getattr(self, name) + seconds for name in names})
+        names = ("first_seen_at", "seen_at", "timeout_started_at", "ready_at", "transfer_ends_at")
+        backoff = replace(self.backoff, ends_at=self.backoff.ends_at + seconds)
+        return replace(self, backoff=backoff, **{name: getattr(self, name) + seconds for name in names})
 
 
 @dataclass(frozen=True)
-class Moment:
+class RoundContext:
     """The time, and the state of the round and of this replica at that time."""
 
     now: float
     round_number: int
     round_opened_at: float
-    has_receipts: bool
+    latest_version: int
     outage_started_at: float
     outage_ended_at: float
     """The last period in which this replica was down or cut off from the majority."""
@@ -92,7 +107,7 @@ class Moment:
 class LivenessTable:
     def __init__(self, observer_id: int) -> None:
         self.observer_id = observer_id
-        self._sites: dict[str, dict[int, Observation]] = {}
+        self._sites: dict[str, dict[int, ProcessRecord]] = {}
         self._changed_sites: set[str] = set()
         self._sequences = itertools.count(1)
 
@@ -100,95 +115,135 @@ class LivenessTable:
         self,
         caller: Caller,
         phase: Phase,
-        moment: Moment,
+        context: RoundContext,
         *,
         poll: PollRequest | None = None,
         transfer_size: int = 0,
         uplink_kilobits_per_second: int | None = None,
     ) -> None:
         """Record a request, which may be a `poll`, and after which `transfer_size` bytes move."""
-        now = moment.now
-        previous = self._sites.get(caller.site_id, {}).get(caller.instance_id)
-        was_absent = previous is None or previous.expires_at < moment.round_opened_at
-        is_late = phase is Phase.CATCHING_UP or (was_absent and not moment.is_recovering)
-        previous = previous or Observation(
+        now = context.now
+        previous = self._sites.get(caller.site_id, {}).get(caller.instance_id) or ProcessRecord(
             site_id=caller.site_id,
             instance_id=caller.instance_id,
             first_seen_at=now,
             seen_at=now,
-            quiet_at=now,
+            timeout_started_at=now,
+            backoff=self.get_backoff(caller.site_id),
         )
+        ready_at = previous.ready_at
+        if phase is Phase.CATCHING_UP:
+            ready_at = math.inf
+        elif context.is_recovering:
+            ready_at = min(ready_at, context.round_opened_at)
+        elif previous.expires_at < context.round_opened_at:
+            ready_at = now
+        elif phase not in (Phase.CONNECTING, Phase.LOADING):
+            ready_at = min(ready_at, now)
+        installed_version = caller.known_version.version if caller.known_version else None
+        is_catching_up = phase in _CATCH_UP_PHASES and (installed_version or 0) < context.latest_version - 1
         rate = uplink_kilobits_per_second or previous.uplink_kilobits_per_second
         transfer_ends_at = previous.transfer_ends_at
         if transfer_size or phase is not previous.phase:
             transfer_seconds = transfer_size / (125 * (rate or _ASSUMED_KILOBITS_PER_SECOND))
             transfer_ends_at = now + min(transfer_seconds, _MAXIMUM_TRANSFER_SECONDS)
-        self._change_observation(
+        self._change_process(
             previous,
             seen_at=now,
-            quiet_at=now + (poll.wait_seconds if poll else 0.0),
+            timeout_started_at=now + (poll.wait_seconds if poll else 0.0),
+            ready_at=ready_at,
             handled_round=poll.handled_round if poll else previous.handled_round,
             transfer_ends_at=transfer_ends_at,
             is_disconnected=False,
             phase=phase,
             failure_reason=caller.failure_reason,
-            installed_version=caller.known_version.version if caller.known_version else None,
+            installed_version=installed_version,
+            catch_up_round=context.round_number if is_catching_up else previous.catch_up_round,
             uplink_kilobits_per_second=rate,
             observer_id=self.observer_id,
             sequence=next(self._sequences),
-            late_round=moment.round_number if is_late and moment.has_receipts else previous.late_round,
         )
 
     def start_timeout(self, site_id: str, instance_id: int, now: float, *, is_disconnected: bool) -> None:
         """Record that the poll has been answered, or that the connection of the last request has closed."""
         previous = self._sites.get(site_id, {}).get(instance_id)
         if previous is not None and previous.observer_id == self.observer_id and not previous.is_disconnected:
-            changed = replace(previous, quiet_at=now, is_disconnected=is_disconnected)
+            changed = replace(previous, timeout_started_at=now, is_disconnected=is_disconnected)
             if changed.expires_at < previous.expires_at:
-                self._change_observation(changed, sequence=next(self._sequences))
+                self._change_process(changed, sequence=next(self._sequences))
 
     def end_transfer(self, site_id: str, instance_id: int, now: float) -> None:
         """Record that the connection of the last transfer has closed."""
         previous = self._sites.get(site_id, {}).get(instance_id)
         if previous and previous.observer_id == self.observer_id and previous.transfer_ends_at > now:
-            self._change_observation(previous, transfer_ends_at=now, sequence=next(self._sequences))
+            self._change_process(previous, transfer_ends_at=now, sequence=next(self._sequences))
 
     def record_delivery(self, caller: Caller, round_number: int) -> None:
         if (previous := self._find_instance(caller)) and previous.delivered_round < round_number:
-            self._change_observation(previous, delivered_round=round_number)
+            self._change_process(previous, delivered_round=round_number)
 
     def record_decline(self, caller: Caller, round_number: int, reason: DeclineReason) -> None:
         if (previous := self._find_instance(caller)) and previous.declined_round <= round_number:
-            self._change_observation(previous, declined_round=round_number, decline_reason=reason)
+            self._change_process(previous, declined_round=round_number, decline_reason=reason)
 
-    def record_miss(self, site_id: str, moment: Moment, *, weight: int, round_seconds: float) -> None:
-        """Record that the round waited in vain. Rounds then skip the site, with exponential backoff."""
-        for previous in self.list_observations([site_id]):
-            count = previous.miss_count if previous.missed_round > previous.delivered_round else 0
-            count = min(count + weight, _MAXIMUM_MISS_COUNT)
-            self._change_observation(
-                previous,
-                missed_round=moment.round_number,
-                miss_count=count,
-                skipped_until=moment.now + (2**count - 2) * round_seconds,
-            )
+    def record_miss(self, site_id: str, context: RoundContext, *, wait_seconds: float) -> None:
+        """Record that the round waited `wait_seconds` after its last receipt for the site, and got no update.
 
-    def is_awaited(self, site_id: str, moment: Moment) -> bool:
-        """Whether the open round waits for a member that has no receipt."""
-        if site_id not in self._sites:
-            return moment.is_recovering
-        return any(_is_working(observation, moment) for observation in self._sites[site_id].values())
+        A wait for a catch-up is no miss, because a backoff would put the site further behind.
+        """
+        processes = self.list_processes([site_id])
+        if any(
+            item.catch_up_round == context.round_number and _is_running(item, context) for item in processes
+        ):
+            return
+        miss_count = min(self.get_backoff(site_id).miss_count + 1, len(_BACKOFF_FACTORS))
+        backoff = Backoff(
+            missed_round=context.round_number,
+            miss_count=miss_count,
+            ends_at=context.now + _BACKOFF_FACTORS[miss_count - 1] * wait_seconds,
+        )
+        for previous in processes:
+            self._change_process(previous, backoff=backoff)
+
+    def get_backoff(self, site_id: str) -> Backoff:
+        """An update of any of the site's processes ends its backoff."""
+        backoff, delivered_round = Backoff(), 0
+        for process in self._sites.get(site_id, {}).values():
+            backoff = max(backoff, process.backoff, key=lambda item: item.missed_round)
+            delivered_round = max(delivered_round, process.delivered_round)
+        return backoff if backoff.missed_round > delivered_round else Backoff()
+
+    def select_awaited_sites(
+        self, members: Collection[str], context: RoundContext, *, quorum: int
+    ) -> set[str]:
+        """Return the `members` that the open round waits for, unless they have a receipt.
+
+        The round starts when it has opened and `quorum` members are ready, since it cannot end without them.
+        """
+        running = [item for item in self.list_processes(members) if _is_running(item, context)]
+        ready_times = sorted(process.ready_at for process in running)
+        started_at = max(
+            context.round_opened_at, ready_times[quorum - 1] if len(running) >= quorum else math.inf
+        )
+        cutoff_time = started_at + _READINESS_TOLERANCE_SECONDS
+        return {
+            process.site_id
+            for process in running
+            if _is_working(process, context.round_number)
+            and self.get_backoff(process.site_id).ends_at <= cutoff_time
+            and (process.ready_at <= cutoff_time or process.phase is Phase.UPLOADING)
+        } | {site_id for site_id in members if context.is_recovering and site_id not in self._sites}
 
     def is_copy(self, caller: Caller, now: float) -> bool:
         """Whether another running process of the site has precedence: the earliest without a failure."""
-        running = [item for item in self.list_observations([caller.site_id]) if now < item.expires_at]
+        running = [item for item in self.list_processes([caller.site_id]) if now < item.expires_at]
         running.sort(key=lambda item: (item.failure_reason is not None, item.first_seen_at))
         return caller.instance_id != 0 and bool(running) and running[0].instance_id != caller.instance_id
 
     def list_duplicated_sites(self, *, since: float) -> list[str]:
         """Return the sites of which two processes were running at the same time, at `since` or later."""
 
-        def is_overlapping(first: Observation, second: Observation) -> bool:
+        def is_overlapping(first: ProcessRecord, second: ProcessRecord) -> bool:
             start, end = max(first.first_seen_at, second.first_seen_at), min(first.seen_at, second.seen_at)
             are_sites = first.instance_id != 0 and second.instance_id != 0
             return are_sites and end >= since and end - start > _DUPLICATE_OVERLAP_SECONDS
@@ -202,68 +257,60 @@ class LivenessTable:
     def iterate_site_ids(self) -> Iterator[str]:
         return iter(self._sites)
 
-    def list_observations(self, site_ids: Iterable[str]) -> list[Observation]:
-        return [observation for site_id in site_ids for observation in self._sites.get(site_id, {}).values()]
+    def list_processes(self, site_ids: Iterable[str]) -> list[ProcessRecord]:
+        return [process for site_id in site_ids for process in self._sites.get(site_id, {}).values()]
 
     def take_changed_sites(self) -> set[str]:
         """Return the sites about which this replica has recorded something since the last call."""
         changed_sites, self._changed_sites = self._changed_sites, set()
         return changed_sites
 
-    def merge_observation(self, other: Observation) -> None:
+    def merge_process(self, other: ProcessRecord) -> None:
         """Add what another replica has recorded. The order and the repetition of calls do not matter."""
         own = self._sites.get(other.site_id, {}).get(other.instance_id, other)
         pair = (own, other)
         if own.observer_id == other.observer_id:
-            newer = max(pair, key=lambda observation: observation.sequence)
+            newer = max(pair, key=lambda process: process.sequence)
         else:
-            newer = max(pair, key=lambda observation: observation.seen_at)
-        declined = max(pair, key=lambda observation: observation.declined_round)
-        missed = max(pair, key=lambda observation: observation.missed_round)
-        self._store_observation(
+            newer = max(pair, key=lambda process: process.seen_at)
+        declined = max(pair, key=lambda process: process.declined_round)
+        self._store_process(
             replace(
                 newer,
                 first_seen_at=min(own.first_seen_at, other.first_seen_at),
                 delivered_round=max(own.delivered_round, other.delivered_round),
-                late_round=max(own.late_round, other.late_round),
                 declined_round=declined.declined_round,
                 decline_reason=declined.decline_reason,
-                missed_round=missed.missed_round,
-                miss_count=missed.miss_count,
-                skipped_until=missed.skipped_until,
+                backoff=max(own.backoff, other.backoff, key=lambda backoff: backoff.missed_round),
             )
         )
 
-    def _find_instance(self, caller: Caller) -> Observation | None:
+    def _find_instance(self, caller: Caller) -> ProcessRecord | None:
         """A request without a known instance is attributed to the process that was seen last."""
         instances = self._sites.get(caller.site_id, {})
-        latest = max(instances.values(), key=lambda observation: observation.seen_at, default=None)
+        latest = max(instances.values(), key=lambda process: process.seen_at, default=None)
         return instances.get(caller.instance_id, latest)
 
-    def _change_observation(self, observation: Observation, **changes: object) -> None:
-        self._store_observation(replace(observation, **changes))
-        self._changed_sites.add(observation.site_id)
+    def _change_process(self, process: ProcessRecord, **changes: object) -> None:
+        self._store_process(replace(process, **changes))
+        self._changed_sites.add(process.site_id)
 
-    def _store_observation(self, observation: Observation) -> None:
-        instances = self._sites.setdefault(observation.site_id, {})
-        instances[observation.instance_id] = observation
+    def _store_process(self, process: ProcessRecord) -> None:
+        instances = self._sites.setdefault(process.site_id, {})
+        instances[process.instance_id] = process
         if len(instances) > _MAXIMUM_INSTANCE_COUNT:
             del instances[min(instances.values(), key=lambda other: other.expires_at).instance_id]
 
 
-def _is_working(observation: Observation, moment: Moment) -> bool:
+def _is_running(process: ProcessRecord, context: RoundContext) -> bool:
     may_be_reconnecting = (
-        moment.is_recovering
-        and observation.seen_at < moment.outage_ended_at
-        and observation.expires_at > moment.outage_started_at
+        context.is_recovering
+        and process.seen_at < context.outage_ended_at
+        and process.expires_at > context.outage_started_at
     )
-    if moment.now >= observation.expires_at and not may_be_reconnecting:
-        return False
-    has_answered = observation.handled_round >= moment.round_number
-    if observation.failure_reason or has_answered or observation.declined_round == moment.round_number:
-        return False
-    if observation.missed_round > observation.delivered_round and moment.now < observation.skipped_until:
-        return False
-    if observation.late_round == moment.round_number:
-        return observation.phase is Phase.UPLOADING
-    return observation.phase not in (Phase.CATCHING_UP, Phase.STALLED)
+    return (context.now < process.expires_at or may_be_reconnecting) and not process.failure_reason
+
+
+def _is_working(process: ProcessRecord, round_number: int) -> bool:
+    has_answered = process.handled_round >= round_number or process.declined_round == round_number
+    return not has_answered and process.phase not in (Phase.CATCHING_UP, Phase.STALLED)

@@ -3,11 +3,9 @@
 from collections import Counter
 from collections.abc import Iterable
 
-from mtfed.coordinator.rounds.liveness import Moment
+from mtfed.coordinator.rounds.liveness import RoundContext
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.storage.records import RoundRecord, SettingsRecord
-
-_NOTICEABLE_DELAY_SECONDS = 8.0
 
 
 def get_seconds_to_next_round(
@@ -74,18 +72,16 @@ class WaitTimes:
     def __init__(self) -> None:
         self._period: tuple[object, ...] = ()
         self._started_at = 0.0
-        self._seconds: dict[str, float] = {}
+        self.seconds: dict[str, float] = {}
 
-    def record_awaited_sites(self, site_ids: Iterable[str], moment: Moment, *, receipt_count: int) -> None:
-        period = (moment.round_number, receipt_count, moment.outage_ended_at)
+    def record_awaited_sites(
+        self, site_ids: Iterable[str], context: RoundContext, *, receipt_count: int
+    ) -> None:
+        period = (context.round_number, receipt_count, context.outage_ended_at)
         if period != self._period:
-            self._period, self._started_at, self._seconds = period, moment.now, {}
-        self._seconds |= dict.fromkeys(site_ids, moment.now - self._started_at)
+            self._period, self._started_at, self.seconds = period, context.now, {}
+        else:
+            self.seconds |= dict.fromkeys(site_ids, context.now - self._started_at)
 
-    def get_elapsed_seconds(self, moment: Moment) -> float:
-        return moment.now - self._started_at
-
-    def list_delaying_sites(self, plan: RoundPlan) -> list[str]:
-        """Return the sites that have delayed the round noticeably."""
-        minimum_seconds = min(_NOTICEABLE_DELAY_SECONDS, plan.settings.deadline_seconds / 2)
-        return [site_id for site_id, seconds in self._seconds.items() if seconds >= minimum_seconds]
+    def get_elapsed_seconds(self, context: RoundContext) -> float:
+        return context.now - self._started_at

@@ -1,44 +1,37 @@
-"""Feeding the `LivenessTable` from the sites' connections, the peers and, after a restart, the disk."""
+"""Feeding the `LivenessTable` from the sites' connections and the peers."""
 
 import asyncio
-import contextlib
 import importlib.metadata
-import logging
 import secrets
 import time
 from dataclasses import dataclass
-from pathlib import Path
-from typing import Literal, NoReturn
+from typing import NoReturn
 
 from aiohttp import web
 from msgspec.structs import replace
 
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView, Signal
-from mtfed.coordinator.rounds.liveness import LivenessTable, Moment, Observation
-from mtfed.protocol.base import Name, Struct, T, decode, encode
+from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext
+from mtfed.protocol.base import Name, Struct, T
 from mtfed.protocol.endpoint import Endpoint
-from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, StorageError, UnavailableError
+from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.evolution import list_missing_capabilities
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.site_api import Caller, DeclineReason, Phase, PollRequest
-from mtfed.storage.files import write_atomically
 from mtfed.storage.records import RoundState
 
 _OPEN_ROUND_INTERVAL_SECONDS = 0.25
 _IDLE_INTERVAL_SECONDS = 3.0
 _RETRY_SECONDS = 1.0
-_SAVE_INTERVAL_SECONDS = 30.0
 _RELEASE = importlib.metadata.version("mtfed")
-
-_logger = logging.getLogger(__name__)
 
 
 class LivenessReport(Struct, frozen=True, kw_only=True):
-    observations: tuple[Observation, ...]
+    processes: tuple[ProcessRecord, ...]
     """Their times are relative to the creation of the report."""
     unreachable_peers: tuple[Name, ...] = ()
-    """The receiver relays the observations to these replicas, which the sender cannot reach."""
+    """The receiver relays them to these replicas, which the sender cannot reach."""
 
 
 class LivenessResponse(Struct, frozen=True, kw_only=True):
@@ -63,42 +56,35 @@ class AuthenticatedSite:
         return self.caller.known_version is None or self.caller.known_version.version < version
 
 
-class _LivenessFile(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
-    unix_time: float
-    report: LivenessReport
-
-
 class SiteMonitor:
-    def __init__(self, view: ClusterView, peers: Peers, data_directory: Path) -> None:
+    def __init__(self, view: ClusterView, peers: Peers) -> None:
         self.table = LivenessTable(secrets.randbits(32))
         self._view = view
         self._peers = peers
-        self._path = data_directory / "liveness.msgpack"
         self._connections: dict[tuple[str, int], web.RequestHandler] = {}
         self._transfer_connections: dict[tuple[str, int], web.RequestHandler] = {}
         self._unreported_sites: dict[str, set[str]] = {name: set() for name in peers.get_names()}
         self._unreachable_peers: set[str] = set()
         self._checked = Signal()
-        self._load_table()
 
-    def get_moment(self) -> Moment:
+    def get_context(self) -> RoundContext:
         now, view = time.monotonic(), self._view
-        return Moment(
+        return RoundContext(
             now=now,
             round_number=view.round.round_number,
             round_opened_at=now - view.round_age_seconds,
-            has_receipts=bool(view.receipts),
+            latest_version=view.round.latest.version,
             outage_started_at=view.outage_started_at,
             outage_ended_at=view.outage_ended_at,
         )
 
-    def list_awaited_sites(self, plan: RoundPlan, moment: Moment) -> list[str]:
+    def list_awaited_sites(self, plan: RoundPlan, context: RoundContext) -> list[str]:
         """Return the members that the open round waits for."""
+        site_ids = self.table.select_awaited_sites(plan.members, context, quorum=plan.quorums.encoder)
         return [
             site_id
-            for site_id in plan.members.keys() - self._view.receipts.keys()
-            if self.table.is_awaited(site_id, moment) and not self._view.sites[site_id].is_revoked
+            for site_id in site_ids - self._view.receipts.keys()
+            if not self._view.sites[site_id].is_revoked
         ]
 
     def record_request(
@@ -118,7 +104,7 @@ class SiteMonitor:
             self.table.record_request(
                 site.caller,
                 phase,
-                self.get_moment(),
+                self.get_context(),
                 poll=poll,
                 transfer_size=transfer_size,
                 uplink_kilobits_per_second=uplink_kilobits_per_second,
@@ -134,7 +120,7 @@ class SiteMonitor:
         """Refuse a site that is too old, with a code that every release knows and shows to its operator."""
         if required & ~site.caller.capabilities:
             caller = replace(site.caller, failure_reason=DeclineReason.OUTDATED_RELEASE)
-            self.table.record_request(caller, Phase.CONNECTING, self.get_moment())
+            self.table.record_request(caller, Phase.CONNECTING, self.get_context())
             missing = list_missing_capabilities(required=required, announced=caller.capabilities)
             raise RequestError(
                 ErrorCode.PROTOCOL_MISMATCH,
@@ -143,15 +129,16 @@ class SiteMonitor:
             )
 
     async def merge_report(self, report: LivenessReport) -> LivenessResponse:
-        self._merge_observations(report, created_at=time.monotonic())
+        now = time.monotonic()
+        for process in report.processes:
+            self.table.merge_process(process.shift_times(now))
         for name in self._unreported_sites.keys() & report.unreachable_peers:
-            self._unreported_sites[name].update(item.site_id for item in report.observations)
+            self._unreported_sites[name].update(item.site_id for item in report.processes)
         return LivenessResponse(observer_id=self.table.observer_id)
 
     async def monitor_sites(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._check_connections())
-            tasks.create_task(self._save_periodically())
             for name in self._unreported_sites:
                 tasks.create_task(self._report_to_peer(name))
 
@@ -176,7 +163,7 @@ class SiteMonitor:
         unreported_sites = self._unreported_sites[name]
         observer_id = None
         while True:
-            await self._checked.wait(_SAVE_INTERVAL_SECONDS)
+            await self._checked.wait(_IDLE_INTERVAL_SECONDS)
             if not unreported_sites:
                 continue
             site_ids = list(unreported_sites)
@@ -198,39 +185,9 @@ class SiteMonitor:
     def _create_report(self, site_ids: list[str]) -> LivenessReport:
         now = time.monotonic()
         return LivenessReport(
-            observations=tuple(item.shift_times(-now) for item in self.table.list_observations(site_ids)),
+            processes=tuple(item.shift_times(-now) for item in self.table.list_processes(site_ids)),
             unreachable_peers=tuple(self._unreachable_peers),
         )
-
-    def _merge_observations(self, report: LivenessReport, *, created_at: float) -> None:
-        for observation in report.observations:
-            self.table.merge_observation(observation.shift_times(created_at))
-
-    async def _save_periodically(self) -> NoReturn:
-        try:
-            while True:
-                await asyncio.sleep(_SAVE_INTERVAL_SECONDS)
-                await self._save_table()
-        finally:
-            await self._save_table()
-
-    async def _save_table(self) -> None:
-        report = self._create_report(list(self.table.iterate_site_ids()))
-        with contextlib.suppress(StorageError):  # A full disk has its own alert.
-            await asyncio.to_thread(
-                write_atomically, self._path, encode(_LivenessFile(unix_time=time.time(), report=report))
-            )
-
-    def _load_table(self) -> None:
-        try:
-            saved = decode(self._path.read_bytes(), _LivenessFile)
-        except FileNotFoundError:
-            return
-        except FormatError as error:
-            _logger.warning("ignoring the corrupt file %s: %s", self._path, error)
-            return
-        age_seconds = max(0.0, time.time() - saved.unix_time)
-        self._merge_observations(saved.report, created_at=time.monotonic() - age_seconds)
 
 
 def _remove_closed_connections(connections: dict[T, web.RequestHandler]) -> list[T]:

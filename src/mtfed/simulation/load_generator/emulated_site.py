@@ -38,7 +38,7 @@ from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.link import UploadBudget
 from mtfed.site.loop import ASSIGNMENT_LIFETIME_SECONDS
-from mtfed.site.progress import Progress
+from mtfed.site.progress import PhaseTracker
 from mtfed.site.state import Credential, Identity
 from mtfed.site.upload import upload_update
 
@@ -126,7 +126,7 @@ class _EmulatedSite:
         self._client = client
         self._definition = definition
         self._source = source
-        self.progress = Progress()
+        self.progress = PhaseTracker()
 
     async def run_rounds(self, epoch: int) -> None:
         """Start as if holding the latest version, and return after the workload's last round."""

@@ -14,7 +14,7 @@ from mtfed.site.configuration import NetworkSettings, ResourceSettings
 from mtfed.site.egress_log import read_records
 from mtfed.site.enrollment import enroll_site
 from mtfed.site.loop import run_site
-from mtfed.site.progress import Progress
+from mtfed.site.progress import PhaseTracker
 from mtfed.site.records import ResponseRecord
 
 _RECORDED_STEPS = (Failpoint.SITE_TRAINED, Failpoint.SITE_RECEIPT_RECEIVED, Failpoint.SITE_VERSION_STORED)
@@ -25,7 +25,7 @@ def run_process(argument: bytes) -> None:
     configure_logging()
     (invited,) = arguments.sites
     state_directory = Path(arguments.directory, "state")
-    progress = Progress()
+    progress = PhaseTracker()
 
     def handle_step(step: Failpoint, round_number: int) -> None:
         if step is Failpoint.SITE_TRAINED:

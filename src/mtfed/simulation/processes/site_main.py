@@ -25,7 +25,7 @@ from mtfed.simulation.registration import register_tasks
 from mtfed.site.configuration import NetworkSettings, ResourceSettings
 from mtfed.site.enrollment import enroll_site
 from mtfed.site.loop import run_site
-from mtfed.site.progress import Progress
+from mtfed.site.progress import PhaseTracker
 from mtfed.site.state import SecretSeed, SiteState
 from mtfed.site.training import PermittedData
 from mtfed.storage.files import write_atomically
@@ -45,7 +45,7 @@ def run_process(argument: bytes) -> None:
     configure_logging()
     markers = decode(site.control.markers_path.read_bytes(), list[bytes])
     TrafficRecorder(site.control, markers=markers, allowed_ports=site.allowed_ports).install_hooks()
-    progress = Progress()
+    progress = PhaseTracker()
     record_steps(
         site.control, training_seconds=site.training_seconds, report_progress=progress.report_progress
     )
