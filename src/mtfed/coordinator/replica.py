@@ -48,6 +48,7 @@ from mtfed.coordinator.dashboard.source import ReplicaSource
 from mtfed.coordinator.joining import catch_up_replica
 from mtfed.coordinator.maintenance import Maintenance, monitor_host, monitor_supervisor
 from mtfed.coordinator.metrics import Metrics
+from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.aggregator import Aggregator
 from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.coordinator.rounds.driver import RoundDriver
@@ -155,7 +156,14 @@ class _Replica:
 
         self._view = view = ClusterView(timeout_seconds=2 * timeout_seconds)
         self._credentials = credentials = Credentials(paths, configuration, view)
-        self._election = election = Election(view, name=configuration.name, timeout_seconds=timeout_seconds)
+        self._election = election = Election(
+            view,
+            name=configuration.name,
+            timeout_seconds=timeout_seconds,
+            get_idle_seconds=lambda: round_logic.get_idle_seconds(
+                view.round, view.settings, age_seconds=view.round_age_seconds
+            ),
+        )
         self._peers = peers = Peers(paths, configuration, session)
         self._health = health = ReplicaHealth(paths, view, peers, election, credentials, alerts)
 
@@ -165,7 +173,7 @@ class _Replica:
         repair = BlobRepair(view, history, replicator, alerts)
         retention = BlobRetention(view, history, replicator)
 
-        self._monitor = monitor = SiteMonitor(view, peers, paths.data_directory)
+        self._monitor = monitor = SiteMonitor(view, peers)
         aggregator = Aggregator(history, replicator, alerts, thread_count=thread_count)
         ingest = Ingest(view, history, replicator, metrics, thread_count=thread_count)
         follower = RoundFollower(view, election, replicator, aggregator, metrics)

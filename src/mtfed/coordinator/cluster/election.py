@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 import time
+from collections.abc import Callable
 from typing import NoReturn
 
 from mtfed.coordinator.cluster.view import ClusterView
@@ -12,6 +13,7 @@ from mtfed.protocol.errors import UnavailableError
 from mtfed.storage.records import LEADER_KEY, LeaderRecord, RoundState
 
 _HEARTBEATS_PER_TIMEOUT = 6
+_MAXIMUM_IDLE_TIMEOUT_FACTOR = 10
 
 _logger = logging.getLogger(__name__)
 
@@ -19,7 +21,11 @@ _logger = logging.getLogger(__name__)
 class Election:
     """The leader keeps rewriting `LEADER_KEY`. When it is unchanged for the timeout, a follower takes it."""
 
-    def __init__(self, view: ClusterView, *, name: str, timeout_seconds: float) -> None:
+    def __init__(
+        self, view: ClusterView, *, name: str, timeout_seconds: float, get_idle_seconds: Callable[[], float]
+    ) -> None:
+        """`get_idle_seconds` returns the time until the next scheduled round, or 0 without a schedule."""
+        self._get_idle_seconds = get_idle_seconds
         self._view = view
         self._name = name
         self._timeout_seconds = timeout_seconds
@@ -42,10 +48,15 @@ class Election:
             now = time.monotonic()
             if conditions != self._view.get_conditions(LEADER_KEY):
                 conditions, changed_at = self._view.get_conditions(LEADER_KEY), now
-            is_vacant = self._view.leader is None or now - changed_at >= self._timeout_seconds
-            # Between rounds the heartbeats are most of a replica's work, and a needless takeover is free.
+            # Between rounds the heartbeats are most of a replica's work and disk writes. A needless takeover
+            # is free, and so is a late one while no round is due.
             is_idle = self._view.round.state is RoundState.FINISHED
-            is_due = self.is_leader and (not is_idle or now - changed_at >= self._timeout_seconds / 4)
+            timeout_seconds = self._timeout_seconds
+            if is_idle:
+                maximum_seconds = _MAXIMUM_IDLE_TIMEOUT_FACTOR * timeout_seconds
+                timeout_seconds = max(timeout_seconds, min(self._get_idle_seconds(), maximum_seconds))
+            is_vacant = self._view.leader is None or now - changed_at >= timeout_seconds
+            is_due = self.is_leader and (not is_idle or now - changed_at >= timeout_seconds / 4)
             if (is_due or is_vacant) and now >= self._resigned_until:
                 await self._write_heartbeat(conditions)
             await asyncio.sleep(random.uniform(0.8, 1.0) * self._timeout_seconds / _HEARTBEATS_PER_TIMEOUT)
