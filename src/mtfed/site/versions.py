@@ -197,7 +197,7 @@ class VersionStore:
         return None
 
     def _save_model(self, loaded: LoadedModel, installed: InstalledVersion | None) -> None:
-        """Write `loaded` unless its model is unchanged, and only then delete the other models that are not anchors."""
+        """Write or link `loaded`, and only then delete the other models that are not anchors."""
         key = create_model_key(loaded.version, loaded.model_hash)
         anchor_versions = set(installed.anchor_versions.values() if installed else ())
         try:
