@@ -37,14 +37,15 @@ def derive_initial_model(definition: Definition, record: VersionRecord) -> Model
 def derive_next_model(
     definition: Definition,
     parent: Model,
-    parent_hash: Digest,
+    parent_hash: Digest | None,
     record: VersionRecord,
     step: bytes,
     thread_count: int,
 ) -> Model:
     """Derive a version from its parent, or raise `VerificationError` if it does not match `record`.
 
-    Replicas, sites, exports and audits all follow the history through this function.
+    Replicas, sites, exports and audits all follow the history through this function. `parent_hash` is
+    the verified hash of `parent`, if there is one, which spares hashing an unchanged model again.
     """
     if (record.step_hash, record.model_hash) == (codec.UNCHANGED_STEP_HASH, parent_hash):
         return parent
