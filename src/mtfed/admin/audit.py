@@ -122,6 +122,9 @@ class _Audit:
                 violations += invariants.check_manifest(
                     manifest, result.version, parent, self._archive.definition_hash
                 )
+                violations += invariants.check_receipts(
+                    definition, manifest.answers or (), result.round_number
+                )
                 round_number, receipts = manifest.round_number, manifest.receipts
         except _MISMATCH_ERRORS as error:
             return 0, [str(error)]

@@ -193,7 +193,7 @@ async def list_temporary_blobs(
     if includes_audit_inputs and manifest.updates:
         keys.append(records.get_optimizer_key(await archive.read_manifest(versions[-2])))
         keys.append(records.get_plan_key(results[-1]))
-        keys += map(records.get_update_key, manifest.receipts)
+        keys += map(records.get_update_key, manifest.input_receipts)
     keys += [
         records.get_snapshot_key(record) for record in versions[SNAPSHOT_INTERVAL::SNAPSHOT_INTERVAL][-2:]
     ]

@@ -212,7 +212,7 @@ class AdminClient(Archive):
     async def list_damaged_blobs(self, verified_keys: Container[BlobKey]) -> list[BlobKey]:
         """The payloads of the latest version are always retained, unless it predates a restore."""
         status = await self.get_status()
-        keys = map(get_update_key, (await self.read_manifest(status.latest)).receipts)
+        keys = map(get_update_key, (await self.read_manifest(status.latest)).input_receipts)
         missing_keys = [key for key in keys if key not in verified_keys and await self.find_blob(key) is None]
         is_retained = status.latest.epoch == status.epoch and await self.get_latest() == status.latest
         return missing_keys if is_retained else []

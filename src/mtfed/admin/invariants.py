@@ -89,7 +89,10 @@ def _check_quorums(manifest: Manifest) -> Iterator[str]:
         yield f"{len(manifest.updates)} updates are below the encoder quorum of {manifest.encoder_quorum}"
     for task, head in manifest.heads.items():
         sites = {receipt.site_id for receipt in manifest.receipts if task in receipt.summary.tasks}
-        if head.is_stale != (len(sites) < head.quorum):
+        is_released = all(task in answer.summary.tasks for answer in manifest.answers or ())
+        if manifest.answers and is_released and len(sites) < head.quorum:
+            yield f"the masks of head {task} were released with {len(sites)} updates, below its quorum"
+        if head.is_stale != (len(sites) < head.quorum or (bool(head.is_below_minimum) and not is_released)):
             state = "stale" if head.is_stale else "fresh"
             yield f"head {task} is {state} with {len(sites)} updates and a quorum of {head.quorum}"
         listed_sites = (set(head.site_weights), set(head.withheld_sites))

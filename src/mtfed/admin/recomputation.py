@@ -2,7 +2,7 @@
 
 import asyncio
 import tempfile
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from mtfed.admin.archive import Archive
 from mtfed.admin.backup import copy_blobs
 from mtfed.aggregation.aggregate import aggregate_round
+from mtfed.aggregation.answers import get_held_terms, validate_answer
 from mtfed.aggregation.updates import validate_update
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition
@@ -34,9 +35,12 @@ async def recompute_version(
     manifest = await archive.read_manifest(result.version)
     definition = await archive.read_definition(manifest)
     parent_manifest = await archive.read_manifest(parent)
-    receipts = manifest.receipts
     optimizer_key = None if manifest.is_optimizer_reset else get_optimizer_key(parent_manifest)
-    keys = [key for key in (get_plan_key(result), optimizer_key, *map(get_update_key, receipts)) if key]
+    keys = [
+        key
+        for key in (get_plan_key(result), optimizer_key, *map(get_update_key, manifest.input_receipts))
+        if key
+    ]
     with tempfile.TemporaryDirectory(prefix="mtfed-audit-") as directory:
         inputs = BlobStore(Path(directory))
         sizes = await copy_blobs(
@@ -53,7 +57,7 @@ async def recompute_version(
         except OutdatedPlanError:
             return []
         try:
-            await asyncio.to_thread(_check_summaries, definition, plan, receipts, read_payload)
+            await asyncio.to_thread(_check_summaries, definition, plan, manifest, read_payload)
             aggregate = await asyncio.to_thread(
                 aggregate_round,
                 definition=definition,
@@ -62,7 +66,8 @@ async def recompute_version(
                 parent_hash=parent.manifest_hash,
                 parent=await archive.fetch_model(parent.version, report_progress=report_progress),
                 optimizer_state=inputs.get_path(optimizer_key).read_bytes() if optimizer_key else None,
-                receipts=receipts,
+                receipts=manifest.receipts,
+                answers=manifest.answers or (),
                 read_payload=read_payload,
             )
         except (RequestError, RoundRefusedError, ValueError) as error:
@@ -77,11 +82,18 @@ async def recompute_version(
 def _check_summaries(
     definition: Definition,
     plan: RoundPlan,
-    receipts: Iterable[Receipt],
+    manifest: Manifest,
     read_payload: Callable[[Receipt], bytes],
 ) -> None:
     """A site signs only the digest, but the replica's summary decides the weights and the quorums."""
-    for receipt in receipts:
+    for answer in manifest.answers or ():
+        terms, payload = get_held_terms(plan, answer.site_id), read_payload(answer)
+        if (
+            validate_answer(terms, manifest.receipts, site_id=answer.site_id, payload=payload)
+            != answer.summary
+        ):
+            raise VerificationError(f"the receipt of key holder {answer.site_id} misstates its answer")
+    for receipt in manifest.receipts:
         summary = validate_update(
             definition.layout, plan, site_id=receipt.site_id, payload=read_payload(receipt)
         )

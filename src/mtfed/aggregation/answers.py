@@ -9,7 +9,7 @@ from mtfed.masking.shares import combine_shares, get_share_size, parse_share
 from mtfed.protocol.base import Buffer, decode
 from mtfed.protocol.errors import ErrorCode, FormatError, RefusalReason, RequestError, RoundRefusedError
 from mtfed.protocol.masking import ENCODER_SEGMENT, REQUIRED_ANSWER_COUNT, Answer, Envelope, MaskingTerms
-from mtfed.protocol.rounds import Receipt, Update, UpdateSummary
+from mtfed.protocol.rounds import Receipt, RoundPlan, Update, UpdateSummary
 
 _ANSWER_OVERHEAD = 1024**2
 """A bound on the names in an answer."""
@@ -21,6 +21,14 @@ class Release:
 
     mask_sums: dict[str, Residues] = field(default_factory=dict)
     tasks_below_minimum: frozenset[str] = frozenset()
+
+
+def get_held_terms(plan: RoundPlan, site_id: str) -> MaskingTerms:
+    if plan.masking is None or site_id not in plan.masking.holder_ids:
+        raise RequestError(
+            ErrorCode.NOT_MEMBER, f"site {site_id} is not a key holder of round {plan.round_number}"
+        )
+    return plan.masking
 
 
 def extract_envelopes(receipt: Receipt, payload: Buffer) -> tuple[Envelope, ...]:
@@ -44,7 +52,7 @@ def get_answer_size(terms: MaskingTerms) -> int:
 def validate_answer(
     terms: MaskingTerms, receipts: Collection[Receipt], *, site_id: str, payload: Buffer
 ) -> UpdateSummary:
-    """Check an answer for the sealed set `receipts`, and return its released tasks, or raise `RequestError`."""
+    """Return the released tasks of an answer for the sealed set `receipts`, or raise `RequestError`."""
     try:
         answer = decode(payload, Answer)
         expected = (site_id, terms.round_number, hash_sealed_set(receipt.digest for receipt in receipts))

@@ -29,7 +29,7 @@ from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
     MINIMUM_MASKED_SITE_COUNT,
-    KeyHolder,
+    KeyHolders,
     MaskingTerms,
     SegmentTerms,
 )
@@ -109,7 +109,7 @@ def plan_round(
     previous_quorums: Quorums | None,
     previous_refusal: RefusalReason | None = None,
     retraining_count: int = 0,
-    key_holders: tuple[KeyHolder, KeyHolder, KeyHolder] | None = None,
+    key_holders: KeyHolders | None = None,
 ) -> RoundPlan:
     """Freeze a round on top of `base`. It is masked if it has `key_holders`. See `select_members`."""
     capped_counts = cap_label_counts(select_label_counts(settings, label_counts), settings.aggregation)

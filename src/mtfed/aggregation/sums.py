@@ -80,7 +80,7 @@ class UpdateSum:
         }
 
     def decode_sums(self, tasks: Iterable[str], mask_sums: Segments) -> RoundSums:
-        """Return the sums of the encoder and of `tasks`, or raise `RoundRefusedError` if one is implausible."""
+        """Return the sums of the encoder and of `tasks`. Raises `RoundRefusedError` if one is implausible."""
         layout, code = self._layout, self.plan.code
         segments = self._segments | {name: self._segments[name] - mask for name, mask in mask_sums.items()}
         task_sums = {task: self._decode_terms(task, segments[task]) for task in tasks}

@@ -78,7 +78,7 @@ def encode_update(
     *,
     site_id: str,
     generator: np.random.Generator,
-    classes: ClassCounts = ClassCounts(),
+    classes: ClassCounts,
 ) -> bytes:
     """Encode the result of local training. `generator` draws the rounding."""
     segments = encode_segments(layout, assignment, result, generator)

@@ -61,7 +61,9 @@ async def catch_up_replica(
     await view.attach_store(store)
     record = view.round
     if record.state is not RoundState.FINISHED:
-        update_keys = [records.get_update_key(receipt) for receipt in view.receipts.values()]
+        update_keys = [
+            records.get_update_key(receipt) for receipt in (*view.receipts.values(), *view.answers.values())
+        ]
         # These are legitimately gone if the round has finished and expired in the meantime.
         await replicator.repair_blobs([records.get_plan_key(record), *update_keys])
     await repair.repair_history(first_verified_round=record.round_number - _VERIFIED_ROUND_COUNT)

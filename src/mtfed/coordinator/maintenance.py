@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import ssl
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
 
 import tenacity
@@ -47,7 +47,7 @@ class Maintenance:
         listings: Listings,
         repair: BlobRepair,
         retention: BlobRetention,
-        ingest: Ingest,
+        ingests: Sequence[Ingest],
         follower: RoundFollower,
         alerts: Alerts,
     ) -> None:
@@ -59,7 +59,7 @@ class Maintenance:
         self._listings = listings
         self._repair = repair
         self._retention = retention
-        self._ingest = ingest
+        self._ingests = ingests
         self._follower = follower
         self._alerts = alerts
         self._next_repaired_round = max(
@@ -86,7 +86,8 @@ class Maintenance:
 
     async def _maintain_blobs(self) -> None:
         record = self._view.round
-        self._ingest.discard_closed_uploads()
+        for ingest in self._ingests:
+            ingest.discard_closed_uploads()
         self._replicator.receiver.discard_transfers(record.last_finished_round)
         if self._next_repaired_round > record.last_finished_round:
             return

@@ -53,12 +53,13 @@ from mtfed.coordinator.rounds.aggregator import Aggregator
 from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.coordinator.rounds.driver import RoundDriver
 from mtfed.coordinator.rounds.following import RoundFollower
-from mtfed.coordinator.rounds.ingest import Ingest
+from mtfed.coordinator.rounds.ingest import AnswerIngest, Ingest
 from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.errors import ConfigurationError, MtfedError
+from mtfed.protocol.masking import KEY_HOLDER_COUNT
 from mtfed.runtime.allocator import reuse_large_buffers
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.storage import sqlite, tls
@@ -176,7 +177,8 @@ class _Replica:
         self._monitor = monitor = SiteMonitor(view, peers)
         aggregator = Aggregator(history, replicator, alerts, thread_count=thread_count)
         ingest = Ingest(view, history, replicator, metrics, thread_count=thread_count)
-        follower = RoundFollower(view, election, replicator, aggregator, metrics)
+        answer_ingest = AnswerIngest(view, history, replicator, metrics, thread_count=KEY_HOLDER_COUNT)
+        follower = RoundFollower(view, election, history, replicator, aggregator, metrics)
         committer = RoundCommitter(view, history, replicator, aggregator, credentials, metrics)
         migrator = Migrator(view, history, replicator, aggregator, committer)
 
@@ -214,7 +216,7 @@ class _Replica:
             listings,
             repair,
             retention,
-            ingest,
+            (ingest, answer_ingest),
             follower,
             alerts,
         )
@@ -242,6 +244,7 @@ class _Replica:
                 credentials,
                 monitor,
                 ingest,
+                answer_ingest,
                 metrics,
                 minimum_extension_seconds=extension_seconds,
             ).create_routes(),

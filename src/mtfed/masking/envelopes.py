@@ -1,5 +1,6 @@
 """A site's side of the protocol: checking the terms, masking its residues and encrypting the seeds."""
 
+import itertools
 import secrets
 from collections.abc import Iterable, Mapping
 
@@ -45,8 +46,7 @@ def list_protected_tasks(federation_id: str, terms: MaskingTerms) -> set[str]:
     """Return the tasks that `terms` never release for one site alone, or raise `VerificationError`."""
     for holder in terms.key_holders:
         verify_key_holder(federation_id, holder)
-    identities = ((holder.site_id, holder.site_key, holder.offer.public_key) for holder in terms.key_holders)
-    if any(len(set(values)) < KEY_HOLDER_COUNT for values in zip(*identities, strict=True)):
+    if not all(itertools.starmap(KeyHolder.is_distinct, itertools.combinations(terms.key_holders, 2))):
         raise VerificationError(f"the key holders {', '.join(terms.holder_ids)} are not distinct")
     protected = {name for name, segment in terms.segments.items() if segment.quorum > 1}
     return protected - {ENCODER_SEGMENT} if ENCODER_SEGMENT in protected else set()

@@ -100,7 +100,7 @@ def _meets_minimum(task: str, sites: Sequence[ClassCounts]) -> bool:
 
 
 class KeyRing:
-    """The keys of one site process. A key is replaced once a plan names it, so that it decrypts few rounds."""
+    """The keys of one site process. A key is replaced once a plan names it, so it serves few rounds."""
 
     def __init__(self, federation_id: str, site_id: str) -> None:
         self._federation_id, self._site_id = federation_id, site_id

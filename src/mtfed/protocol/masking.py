@@ -4,7 +4,7 @@ from typing import Annotated, Final, Literal
 
 from msgspec import Meta
 
-from mtfed.protocol.base import Digest, Name, PositiveCount, PublicKey, Signature, Struct
+from mtfed.protocol.base import Count, Digest, Name, PositiveCount, PublicKey, Signature, Struct
 
 MINIMUM_MASKED_SITE_COUNT: Final = 5
 """A round with at least this many members is masked."""
@@ -30,8 +30,20 @@ class KeyOffer(Struct, frozen=True, kw_only=True):
 
 class KeyHolder(Struct, frozen=True, kw_only=True):
     site_id: Name
+    instance_id: Count = 0
+    """The process that has the key."""
     site_key: PublicKey
     offer: KeyOffer
+
+    def is_distinct(self, other: "KeyHolder") -> bool:
+        return (
+            self.site_id != other.site_id
+            and self.site_key != other.site_key
+            and self.offer.public_key != other.offer.public_key
+        )
+
+
+KeyHolders = tuple[KeyHolder, KeyHolder, KeyHolder]
 
 
 class SegmentTerms(Struct, frozen=True, kw_only=True):
@@ -45,7 +57,7 @@ class MaskingTerms(Struct, frozen=True, kw_only=True):
 
     round_number: PositiveCount
     base_model_hash: Digest
-    key_holders: tuple[KeyHolder, KeyHolder, KeyHolder]
+    key_holders: KeyHolders
     segments: dict[SegmentName, SegmentTerms]
 
     @property

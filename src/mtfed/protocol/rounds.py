@@ -70,7 +70,7 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     """The fraction of each of the encoder's matrices that the round removes."""
     whitening_damping: NonNegative = 1.0
     untrained_tasks: tuple[Name, ...] = ()
-    """Stale heads that have never been fresh or are below the class minimum. They do not train the encoder."""
+    """Stale heads that were never fresh or are below the class minimum. They do not train the encoder."""
     code: UplinkCode | None
     """None in a validation round, which changes no parameter."""
     downlink_bits: BitRate = 32

@@ -16,6 +16,7 @@ from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.evolution import CapabilityBits
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import VersionRecord
+from mtfed.protocol.masking import Envelope, KeyOffer, MaskingTerms
 from mtfed.protocol.rounds import Assignment, Receipt
 from mtfed.protocol.trust import TrustChain
 
@@ -28,6 +29,7 @@ MAXIMUM_WAIT_SECONDS = 25.0
 MAXIMUM_VERSION_COUNT = 256
 HEARTBEAT_SECONDS = 3.0
 """A replica holds a heartbeat for this long, and the site then sends the next one."""
+ENVELOPE_WAIT_SECONDS = 2.0
 
 LabelCounts = Annotated[dict[Name, PositiveCount], Meta(max_length=256)]
 Token = Annotated[bytes, Meta(min_length=32, max_length=32)]
@@ -176,6 +178,8 @@ class PollRequest(Struct, frozen=True, kw_only=True):
     handled_round: Count
     """The last round that the site has a receipt for, was late for or declined."""
     wait_seconds: Annotated[float, Meta(ge=0, le=MAXIMUM_WAIT_SECONDS)]
+    key_offer: KeyOffer | None = None
+    """It lets a plan name the process as a key holder."""
 
 
 PASSIVE_POLL = PollRequest(handled_round=10**12, wait_seconds=0.0)
@@ -196,6 +200,8 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     tags: dict[Name, Count] = {}
     """The version of each tag."""
     trust_generation: Count = 0
+    masking: MaskingTerms | None = None
+    """Those of the unfinished round, if they name the caller as a key holder."""
     excluded_tasks: ExcludedTasks = {}
     masked_only_tasks: TaskNames = ()
     miscalibrated_tasks: MiscalibratedTasks = {}
@@ -279,6 +285,22 @@ class HeartbeatRequest(Struct, frozen=True, kw_only=True):
 class HeartbeatResponse(Struct, frozen=True, kw_only=True):
     closed_round: Count
     """The highest round that accepts no more updates."""
+    masking: MaskingTerms | None = None
+    """As in `PollResponse`."""
+
+
+class EnvelopesRequest(Struct, frozen=True, kw_only=True):
+    """A key holder's request for the next envelopes. It waits for up to `ENVELOPE_WAIT_SECONDS`."""
+
+    round_number: PositiveCount
+    known_count: Count
+
+
+class EnvelopesResponse(Struct, frozen=True, kw_only=True):
+    envelopes: tuple[Envelope, ...]
+    """They are in the order of their receipts, which is the same at every replica."""
+    sealed_set_hash: Digest | None
+    """It is set once the round is sealed and the key holder has all of its envelopes."""
 
 
 class OutcomeRequest(Struct, frozen=True, kw_only=True):
@@ -314,6 +336,8 @@ REGISTER_TASKS = Endpoint("/v1/site/tasks", RegisterTasksRequest, Empty)
 POLL = Endpoint("/v1/site/poll", PollRequest, PollResponse)
 LIST_VERSIONS = Endpoint("/v1/site/versions", VersionsRequest, VersionsResponse)
 UPLOAD = Endpoint("/v1/site/upload", UploadRequest, UploadResponse)
+LIST_ENVELOPES = Endpoint("/v1/site/envelopes", EnvelopesRequest, EnvelopesResponse)
+UPLOAD_ANSWER = Endpoint("/v1/site/answer", UploadRequest, UploadResponse)
 DECLINE = Endpoint("/v1/site/decline", DeclineRequest, Empty)
 HEARTBEAT = Endpoint("/v1/site/heartbeat", HeartbeatRequest, HeartbeatResponse)
 GET_OUTCOME = Endpoint("/v1/site/outcome", OutcomeRequest, OutcomeResponse)

@@ -25,6 +25,11 @@ class Failpoint(enum.StrEnum):
     SITE_STEP_DOWNLOADED = "site.step_downloaded"
     SITE_VERSION_STORED = "site.version_stored"
 
+    HOLDER_NAMED = "holder.named"
+    HOLDER_ENVELOPES_ADDED = "holder.envelopes_added"
+    HOLDER_ANSWER_CREATED = "holder.answer_created"
+    HOLDER_ANSWER_ACCEPTED = "holder.answer_accepted"
+
 
 _hooks: list[Callable[[Failpoint, int], None]] = []
 

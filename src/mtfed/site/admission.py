@@ -29,7 +29,7 @@ class Admission:
     masked_only_tasks: set[str] = field(default_factory=set)
     """The admitted tasks that have too few subjects in a class for a round without verified masks."""
     classes: ClassCounts = field(default_factory=ClassCounts)
-    """For the key holders. It is empty under a privacy budget, which needs no minimum and permits no count."""
+    """For the key holders. A privacy budget needs no minimum and permits no count, so it is empty then."""
 
     @property
     def registration(self) -> RegisterTasksRequest:
@@ -46,7 +46,7 @@ class Admission:
 
 
 def admit_tasks(policy: Policy, training: Dataset) -> Admission:
-    """Admit each allowed task that has `minimum_subject_count` subjects, in each class unless it is masked."""
+    """Admit each allowed task that has `minimum_subject_count` subjects, and in each class unless masked."""
     minimum = policy.minimum_subject_count
     admission = Admission({}, {}, classes=ClassCounts(minimum=min(minimum, MAXIMUM_CLASS_COUNT)))
     for task, subject_count in _count_subjects(policy, training).items():

@@ -29,6 +29,7 @@ from mtfed.protocol.errors import (
 )
 from mtfed.protocol.failover import Failover
 from mtfed.protocol.manifest import VersionRecord
+from mtfed.protocol.masking import KeyOffer, MaskingTerms
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import Artifact, PollRequest, PollResponse, ProbeRequest, VersionsRequest
 from mtfed.protocol.trust import follow_chain
@@ -74,6 +75,8 @@ class SiteClient(Failover):
         """Bounds each download request once a response was slow to begin: some proxies buffer it whole."""
         self.on_transfer_progress: Callable[[], None] = lambda: None
         self.on_trust_verified: Callable[[SiteTrust], None] = lambda _: None
+        self.create_key_offer: Callable[[], KeyOffer | None] = lambda: None
+        self.on_masking_terms: Callable[[MaskingTerms], None] = lambda _: None
         self._read_identity = read_identity
         self._expected_round_time = self._start_time = self._release_time = time.monotonic()
 
@@ -122,8 +125,12 @@ class SiteClient(Failover):
             (self.timeout_seconds + time.monotonic() - self._start_time) / 2,
             site_api.MAXIMUM_WAIT_SECONDS,
         )
-        request = PollRequest(handled_round=handled_round, wait_seconds=wait_seconds)
+        request = PollRequest(
+            handled_round=handled_round, wait_seconds=wait_seconds, key_offer=self.create_key_offer()
+        )
         response = await self.call_endpoint(site_api.POLL, request, wait_seconds=wait_seconds)
+        if terms := response.assignment.masking if response.assignment else response.masking:
+            self.on_masking_terms(terms)
         if response.expected_idle_seconds is not None:
             self._expected_round_time = time.monotonic() + response.expected_idle_seconds
         return response

@@ -6,13 +6,13 @@ from pathlib import Path
 from mtfed.aggregation.aggregate import create_genesis_manifest
 from mtfed.aggregation.planning import create_assignment, plan_round
 from mtfed.aggregation.terms import describe_scalars
-from mtfed.aggregation.updates import ENCODER_SEGMENT
 from mtfed.codec import Model, create_initial_model
 from mtfed.protocol import site_api
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import DeclineReason, ExclusionReason

@@ -16,7 +16,7 @@ from mtfed.storage.files import synchronize_path, translate_write_errors
 
 FILE_NAME = "egress.jsonl"
 _FILE_COUNT = 8
-_SUMMARIZED_FIELDS = ("data", "padding", "token", "definition")
+_SUMMARIZED_FIELDS = ("data", "padding", "token", "definition", "envelopes")
 _logger = logging.getLogger(__name__)
 
 

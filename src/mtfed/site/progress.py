@@ -14,6 +14,7 @@ from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.site_api import HEARTBEAT_SECONDS, HeartbeatRequest, Phase
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.site.client import SiteClient
+from mtfed.site.key_holding import KeyHolding
 
 COMPUTATION_TIMEOUT_SECONDS = 10.0
 """Loading or training that reports no progress for this long is stalled."""
@@ -93,10 +94,13 @@ class PhaseTracker:
 
     @contextlib.asynccontextmanager
     async def announce_site(self, client: SiteClient) -> AsyncIterator[None]:
-        """Make `client` that of a running site, for which rounds wait, until the end of the block."""
+        """Make `client` that of a running site, which rounds wait for and name as a key holder."""
         client.egress.instance_id = 1 + secrets.randbelow(2**32 - 1)
         client.on_transfer_progress = self._report_transfer_progress
+        key_holding = KeyHolding(client)
+        client.create_key_offer, client.on_masking_terms = key_holding.create_offer, key_holding.accept_terms
         tasks = [
+            asyncio.create_task(key_holding.serve_rounds()),
             asyncio.create_task(self._send_heartbeats(client)),
             asyncio.create_task(client.fail_back_periodically()),
         ]
@@ -133,3 +137,5 @@ class PhaseTracker:
             url, site_api.HEARTBEAT, request, timeout_seconds=HEARTBEAT_SECONDS + client.timeout_seconds
         )
         self.closed_round = response.closed_round
+        if response.masking is not None:
+            client.on_masking_terms(response.masking)

@@ -1,7 +1,7 @@
 """The records of egress.jsonl: one JSON object a line, distinguished by `event`.
 
-Messages appear with their typed fields. Bulk and secret values (`data`, `padding`, `definition`, `token`)
-are replaced by `{"digest": ..., "size": ...}`, and other bytes are base64.
+Messages appear with their typed fields. Bulk and secret values (`data`, `padding`, `definition`, `token`,
+`envelopes`) are replaced by `{"digest": ..., "size": ...}`, and other bytes are base64.
 """
 
 from typing import Any, Literal
@@ -58,6 +58,19 @@ class UpdateRecord(BaseRecord, frozen=True, kw_only=True, tag="update"):
     """The scalars of each task's terms, with the fields of the release that sent them."""
 
 
+class AnswerRecord(BaseRecord, frozen=True, kw_only=True, tag="answer"):
+    """The contents of a key holder's answer. Written before its first piece is sent."""
+
+    round_number: int
+    digest: Digest
+    size: int
+    sealed_set_hash: Digest
+    site_count: int
+    segments: tuple[str, ...]
+    """The tasks whose masks it releases and, as the empty name, the encoder."""
+    tasks_below_minimum: tuple[str, ...]
+
+
 class InstallRecord(BaseRecord, frozen=True, kw_only=True, tag="install"):
     """The site switched to a version. It computed the model and head hashes itself."""
 
@@ -70,4 +83,4 @@ class InstallRecord(BaseRecord, frozen=True, kw_only=True, tag="install"):
     """The hash of each head's float32 bytes. A head that is absent is all zeros."""
 
 
-Record = RequestRecord | ResponseRecord | UpdateRecord | InstallRecord
+Record = RequestRecord | ResponseRecord | UpdateRecord | AnswerRecord | InstallRecord

@@ -215,6 +215,8 @@ class SiteTrainer:
 
     def encode_result(self, assignment: Assignment, result: TrainingResult, *, site_id: str) -> bytes:
         """Return the update for a result of `run_round`."""
+        classes = self.data.admission.classes
+        counts = {task: count for task, count in classes.counts.items() if task in result.tasks}
         seed = hash_bytes(encode([self.data.secret_seed, "rounding", assignment.round_number]))
         with translate_errors(DeclineReason.TRAINING_ERROR):
             return encode_update(

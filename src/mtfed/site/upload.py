@@ -1,4 +1,4 @@
-"""The resumable upload of one encoded update."""
+"""The resumable upload of one encoded update, or of a key holder's answer."""
 
 import asyncio
 import contextlib
@@ -7,6 +7,7 @@ from collections import Counter
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.endpoint import Endpoint
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError, VerificationError
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.site_api import UploadRequest, UploadResponse
@@ -23,7 +24,12 @@ _RETURN_TIMEOUT_SECONDS = 2.5
 
 
 async def upload_update(
-    client: SiteClient, *, round_number: int, payload: bytes, is_resumed: bool = True
+    client: SiteClient,
+    *,
+    round_number: int,
+    payload: bytes,
+    is_resumed: bool = True,
+    endpoint: Endpoint[UploadRequest, UploadResponse] = site_api.UPLOAD,
 ) -> Receipt:
     """Send `payload` until it has a receipt, or raise the replica's `RequestError`, such as `LATE`.
 
@@ -151,7 +157,7 @@ class _Upload:
             # A replica that has the whole update holds the request for a moment, to answer with the receipt.
             timeout_seconds = client.timeout_seconds * (2 if self._has_sent_last_piece else 1)
             return await client.egress.call_endpoint(
-                url, site_api.UPLOAD, request, timeout_seconds=timeout_seconds
+                url, self._endpoint, request, timeout_seconds=timeout_seconds
             )
         start_time = time.monotonic()
         response = await self._call_while_alive(url, request)
@@ -168,7 +174,7 @@ class _Upload:
         """
         timeout_seconds = 2 * self._client.timeout_seconds + len(request.data) / _SLOWEST_BYTES_PER_SECOND
         call = asyncio.create_task(
-            self._client.egress.call_endpoint(url, site_api.UPLOAD, request, timeout_seconds=timeout_seconds)
+            self._client.egress.call_endpoint(url, self._endpoint, request, timeout_seconds=timeout_seconds)
         )
         interval_seconds = 2 + max(
             self._client.link.get_transfer_seconds(len(request.data)), self._client.timeout_seconds / 2

@@ -18,7 +18,7 @@ from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.rounds import Quorums, Receipt
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import sign_version
-from mtfed.protocol.site_api import BudgetSpending, ExcludedTasks, MiscalibratedTasks
+from mtfed.protocol.site_api import BudgetSpending, ExcludedTasks, MiscalibratedTasks, TaskNames
 
 LIVE_PREFIX = "live/"
 FEDERATION_KEY = "live/federation"
@@ -32,6 +32,8 @@ TRUST_KEY = "live/trust"
 SITE_PREFIX = "live/sites/"
 RECEIPT_PREFIX = "live/receipts/"
 """The receipts of the current round, by site. The transaction that finishes the round deletes them."""
+ANSWER_PREFIX = "live/answers/"
+"""The receipts of the key holders' answers for the sealed round. They are deleted with the others."""
 REPLICA_PREFIX = "live/replicas/"
 """Each replica's `ReplicaAddress`. The revision of the key is the replica's incarnation."""
 
@@ -105,6 +107,7 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     public_key: PublicKey | None = None
     label_counts: dict[Name, PositiveCount] = {}
     excluded_tasks: ExcludedTasks = {}
+    masked_only_tasks: TaskNames = ()
     miscalibrated_tasks: MiscalibratedTasks = {}
     is_revoked: bool = False
     unused_token_hash: Digest | None = None

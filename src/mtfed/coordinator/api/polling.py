@@ -1,5 +1,6 @@
 """The requests that a replica holds open: polls for a version or an assignment, and heartbeats."""
 
+import contextlib
 import time
 from collections.abc import Callable
 
@@ -9,7 +10,8 @@ from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
-from mtfed.protocol.rounds import Assignment, RoundPlan
+from mtfed.protocol.masking import MaskingTerms
+from mtfed.protocol.rounds import Assignment, OutdatedPlanError, RoundPlan
 from mtfed.protocol.site_api import (
     HEARTBEAT_SECONDS,
     PASSIVE_POLL,
@@ -63,7 +65,7 @@ class Polling:
         while get_closed_round() <= request.closed_round:
             if not await self._view.round_changed.wait(deadline - time.monotonic()):
                 break
-        return HeartbeatResponse(closed_round=get_closed_round())
+        return HeartbeatResponse(closed_round=get_closed_round(), masking=await self._find_held_terms(site))
 
     async def _wait_for_change(self, site: AuthenticatedSite, request: PollRequest) -> PollResponse:
         view, arrival_time = self._view, time.monotonic()
@@ -82,9 +84,12 @@ class Polling:
         await view.synchronize_revision(since=arrival_time)
         self._check_access(site.site_id)
         assignment = await self._find_assignment(site, request.handled_round)
+        masking = None if assignment else await self._find_held_terms(site)
         return PollResponse(
             latest=view.round.latest,
             assignment=assignment,
+            masking=masking,
+            masked_only_tasks=view.sites[site.site_id].masked_only_tasks,
             task_names=tuple(view.settings.settings.tasks),
             label_counts=view.sites[site.site_id].label_counts,
             excluded_tasks=view.sites[site.site_id].excluded_tasks,
@@ -94,6 +99,14 @@ class Polling:
             trust_generation=view.trust.generation,
             expected_idle_seconds=self._get_expected_idle_seconds(),
         )
+
+    async def _find_held_terms(self, site: AuthenticatedSite) -> MaskingTerms | None:
+        """Return the terms of the unfinished round, if the site is one of its key holders."""
+        terms = None
+        if self._view.round.state is not RoundState.FINISHED:
+            with contextlib.suppress(OutdatedPlanError):
+                terms = (await self._history.get_plan(self._view.round)).masking
+        return terms if terms is not None and site.site_id in terms.holder_ids else None
 
     async def _find_plan(self, site: AuthenticatedSite, handled_round: int) -> RoundPlan | None:
         """Return the plan of the open round, if the site has yet to answer it."""

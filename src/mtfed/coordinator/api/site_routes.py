@@ -18,7 +18,8 @@ from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
-from mtfed.coordinator.rounds.ingest import Ingest
+from mtfed.coordinator.rounds.envelopes import EnvelopeRelay
+from mtfed.coordinator.rounds.ingest import AnswerIngest, Ingest
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, hash_bytes
@@ -46,6 +47,7 @@ class SiteRoutes:
         credentials: Credentials,
         monitor: SiteMonitor,
         ingest: Ingest,
+        answer_ingest: AnswerIngest,
         metrics: Metrics,
         *,
         minimum_extension_seconds: float,
@@ -58,6 +60,8 @@ class SiteRoutes:
         self._credentials = credentials
         self._monitor = monitor
         self._ingest = ingest
+        self._answer_ingest = answer_ingest
+        self._relay = EnvelopeRelay(view, history, replicator)
         self._metrics = metrics
         self._authenticator = SiteAuthenticator(view, credentials.federation_id)
         self._read_latest_blob = alru_cache(maxsize=2)(replicator.read_required_blob)
@@ -84,6 +88,8 @@ class SiteRoutes:
             self._create_route(site_api.POLL, self._polling.answer_poll),
             self._create_route(site_api.LIST_VERSIONS, self._list_versions),
             self._create_route(site_api.UPLOAD, self._receive_piece),
+            self._create_route(site_api.LIST_ENVELOPES, self._list_envelopes),
+            self._create_route(site_api.UPLOAD_ANSWER, self._receive_answer),
             self._create_route(site_api.DECLINE, self._record_decline),
             self._create_route(site_api.HEARTBEAT, self._polling.answer_heartbeat),
             self._create_route(site_api.GET_OUTCOME, self._get_outcome),
@@ -167,6 +173,7 @@ class SiteRoutes:
             tasks=self._view.settings.settings.tasks,
             label_counts=self._view.sites[site.site_id].label_counts,
             excluded_tasks=self._view.sites[site.site_id].excluded_tasks,
+            masked_only_tasks=self._view.sites[site.site_id].masked_only_tasks,
             miscalibrated_tasks=self._view.sites[site.site_id].miscalibrated_tasks,
             has_registered=bool(self._view.sites[site.site_id].has_registered),
             budget_spending=self._view.sites[site.site_id].budget_spending,
@@ -217,6 +224,16 @@ class SiteRoutes:
         if response.receipt is not None:
             self._monitor.table.record_delivery(site.caller, request.round_number)
         return response
+
+    async def _list_envelopes(
+        self, site: AuthenticatedSite, request: site_api.EnvelopesRequest
+    ) -> site_api.EnvelopesResponse:
+        return await self._relay.list_envelopes(site.site_id, request)
+
+    async def _receive_answer(
+        self, site: AuthenticatedSite, request: site_api.UploadRequest
+    ) -> site_api.UploadResponse:
+        return await self._answer_ingest.receive_piece(site.site_id, site.public_key, request)
 
     async def _record_decline(self, site: AuthenticatedSite, request: site_api.DeclineRequest) -> Empty:
         if request.round_number > self._view.round.round_number:

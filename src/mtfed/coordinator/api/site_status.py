@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext
 from mtfed.protocol.admin_api import SiteOutcome, SiteStatus, format_names
 from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.masking import KEY_HOLDER_COUNT
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import DeclineReason, Phase
 from mtfed.storage.records import SiteRecord
@@ -103,6 +104,17 @@ def describe_stall(
     if refused_round_count >= _STALLING_REFUSAL_COUNT:
         return f"training is stalled: the last {refused_round_count} rounds were refused ({refusal_reason})"
     return None
+
+
+def describe_missing_key_holders(sites: Sequence[SiteStatus]) -> str | None:
+    """Return an alert if too few members are running for a masked round to open."""
+    missing = [site.site_id for site in sites if site.label_counts and not site.is_available]
+    if (count := sum(bool(site.label_counts) for site in sites) - len(missing)) >= KEY_HOLDER_COUNT:
+        return None
+    return (
+        f"training is stalled: {count} sites take part, but a masked round needs {KEY_HOLDER_COUNT} key "
+        f"holders. Missing: {format_names(missing)}. To continue without them, run `mtfed admin exclude-absent`"
+    )
 
 
 def list_site_alerts(sites: Sequence[SiteStatus], table: LivenessTable, now: float) -> list[str]:

@@ -6,9 +6,14 @@ import dataclasses
 import time
 from typing import NoReturn
 
-from mtfed.aggregation.planning import compute_quorums, select_label_counts
+from mtfed.aggregation.planning import compute_quorums
 from mtfed.coordinator.alerts import Alerts
-from mtfed.coordinator.api.site_status import describe_stall, list_site_alerts, list_site_statuses
+from mtfed.coordinator.api.site_status import (
+    describe_missing_key_holders,
+    describe_stall,
+    list_site_alerts,
+    list_site_statuses,
+)
 from mtfed.coordinator.api.task_status import describe_task
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster import peer_api
@@ -74,7 +79,7 @@ class StatusReporter:
         is_current = view.round.round_number == record.round_number
         context = dataclasses.replace(self._monitor.get_context(), round_number=record.round_number)
         settings = view.settings
-        label_counts = select_label_counts(settings.settings, view.get_label_counts())
+        label_counts, is_masked = view.select_members()
         sites = list_site_statuses(
             view.sites,
             self._monitor.table,
@@ -112,6 +117,8 @@ class StatusReporter:
         stall = None
         if not context.is_recovering and (current_round is not None or seconds_to_next_round is not None):
             stall = describe_stall(sites, plan, refused_round_count, refusal_reason)
+            if stall is None and is_masked and current_round is None and record.quorums is not None:
+                stall = describe_missing_key_holders(sites)
         return ClusterStatus(
             name=self._history.definition.name,
             epoch=view.federation.epoch,

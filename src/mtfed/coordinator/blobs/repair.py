@@ -61,7 +61,10 @@ class BlobRepair:
         age = self._view.round.last_finished_round - result.round_number
         if result.plan_hash is not None and age < self._view.settings.settings.retained_round_count:
             with contextlib.suppress(UnavailableError):  # Only an audit or a recomputation needs these.
-                update_keys = map(records.get_update_key, await self._history.get_receipts(result))
+                receipts = await self._history.get_receipts(result)
+                if result.version is not None:
+                    receipts = (await self._history.get_manifest(result.version)).input_receipts
+                update_keys = map(records.get_update_key, receipts)
                 await self._replicator.repair_blobs(
                     [records.get_plan_key(result), *update_keys], verifies_hash=False
                 )

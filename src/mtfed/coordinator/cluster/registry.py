@@ -100,6 +100,7 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             excluded_tasks=reasons,
             withdrawal_times={task: times[task] for task in times if task not in counts},
             miscalibrated_tasks=flags,
+            masked_only_tasks=tuple(sorted(counts.keys() & request.masked_only_tasks)),
             has_registered=True,
             budget_spending=request.budget_spending or site.budget_spending,
         )

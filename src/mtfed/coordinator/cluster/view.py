@@ -8,10 +8,12 @@ import time
 from collections.abc import Mapping, Sequence
 from typing import NoReturn
 
+from mtfed.aggregation.planning import select_members
 from mtfed.protocol.base import T, decode
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.errors import MetadataStoreError, UnavailableError
 from mtfed.protocol.listings import Tags
+from mtfed.protocol.masking import REQUIRED_ANSWER_COUNT
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.trust import TrustChain
 from mtfed.runtime.concurrency import create_shared_task
@@ -66,6 +68,7 @@ class ClusterView:
         self.leader: LeaderRecord | None = None
         self.sites: dict[str, SiteRecord] = {}
         self.receipts: dict[str, Receipt] = {}
+        self.answers: dict[str, Receipt] = {}
         self.replicas: dict[str, ReplicaAddress] = {}
         self.tags = Tags()
         self.trust = TrustChain()
@@ -101,9 +104,24 @@ class ClusterView:
     def get_sorted_receipts(self) -> list[Receipt]:
         return [self.receipts[site_id] for site_id in sorted(self.receipts)]
 
-    def get_label_counts(self) -> dict[str, dict[str, int]]:
-        """Return the registered counts of every site that is not revoked."""
-        return {site_id: site.label_counts for site_id, site in self.sites.items() if not site.is_revoked}
+    def list_receipts_by_revision(self) -> list[Receipt]:
+        return self._sort_by_revision(records.RECEIPT_PREFIX, self.receipts)
+
+    def list_first_answers(self) -> list[Receipt]:
+        """Return the answers that unmask the sealed round. Every replica selects the same ones."""
+        return self._sort_by_revision(records.ANSWER_PREFIX, self.answers)[:REQUIRED_ANSWER_COUNT]
+
+    def _sort_by_revision(self, prefix: str, receipts: Mapping[str, Receipt]) -> list[Receipt]:
+        return sorted(receipts.values(), key=lambda receipt: self._key_revisions[prefix + receipt.site_id])
+
+    def select_members(self) -> tuple[dict[str, dict[str, int]], bool]:
+        """Return the label counts of the next round's members, and whether that round is masked."""
+        sites = {site_id: site for site_id, site in self.sites.items() if not site.is_revoked}
+        return select_members(
+            self.settings.settings,
+            {site_id: site.label_counts for site_id, site in sites.items()},
+            {site_id: site.masked_only_tasks for site_id, site in sites.items()},
+        )
 
     async def attach_store(self, store: MetadataStore) -> None:
         """Use `store` from now on, and load its current state."""
@@ -192,6 +210,8 @@ class ClusterView:
             self._key_revisions[key] = revision
         if key.startswith(records.RECEIPT_PREFIX):
             _update_table(self.receipts, key, value, Receipt)
+        elif key.startswith(records.ANSWER_PREFIX):
+            _update_table(self.answers, key, value, Receipt)
         elif key.startswith(records.SITE_PREFIX):
             _update_table(self.sites, key, value, SiteRecord)
         elif key.startswith(records.REPLICA_PREFIX):

@@ -68,7 +68,9 @@ class Aggregator:
                 await asyncio.to_thread(early_sum.add_updates, receipts, self._read_payload)
             self._early_sum = early_sum
 
-    async def aggregate_round(self, record: RoundRecord, receipts: Sequence[Receipt]) -> Aggregate:
+    async def aggregate_round(
+        self, record: RoundRecord, receipts: Sequence[Receipt], answers: Sequence[Receipt]
+    ) -> Aggregate:
         """Aggregate the sealed round `record`, or raise `RoundRefusedError`."""
         async with self._lock:
             if (aggregate := self._get_aggregate(record.round_number, record.is_optimizer_reset)) is not None:
@@ -78,7 +80,9 @@ class Aggregator:
                 parent = await self._recover_optimizer_state(parent)
             plan = await self._history.get_plan(record)
             self._aggregate = None
-            self._aggregate = await self._compute_aggregate(parent, plan, receipts, record.is_optimizer_reset)
+            self._aggregate = await self._compute_aggregate(
+                parent, plan, receipts, answers, record.is_optimizer_reset
+            )
             return self._aggregate
 
     async def advance_to_version(self, record: VersionRecord) -> None:
@@ -144,7 +148,7 @@ class Aggregator:
                 plan = await self._history.get_plan(result)
                 parent = await self._load_version(await self._history.get_version(record.version - 1))
                 aggregate = await self._compute_aggregate(
-                    parent, plan, manifest.receipts, manifest.is_optimizer_reset
+                    parent, plan, manifest.receipts, manifest.answers or (), manifest.is_optimizer_reset
                 )
             except (UnavailableError, RoundRefusedError):
                 return None
@@ -162,18 +166,23 @@ class Aggregator:
         return None
 
     async def _compute_aggregate(
-        self, parent: _Version, plan: RoundPlan, receipts: Sequence[Receipt], is_optimizer_reset: bool
+        self,
+        parent: _Version,
+        plan: RoundPlan,
+        receipts: Sequence[Receipt],
+        answers: Sequence[Receipt],
+        is_optimizer_reset: bool,
     ) -> Aggregate:
         if parent.lacks_optimizer_state and not is_optimizer_reset:
             raise OptimizerStateLostError(f"the optimizer state of version {parent.record.version} is lost")
-        keys = [records.get_update_key(receipt) for receipt in receipts]
+        keys = [records.get_update_key(receipt) for receipt in (*receipts, *answers)]
         if lost_keys := await self._replicator.repair_blobs(keys, verifies_hash=False):
             raise RoundRefusedError(
                 RefusalReason.UNRECOVERABLE_UPDATE,
                 f"no reachable replica has an intact copy of {lost_keys[0]}",
             )
         definition = await self._history.get_definition(plan.base_version)
-        async with self._repair_on_corruption(receipts):
+        async with self._repair_on_corruption([*receipts, *answers]):
             return await asyncio.to_thread(
                 aggregate_round,
                 definition=definition,
@@ -183,6 +192,7 @@ class Aggregator:
                 parent=parent.model,
                 optimizer_state=None if is_optimizer_reset else parent.optimizer_state,
                 receipts=receipts,
+                answers=answers,
                 read_payload=self._read_payload,
                 early_sum=self._take_early_sum(definition, plan),
                 thread_count=self._thread_count,

@@ -44,7 +44,11 @@ class RoundCommitter:
         self._metrics = metrics
 
     async def finish_round(
-        self, record: RoundRecord, conditions: dict[str, int], receipts: Sequence[Receipt]
+        self,
+        record: RoundRecord,
+        conditions: dict[str, int],
+        receipts: Sequence[Receipt],
+        answers: Sequence[Receipt],
     ) -> None:
         conditions |= self._view.get_conditions(records.TRUST_KEY)
         sealed_at = self._view.round_changed_at
@@ -53,14 +57,15 @@ class RoundCommitter:
         )
         is_superseded = False
         try:
-            aggregate = await self._aggregator.aggregate_round(record, receipts)
+            aggregate = await self._aggregator.aggregate_round(record, receipts, answers)
             result, blobs = self.prepare_version(result, record.latest, aggregate)
         except OutdatedPlanError as error:
             is_superseded = True
             refusal = RoundRefusedError(RefusalReason.OUTDATED_PLAN, str(error))
             result, blobs = self._prepare_refusal(result, receipts, refusal)
         except RoundRefusedError as error:
-            is_superseded = record.settings_generation != self._view.settings.generation
+            has_new_settings = record.settings_generation != self._view.settings.generation
+            is_superseded = has_new_settings or error.reason is RefusalReason.KEY_HOLDERS_LOST
             result, blobs = self._prepare_refusal(result, receipts, error)
         except OptimizerStateLostError as error:
             _logger.error("resetting the optimizer in round %d: %s", record.round_number, error)
@@ -128,7 +133,7 @@ class RoundCommitter:
         if not await self._view.commit_transaction(
             conditions=conditions,
             puts={ROUND_KEY: encode(finished), **records.encode_result(result), **puts},
-            deleted_prefixes=[records.RECEIPT_PREFIX],
+            deleted_prefixes=[records.RECEIPT_PREFIX, records.ANSWER_PREFIX],
         ):
             return None
         reach_failpoint(Failpoint.COMMIT_WRITTEN, result.round_number)

@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Iterable
 from typing import NoReturn
 
 from msgspec.structs import replace
 
-from mtfed.aggregation.planning import compute_quorums, plan_round, select_label_counts
+from mtfed.aggregation.planning import compute_quorums, plan_round
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.election import Election
@@ -16,11 +17,13 @@ from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import RETRY_SECONDS, ClusterView
 from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.commit import RoundCommitter
+from mtfed.coordinator.rounds.key_holders import can_answer, needs_answers, select_key_holders
 from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration
 from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.masking import KeyHolders
 from mtfed.protocol.rounds import OutdatedPlanError, RoundPlan
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
@@ -104,20 +107,21 @@ class RoundDriver:
             case RoundState.OPEN:
                 await self._seal_round(record, conditions)
             case RoundState.SEALED:
-                # A receipt requires the open round's revision, so these are the receipts at the seal.
-                await self._committer.finish_round(record, conditions, self._view.get_sorted_receipts())
+                await self._finish_round(record, conditions)
 
     async def _open_round(self, previous: RoundRecord, conditions: dict[str, int]) -> None:
         view, history = self._view, self._history
         settings = view.settings
         if round_logic.get_seconds_to_next_round(previous, settings, age_seconds=view.round_age_seconds) != 0:
             return
-        label_counts = view.get_label_counts()
-        member_count = len(select_label_counts(settings.settings, label_counts))
-        if member_count < round_logic.get_required_site_count(previous, settings):
+        label_counts, is_masked = view.select_members()
+        if len(label_counts) < round_logic.get_required_site_count(previous, settings):
             return
         base = await history.get_manifest(previous.latest)
         _, refusal_reason = await history.describe_refusals(previous)
+        key_holders = await self._select_key_holders(previous, label_counts) if is_masked else None
+        if is_masked and key_holders is None:
+            return
         has_same_settings = previous.settings_generation == settings.generation
         plan = plan_round(
             definition=await history.get_definition(base.version),
@@ -128,6 +132,7 @@ class RoundDriver:
             label_counts=label_counts,
             previous_quorums=previous.quorums if has_same_settings else None,
             previous_refusal=refusal_reason,
+            key_holders=key_holders,
             retraining_count=settings.retraining_count or 0,
         )
         encoded_plan = encode(plan)
@@ -144,6 +149,42 @@ class RoundDriver:
         if await view.commit_transaction(conditions=conditions, puts={ROUND_KEY: encode(record)}):
             reach_failpoint(Failpoint.OPEN_WRITTEN, record.round_number)
             _logger.info("opened round %d", record.round_number, extra={"member_count": len(plan.members)})
+
+    async def _select_key_holders(self, previous: RoundRecord, members: Iterable[str]) -> KeyHolders | None:
+        """Avoid the key holders of a round that was just refused, because they may be the cause."""
+        history, terms = self._history, None
+        if previous.round_number != previous.latest.round_number:
+            result = await history.find_result(previous.round_number)
+            if result is not None and result.plan_hash is not None:
+                with contextlib.suppress(UnavailableError):
+                    terms = (await history.get_plan(result)).masking
+        return select_key_holders(
+            history.definition.federation_id,
+            {site_id: key for site_id in members if (key := self._view.sites[site_id].public_key)},
+            self._monitor.table,
+            self._monitor.get_context(),
+            avoided_sites=terms.holder_ids if terms else (),
+        )
+
+    async def _finish_round(self, record: RoundRecord, conditions: dict[str, int]) -> None:
+        view = self._view
+        # A receipt requires the open round's revision, so these are the receipts at the seal.
+        receipts, answers = view.get_sorted_receipts(), view.list_first_answers()
+        with contextlib.suppress(OutdatedPlanError):
+            plan = await self._history.get_plan(record)
+            timeout_seconds = max(
+                plan.settings.deadline_seconds, self._configuration.minimum_extension_seconds
+            )
+            if (
+                plan.masking is not None
+                and needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers))
+                and can_answer(
+                    plan.masking.key_holders, view.answers, self._monitor.table, self._monitor.get_context()
+                )
+                and time.monotonic() < max(view.round_changed_at, view.outage_ended_at) + timeout_seconds
+            ):
+                return
+        await self._committer.finish_round(record, conditions, receipts, answers)
 
     async def _seal_round(self, record: RoundRecord, conditions: dict[str, int]) -> None:
         view = self._view
@@ -195,5 +236,5 @@ class RoundDriver:
             return True  # The sites may be unable to train the model that it replaces.
         if record.settings_generation == settings.generation:
             return False
-        members = select_label_counts(settings.settings, self._view.get_label_counts())
+        members, _ = self._view.select_members()
         return compute_quorums(settings.settings, members, None).encoder < plan.quorums.encoder

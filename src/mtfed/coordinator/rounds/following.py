@@ -2,11 +2,13 @@
 
 import contextlib
 
+from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator
+from mtfed.coordinator.rounds.key_holders import needs_answers
 from mtfed.protocol.errors import RoundRefusedError
 from mtfed.protocol.rounds import Receipt
 from mtfed.storage import records
@@ -21,12 +23,14 @@ class RoundFollower:
         self,
         view: ClusterView,
         election: Election,
+        history: History,
         replicator: Replicator,
         aggregator: Aggregator,
         metrics: Metrics,
     ) -> None:
         self._view = view
         self._election = election
+        self._history = history
         self._replicator = replicator
         self._aggregator = aggregator
         self._metrics = metrics
@@ -38,8 +42,18 @@ class RoundFollower:
             if record.state is RoundState.OPEN:
                 await self._add_arriving_updates(record)
         elif not self._election.is_leader:
-            with contextlib.suppress(RoundRefusedError):
-                await self._aggregator.aggregate_round(record, self._view.get_sorted_receipts())
+            await self._aggregate_sealed_round(record)
+
+    async def _aggregate_sealed_round(self, record: RoundRecord) -> None:
+        view = self._view
+        plan = await self._history.get_plan(record)
+        while view.round is record:
+            receipts, answers = view.get_sorted_receipts(), view.list_first_answers()
+            if not needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers)):
+                with contextlib.suppress(RoundRefusedError):
+                    await self._aggregator.aggregate_round(record, receipts, answers)
+                return
+            await view.wait_for_change(view.revision, _BLOB_CHECK_SECONDS)
 
     async def _add_arriving_updates(self, record: RoundRecord) -> None:
         """Add the updates in batches until the round is sealed, so that few remain to be added then."""

@@ -1,4 +1,4 @@
-"""Receiving updates: pieces, validation, replication and the receipt.
+"""Receiving updates and key holders' answers: pieces, validation, replication and the receipt.
 
 The order is fixed. An update is validated whole, then made durable on a majority, and only then does
 the receipt transaction make it part of the round.
@@ -7,10 +7,12 @@ the receipt transaction make it part of the round.
 import asyncio
 import time
 import uuid
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from mtfed.aggregation.answers import get_answer_size, get_held_terms, validate_answer
 from mtfed.aggregation.planning import get_member
 from mtfed.aggregation.updates import get_update_size, validate_update
 from mtfed.coordinator.blobs.history import History
@@ -35,6 +37,9 @@ _RECEIPT_WAIT_SECONDS = 2.0
 """After this long the response reports a complete upload without a receipt, and the site asks again."""
 
 
+_Validator = Callable[[bytes], UpdateSummary]
+
+
 @dataclass
 class _Upload:
     key: BlobKey
@@ -48,6 +53,9 @@ class _Upload:
 
 class Ingest:
     """Holds at most one upload per site, so temporary disk use is bounded by the membership."""
+
+    _ACCEPTING_STATE = RoundState.OPEN
+    _RECEIPT_PREFIX = records.RECEIPT_PREFIX
 
     def __init__(
         self,
@@ -84,7 +92,7 @@ class Ingest:
     async def find_receipt(self, site_id: str, round_number: int) -> Receipt | None:
         """Return the site's receipt for any round, as of the view's revision."""
         if round_number > self._view.round.last_finished_round:
-            receipt = self._view.receipts.get(site_id)
+            receipt = self._get_receipts().get(site_id)
             return receipt if receipt is not None and receipt.round_number == round_number else None
         result = await self._history.find_result(round_number)
         receipts = () if result is None else await self._history.get_receipts(result)
@@ -118,17 +126,28 @@ class Ingest:
         self._discard_upload(site_id, upload)
         return upload.size, upload.completion.result()
 
+    def _get_receipts(self) -> Mapping[str, Receipt]:
+        return self._view.receipts
+
+    def _get_maximum_size(self, definition: Definition, plan: RoundPlan, site_id: str) -> int:
+        return get_update_size(definition.layout, plan.code, get_member(plan, site_id).label_counts)
+
+    def _create_validator(self, definition: Definition, plan: RoundPlan, site_id: str) -> _Validator:
+        return lambda payload: validate_update(definition.layout, plan, site_id=site_id, payload=payload)
+
     def _is_open(self, round_number: int) -> bool:
-        return self._view.round.round_number == round_number and self._view.round.state is RoundState.OPEN
+        return (
+            self._view.round.round_number == round_number and self._view.round.state is self._ACCEPTING_STATE
+        )
 
     def accepts_update(self, site_id: str, round_number: int) -> bool:
-        return self._is_open(round_number) and site_id not in self._view.receipts
+        return self._is_open(round_number) and site_id not in self._get_receipts()
 
     async def _resolve_closed_upload(self, site_id: str, request: UploadRequest) -> Receipt:
         """Answer an upload whose outcome is final: the round is not open, or the site has a receipt."""
         receipt = await self.find_receipt(site_id, request.round_number)
         if receipt is None:
-            raise RequestError(ErrorCode.LATE, f"round {request.round_number} is not open")
+            raise RequestError(ErrorCode.LATE, f"round {request.round_number} is not {self._ACCEPTING_STATE}")
         if receipt.digest != request.digest:
             raise RequestError(
                 ErrorCode.CONFLICT,
@@ -138,8 +157,7 @@ class Ingest:
 
     async def _check_size(self, site_id: str, plan: RoundPlan, request: UploadRequest) -> None:
         definition = await self._history.get_definition(plan.base_version)
-        maximum_size = get_update_size(definition.layout, plan.code, get_member(plan, site_id).label_counts)
-        if request.size > maximum_size:
+        if request.size > (maximum_size := self._get_maximum_size(definition, plan, site_id)):
             raise RequestError(
                 ErrorCode.TOO_LARGE, f"size {request.size} exceeds the limit of {maximum_size}"
             )
@@ -166,7 +184,7 @@ class Ingest:
             self._discard_upload(site_id, upload)
         blobs = self._blobs
         path = blobs.temporary_directory / uuid.uuid4().hex
-        transfer = self._replicator.create_transfer(key, owner=site_id)
+        transfer = self._replicator.create_transfer(key, owner=self._RECEIPT_PREFIX + site_id)
         upload = self._uploads[site_id] = _Upload(key, request.size, path, transfer)
         # An earlier attempt, here or on a peer, may have stored the update without writing the receipt.
         if blobs.contains_blob(key):
@@ -196,13 +214,11 @@ class Ingest:
     async def _complete_upload(
         self, site_id: str, public_key: bytes, request: UploadRequest, plan: RoundPlan, upload: _Upload
     ) -> Receipt:
+        validate_payload = self._create_validator(
+            await self._history.get_definition(plan.base_version), plan, site_id
+        )
         summary = await asyncio.get_running_loop().run_in_executor(
-            self._validation_executor,
-            self._validate_upload,
-            await self._history.get_definition(plan.base_version),
-            site_id,
-            plan,
-            upload,
+            self._validation_executor, lambda: validate_payload(self._read_upload(upload))
         )
         reach_failpoint(Failpoint.INGEST_VALIDATED, plan.round_number)
         await asyncio.to_thread(self._store_upload, upload)
@@ -226,15 +242,13 @@ class Ingest:
                 raise UnavailableError("a replica rejoined or the site's record changed during the upload")
         return await self._resolve_closed_upload(site_id, request)
 
-    def _validate_upload(
-        self, definition: Definition, site_id: str, plan: RoundPlan, upload: _Upload
-    ) -> UpdateSummary:
+    def _read_upload(self, upload: _Upload) -> bytes:
         payload = upload.path.read_bytes() if upload.path.exists() else self._blobs.get_blob(upload.key)
         if payload is None or len(payload) != upload.size or hash_bytes(payload) != upload.key.digest:
             raise RequestError(
                 ErrorCode.DIGEST_MISMATCH, f"the {upload.size} bytes do not have digest {upload.key.digest}"
             )
-        return validate_update(definition.layout, plan, site_id=site_id, payload=payload)
+        return payload
 
     def _store_upload(self, upload: _Upload) -> None:
         if upload.path.exists():
@@ -246,8 +260,30 @@ class Ingest:
         site = self._view.sites[receipt.site_id]
         if site.is_revoked or site.public_key != receipt.public_key:
             return False
-        receipt_key = records.RECEIPT_PREFIX + receipt.site_id
+        receipt_key = self._RECEIPT_PREFIX + receipt.site_id
         conditions = self._view.get_conditions(ROUND_KEY, receipt_key, records.SITE_PREFIX + receipt.site_id)
         return await self._view.commit_transaction(
             conditions=conditions | durability_conditions, puts={receipt_key: encode(receipt)}
         )
+
+
+class AnswerIngest(Ingest):
+    """Receives the key holders' answers for the sealed round. They are stored and retained like updates."""
+
+    _ACCEPTING_STATE = RoundState.SEALED
+    _RECEIPT_PREFIX = records.ANSWER_PREFIX
+
+    async def find_receipt(self, site_id: str, round_number: int) -> Receipt | None:
+        return self._view.answers.get(site_id) if self._is_open(round_number) else None
+
+    def _get_receipts(self) -> Mapping[str, Receipt]:
+        return self._view.answers
+
+    def _get_maximum_size(self, definition: Definition, plan: RoundPlan, site_id: str) -> int:
+        return get_answer_size(get_held_terms(plan, site_id))
+
+    def _create_validator(self, definition: Definition, plan: RoundPlan, site_id: str) -> _Validator:
+        if not self._is_open(plan.round_number):
+            raise RequestError(ErrorCode.LATE, f"round {plan.round_number} has finished")
+        terms, receipts = get_held_terms(plan, site_id), self._view.get_sorted_receipts()
+        return lambda payload: validate_answer(terms, receipts, site_id=site_id, payload=payload)

@@ -17,6 +17,7 @@ from typing import Self
 from msgspec.structs import replace
 
 from mtfed.protocol.base import Name, Struct
+from mtfed.protocol.masking import KeyOffer
 from mtfed.protocol.site_api import Caller, DeclineReason, Phase, PollRequest
 
 SILENCE_TIMEOUT_SECONDS = 13.0
@@ -62,6 +63,7 @@ class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
     catch_up_round: int = 0
     """The last round during which the process fetched more than one version."""
     uplink_kilobits_per_second: int | None = None
+    key_offer: KeyOffer | None = None
     observer_id: int = 0
     """Identifies the replica process that received the last request."""
     sequence: int = 0
@@ -153,6 +155,7 @@ class LivenessTable:
             timeout_started_at=now + (poll.wait_seconds if poll else 0.0),
             ready_at=ready_at,
             handled_round=poll.handled_round if poll else previous.handled_round,
+            key_offer=poll.key_offer if poll else previous.key_offer,
             transfer_ends_at=transfer_ends_at,
             is_disconnected=False,
             phase=phase,
@@ -193,7 +196,7 @@ class LivenessTable:
         """
         processes = self.list_processes([site_id])
         if any(
-            item.catch_up_round == context.round_number and _is_running(item, context) for item in processes
+            item.catch_up_round == context.round_number and is_running(item, context) for item in processes
         ):
             return
         miss_count = min(self.get_backoff(site_id).miss_count + 1, len(_BACKOFF_FACTORS))
@@ -220,7 +223,7 @@ class LivenessTable:
 
         The round starts when it has opened and `quorum` members are ready, since it cannot end without them.
         """
-        running = [item for item in self.list_processes(members) if _is_running(item, context)]
+        running = [item for item in self.list_processes(members) if is_running(item, context)]
         ready_times = sorted(process.ready_at for process in running)
         started_at = max(
             context.round_opened_at, ready_times[quorum - 1] if len(running) >= quorum else math.inf
@@ -279,6 +282,7 @@ class LivenessTable:
                 newer,
                 first_seen_at=min(own.first_seen_at, other.first_seen_at),
                 delivered_round=max(own.delivered_round, other.delivered_round),
+                key_offer=newer.key_offer or own.key_offer or other.key_offer,
                 declined_round=declined.declined_round,
                 decline_reason=declined.decline_reason,
                 backoff=max(own.backoff, other.backoff, key=lambda backoff: backoff.missed_round),
@@ -302,7 +306,7 @@ class LivenessTable:
             del instances[min(instances.values(), key=lambda other: other.expires_at).instance_id]
 
 
-def _is_running(process: ProcessRecord, context: RoundContext) -> bool:
+def is_running(process: ProcessRecord, context: RoundContext) -> bool:
     may_be_reconnecting = (
         context.is_recovering
         and process.seen_at < context.outage_ended_at

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView, Signal
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext
+from mtfed.coordinator.rounds.round_logic import get_seconds_to_next_round
 from mtfed.protocol.base import Name, Struct, T
 from mtfed.protocol.endpoint import Endpoint
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
@@ -153,7 +154,11 @@ class SiteMonitor:
             for site_ids in self._unreported_sites.values():
                 site_ids |= changed_sites
             self._checked.notify_waiters()
-            if self._view.round.state is RoundState.OPEN:
+            view = self._view
+            is_due = (
+                get_seconds_to_next_round(view.round, view.settings, age_seconds=view.round_age_seconds) == 0
+            )
+            if is_due or view.round.state is not RoundState.FINISHED:  # The leader needs the key offers.
                 await asyncio.sleep(_OPEN_ROUND_INTERVAL_SECONDS)
             else:
                 await self._view.round_changed.wait(_IDLE_INTERVAL_SECONDS)

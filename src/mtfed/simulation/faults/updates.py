@@ -8,11 +8,11 @@ from collections.abc import AsyncIterator
 import msgspec
 import numpy as np
 
-from mtfed.aggregation.updates import ENCODER_SEGMENT
 from mtfed.codec.residues import FIXED_POINT_TYPE
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.errors import RequestError, UnavailableError
+from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE, DeclineReason, DeclineRequest, UploadRequest
 from mtfed.simulation.egress import create_unlogged_egress

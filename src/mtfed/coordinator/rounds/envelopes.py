@@ -1,0 +1,60 @@
+"""Forwarding each update's envelope to the round's key holders, while the updates arrive."""
+
+import asyncio
+import time
+
+from mtfed.aggregation.answers import extract_envelopes, get_held_terms
+from mtfed.coordinator.blobs.history import History
+from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.masking.holder import hash_sealed_set
+from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.masking import Envelope
+from mtfed.protocol.rounds import Receipt
+from mtfed.protocol.site_api import ENVELOPE_WAIT_SECONDS, EnvelopesRequest, EnvelopesResponse
+from mtfed.storage import records
+from mtfed.storage.records import RoundState
+
+_MAXIMUM_BATCH_LENGTH = 64
+"""It bounds the updates in memory. A request waits for a quarter of it, so that few remain at the seal."""
+
+
+class EnvelopeRelay:
+    def __init__(self, view: ClusterView, history: History, replicator: Replicator) -> None:
+        self._view = view
+        self._history = history
+        self._replicator = replicator
+
+    async def list_envelopes(self, site_id: str, request: EnvelopesRequest) -> EnvelopesResponse:
+        """Wait for a batch of envelopes that the key holder lacks, or for the seal."""
+        view, start_time = self._view, time.monotonic()
+        if view.round.round_number < request.round_number:
+            await view.synchronize_revision()
+        self._require_unfinished(request.round_number)
+        terms = get_held_terms(await self._history.get_plan(view.round), site_id)
+        while (
+            view.round.state is RoundState.OPEN
+            and len(view.receipts) < request.known_count + _MAXIMUM_BATCH_LENGTH // 4
+            and (remaining_seconds := start_time + ENVELOPE_WAIT_SECONDS - time.monotonic()) > 0
+        ):
+            await view.wait_for_change(view.revision, remaining_seconds)
+        self._require_unfinished(request.round_number)
+        receipts, end = view.list_receipts_by_revision(), request.known_count + _MAXIMUM_BATCH_LENGTH
+        is_complete = view.round.state is RoundState.SEALED and end >= len(receipts)
+        index = terms.holder_ids.index(site_id)
+        envelopes = await asyncio.gather(
+            *(self._read_envelope(receipt, index) for receipt in receipts[request.known_count : end])
+        )
+        return EnvelopesResponse(
+            envelopes=tuple(envelopes),
+            sealed_set_hash=hash_sealed_set(item.digest for item in receipts) if is_complete else None,
+        )
+
+    def _require_unfinished(self, round_number: int) -> None:
+        record = self._view.round
+        if record.round_number != round_number or record.state is RoundState.FINISHED:
+            raise RequestError(ErrorCode.LATE, f"round {round_number} is neither open nor sealed")
+
+    async def _read_envelope(self, receipt: Receipt, index: int) -> Envelope:
+        payload = await self._replicator.read_required_blob(records.get_update_key(receipt))
+        return extract_envelopes(receipt, payload)[index]
