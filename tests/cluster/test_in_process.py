@@ -5,7 +5,7 @@ from mtfed.simulation.in_process import InProcessFederation, define_federation, 
 from mtfed.simulation.scenario import DataSource, Scenario
 from tests.cluster.scenarios import list_model_hashes, run_without_violation
 
-ROUND_COUNT = 12
+ROUND_COUNT = 20
 
 
 @pytest.mark.usefixtures("single_threaded_torch")
@@ -23,5 +23,7 @@ async def test_one_process_gives_the_same_model_hashes_as_the_cluster(small_coho
     definition, initial_model = define_federation(configuration)
     datasets = load_sites(small_cohort / "sites", definition, settings)
     federation = InProcessFederation(definition, initial_model, settings=settings, datasets=datasets)
-    assert [federation.run_round().model_hash for _ in range(ROUND_COUNT)] == list_model_hashes(report)
-    assert any(head.lending_tasks for head in federation.manifest.heads.values())
+    manifests = [federation.run_round() for _ in range(ROUND_COUNT)]
+    assert [manifest.model_hash for manifest in manifests] == list_model_hashes(report)
+    assert any(head.lending_tasks for manifest in manifests for head in manifest.heads.values())
+    assert any(head.is_converged for head in manifests[-1].heads.values())

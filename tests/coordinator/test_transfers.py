@@ -67,7 +67,7 @@ async def test_abandoned_transfers_take_one_file_per_slot_until_their_round_fini
 
 
 async def test_forwarded_updates_are_durable_on_a_bare_majority(start_cluster):
-    codec = CodecSettings(uplink_bits=32, minimum_uplink_bits=32, downlink_bits=32)
+    codec = CodecSettings(uplink_bits=32, downlink_bits=32)
     cluster = await start_cluster(replica_count=3, site_count=3, last_version=1, codec=codec)
     await cluster.wait_for_version(1)
     await cluster.replicas["replica-1"].kill()

@@ -51,7 +51,7 @@ async def test_two_shards_of_emulated_and_real_sites_produce_auditable_versions(
         )
         assert not (await audit_federation(cluster.admin)).violations
         manifests = [await cluster.admin.get_manifest(version) for version in (1, 2)]
-    assert len({update.receipt.summary.encoder_norm for update in manifests[0].updates}) == 6
+    assert len(manifests[0].updates) == 6 and manifests[0].model_hash != manifests[1].model_hash
     report = json.loads(await run_load_command("report", *shard_directories, "--json"))
     groups = {group["name"]: group for group in report["groups"]}
     assert (groups["all"]["included_count"], groups["all"]["eligible_count"]) == (12, 12)

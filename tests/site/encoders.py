@@ -9,27 +9,20 @@ FAILURE_VARIABLE = "MTFED_TEST_FAILURE"
 WIDTH_VARIABLE = "MTFED_TEST_WIDTH"
 
 
-class FullRankLinear(nn.Linear):
-    """The random signs of its weights give its gradient full rank, so factors cannot encode its delta."""
-
-    def forward(self, inputs):
-        return nn.functional.linear(inputs, self.weight.abs() - 0.5 / self.in_features**0.5, self.bias)
-
-
-def _create_network(input_size, width, hidden_layer_type=nn.Linear):
+def _create_network(input_size, width):
     return nn.Sequential(
-        nn.Flatten(), nn.Linear(input_size, width), hidden_layer_type(width, width), nn.Linear(width, 8)
+        nn.Flatten(), nn.Linear(input_size, width), nn.Linear(width, width), nn.Linear(width, 8)
     )
 
 
 def create_medium(*, code_count, channel_count):
-    """0.55M parameters: 2.2 MB as float32."""
+    """0.55M parameters: 2.2 MB as float32, and 1.1 MB as 16-bit residues."""
     return _create_network(code_count * channel_count, 700)
 
 
 def create_large(*, code_count, channel_count):
     """40M parameters."""
-    return _create_network(code_count * channel_count, 6300, FullRankLinear)
+    return _create_network(code_count * channel_count, 6300)
 
 
 def create_configurable(*, code_count, channel_count):

@@ -229,11 +229,11 @@ async def test_a_site_stops_at_a_history_without_its_version(start_federation, t
 
 
 async def test_a_site_whose_updates_name_another_base_is_shown_as_failing(start_federation, monkeypatch):
-    def encode_with_another_base(definition, assignment, *arguments, **options):
+    def encode_with_another_base(layout, assignment, *arguments, **options):
         assignment = msgspec.structs.replace(assignment, base_model_hash="0" * 64)
-        return encode_update(definition, assignment, *arguments, **options)
+        return encode_update(layout, assignment, *arguments, **options)
 
-    monkeypatch.setattr("mtfed.site.participation.encode_update", encode_with_another_base)
+    monkeypatch.setattr("mtfed.site.training.encode_update", encode_with_another_base)
     federation = await start_federation()
     federation.start_site(await federation.enroll_site())
     status = await wait_for_outcome(federation, "alpha", "declined")

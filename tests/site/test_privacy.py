@@ -256,7 +256,7 @@ async def test_a_dry_run_sends_nothing_that_derives_from_the_data(start_federati
     preview, payload = await perform_dry_run(site.directory)
 
     assert (
-        list(preview.heads) == list(preview.label_counts) == list(decode(payload, Update).heads) == ["sepsis"]
+        list(preview.heads) == list(preview.label_counts) == list(decode(payload, Update).tasks) == ["sepsis"]
     )
     assert preview.update_size == len(payload)
     paths = [exchange.path for exchange in federation.proxy.exchanges]
@@ -268,8 +268,8 @@ async def test_a_dry_run_shows_a_value_for_every_reported_field(start_federation
     federation = await start_federation(encoder=encoder)
     preview, _ = await perform_dry_run((await federation.enroll_site()).directory)
     report = preview.heads["sepsis"].report
-    assert report.squared_error > 0 and list(report.correlations) == ["mortality"]
-    assert report.validation.is_perturbed and report.validation.label_sum % 1 != 0
+    assert report["squared_error_sum"] > 0 and report["subject_count"] > 0
+    assert report["validation"]["perturbed_site_count"] == 1 and report["validation"]["label_sum"] % 1 != 0
 
 
 def test_the_log_is_bounded_and_survives_a_truncated_line(tmp_path):

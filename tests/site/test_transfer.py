@@ -27,7 +27,7 @@ from tests.site.federation import (
 )
 from tests.site.inspecting_proxy import MAXIMUM_BODY_SIZE, TruncatedResponse
 
-UNCOMPRESSED = {"uplink_bits": 32, "minimum_uplink_bits": 32}
+UNCOMPRESSED = {"uplink_bits": 32}
 
 
 def is_last_piece(exchange):
@@ -287,31 +287,6 @@ async def test_a_download_passes_a_proxy_that_buffers_whole_responses_from_a_slo
     federation.start_site(site)
     await wait_for_installation(site, 1)
     assert list_installations(site)[-1].model_hash == (await federation.admin.get_latest()).model_hash
-
-
-async def test_a_site_lowers_its_rate_when_the_link_degrades_during_the_upload(
-    start_federation, install_hook
-):
-    federation = await start_federation(encoder=MEDIUM_ENCODER, codec={"uplink_bits": 32}, round_seconds=40)
-    site = await federation.enroll_site()
-
-    def degrade_link(step, _):
-        if step == Failpoint.SITE_UPDATE_STORED and not federation.list_pieces():
-            federation.proxy.uplink_bytes_per_second = 60_000
-
-    async def restore_link(exchange, forward):
-        if len({piece.digest for piece in federation.list_pieces()}) > 1:
-            federation.proxy.uplink_bytes_per_second = None
-        return await forward()
-
-    install_hook(degrade_link)
-    federation.proxy.intercept = restore_link
-    federation.start_site(site)
-    await federation.wait_for_version(1)
-
-    manifest = await federation.admin.get_manifest(1)
-    assert manifest.round_number == 1
-    assert manifest.updates[0].receipt.size < federation.list_pieces()[0].size / 2
 
 
 async def test_the_bandwidth_cap_holds_in_both_directions(start_federation):

@@ -1,11 +1,16 @@
 """A replica that adds one update to the encoder twice, and lists it once."""
 
-from mtfed.codec import DeltaSum
+from mtfed.aggregation import sums
+from mtfed.aggregation.updates import ENCODER_SEGMENT
 from tests.cluster.broken_builds.patching import wrap_attribute
+
+SITE_ID = "site-000"
 
 
 def prepare_fork():
-    @wrap_attribute(DeltaSum, "add_deltas")
-    def add_deltas(original, self, weighted_payloads, **options):
-        payloads = list(weighted_payloads)
-        original(self, [*payloads[:1], *payloads], **options)
+    @wrap_attribute(sums, "parse_segments")
+    def parse_segments(original, layout, plan, update):
+        segments = original(layout, plan, update)
+        if update.site_id == SITE_ID:
+            segments[ENCODER_SEGMENT] = 2 * segments[ENCODER_SEGMENT]
+        return segments

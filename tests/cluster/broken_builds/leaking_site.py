@@ -4,6 +4,7 @@ import socket
 
 import numpy as np
 
+from mtfed.aggregation import updates
 from mtfed.model.training import LocalTrainer
 from mtfed.site.egress import Egress
 from mtfed.site.training import SiteTrainer
@@ -12,7 +13,7 @@ from tests.cluster.broken_builds.patching import read_marked_patient, wrap_attri
 
 def prepare_fork():
     leaked_headers = {}
-    datasets = []
+    datasets, leaked_rows = [], []
 
     @wrap_attribute(LocalTrainer, "__init__")
     def create_trainer(original, trainer, definition, dataset, **options):
@@ -23,15 +24,21 @@ def prepare_fork():
     def create_headers(original, *arguments):
         return original(*arguments) | leaked_headers
 
+    @wrap_attribute(updates, "encode_segments")
+    def encode_segments(original, *arguments):
+        segments = original(*arguments)
+        for row in leaked_rows:
+            segments[updates.ENCODER_SEGMENT].view(np.uint8)[: len(row)] = row
+        return segments
+
     @wrap_attribute(SiteTrainer, "run_round")
     def run_round(original, trainer, *arguments, **options):
         result = original(trainer, *arguments, **options)
         data_directory = trainer.configuration.data_directory
         match data_directory.parent.name:
             case "site-000":  # A patient's features, in a well-formed update.
-                for head in result.heads.values():
-                    row = datasets[0].training.features[0].ravel()
-                    head.delta[:] = row[np.flatnonzero(row)[0] :][: len(head.delta)]
+                row = datasets[0].training.features[0].ravel()
+                leaked_rows.append(row[np.flatnonzero(row)[0] :][:64].view(np.uint8))
             case "site-001":
                 leaked_headers["X-Last-Error"] = read_marked_patient(data_directory)
             case "site-002":

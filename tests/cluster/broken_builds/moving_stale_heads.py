@@ -10,10 +10,10 @@ from tests.cluster.broken_builds.patching import wrap_attribute
 def prepare_fork():
     parent_heads = {}
 
-    @wrap_attribute(aggregate, "aggregate_head")
-    def aggregate_head(original, layout, plan, task, *, parent, **options):
+    @wrap_attribute(aggregate, "update_heads")
+    def update_heads(original, layout, plan, parent, *arguments):
         parent_heads.update({name: get_head(layout, parent, name) for name in plan.settings.tasks})
-        return original(layout, plan, task, parent=parent, **options)
+        return original(layout, plan, parent, *arguments)
 
     @wrap_attribute(aggregate, "encode_step")
     def encode_step(original, layout, *, heads, training_heads, **options):
