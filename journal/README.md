@@ -53,6 +53,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [etcd-failures-and-copies](etcd-failures-and-copies.md) | Unknown etcd failures, and copied replicas |
 | | [restore-side-effects](restore-side-effects.md) | What a restore must not undo or touch |
 | | [long-histories](long-histories.md) | Export and restore after a year of versions |
+| | [converged-storage](converged-storage.md) | What a year of validation rounds keeps and writes |
 | | [version-listings](version-listings.md) | Listing, ranking and tagging a year of versions |
 | Site | [site-state](site-state.md) | What a site makes durable, and its memory |
 | | [site-transfers](site-transfers.md) | Timeouts, link estimates and downloads |

@@ -69,7 +69,7 @@ def mark_changed_head_stale(manifest):
     )
 
 
-def understate_norm(manifest):
+def misstate_summary(manifest):
     return change_receipt(manifest, summary=replace(manifest.updates[0].receipt.summary, encoder_norm=0.0))
 
 
@@ -119,7 +119,7 @@ async def test_audit_of_a_range_starts_from_the_nearest_snapshot(backup):
         (lambda manifest: change_head(manifest, "sepsis", withheld_sites=()), "does not list exactly"),
         (mark_changed_head_stale, "stale head mortality differs from its parent"),
         (lambda manifest: change_update(manifest, weight=0.9), "listed updates give another updates"),
-        (understate_norm, "misstates its update"),
+        (misstate_summary, "misstates its update"),
         (omit_update, "listed updates give another model_hash"),
     ],
 )

@@ -23,6 +23,8 @@ PLAN = RoundPlan(
     task_weights={},
     total_label_counts={},
     learning_state=LearningState(),
+    code=None,
+    noise_site_counts={},
 )
 FINISHED_ROUND = RoundRecord(
     round_number=4, state=RoundState.FINISHED, plan_hash=DIGEST, latest=create_version_record(4)
@@ -84,3 +86,11 @@ def test_first_round_of_an_epoch_opens_at_once():
     assert (
         round_logic.get_seconds_to_next_round(restored, SettingsRecord(settings=SETTINGS), age_seconds=0) == 0
     )
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"), [({}, 60), ({"is_paused": True}, 0), ({"migration_hash": DIGEST}, 0)]
+)
+def test_only_the_wait_for_a_scheduled_round_needs_no_leader(changes, expected):
+    record = SettingsRecord(settings=SETTINGS, **changes)
+    assert round_logic.get_idle_seconds(FINISHED_ROUND, record, age_seconds=40) == expected
