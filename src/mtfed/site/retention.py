@@ -41,7 +41,7 @@ class VersionRetainer:
         self._files = RetainedFiles(state)
         self._is_idle = asyncio.Event()
         self._client = _BackgroundClient(client)
-        self._idle_client = _IdleClient(client, self._is_idle)
+        self._idle_client = _BackgroundClient(client, is_idle=self._is_idle)
         self._installed: InstalledVersion | None = None
         self._tags: AnnouncedTags | None = None
         self._tasks: dict[str, asyncio.Task[None]] = {}
@@ -149,28 +149,22 @@ class VersionRetainer:
 
 
 class _BackgroundClient(SiteClient):
-    """Has its own failover state, so that its failures do not move the rounds to another replica."""
+    """Has its own failover state, so that its failures do not move the rounds to another replica.
 
-    def __init__(self, parent: SiteClient) -> None:
+    With `is_idle`, it downloads in segments, and starts a request only while that event is set.
+    """
+
+    def __init__(self, parent: SiteClient, *, is_idle: asyncio.Event | None = None) -> None:
+        if is_idle is not None:
+            self.maximum_segment_size = _SEGMENT_SIZE
         super().__init__(parent.egress, retries_forever=False)
         self._parent = parent
-
-    async def retry_operation(self, operation: Callable[[str], Awaitable[T]]) -> T:
-        self.urls, self.url = self._parent.urls, self._parent.url
-        return await super().retry_operation(operation)
-
-
-class _IdleClient(_BackgroundClient):
-    """Starts a request only while `is_idle` is set."""
-
-    maximum_segment_size = _SEGMENT_SIZE
-
-    def __init__(self, parent: SiteClient, is_idle: asyncio.Event) -> None:
-        super().__init__(parent)
         self._is_idle = is_idle
 
     async def retry_operation(self, operation: Callable[[str], Awaitable[T]]) -> T:
-        await self._is_idle.wait()
+        if self._is_idle is not None:
+            await self._is_idle.wait()
+        self.urls, self.url = self._parent.urls, self._parent.url
         return await super().retry_operation(operation)
 
 
