@@ -1,6 +1,6 @@
 """Each site's adapted heads against the shared ones and a local linear model, on its own test subjects.
 
-python -m benchmarks.site_adaptation COHORT... [--seeds 1 2 3] [--round-count 12] [--process-count 3]
+python -m benchmarks.site_adaptation COHORT... [--seeds 4 5 6] [--round-count 12] [--process-count 3]
 
 A cohort has federation.toml, sites/, test/, and subjects.parquet with each test subject's `subject_id` and
 `site`. A pair is a site and one of its tasks. A pair whose test labels are all equal is omitted, and where
@@ -51,6 +51,7 @@ def measure_local_models(directory: Path) -> pl.DataFrame:
         return pl.DataFrame(
             {"site": site, "task": task, "local_score": result.score}
             for site, cohort in iterate_site_cohorts(directory, load_cohort(directory))
+            if cohort.sites[site].validation.row_count and cohort.test.row_count
             for task, result in measure_linear_baseline(cohort).items()
         )
 
@@ -132,7 +133,7 @@ def print_summary(pairs: pl.DataFrame) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("cohort_directories", type=Path, nargs="+")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="0 was used for tuning")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[4, 5, 6], help="0 to 3 informed the design")
     parser.add_argument("--round-count", type=int, default=12)
     parser.add_argument("--process-count", type=int, default=3)
     arguments = parser.parse_args()

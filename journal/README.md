@@ -57,6 +57,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | Site | [site-state](site-state.md) | What a site makes durable, and its memory |
 | | [site-transfers](site-transfers.md) | Timeouts, link estimates and downloads |
 | | [site-export](site-export.md) | Exporting at a site |
+| | [site-adaptation](site-adaptation.md) | Adapting the heads to a site, and its miscalibration flag |
 | | [site-comparison](site-comparison.md) | Did joining help, and recalibration |
 | | [installation](installation.md) | Installing by role |
 | | [kernel-cache](kernel-cache.md) | Compiled kernels after an upgrade or a corruption |

@@ -30,6 +30,8 @@ _BIAS_VARIANCES = {0.01: 0.45, 0.1: 0.45, 1.0: 0.1}
 """Prior variances of the change of the mean output, and the prior probability of each."""
 _WEIGHT_VARIANCES = (0.001, 0.01, 0.1)
 """Prior variances, over the site's rows, of the rest of the change, relative to the error variance."""
+_REGRESSION_WEIGHT_FACTOR = 0.1
+"""On `_WEIGHT_VARIANCES`, because a few extreme subjects decide a least-squares fit."""
 _MAXIMUM_ROW_COUNT = 200_000
 """A task with more labelled rows is adapted on a random sample of this size."""
 _MAXIMUM_ITERATION_COUNT = 50
@@ -107,7 +109,8 @@ def fit_head_change(
     weight_dispersion = _estimate_weight_dispersion(
         inputs[:, :-1], errors, task_type.compute_curvatures(outputs), subject_ids
     )
-    weight_precision = max(dispersion, weight_dispersion) / error_variance
+    weight_factor = 1 if isinstance(task_type, BinaryTask) else _REGRESSION_WEIGHT_FACTOR * error_variance
+    weight_precision = max(dispersion, weight_dispersion) / weight_factor
     modes, log_evidences = [], []  # The summed loss over `dispersion` is the negative log-likelihood.
     mode = inputs.new_zeros(inputs.shape[1])
     for bias_variance, weight_variance in itertools.product(_BIAS_VARIANCES, _WEIGHT_VARIANCES):
