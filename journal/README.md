@@ -29,6 +29,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [hospital-cohorts](hospital-cohorts.md) | Synthetic cohorts that resemble hospitals |
 | | [event-cache](event-cache.md) | Computing features from events |
 | | [data-inspection](data-inspection.md) | Refusing data that does not fit the schema |
+| | [stated-units](stated-units.md) | Comparing stated units before ranges, and absent codes by their names |
 | | [daily-append](daily-append.md) | Adding a daily export |
 | Speed | [baseline](baseline.md) | The first complete commit, and its figures |
 | | [codec](codec.md) | Rotation, quantization and entropy coding |

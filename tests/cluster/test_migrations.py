@@ -244,6 +244,15 @@ async def test_a_pending_migration_can_be_cancelled_and_is_restored_if_intact(
             await assert_valid_history(admin, migration_versions=[2] if is_step_corrupt else [2, 3])
 
 
+async def test_a_running_federation_gains_units(start_cluster, small_cohort, features):
+    cluster = await start_cluster(last_version=2)
+    features = tuple(replace(spec, unit="mg/dL") if spec.mean else spec for spec in features)
+    assert "Changed the unit of codes" in await apply_changes(cluster, features=features)
+    await cluster.add_sites({path.name: path for path in sorted((small_cohort / "sites").iterdir())[:3]})
+    await cluster.wait_for_version(2)
+    assert "Changed the unit" not in await apply_changes(cluster, features=features)
+
+
 async def test_a_migration_before_the_first_round_serves_every_command(start_cluster, small_cohort, features):
     cluster = await start_cluster(last_version=3)
     await apply_changes(cluster, features=features[2:], model=ModelConfiguration(encoder=CUSTOM_ENCODER))

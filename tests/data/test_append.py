@@ -189,7 +189,7 @@ def test_a_unit_that_the_mapping_lacks_changes_nothing(append_rows, directory, t
     mapping_path.write_text(f"local_code,unit,code,factor\nCREA,umol/L,{code},0.011312\n")
     append_rows("1,2024-03-04 06:00,CREA,88,umol/L", mapping_path=mapping_path)
     files, export = read_files(directory), f"2,2024-03-05 06:00,CREA,1.1,{unit}"
-    with pytest.raises(DataError, match=f"'{unit}' .*line 2"):
+    with pytest.raises(DataError, match=f"{unit or 'unstated unit'}.*line 2"):
         append_rows(export)
     assert read_files(directory) == files
     mapping_path.write_text(mapping_path.read_text() + f"CREA,{unit},{code},\n")

@@ -243,6 +243,7 @@ def test_verified_code_is_exempt(tmp_path, mismatch):
         ("local_code,code,offset\nBUN,,3", "line 2: code is empty"),
         ("local_code,code,verified\nBUN,,yes", "line 2: code is empty"),
         ("local_code,code,factor\nBUN,BUN,#N/A", "line 2: factor is #N/A"),
+        ("local_code,code,factor\nBUN,BUN,N/A", "line 2: factor is N/A"),
         ("local_code,code\nBUN,#REF!", "line 2: code is #REF!"),
     ],
 )
@@ -301,6 +302,7 @@ def test_site_without_a_department_is_told_every_absent_code(tmp_path):
         ("icd10:s72001a", "ICD10//S72.001A", True),
         ("DIAGNOSIS//ICD//9//401.9", "DIAGNOSIS//ICD//9//4019", True),
         ("I48.0", "I480", True),
+        ("\uff28\uff32", "HR", True),
         ("Heart Rate", "HEART_RATE", True),
         ("DOSE//12.5", "DOSE//125", False),
         ("BLOOD_GROUP//A-", "BLOOD_GROUP//A+", False),

@@ -2,7 +2,8 @@
 
 import difflib
 import functools
-from collections.abc import Mapping
+import unicodedata
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -15,6 +16,8 @@ from mtfed.protocol.errors import DataError
 _REQUIRED_COLUMNS = ("local_code", "code")
 _OPTIONAL_COLUMNS = ("unit", "factor", "offset", "verified")
 _FACTOR_SYNONYMS = ("scale", "multiplier", "divisor", "conversion", "coefficient")
+_FAILED_LOOKUPS = ("n/a", "nan")
+"""R and databases write NA and NULL for every empty cell, so those stay empty."""
 _BOOLEANS = dict.fromkeys(("yes", "true", "1"), True) | dict.fromkeys(
     ("no", "false", "0", *MISSING_MARKERS), False
 )
@@ -60,21 +63,19 @@ class CodeMapping:
     @functools.cached_property
     def converted_codes(self) -> dict[str, str]:
         """The schema's code for each normalized local code whose values a rule changes."""
-        return {
-            key: rule.code
-            for (key, _), spellings in self.rules.items()
-            for rule in spellings.values()
-            if rule.code and (rule.factor, rule.offset) != (1, 0)
-        }
+        return self._select_codes(lambda _, rule: (rule.factor, rule.offset) != (1, 0))
 
     @functools.cached_property
     def renamed_codes(self) -> dict[str, str]:
         """The schema's code for each normalized local code that has another name."""
+        return self._select_codes(lambda key, rule: normalize_code(rule.code or "") != key)
+
+    def _select_codes(self, is_selected: Callable[[str, MappingRule], bool]) -> dict[str, str]:
         return {
             key: rule.code
             for (key, _), spellings in self.rules.items()
             for rule in spellings.values()
-            if rule.code and normalize_code(rule.code) != key
+            if rule.code and is_selected(key, rule)
         }
 
     def list_rules(self) -> list[MappingRule]:
@@ -82,7 +83,7 @@ class CodeMapping:
 
 
 def normalize_code(code: str) -> str:
-    return code.strip().casefold()
+    return unicodedata.normalize("NFKC", code).strip().casefold()
 
 
 def read_directory_mapping(directory: Path) -> CodeMapping:
@@ -107,8 +108,10 @@ def read_mapping(path: Path) -> CodeMapping:
         local_code, verified = unescape_code(row["local_code"]), row.get("verified", "").lower()
         if not local_code:
             raise DataError(f"{location}: local_code is empty")
-        if factor == 0:
-            raise DataError(f"{location}: factor is 0; leave it empty for values that need no conversion")
+        if factor == 0 or row.get("factor", "").lower() in _FAILED_LOOKUPS:
+            raise DataError(
+                f"{location}: factor is {row['factor']}; leave it empty for values that need no conversion"
+            )
         if verified not in _BOOLEANS:
             raise DataError(f"{location}: verified is {row['verified']!r}; it must be yes, no or empty")
         if not row["code"] and ((factor or 1, offset or 0) != (1, 0) or _BOOLEANS[verified]):

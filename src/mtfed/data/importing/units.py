@@ -42,7 +42,7 @@ def _describe_conflict(
     """`locations` has the units of one code's results."""
     descriptions: dict[str, str] = {}
     for (_, unit), location in locations.items():
-        descriptions.setdefault(normalize_unit(unit), f"{unit!r} ({location})")
+        descriptions.setdefault(normalize_unit(unit), f"{_format_unit(unit)} ({location})")
     # A rule without a unit applies to every unit, so it distinguishes none.
     shared = {key for key in locations if mapping.find_rule(*key) is mapping.find_rule(key[0])}
     unmapped = sorted(key for key in locations if mapping.find_rule(*key) is None)
@@ -50,9 +50,13 @@ def _describe_conflict(
     if is_imported and len({normalize_unit(unit) for _, unit in shared} - {""}) > 1:
         return f"code {code!r} has results in the units {units}"
     has_mapped_unit = is_imported and len(shared) < len(locations)
-    if missing := [repr(key[1]) for key in unmapped if has_mapped_unit or mapping.needs_rule(*key)]:
+    if missing := [_format_unit(key[1]) for key in unmapped if has_mapped_unit or mapping.needs_rule(*key)]:
         return f"code {code!r} has results in {units}, but the mapping has no line for {', '.join(missing)}"
     return None
+
+
+def _format_unit(unit: str) -> str:
+    return repr(unit) if unit else "an unstated unit"
 
 
 def stage_label_unit(directory: Path, staging_directory: Path, task: str, rows: pl.DataFrame) -> None:
