@@ -29,6 +29,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [hospital-cohorts](hospital-cohorts.md) | Synthetic cohorts that resemble hospitals |
 | | [event-cache](event-cache.md) | Computing features from events |
 | | [data-inspection](data-inspection.md) | Refusing data that does not fit the schema |
+| | [stated-units](stated-units.md) | Comparing stated units before ranges, and absent codes by their names |
 | | [daily-append](daily-append.md) | Adding a daily export |
 | Speed | [baseline](baseline.md) | The first complete commit, and its figures |
 | | [codec](codec.md) | Rotation, quantization and entropy coding |
@@ -58,6 +59,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | Site | [site-state](site-state.md) | What a site makes durable, and its memory |
 | | [site-transfers](site-transfers.md) | Timeouts, link estimates and downloads |
 | | [site-export](site-export.md) | Exporting at a site |
+| | [site-adaptation](site-adaptation.md) | Adapting the heads to a site, and its miscalibration flag |
 | | [site-comparison](site-comparison.md) | Did joining help, and recalibration |
 | | [installation](installation.md) | Installing by role |
 | | [kernel-cache](kernel-cache.md) | Compiled kernels after an upgrade or a corruption |
