@@ -7,6 +7,7 @@ import msgspec
 import pytest
 import torch
 
+from mtfed.aggregation import schedule
 from mtfed.data.synthetic import synthesize_cohort
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
 from mtfed.runtime.concurrency import count_usable_cpus
@@ -60,3 +61,9 @@ async def start_cluster(small_cohort, tmp_path):
             return cluster
 
         yield start
+
+
+@pytest.fixture
+def endless_cycle(monkeypatch):
+    """Every round of a replica in this process trains. `tests.cluster.endless_cycle` is for other ones."""
+    monkeypatch.setattr(schedule, "FINAL_ANNEALING", 0)

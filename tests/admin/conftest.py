@@ -16,6 +16,7 @@ from mtfed.protocol.base import hash_bytes
 from mtfed.simulation.cluster import run_cluster
 from tests.admin.federation import BACKUP_VERSION, get_site_directories, write_federation, write_sites
 from tests.admin.large_history import TOKEN, LargeHistory
+from tests.cluster.scenarios import ENDLESS_CYCLE
 
 
 @dataclass(frozen=True)
@@ -35,7 +36,9 @@ def shared_backup(tmp_path_factory, sites_directory):
 
     async def train_and_back_up():
         path = write_federation(directory, last_version=BACKUP_VERSION)
-        async with run_cluster(path, directory / "run", replica_count=1) as cluster:
+        async with run_cluster(
+            path, directory / "run", replica_count=1, options=ENDLESS_CYCLE.cluster
+        ) as cluster:
             await cluster.add_sites(get_site_directories(sites_directory))
             await cluster.wait_for_version(BACKUP_VERSION)
             await create_backup(cluster.admin, directory / "backup")

@@ -82,6 +82,8 @@ async def test_validation_rounds_store_no_model_and_restarts_continue_them(start
     keys = list_blob_keys(replica.paths.blob_directory, BlobKind.SNAPSHOT)
     assert [key.digest for key in keys].count(last.model_hash) == 1
     assert codec.hash_model(await cluster.admin.fetch_model(last.version)) == last.model_hash
+    audit = await audit_federation(cluster.admin)
+    assert audit.violations == () and last.version in audit.recomputed_versions
 
     await absent_site.start()
     await wait_for_model_file(cluster, absent_site, last)

@@ -16,6 +16,7 @@ from mtfed.site.participation import PendingUpdate
 from mtfed.site.state import read_file
 from mtfed.site.upload import upload_update
 from tests.cluster.scenarios import (
+    ENDLESS_CYCLE,
     assert_same_versions_as_without_faults,
     read_scenario,
     run_without_violation,
@@ -30,7 +31,7 @@ async def test_resources_level_off_over_hundreds_of_rounds_with_abandoned_upload
         settings={"training": {"step_count": 1}},
         random_faults=RandomFaults(site_fault_count=200, kinds=(FaultKind.ABANDONED_UPDATE,)),
     )
-    report = await run_without_violation(scenario, tmp_path)
+    report = await run_without_violation(scenario, tmp_path, ENDLESS_CYCLE)
     assert {fault.detail for fault in report.faults} == {"3 replicas hold a partial upload"}
     update_size = max(max(site.uploaded_bytes) for site in report.sites.values())
     early = next(sample for sample in report.resources if sample.version >= 50)

@@ -12,6 +12,7 @@ from mtfed.simulation.runner import RunOptions
 from mtfed.simulation.scenario import Scenario
 from tests.cluster.broken_builds import failing_trainer
 from tests.cluster.scenarios import (
+    ENDLESS_CYCLE,
     assert_same_versions_as_without_faults,
     read_scenario,
     run_without_violation,
@@ -37,7 +38,7 @@ async def test_p1_a_committed_version_survives_the_loss_of_a_minority_and_its_di
 
 
 async def test_p2_an_update_is_applied_at_most_once_however_it_is_retried(tmp_path):
-    report = await run_without_violation(read_scenario("site_faults"), tmp_path)
+    report = await run_without_violation(read_scenario("site_faults"), tmp_path, ENDLESS_CYCLE)
     answers = {fault.kind: fault.detail.split(", ") for fault in report.faults}
     assert answers["duplicate_update"] == ["receipt"] * 4
     assert sorted(answers["conflicting_update"]) == ["conflict", "receipt"]
@@ -45,9 +46,9 @@ async def test_p2_an_update_is_applied_at_most_once_however_it_is_retried(tmp_pa
     assert answers["replayed_update"][0] == "receipt"
     assert answers["replayed_update"][1] in ("late", "conflict", "invalid_update")
     assert answers["corrupt_update"] == ["digest_mismatch"]
-    # The first invalid update excuses its site, so the round may seal before the second arrives.
+    # The first invalid update excuses its site, so the round may seal before the others arrive.
     assert answers["invalid_update"] in (
-        ["invalid_update", code, "late"] for code in ("invalid_update", "late")
+        ["invalid_update"] * count + ["late"] * (4 - count) for count in (1, 2, 3)
     )
     assert sum(summary.update_count for summary in report.rounds) == report.acknowledged_update_count
 
@@ -72,7 +73,7 @@ async def test_p2_each_invalid_update_is_refused_while_its_round_is_open(tmp_pat
         settings={"encoder_quorum": 4},
     )
     report = await run_without_violation(scenario, tmp_path)
-    assert [fault.detail for fault in report.faults] == ["invalid_update, invalid_update, late"]
+    assert [fault.detail for fault in report.faults] == ["invalid_update, " * 3 + "late"]
 
 
 async def test_p3_a_fetch_returns_one_whole_version_and_never_goes_backwards(tmp_path):
@@ -92,7 +93,7 @@ async def test_p3_a_fetch_returns_one_whole_version_and_never_goes_backwards(tmp
         faults=faults,
         settings={"codec": {"downlink_bits": 2.0}},  # A snapshot is then much smaller than 32 steps.
     )
-    report = await run_without_violation(scenario, tmp_path)
+    report = await run_without_violation(scenario, tmp_path, ENDLESS_CYCLE)
     responses = list_responses(tmp_path)
     assert "snapshot" in {response.download.artifact for response in responses if response.download}
     for name in report.sites:

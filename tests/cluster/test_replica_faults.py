@@ -5,6 +5,7 @@ from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.faults.specification import Fault, FaultKind, is_site_step
 from mtfed.simulation.scenario import Scenario
 from tests.cluster.scenarios import (
+    ENDLESS_CYCLE,
     assert_same_versions_as_without_faults,
     read_scenario,
     run_without_violation,
@@ -18,7 +19,7 @@ async def test_a_leader_that_fails_at_any_step_changes_no_version(name, tmp_path
 
 
 async def test_partitions_violate_no_promise(tmp_path):
-    report = await run_without_violation(read_scenario("partitions"), tmp_path)
+    report = await run_without_violation(read_scenario("partitions"), tmp_path, ENDLESS_CYCLE)
     assert [len(fault.targets) for fault in report.faults] == [1, 1, 1, 2, 4]
 
 
@@ -41,8 +42,8 @@ async def test_a_fault_at_an_ingest_step_fires_on_a_replica_that_no_site_prefers
     )
 
 
-@pytest.mark.parametrize("replica_count", [3, 5])
-async def test_random_faults_violate_no_promise(replica_count, tmp_path):
+@pytest.mark.parametrize(("replica_count", "has_endless_cycle"), [(3, True), (5, True), (3, False)])
+async def test_random_faults_violate_no_promise(replica_count, has_endless_cycle, tmp_path):
     scenario = replace(read_scenario("random_faults"), replica_count=replica_count, seed=replica_count)
-    report = await run_without_violation(scenario, tmp_path)
+    report = await run_without_violation(scenario, tmp_path, ENDLESS_CYCLE if has_endless_cycle else None)
     assert {fault.kind for fault in report.faults} == set(FaultKind) - {FaultKind.LATE_JOIN}

@@ -104,7 +104,9 @@ async def test_replicas_repair_each_other_and_alert_on_a_blob_that_none_has(star
 
 
 async def test_a_follower_that_computes_another_model_alerts_and_adopts_the_commit(start_cluster):
-    options = ClusterOptions(replica_modules=["tests.coordinator.divergent_replica"])
+    options = ClusterOptions(
+        replica_modules=["tests.coordinator.divergent_replica", "tests.cluster.endless_cycle"]
+    )
     cluster = await start_cluster(replica_count=3, site_count=4, last_version=16, options=options)
     await cluster.wait_for_version(16)
 

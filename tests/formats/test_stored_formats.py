@@ -24,7 +24,7 @@ from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
 from mtfed.protocol.listings import extract_validation
-from mtfed.protocol.rounds import PLAN_VERSION, RoundPlan
+from mtfed.protocol.rounds import PLAN_VERSION
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.audit import audit_site
 from mtfed.site.configuration import BUILTIN_ENCODERS, NetworkSettings, Policy
@@ -72,8 +72,8 @@ def move_replica(sample, address):
 
 async def test_a_backup_passes_the_audit_and_its_last_version_is_recomputed(sample):
     report = await audit_federation(open_backup(sample / "backup"))
-    plan = decode(next((sample / "backup").rglob("plan/*")).read_bytes(), RoundPlan)
-    expected_versions = () if plan.format_version < PLAN_VERSION else (SAMPLE_VERSION,)
+    plan = decode(next((sample / "backup").rglob("plan/*")).read_bytes(), dict)
+    expected_versions = () if plan["format_version"] < PLAN_VERSION else (SAMPLE_VERSION,)
     assert (report.violations, report.recomputed_versions) == ((), expected_versions)
     assert (report.rebuilt_version_count, report.refused_round_count) == (SAMPLE_VERSION + 1, 1)
 

@@ -160,6 +160,7 @@ async def test_a_site_rebuilds_tagged_versions_without_delaying_its_rounds(start
         await check_export(federation, state, tag="absent")
 
 
+@pytest.mark.usefixtures("endless_cycle")
 async def test_a_new_site_fetches_an_old_tag_from_a_snapshot_in_segments(start_federation):
     federation = await start_federation(last_version=66)
     federation.start_site(await federation.enroll_site())

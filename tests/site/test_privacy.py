@@ -41,6 +41,8 @@ def list_leaves(annotation, path):
     elif isinstance(annotation, msgspec.inspect.DictType):
         yield f"{path}[task]", annotation.key_type
         yield from list_leaves(annotation.value_type, f"{path}[task]")
+    elif isinstance(annotation, msgspec.inspect.VarTupleType):
+        yield from list_leaves(annotation.item_type, path)
     else:
         yield path, annotation
 
@@ -141,7 +143,8 @@ async def test_the_policy_holds_when_the_coordinator_asks_for_more(start_federat
     await federation.wait_for_version(1)
 
     (update,) = list_sent_updates(federation)
-    assert list(update.heads) == ["sepsis"] and update.heads["sepsis"].report.validation is None
+    assert update.tasks == ("sepsis",)
+    assert (await federation.admin.get_manifest(1)).heads["sepsis"].parent_validation is None
     assert list((await federation.admin.get_status()).sites[0].label_counts) == ["sepsis"]
 
 
@@ -187,7 +190,7 @@ async def test_a_running_site_follows_changes_of_its_data_its_policy_and_the_tas
         version = (await federation.admin.get_latest()).version + 1
         await federation.apply_settings(last_version=version)
         await wait_for_installation(site, version)
-        assert sorted(list_sent_updates(federation)[-1].heads) == expected_tasks
+        assert sorted(list_sent_updates(federation)[-1].tasks) == expected_tasks
 
     await train_one_round(["mortality"])
     write_labels(data_directory, "sepsis", 100)

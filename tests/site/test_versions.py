@@ -50,6 +50,8 @@ for crash_round, crash_step in enumerate(sys.argv[2:], start=1):
     print(os.waitstatus_to_exitcode(os.wait()[1]), flush=True)
 """
 
+pytestmark = pytest.mark.usefixtures("endless_cycle")
+
 
 def create_records(first_version, last_version, step_size):
     return [
