@@ -82,6 +82,18 @@ def encode_update(
 ) -> bytes:
     """Encode the result of local training. `generator` draws the rounding."""
     segments = encode_segments(layout, assignment, result, generator)
+    return pack_update(assignment, segments, step_scales=result.step_scales, site_id=site_id, classes=classes)
+
+
+def pack_update(
+    assignment: Assignment,
+    segments: Segments,
+    *,
+    step_scales: tuple[float, ...],
+    site_id: str,
+    classes: ClassCounts,
+) -> bytes:
+    """Return the update that has `segments`, under masks if the round has them."""
     envelopes: tuple[bytes, ...] = ()
     if assignment.masking is not None:
         segments, envelopes = mask_segments(assignment.masking, segments, site_id=site_id, classes=classes)
@@ -90,7 +102,7 @@ def encode_update(
             site_id=site_id,
             round_number=assignment.round_number,
             base_model_hash=assignment.base_model_hash,
-            step_scales=result.step_scales,
+            step_scales=step_scales,
             segments={name: residues.data.cast("B") for name, residues in segments.items()},
             envelopes=envelopes,
         )

@@ -28,7 +28,7 @@ class Failpoint(enum.StrEnum):
     HOLDER_NAMED = "holder.named"
     HOLDER_ENVELOPES_ADDED = "holder.envelopes_added"
     HOLDER_ANSWER_CREATED = "holder.answer_created"
-    HOLDER_ANSWER_ACCEPTED = "holder.answer_accepted"
+    HOLDER_PIECE_SENT = "holder.piece_sent"
 
 
 _hooks: list[Callable[[Failpoint, int], None]] = []

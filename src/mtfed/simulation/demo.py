@@ -7,13 +7,10 @@ from mtfed.protocol.errors import ConfigurationError
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.faults.specification import Fault, FaultKind
 from mtfed.simulation.scenario import Scenario
-from mtfed.site.configuration import Policy
 
 RARE_TASK = next(task.name for task in TASKS if task.group == "rare")
 _RARE_SITE_COUNT = 7
 _CRASHED_SITE_COUNT = 3
-_POLICY = Policy(minimum_subject_count=1)
-"""The rare task has so few positives in a small cohort that the default would exclude some of its sites."""
 
 
 def create_demo_scenario(*, site_count: int, round_count: int, replica_count: int) -> Scenario:
@@ -39,8 +36,6 @@ def create_demo_scenario(*, site_count: int, round_count: int, replica_count: in
         faults.append(crash)
     options = {"site_count": site_count, "round_count": round_count, "replica_count": replica_count}
     try:
-        return msgspec.structs.replace(
-            msgspec.convert(options, Scenario), faults=tuple(faults), policy=_POLICY
-        )
+        return msgspec.structs.replace(msgspec.convert(options, Scenario), faults=tuple(faults))
     except msgspec.ValidationError as error:
         raise ConfigurationError(f"invalid demo option: {error}") from error

@@ -82,7 +82,8 @@ class Scenario(Struct, frozen=True, kw_only=True):
     @property
     def has_random_faults(self) -> bool:
         faults = self.random_faults
-        return faults.replica_fault_count + faults.majority_fault_count + faults.site_fault_count > 0
+        site_fault_count = faults.site_fault_count + faults.key_holder_fault_count
+        return faults.replica_fault_count + faults.majority_fault_count + site_fault_count > 0
 
     def has_replica_fault(self, *kinds: FaultKind) -> bool:
         faults = self.random_faults

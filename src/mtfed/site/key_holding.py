@@ -85,4 +85,3 @@ class KeyHolding:
             is_resumed=False,
             endpoint=site_api.UPLOAD_ANSWER,
         )
-        reach_failpoint(Failpoint.HOLDER_ANSWER_ACCEPTED, round_number)

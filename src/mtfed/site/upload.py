@@ -35,14 +35,23 @@ async def upload_update(
 
     Without `is_resumed`, no replica has a part of the update yet.
     """
-    upload = _Upload(client, round_number, payload, is_resumed=is_resumed)
+    upload = _Upload(client, endpoint, round_number, payload, is_resumed=is_resumed)
     while upload.receipt is None:
         await client.retry_operation(upload.send_next_piece)
     return upload.receipt
 
 
 class _Upload:
-    def __init__(self, client: SiteClient, round_number: int, payload: bytes, *, is_resumed: bool) -> None:
+    def __init__(
+        self,
+        client: SiteClient,
+        endpoint: Endpoint[UploadRequest, UploadResponse],
+        round_number: int,
+        payload: bytes,
+        *,
+        is_resumed: bool,
+    ) -> None:
+        self._endpoint = endpoint
         self._client = client
         self._round_number = round_number
         self._payload = payload
@@ -119,7 +128,10 @@ class _Upload:
         )
         self._has_sent_last_piece |= size >= unsent_size
         response = await self._send_piece(url, offset, self._payload[offset : offset + size])
-        reach_failpoint(Failpoint.SITE_PIECE_SENT, self._round_number)
+        is_update = self._endpoint is site_api.UPLOAD
+        reach_failpoint(
+            Failpoint.SITE_PIECE_SENT if is_update else Failpoint.HOLDER_PIECE_SENT, self._round_number
+        )
         if response.receipt is None and response.offset <= offset:
             raise UnavailableError(f"{url} did not advance the upload beyond offset {offset}")
         if response.offset > self._highest_offsets[url]:

@@ -113,7 +113,8 @@ def describe_missing_key_holders(sites: Sequence[SiteStatus]) -> str | None:
         return None
     return (
         f"training is stalled: {count} sites take part, but a masked round needs {KEY_HOLDER_COUNT} key "
-        f"holders. Missing: {format_names(missing)}. To continue without them, run `mtfed admin exclude-absent`"
+        f"holders. Missing: {format_names(missing)}. "
+        "To continue without them, run `mtfed admin exclude-absent`"
     )
 
 

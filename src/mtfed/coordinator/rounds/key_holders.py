@@ -10,8 +10,8 @@ from mtfed.protocol.masking import KEY_HOLDER_COUNT, REQUIRED_ANSWER_COUNT, KeyH
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.site_api import Phase
 
-_FAST_KILOBITS_PER_SECOND = 32_768
-"""An answer takes 0.1 s at this rate. Faster links rank equally, so that the key holders seldom change."""
+_FAST_KILOBITS_PER_SECOND = 20_000
+"""An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
 
 
 def select_key_holders(

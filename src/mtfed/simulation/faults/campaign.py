@@ -11,12 +11,15 @@ from mtfed.simulation.faults.specification import (
     Fault,
     FaultKind,
     RandomFaults,
+    is_holder_step,
     is_site_step,
 )
 
 _SITE_SEQUENCE_COUNT = 2
-_REPLICA_STEPS = [step for step in Failpoint if not is_site_step(step)]
+_REPLICA_STEPS = [step for step in Failpoint if not is_site_step(step) and not is_holder_step(step)]
 _SITE_STEPS = [step for step in Failpoint if is_site_step(step)]
+_HOLDER_STEPS = [step for step in Failpoint if is_holder_step(step)]
+_HOLDER_KINDS = [FaultKind.KILL, FaultKind.PAUSE, FaultKind.OUTAGE, FaultKind.LOSE_STATE]
 _STEP_PROBABILITY = 0.7
 _DISK_DESTROYING_KINDS = (FaultKind.WIPE_DISK, FaultKind.ROLL_BACK_DISK, FaultKind.CORRUPT_DISK)
 
@@ -35,6 +38,7 @@ def draw_fault_sequences(
         (settings.replica_fault_count, replica_kinds, max(1, replica_count // 2), _draw_replica_fault),
         (settings.majority_fault_count, transient_kinds, 1, _draw_replica_fault),
         (settings.site_fault_count, site_kinds, _SITE_SEQUENCE_COUNT, _draw_site_fault),
+        (settings.key_holder_fault_count, _HOLDER_KINDS, 1, _draw_holder_fault),
     ):
         kinds = [kind for kind in possible_kinds if kind in settings.kinds]
         if fault_count and not kinds:
@@ -59,6 +63,12 @@ def _draw_replica_fault(kind: FaultKind, generator: random.Random, duration_seco
         step=generator.choice(_REPLICA_STEPS) if generator.random() < _STEP_PROBABILITY else None,
         duration_seconds=duration_seconds,
         direction=generator.choice(["both", "inbound", "outbound"]) if is_partition else "both",
+    )
+
+
+def _draw_holder_fault(kind: FaultKind, generator: random.Random, duration_seconds: float) -> Fault:
+    return Fault(
+        kind=kind, sites="any", step=generator.choice(_HOLDER_STEPS), duration_seconds=duration_seconds / 3
     )
 
 

@@ -15,7 +15,14 @@ from mtfed.simulation.cluster import LocalCluster
 from mtfed.simulation.faults import actions, updates
 from mtfed.simulation.faults.campaign import draw_fault_sequences
 from mtfed.simulation.faults.injection import Injection, NotFiredError, set_switches, wait_unless_finished
-from mtfed.simulation.faults.specification import UPDATE_KINDS, Fault, FaultKind, is_ingest_step, is_site_step
+from mtfed.simulation.faults.specification import (
+    UPDATE_KINDS,
+    Fault,
+    FaultKind,
+    is_holder_step,
+    is_ingest_step,
+    is_site_step,
+)
 from mtfed.simulation.members import list_api_ports
 from mtfed.simulation.processes.control import Arrival, SimulatorStep
 from mtfed.simulation.scenario import Scenario, check_names
@@ -120,7 +127,7 @@ class FaultInjector:
         required_count = {"any": fault.count, "follower": fault.count + 1}.get(str(fault.replicas), 0)
         if len(replica_names) < max(required_count, 2 * (fault.kind == FaultKind.PARTITION)):
             raise ConfigurationError(f"the fault `{fault}` needs more than {len(replica_names)} replicas")
-        if fault.sites is None and fault.task is None:
+        if (fault.sites is None and fault.task is None) or _targets_key_holders(fault):
             return []
         names = [name for name, tasks in self._site_tasks.items() if fault.task in (None, *tasks)]
         if isinstance(fault.sites, tuple):
@@ -141,7 +148,10 @@ class FaultInjector:
     async def _run_sequence(self, sequence: Sequence[tuple[Fault, list[str]]]) -> None:
         for fault, sites in sequence:
             step = _get_trigger_step(fault)
-            if fault.replicas is None and fault.kind != FaultKind.LATE_JOIN and _is_reached_by_sites(step):
+            groups: list[list[str]]
+            if _targets_key_holders(fault):
+                groups = [[]] * fault.count  # The targets are the first sites that reach the step.
+            elif fault.replicas is None and fault.kind != FaultKind.LATE_JOIN and _is_reached_by_sites(step):
                 groups = [[site] for site in sites]  # Each site has the fault when it reaches the step.
             else:
                 groups = [sites]
@@ -156,13 +166,14 @@ class FaultInjector:
             if arrival is not None and arrival.round_number < (fault.round or 0):
                 return False
             replicas = self._select_replicas(fault, arrival)
-            if replicas is None or not self._are_sites_ready(fault, sites, arrival):
+            targets = [arrival.name] if arrival and _targets_key_holders(fault) else sites
+            if replicas is None or not self._are_sites_ready(fault, targets, arrival):
                 return False
             injection = Injection(
                 cluster=cluster,
                 fault=fault,
                 replicas=[cluster.replicas[name] for name in replicas],
-                sites=[cluster.sites[name] for name in sites],
+                sites=[cluster.sites[name] for name in targets],
                 round_number=arrival.round_number if arrival else cluster.last_round + 1,
                 generator=random.Random(self._generator.random()),
                 run_end=self._run_end,
@@ -267,5 +278,11 @@ def _get_trigger_step(fault: Fault) -> str | None:
     return fault.step or (None if fault.round is None else Failpoint.OPEN_WRITTEN)
 
 
+def _targets_key_holders(fault: Fault) -> bool:
+    return fault.replicas is None and fault.sites == "any" and is_holder_step(fault.step or "")
+
+
 def _is_reached_by_sites(step: str | None) -> bool:
-    return step is not None and (is_site_step(step) or step == SimulatorStep.RECEIPT_ARRIVED)
+    return step is not None and (
+        is_site_step(step) or is_holder_step(step) or step == SimulatorStep.RECEIPT_ARRIVED
+    )

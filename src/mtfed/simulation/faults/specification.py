@@ -48,6 +48,10 @@ def is_site_step(step: str) -> bool:
     return step.startswith("site.")
 
 
+def is_holder_step(step: str) -> bool:
+    return step.startswith("holder.")
+
+
 def is_ingest_step(step: str) -> bool:
     return step.startswith("ingest.")
 
@@ -58,7 +62,7 @@ class Fault(Struct, frozen=True, kw_only=True, omit_defaults=True):
     kind: FaultKind
     replicas: Literal["leader", "follower", "any", "all"] | Names | None = None
     sites: Literal["any", "all"] | Names | None = None
-    """In a partition, the sites that can reach only `replicas`."""
+    """In a partition, the sites that can reach only `replicas`. At a holder step, "any" is a key holder."""
     task: Name | None = None
     """Selects sites among those that train this task."""
     count: PositiveCount = 1
@@ -115,5 +119,7 @@ class RandomFaults(Struct, frozen=True, kw_only=True):
     majority_fault_count: Count = 0
     """These affect one more replica, and so can halt the cluster. They destroy no disk."""
     site_fault_count: Count = 0
+    key_holder_fault_count: Count = 0
+    """These affect one key holder at a time, at one of its steps. They need a masked federation."""
     kinds: Annotated[tuple[FaultKind, ...], Meta(min_length=1)] = _KINDS
     maximum_duration_seconds: NonNegative = 6.0

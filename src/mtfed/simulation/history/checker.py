@@ -1,4 +1,4 @@
-"""Judging the promises P1 to P5 from what clients sent and received.
+"""Judging the promises P1 to P6 from what clients sent and received.
 
 The inputs are the recorded events and the observer's final reads. No replica's log, metric or file is
 consulted, and the quorum rule is restated here instead of being imported.
@@ -17,6 +17,7 @@ from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import HEARTBEAT, REGISTER_TASKS
 from mtfed.simulation.history.events import Event, FaultChanged, Leak, Request, Response
+from mtfed.simulation.history.masks import check_masks
 from mtfed.simulation.history.observer import Observation
 
 MAXIMUM_VIOLATION_COUNT = 50
@@ -37,6 +38,7 @@ def check_history(events: Sequence[Event], observation: Observation) -> list[Vio
         "P3": itertools.chain(_check_fetches(responses, observation), _check_version_order(events)),
         "P4": _check_quorums(events, observation),
         "P5": (f"{event.client}: {event.description}" for event in events if isinstance(event, Leak)),
+        "P6": check_masks(events, observation),
     }
     return [
         Violation(promise=promise, description=description)
@@ -234,7 +236,8 @@ def _check_quorums(events: Sequence[Event], observation: Observation) -> Iterato
             quorum = max(head.quorum, manifest.settings.tasks[task].quorum or default_quorum)
             update_count = len(_list_head_sites(manifest, task))
             is_changed = version.head_hashes[task] != parent.head_hashes.get(task, version.head_hashes[task])
-            if head.is_stale != (update_count < quorum):
+            is_withheld = any(task not in answer.summary.tasks for answer in manifest.answers or ())
+            if head.is_stale != (update_count < quorum or (is_withheld and bool(head.is_below_minimum))):
                 yield f"{subject} has {update_count} updates, quorum {quorum} and is_stale={head.is_stale}"
             if (head.is_stale or update_count < quorum) and (is_changed or head.site_weights):
                 yield f"{subject} changed with {update_count} updates, below its quorum of {quorum}"

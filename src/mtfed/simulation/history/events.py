@@ -30,6 +30,8 @@ class AssignmentSummary(Struct, frozen=True, kw_only=True):
     base_model_hash: Digest
     seconds_remaining: float
     tasks: tuple[str, ...]
+    quorums: dict[str, int] = {}
+    """Those of the masking terms, by segment."""
 
 
 class Download(Struct, frozen=True, kw_only=True):
@@ -66,6 +68,7 @@ class Request(_Event, frozen=True, kw_only=True, tag="request"):
     """The version of a download, or the last version of a listing."""
     excluded_tasks: tuple[str, ...] = ()
     """The tasks that the site's policy leaves out, if the request registers its tasks."""
+    masked_only_tasks: tuple[str, ...] = ()
     range_end: int | None = None
     """The offset after the last byte that a bounded download asks for."""
     is_passive_poll: bool = False
@@ -87,6 +90,21 @@ class Response(_Event, frozen=True, kw_only=True, tag="response"):
     download: Download | None = None
 
 
+class UpdateSent(_Event, frozen=True, kw_only=True, tag="update"):
+    """The last piece of an update has left a site."""
+
+    round_number: int
+    unmasked_segments: tuple[str, ...]
+
+
+class AnswerSent(_Event, frozen=True, kw_only=True, tag="answer"):
+    """The last piece of an answer has left a key holder."""
+
+    round_number: int
+    sealed_set_hash: Digest
+    segments: tuple[str, ...]
+
+
 class Leak(_Event, frozen=True, kw_only=True, tag="leak"):
     """Outbound traffic that is not a closed protocol message, or that contains a marker."""
 
@@ -106,7 +124,7 @@ class FaultChanged(_Event, frozen=True, kw_only=True, tag="fault"):
     targets: tuple[str, ...]
 
 
-Event = Start | Request | Response | Leak | StepReached | FaultChanged
+Event = Start | Request | Response | UpdateSent | AnswerSent | Leak | StepReached | FaultChanged
 
 _encoder = msgspec.json.Encoder()
 _decoder = msgspec.json.Decoder(Event)

@@ -112,6 +112,7 @@ def describe_request(
     except (FormatError, ValueError) as error:
         report_leak(f"a request to {path} is not a protocol message: {error}")
     byte_range = re.fullmatch(_RANGE_PATTERN, message.get_header("range"))
+    is_update = path == site_api.UPLOAD.path
     request = Request(
         client=client,
         time=message.started_at,
@@ -119,9 +120,10 @@ def describe_request(
         path=path,
         size=message.size,
         known_version=caller.known_version if caller else None,
-        piece=describe_piece(body) if isinstance(body, site_api.UploadRequest) else None,
+        piece=describe_piece(body) if isinstance(body, site_api.UploadRequest) and is_update else None,
         outcome_round=body.round_number if isinstance(body, site_api.OutcomeRequest) else None,
         excluded_tasks=tuple(body.excluded_tasks) if isinstance(body, site_api.RegisterTasksRequest) else (),
+        masked_only_tasks=body.masked_only_tasks if isinstance(body, site_api.RegisterTasksRequest) else (),
         requested_version=_get_requested_version(path, body),
         range_end=int(byte_range[1]) + 1 if byte_range and byte_range[1] else None,
         is_passive_poll=isinstance(body, site_api.PollRequest) and body.wait_seconds == 0,
@@ -165,7 +167,7 @@ def describe_response(request: Request, message: Message) -> Response:
             end_offset=request.range_end if content_range else None,
             digest=hash_bytes(message.body),
         )
-    elif request.path in _ENDPOINTS:
+    elif request.path in _ENDPOINTS and request.path != site_api.UPLOAD_ANSWER.path:
         fields = _describe_body(decode(message.body, _ENDPOINTS[request.path].response_type))
     return Response(
         client=request.client,
@@ -182,12 +184,14 @@ def _describe_body(body: Struct) -> dict[str, Any]:
         case site_api.PollResponse(assignment=None):
             return {"latest": body.latest}
         case site_api.PollResponse(assignment=assignment) if assignment is not None:
+            segments = assignment.masking.segments if assignment.masking else {}
             summary = AssignmentSummary(
                 round_number=assignment.round_number,
                 base_version=assignment.base_version,
                 base_model_hash=assignment.base_model_hash,
                 seconds_remaining=assignment.seconds_remaining,
                 tasks=tuple(assignment.directive.loss_weights),
+                quorums={name: segment.quorum for name, segment in segments.items()},
             )
             return {"latest": body.latest, "assignment": summary}
         case site_api.VersionsResponse():

@@ -16,10 +16,12 @@ import h11
 
 from mtfed.protocol.base import decode, hash_bytes
 from mtfed.protocol.errors import FormatError
+from mtfed.protocol.masking import Answer
 from mtfed.protocol.rounds import Update
-from mtfed.protocol.site_api import POLL, ProbeRequest, UploadRequest
-from mtfed.simulation.history.events import Leak, Request, append_event
+from mtfed.protocol.site_api import POLL, UPLOAD, ProbeRequest, UploadRequest
+from mtfed.simulation.history.events import AnswerSent, Leak, Request, UpdateSent, append_event
 from mtfed.simulation.history.exchanges import MessageParser, describe_request, describe_response
+from mtfed.simulation.history.masks import list_unmasked_segments
 from mtfed.simulation.ports import HOST
 from mtfed.simulation.processes.control import Control, SimulatorStep
 
@@ -32,8 +34,8 @@ class TrafficRecorder:
         self.markers = markers
         self.allowed_ports = allowed_ports
         self.has_polled = False
-        self._update_digest = ""
-        self._update = bytearray()
+        self._uploads: dict[str, tuple[str, bytearray]] = {}
+        """By path, the digest and the bytes so far."""
 
     def install_hooks(self) -> None:
         RecordedTlsObject.recorder = self
@@ -52,22 +54,42 @@ class TrafficRecorder:
             if marker in data:
                 self.report_leak(f"outbound data contains the patient data marker {marker!r}")
 
-    def inspect_upload(self, upload: UploadRequest) -> None:
-        """Assemble the pieces of an update, and check that the whole is an `Update`."""
-        if upload.digest != self._update_digest:
-            self._update_digest, self._update = upload.digest, bytearray()
-        if not upload.data or upload.offset > len(self._update):
+    def inspect_upload(self, path: str, upload: UploadRequest) -> None:
+        """Assemble the pieces of an update or an answer, and record what the whole contains."""
+        digest, received = self._uploads.get(path, ("", bytearray()))
+        if digest != upload.digest:
+            received = bytearray()
+        self._uploads[path] = upload.digest, received
+        if not upload.data or upload.offset > len(received):
             return
-        self._update[upload.offset :] = upload.data
-        if len(self._update) == upload.size:
-            payload, self._update = bytes(self._update), bytearray()
+        received[upload.offset :] = upload.data
+        if len(received) == upload.size:
+            payload = bytes(self._uploads.pop(path)[1])
             if upload.offset:
                 self.search_markers(payload)
             try:
-                decode(payload, Update)
+                append_event(self.control.history_path, self._describe_payload(path, payload))
             except FormatError as error:
                 if hash_bytes(payload) == upload.digest:
                     self.report_leak(f"the upload for round {upload.round_number} is no update: {error}")
+
+    def _describe_payload(self, path: str, payload: bytes) -> UpdateSent | AnswerSent:
+        if path == UPLOAD.path:
+            update = decode(payload, Update)
+            return UpdateSent(
+                client=self.control.name,
+                time=time.monotonic(),
+                round_number=update.round_number,
+                unmasked_segments=list_unmasked_segments(update),
+            )
+        answer = decode(payload, Answer)
+        return AnswerSent(
+            client=self.control.name,
+            time=time.monotonic(),
+            round_number=answer.round_number,
+            sealed_set_hash=answer.sealed_set_hash,
+            segments=tuple(answer.shares),
+        )
 
     def _audit_socket(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event not in ("socket.connect", "socket.sendto", "socket.sendmsg"):
@@ -126,7 +148,7 @@ class RecordedTlsObject(ssl.SSLObject):
     def _record_request(self, request: Request, body: object) -> None:
         append_event(self.recorder.control.history_path, request)
         if isinstance(body, UploadRequest):
-            self.recorder.inspect_upload(body)
+            self.recorder.inspect_upload(request.path, body)
         elif isinstance(body, ProbeRequest) and body.padding.strip(b"\0"):
             self.recorder.report_leak("the padding of a probe is not all zeros")
         elif request.path == POLL.path and not self.recorder.has_polled:

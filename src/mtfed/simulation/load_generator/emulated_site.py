@@ -13,13 +13,15 @@ import numpy as np
 import uvloop
 
 from mtfed import codec
-from mtfed.aggregation.updates import ENCODER_SEGMENT, get_segment_formats
+from mtfed.aggregation.segments import get_segment_formats
+from mtfed.aggregation.updates import pack_update
 from mtfed.protocol import site_api
-from mtfed.protocol.base import decode, encode, hash_bytes
+from mtfed.protocol.base import decode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.manifest import VersionRecord
-from mtfed.protocol.rounds import Assignment, Update
+from mtfed.protocol.masking import ENCODER_SEGMENT, ClassCounts
+from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import Phase
 from mtfed.runtime.concurrency import run_concurrently
@@ -156,15 +158,13 @@ class _EmulatedSite:
         generator = np.random.default_rng([assignment.round_number, *self._site.site_id.encode()])
         layout, code = self._definition.layout, assignment.code
         formats = get_segment_formats(layout, code, assignment.task_shares)
-        segments = {name: memoryview(bytes(value.size)) for name, value in formats.items()}
+        segments = {name: np.zeros(value.length, value.dtype) for name, value in formats.items()}
         encoder = formats[ENCODER_SEGMENT]
-        noise = generator.integers(-1, 2, encoder.length, np.int8).astype(encoder.dtype)
-        return encode(
-            Update(
-                site_id=self._site.site_id,
-                round_number=assignment.round_number,
-                base_model_hash=assignment.base_model_hash,
-                step_scales=(_STEP_SCALE,) * len(layout.tensors) if code else (),
-                segments=segments | {ENCODER_SEGMENT: memoryview(noise.tobytes())},
-            )
+        segments[ENCODER_SEGMENT] = generator.integers(-1, 2, encoder.length, np.int8).astype(encoder.dtype)
+        return pack_update(
+            assignment,
+            segments,
+            step_scales=(_STEP_SCALE,) * len(layout.tensors) if code else (),
+            site_id=self._site.site_id,
+            classes=ClassCounts(),
         )
