@@ -128,4 +128,4 @@ def _print_report(report: "SimulationReport") -> None:
         f"Parameters: {report.parameter_count:,}. Versions: {report.committed_version_count}. "
         f"Refused rounds: {report.refused_round_count}. Faults: {len(report.faults)}."
     )
-    print_line(f"Violations of P1 to P5: {len(report.violations) or 'none'}.")
+    print_line(f"Violations of P1 to P6: {len(report.violations) or 'none'}.")

@@ -20,7 +20,7 @@ def list_unmasked_segments(update: Update) -> tuple[str, ...]:
 
     def is_unmasked(data: memoryview) -> bool:
         values = np.frombuffer(data, np.uint8)
-        return np.count_nonzero((values == 0) | (values == 255)) > len(values) / 32 + 16
+        return int(np.count_nonzero((values == 0) | (values == 255))) > len(values) / 32 + 16
 
     return tuple(sorted(name for name, data in update.segments.items() if is_unmasked(data)))
 
