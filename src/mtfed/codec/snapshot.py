@@ -36,6 +36,10 @@ class Model:
     """
     specification: ModelSpecification | None = None
     """None until the first migration."""
+    training_encoder_cache: dict[Layout, Vector] = field(
+        default_factory=dict, init=False, repr=False, compare=False
+    )
+    """The result of `compute_training_encoder`, until the next version takes it as its `encoder`."""
 
     def get_layout(self, initial_layout: Layout) -> Layout:
         """Return the model's layout, given that of version 0."""

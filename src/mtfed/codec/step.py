@@ -116,8 +116,10 @@ def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_co
         return _apply_version_1_step(layout, parent, reader, thread_count)
     tasks = reader.read_header(_StepHeader).tasks
     heads, training_heads = (reader.read_heads(tasks, layout.head_size) for _ in range(2))
+    encoder = compute_training_encoder(layout, parent, thread_count=thread_count)
+    parent.training_encoder_cache.clear()  # Otherwise an anchor would retain two encoders.
     return Model(
-        encoder=compute_training_encoder(layout, parent, thread_count=thread_count),
+        encoder=encoder,
         heads={**parent.heads, **heads},
         training_heads={**parent.training_heads, **training_heads},
         pending_change=bytes(reader.read_remainder()),
@@ -161,15 +163,18 @@ def _migrate_pending_change(migration: Migration, pending_change: bytes) -> byte
 
 
 def compute_training_encoder(layout: Layout, model: Model, *, thread_count: int = 1) -> Vector:
-    """Return the encoder of `model` after its pending change.
+    """Return the encoder of `model` after its pending change. It is cached, so do not write to it.
 
     Raises `FormatError` if the change is malformed or the result has a non-finite value.
     """
     if not model.pending_change:
         return model.encoder
-    reader = Reader(model.pending_change, "pending change")
-    header = reader.read_header(_ChangeHeader)
-    return _apply_change(layout, model.encoder, header, reader.read_remainder(), thread_count)
+    if (encoder := model.training_encoder_cache.get(layout)) is None:
+        reader = Reader(model.pending_change, "pending change")
+        header = reader.read_header(_ChangeHeader)
+        encoder = _apply_change(layout, model.encoder, header, reader.read_remainder(), thread_count)
+        model.training_encoder_cache[layout] = encoder
+    return encoder
 
 
 def _apply_change(

@@ -7,6 +7,7 @@ buckets' *coefficients*. Every site has the same subspace, so coefficients add.
 import bisect
 import functools
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -37,11 +38,19 @@ class AxisHash(Generic[Array]):
     def is_identity(self) -> bool:
         return self.bucket_count == len(self.weights)
 
-    def add_projection(self, rows: Array, buckets: Array) -> None:
-        """Add the weighted `rows` to their `buckets`."""
-        for start in range(0, len(rows), self.bucket_count):
-            part = slice(start, start + self.bucket_count)
-            buckets[: len(rows) - start] += self.weights[part, None] * rows[part]
+    def iterate_runs(self, first_row: int, row_count: int) -> Iterator[tuple[slice, slice, Array]]:
+        """Split rows into runs of consecutive buckets. Yield their offsets, buckets and column of weights."""
+        offset = 0
+        while offset < row_count:
+            row = first_row + offset
+            bucket = row % self.bucket_count
+            size = min(self.bucket_count - bucket, row_count - offset)
+            yield (
+                slice(offset, offset + size),
+                slice(bucket, bucket + size),
+                self.weights[row : row + size, None],
+            )
+            offset += size
 
     def add_expansion(self, buckets: Array, rows: Array) -> None:
         """Add to each of `rows` its weighted bucket. That is one product and one sum, so it is bit-exact."""
@@ -107,9 +116,10 @@ def reduce_layout(layout: Layout, subspace: Subspace) -> Layout:
 
 
 def create_hashes(tensor: TensorSpec, subspace: Subspace) -> tuple[AxisHash[Vector], AxisHash[Vector]]:
-    """Return the hashes of the rows and of the columns of a tensor that is in `subspace.shapes`."""
+    """Return the hashes of the rows and of the columns of `tensor` as a matrix."""
     create_hash = functools.partial(_create_hash, subspace.seed + tensor.name.encode())
-    (row_count, column_count), bucket_counts = get_matrix_shape(tensor), subspace.shapes[tensor.name]
+    row_count, column_count = get_matrix_shape(tensor)
+    bucket_counts = subspace.shapes.get(tensor.name, (row_count, column_count))
     return create_hash(0, row_count, bucket_counts[0]), create_hash(1, column_count, bucket_counts[1])
 
 

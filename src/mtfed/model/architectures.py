@@ -9,18 +9,19 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from mtfed.data.features import BIN_VALUES, CHANNEL_COUNT, LAST, LOG_COUNT, MAXIMUM, MEAN, MINIMUM, RECENCY
+from mtfed.model.gated_block import GatedBlock
+from mtfed.model.gated_kernels import CHUNK_GATE_COUNT, INPUT_SIZE, OUTPUT_SIZE
+from mtfed.model.trained_tensors import RowAdapter
 from mtfed.protocol.definition import TensorSpec
 
-EMBEDDING_SIZE = 64
+EMBEDDING_SIZE = OUTPUT_SIZE
 
 _FILTER_HIDDEN_WIDTH = 16
 _GATE_COUNT = 448
 _ACTIVE_CODE_COUNT = 32
 """The input layer's fan-in counts at most this many codes, because a row has events of few of them."""
-_WIDE_WIDTH = 128
-_CHUNK_GATE_COUNT = 1024
-"""The activations of this many gates fit in the CPU cache."""
-_WIDE_GATE_COUNT = 121 * _CHUNK_GATE_COUNT
+_WIDE_WIDTH = INPUT_SIZE
+_WIDE_GATE_COUNT = 121 * CHUNK_GATE_COUNT
 _BRANCH_WIDTH = 512
 _BRANCH_HIDDEN_WIDTH = 4864
 _BRANCH_BLOCK_COUNT = 8
@@ -62,11 +63,16 @@ class BuiltinEncoder(nn.Module):
     treat a missing bin differently from an average value. It maps a code without events to zeros.
     """
 
+    adapted_names: tuple[str, ...] = ()
+    """The matrices that train through `adapters`, without a copy or a full gradient."""
+
     def __init__(
         self, code_count: int, *, width: int, filters: _Filters, active_code_count: float = math.inf
     ) -> None:
         super().__init__()
         self.dropout_rate = 0.0
+        self.allows_bfloat16 = False
+        self.adapters: tuple[RowAdapter, ...] = ()
         self.frozen_codes: Tensor | None = None
         """`[row_count, code_count]`. Where it is true, the row adds no gradient to the code's weights."""
         self.specs: dict[str, TensorSpec] = {}
@@ -168,6 +174,8 @@ class WideEncoder(BuiltinEncoder):
     `SmallEncoder`, while the noise of a round's subspace averages out over the units.
     """
 
+    adapted_names = ("gated_expansion", "gated_projection")
+
     def __init__(self, code_count: int, *, gate_count: int = _WIDE_GATE_COUNT) -> None:
         super().__init__(
             code_count, width=_WIDE_WIDTH, filters=_FILTERS, active_code_count=_ACTIVE_CODE_COUNT
@@ -190,11 +198,16 @@ class WideEncoder(BuiltinEncoder):
 
     def forward(self, features: Tensor) -> Tensor:
         hidden = self._embed_codes(features)
-        biases = torch.linspace(-_GATE_BIAS_BOUND, _GATE_BIAS_BOUND, _CHUNK_GATE_COUNT, device=hidden.device)
-        output = hidden.unflatten(1, (-1, EMBEDDING_SIZE)).mean(1)
+        biases = torch.linspace(-_GATE_BIAS_BOUND, _GATE_BIAS_BOUND, CHUNK_GATE_COUNT, device=hidden.device)
+        output = hidden.view(len(hidden), -1, EMBEDDING_SIZE).mean(1)
+        if self.adapters or not torch.is_grad_enabled():
+            block = GatedBlock(
+                self.gated_expansion, self.gated_projection, biases / 2, self.adapters, self.allows_bfloat16
+            )
+            return output + block.compute_output(hidden)
         chunks = (
-            self.gated_expansion.split(2 * _CHUNK_GATE_COUNT),
-            self.gated_projection.split(_CHUNK_GATE_COUNT),
+            torch.split(self.gated_expansion, 2 * CHUNK_GATE_COUNT),
+            torch.split(self.gated_projection, CHUNK_GATE_COUNT),
         )
         for expansion, projection in zip(*chunks, strict=True):
             gates, values = functional.linear(hidden, expansion).chunk(2, dim=1)

@@ -10,10 +10,13 @@ from typing import cast
 import safetensors.torch
 import torch
 from torch import Tensor, nn
+from torch.utils.dlpack import from_dlpack
 
+from mtfed.codec import Vector
 from mtfed.data.features import CHANNEL_COUNT, VALUE_LIMIT
 from mtfed.model.architectures import BUILTIN_FACTORIES, EMBEDDING_SIZE, BuiltinEncoder
 from mtfed.model.device import cast_operands, select_device
+from mtfed.model.trained_tensors import HashedMatrix, RowAdapter, TrainedTensor
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.definition import (
     BUILTIN_ENCODERS,
@@ -43,6 +46,8 @@ class Encoder:
     ) -> None:
         self.device = _CPU
         self._bound_views: list[tuple[nn.Parameter, Tensor]] = []
+        self.trained_tensors: list[TrainedTensor] = []
+        """One for each tensor of the layout, within `bind_subspace`."""
         with seed_generators(seed, _CPU):
             self.module = _create_module(name, code_count, definition_version)
         self.uses_bfloat16 = any(
@@ -108,21 +113,65 @@ class Encoder:
         """
         if gradients is None and not isinstance(self.module, BuiltinEncoder):
             values = values.clone()
-        parameters = self.parameters.values()
-        self._bound_views = list(zip(parameters, self.split_vector(values), strict=True))
+        with self._bind_views(self.split_vector(values), is_training=gradients is not None):
+            if gradients is not None:
+                for parameter, view in zip(
+                    self.parameters.values(), self.split_vector(gradients), strict=True
+                ):
+                    parameter.grad = view
+            yield
+
+    @contextlib.contextmanager
+    def bind_subspace(self, values: Vector, subspace: Subspace) -> Iterator[None]:
+        """Train the module from `values`, which stay unchanged, through `trained_tensors`."""
+        module = self.module
+        adapted_names = module.adapted_names if isinstance(module, BuiltinEncoder) else ()
+        views = [
+            view.to(self.device, copy=name not in adapted_names)
+            for name, view in zip(self.parameters, self.split_vector(from_dlpack(values)), strict=True)
+        ]
+        with self._bind_views(views, is_training=True):
+            for spec, parameter in zip(self.layout.tensors, self.parameters.values(), strict=True):
+                if spec.name in adapted_names:
+                    tensor: TrainedTensor = RowAdapter(parameter, spec, subspace)
+                elif spec.name in subspace.shapes:
+                    tensor = HashedMatrix(parameter, spec, subspace)
+                else:
+                    tensor = TrainedTensor(parameter)
+                self.trained_tensors.append(tensor)
+            adapters = tuple(tensor for tensor in self.trained_tensors if isinstance(tensor, RowAdapter))
+            with self._set_option("adapters", adapters):
+                yield
+
+    def allow_bfloat16(self) -> contextlib.AbstractContextManager[None]:
+        """Let a built-in encoder round the factors of its large products in the block, if that is faster."""
+        return self._set_option("allows_bfloat16", True)
+
+    @contextlib.contextmanager
+    def _set_option(self, name: str, value: object) -> Iterator[None]:
+        """Set an attribute of a built-in encoder in the block. A custom encoder has no options."""
+        options: dict[str, object] = (
+            vars(self.module) if isinstance(self.module, BuiltinEncoder) else {name: None}
+        )
+        previous, options[name] = options[name], value
+        try:
+            yield
+        finally:
+            options[name] = previous
+
+    @contextlib.contextmanager
+    def _bind_views(self, views: Sequence[Tensor], *, is_training: bool) -> Iterator[None]:
+        self._bound_views = list(zip(self.parameters.values(), views, strict=True))
         for parameter, view in self._bound_views:
             parameter.data = view
-        if gradients is not None:
-            for parameter, view in zip(parameters, self.split_vector(gradients), strict=True):
-                parameter.grad = view
-        self.module.train(gradients is not None)
+        self.module.train(is_training)
         try:
-            with torch.set_grad_enabled(gradients is not None):
+            with torch.set_grad_enabled(is_training):
                 yield
         finally:
-            self._bound_views = []
-            placeholder = values.new_zeros(())
-            for parameter in parameters:
+            self._bound_views, self.trained_tensors = [], []
+            placeholder = views[0].new_zeros(())
+            for parameter in self.parameters.values():
                 parameter.grad = None
                 parameter.data = placeholder.expand(parameter.shape)
 

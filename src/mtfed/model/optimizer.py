@@ -12,9 +12,9 @@ from torch import Tensor
 from torch.overrides import TorchFunctionMode
 
 from mtfed.codec import Vector
-from mtfed.codec.subspace import AxisHash, create_hashes, get_matrix_shape
 from mtfed.model.encoder import Encoder
-from mtfed.protocol.definition import Subspace, TensorSpec
+from mtfed.model.trained_tensors import TrainedTensor
+from mtfed.protocol.definition import Subspace
 
 PROBE_ROW_COUNT = 64
 """The number of rows from which each preconditioner is estimated."""
@@ -29,7 +29,7 @@ _WHITENING_DAMPING = 0.03
 
 
 class LocalOptimizer:
-    """Trains the parameters that `encoder` is bound to, within `subspace`.
+    """Trains `encoder` within `Encoder.bind_subspace`.
 
     It reads the layers' inputs for `probe_features`.
     """
@@ -39,20 +39,13 @@ class LocalOptimizer:
     ) -> None:
         with torch.no_grad(), _InputRecorder() as recorder:
             encoder.embed(probe_features)
-        tensors = zip(
-            encoder.layout.tensors,
-            encoder.parameters.values(),
-            encoder.get_step_scales(subspace),
-            strict=True,
-        )
         self._tensors = [
-            _TrainedTensor(
-                parameter,
-                _MatrixHash(spec, subspace, parameter.device) if spec.name in subspace.shapes else None,
-                recorder.inputs.get(id(parameter)),
+            _TensorOptimizer(
+                tensor,
+                recorder.inputs.get(id(tensor.parameter)),
                 step_size=_RELATIVE_RATE_FACTOR * learning_rate * scale,
             )
-            for spec, parameter, scale in tensors
+            for tensor, scale in zip(encoder.trained_tensors, encoder.get_step_scales(subspace), strict=True)
         ]
 
     def apply_gradients(self, error_ratio: float) -> None:
@@ -71,54 +64,15 @@ class LocalOptimizer:
         return torch.cat([tensor.coefficients.flatten() for tensor in self._tensors]).cpu().numpy()
 
 
-class _MatrixHash:
-    """The map between one matrix and its coefficients."""
-
-    def __init__(self, spec: TensorSpec, subspace: Subspace, device: torch.device) -> None:
-        self.shape = get_matrix_shape(spec)
-        self.axes = [
-            AxisHash(torch.from_numpy(axis.weights).to(device), axis.bucket_count)
-            for axis in create_hashes(spec, subspace)
-        ]
-
-    def project_axis(self, axis: int, rows: Tensor) -> Tensor:
-        """Project the first axis of `rows`, which corresponds to the matrix's `axis`."""
-        if self.axes[axis].is_identity:
-            return rows
-        buckets = rows.new_zeros(self.axes[axis].bucket_count, rows.shape[1])
-        self.axes[axis].add_projection(rows, buckets)
-        return buckets
-
-    def project_matrix(self, matrix: Tensor) -> Tensor:
-        return self.project_axis(1, self.project_axis(0, matrix.view(self.shape)).T).T.contiguous()
-
-    def add_expansion(self, coefficients: Tensor, matrix: Tensor) -> None:
-        buckets = coefficients.new_zeros(len(coefficients), self.shape[1])
-        self.axes[1].add_expansion(coefficients.T, buckets.T)
-        self.axes[0].add_expansion(buckets, matrix.view(self.shape))
-
-
-class _TrainedTensor:
-    def __init__(
-        self,
-        parameter: Tensor,
-        matrix_hash: _MatrixHash | None,
-        inputs: tuple[Tensor, int] | None,
-        *,
-        step_size: float,
-    ) -> None:
-        self._parameter, self._hash, self._step_size = parameter, matrix_hash, step_size
-        if inputs and matrix_hash:
-            inputs = matrix_hash.project_axis(inputs[1], inputs[0].T).T, inputs[1]
-        self._preconditioner = _Preconditioner(*inputs) if inputs else None
-        shape = [axis.bucket_count for axis in matrix_hash.axes] if matrix_hash else parameter.shape
-        self.coefficients = parameter.new_zeros(shape)
+class _TensorOptimizer:
+    def __init__(self, tensor: TrainedTensor, inputs: tuple[Tensor, int] | None, *, step_size: float) -> None:
+        self._tensor, self._step_size = tensor, step_size
+        self._preconditioner = _Preconditioner(tensor.project_inputs(*inputs), inputs[1]) if inputs else None
+        self.coefficients = tensor.parameter.new_zeros(tensor.shape)
         self._squared_norm_sum, self._value_count = 0.0, 0
 
     def apply_gradient(self, error_ratio: float) -> None:
-        gradient, preconditioner = self._parameter.grad, self._preconditioner
-        assert gradient is not None
-        step = self._hash.project_matrix(gradient) if self._hash else gradient
+        step, preconditioner = self._tensor.take_gradient(), self._preconditioner
         self._squared_norm_sum += (
             preconditioner.transform_gradient(step) if preconditioner else _sum_squares(step)
         )
@@ -126,11 +80,7 @@ class _TrainedTensor:
         if self._squared_norm_sum:
             step *= -self._step_size * error_ratio / (self._squared_norm_sum / self._value_count) ** 0.5
             self.coefficients += step
-            if self._hash:
-                self._hash.add_expansion(step, self._parameter.data)
-            else:
-                self._parameter.data += step
-        gradient.zero_()
+            self._tensor.add_step(step)
 
 
 class _Preconditioner:

@@ -122,7 +122,11 @@ class LocalTrainer:
         key = derive_key(self._secret_seed, "training", str(inputs.round_number), inputs.base_model_hash)
         generator = np.random.default_rng(int.from_bytes(key))
         torch_seed = int(generator.integers(2**63))
-        with seed_generators(torch_seed, encoder.device), encoder.report_batches(inputs.report_progress):
+        with (
+            seed_generators(torch_seed, encoder.device),
+            encoder.report_batches(inputs.report_progress),
+            encoder.allow_bfloat16(),
+        ):
             if self._reports_metrics:
                 self._add_validation_terms(inputs, tasks)
             if subspace is None:
@@ -257,8 +261,7 @@ class LocalTrainer:
             encoder.module.dropout_rate = settings.dropout_rate
         subject_count = max(self._sampler.subject_counts[name] for name in directive.loss_weights)
         factor = min(subject_count / RATE_SUBJECTS, 1) ** RATE_EXPONENT
-        values = torch.tensor(cache.training_encoder, device=encoder.device)
-        with encoder.bind(values, torch.zeros_like(values)):
+        with encoder.bind_subspace(cache.training_encoder, subspace):
             probe_features = gather_features(features, rows[:PROBE_ROW_COUNT], encoder.device)
             with features.freeze_rare_codes(rows[:PROBE_ROW_COUNT]):
                 optimizer = LocalOptimizer(

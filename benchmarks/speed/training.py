@@ -1,0 +1,128 @@
+"""A site's CPU time in each phase of a round, on one core. See journal/wide-encoder.md.
+
+python -m benchmarks.speed.training COHORT_DIRECTORY [--encoder 40m] [--quantiles 0 0.5 1]
+
+`NUMBA_CPU_NAME=generic` selects the portable path of "40m", and also slows the codec's kernels.
+"""
+
+import argparse
+import contextlib
+import pkgutil
+import statistics
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import msgspec
+import numpy as np
+
+from benchmarks.quality.cohort import Cohort, load_cohort
+from mtfed import codec
+from mtfed.cli.output import print_table
+from mtfed.codec.subspace import reduce_layout
+from mtfed.protocol.rounds import RoundPlan
+from mtfed.simulation.in_process import InProcessFederation
+from mtfed.site.configuration import Policy
+
+PHASES = {
+    "Pending change": "mtfed.model.training:compute_training_encoder",
+    "Validation": "mtfed.model.training:validate_model",
+    "Head embeddings": "mtfed.model.training:LocalTrainer._draw_head_rows",
+    "Local steps": "mtfed.model.training:LocalTrainer._train_encoder",
+    "Encoding": "mtfed.site.training:encode_update",
+    "Apply": "mtfed.codec:apply_step",
+    "Hash": "mtfed.codec:hash_model",
+}
+
+
+@contextlib.contextmanager
+def time_phases(seconds: dict[str, list[float]]) -> Iterator[None]:
+    """Append the CPU time of each call of a phase's function to `seconds`."""
+
+    def wrap_function(phase: str, function: Callable[..., object]) -> Callable[..., object]:
+        def time_call(*arguments: Any, **keywords: Any) -> object:
+            start = time.process_time()
+            result = function(*arguments, **keywords)
+            seconds[phase].append(time.process_time() - start)
+            return result
+
+        return time_call
+
+    with contextlib.ExitStack() as stack:
+        for phase, name in PHASES.items():
+            wrapper = wrap_function(phase, pkgutil.resolve_name(name))
+            stack.enter_context(mock.patch(name.replace(":", "."), wrapper))
+        yield
+
+
+def create_step(cohort: Cohort, plan: RoundPlan) -> bytes:
+    """Return a small random step in the subspace of `plan`."""
+    assert plan.code is not None
+    layout, generator = cohort.definition.layout, np.random.default_rng(0)
+    value_count = reduce_layout(layout, plan.code.subspace).parameter_count
+    heads = {task: generator.random(layout.head_size, np.float32) / 10 for task in cohort.settings.tasks}
+    return codec.encode_step(
+        layout,
+        subspace=plan.code.subspace,
+        coefficients=generator.standard_normal(value_count, np.float32) / 1000,
+        parent_factors=[0.99] * len(layout.tensors),
+        heads=heads,
+        training_heads=heads,
+        sign_seed=b"",
+        bits=plan.downlink_bits,
+    )
+
+
+def read_resident_megabytes(field: str) -> float:
+    return int(Path("/proc/self/status").read_text().split(f"{field}:")[1].split()[0]) / 1024
+
+
+def measure_site(cohort: Cohort, site_id: str, repeat_count: int) -> list[str]:
+    dataset, layout = cohort.sites[site_id], cohort.definition.layout
+    tasks = {name: task for name, task in cohort.settings.tasks.items() if name in dataset.training.labels}
+    federation = InProcessFederation(
+        cohort.definition,
+        cohort.initial_model,
+        settings=msgspec.structs.replace(cohort.settings, tasks=tasks),
+        datasets={site_id: dataset},
+        policy=Policy(minimum_subject_count=0, permitted_encoder=cohort.definition.encoder),
+    )
+    plan = federation.open_round()
+    step, seconds = create_step(cohort, plan), defaultdict[str, list[float]](list)
+    federation.model = codec.apply_step(layout, replace(cohort.initial_model), step)
+    with time_phases(seconds):
+        for _ in range(1 + repeat_count):
+            Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
+            start, megabytes = time.process_time(), read_resident_megabytes("VmRSS")
+            federation.create_payload(plan, site_id)
+            federation.model = codec.apply_step(layout, federation.model, step)
+            codec.hash_model(federation.model)
+            seconds["Total"].append(time.process_time() - start)
+    return [
+        f"{dataset.training.row_count} + {dataset.validation.row_count}",
+        *(f"{statistics.median(seconds[phase][1:]):.3f}" for phase in (*PHASES, "Total")),
+        f"{read_resident_megabytes('VmHWM') - megabytes:.0f}",
+    ]
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cohort_directory", type=Path)
+    parser.add_argument("--encoder", default="40m")
+    parser.add_argument("--quantiles", type=float, nargs="+", default=[0, 0.5, 1], help="of the sites' sizes")
+    parser.add_argument("--repeat-count", type=int, default=3)
+    options = parser.parse_args()
+    loaded = load_cohort(options.cohort_directory, encoder=options.encoder)
+    site_ids = sorted(loaded.sites, key=lambda site_id: loaded.sites[site_id].training.row_count)
+    print_table(
+        ["Training + validation rows", *PHASES, "Total", "Peak MiB added"],
+        [
+            measure_site(loaded, site_ids[round(quantile * (len(site_ids) - 1))], options.repeat_count)
+            for quantile in options.quantiles
+        ],
+        title=f"{loaded.definition.layout.parameter_count:,} parameters (median CPU seconds)",
+    )

@@ -1,0 +1,110 @@
+"""The fast paths of `WideEncoder` against autograd on the full matrices."""
+
+import functools
+
+import numpy as np
+import pytest
+import torch
+
+from mtfed.codec import create_initial_model
+from mtfed.data.features import CHANNEL_COUNT
+from mtfed.model.architectures import BUILTIN_FACTORIES, WideEncoder
+from mtfed.model.encoder import Encoder
+from mtfed.model.gated_block import has_kernel
+from mtfed.model.optimizer import LocalOptimizer
+from mtfed.protocol.definition import Subspace
+
+CODE_COUNT = 7
+GATE_COUNT = 3 * 1024
+TOLERANCES = {"float32": 1e-4, "bfloat16": 1e-2}
+
+
+@pytest.fixture(params=TOLERANCES)
+def precision(request):
+    if request.param == "bfloat16" and not has_kernel(torch.device("cpu")):
+        pytest.skip("the CPU has no AVX-512 BF16")
+    return request.param
+
+
+@pytest.fixture
+def encoder(monkeypatch):
+    monkeypatch.setitem(BUILTIN_FACTORIES, ("40m", 3), functools.partial(WideEncoder, gate_count=GATE_COUNT))
+    return Encoder("40m", CODE_COUNT)
+
+
+@pytest.fixture(params=[1, 2])
+def _thread_count(request):
+    previous = torch.get_num_threads()
+    torch.set_num_threads(request.param)
+    yield
+    torch.set_num_threads(previous)
+
+
+def create_features(row_count):
+    return torch.randn(row_count, CODE_COUNT, CHANNEL_COUNT, generator=torch.manual_seed(row_count))
+
+
+def measure_error(actual, expected):
+    return float((actual - expected).norm() / expected.norm())
+
+
+def train_encoder(encoder, values, subspace):
+    """Return each tensor's coefficients, and the change of the embeddings."""
+    probe = create_features(20)
+    with encoder.bind_subspace(values, subspace):
+        optimizer = LocalOptimizer(encoder, subspace, probe, learning_rate=0.01)
+        before = encoder.embed(probe).detach()
+        for row_count in (1, 32, 45):
+            outputs = encoder.embed(create_features(row_count))
+            (outputs - torch.randn_like(outputs)).square().sum().backward()
+            optimizer.apply_gradients(1.0)
+        sizes = [int(np.prod(tensor.shape)) for tensor in encoder.trained_tensors]
+        coefficients = torch.from_numpy(optimizer.get_coefficients()).split(sizes)
+        return [*coefficients, encoder.embed(probe).detach() - before]
+
+
+@pytest.mark.usefixtures("_thread_count")
+@pytest.mark.parametrize(
+    "shapes",
+    [
+        {"gated_expansion": (1952, 128), "gated_projection": (1952, 64)},
+        {"gated_expansion": (1024, 128), "gated_projection": (131, 64), "input_weight": (42, 100)},
+        {"gated_expansion": (7, 50), "gated_projection": (1, 9)},
+        {"gated_expansion": (4001, 128)},
+        {},
+    ],
+)
+def test_adapters_train_as_the_full_matrices_do(encoder, precision, shapes):
+    values = create_initial_model(encoder.layout, 1).encoder
+    initial_values, subspace = values.copy(), Subspace(seed=b"seed", shapes=shapes)
+    encoder.module.allows_bfloat16 = precision == "bfloat16"
+    actual = train_encoder(encoder, values, subspace)
+    encoder.module.adapted_names, encoder.module.allows_bfloat16 = (), False
+    expected = train_encoder(encoder, values, subspace)
+    assert max(map(measure_error, actual, expected)) < TOLERANCES[precision]
+    assert np.array_equal(values, initial_values)
+
+
+@pytest.mark.usefixtures("_thread_count")
+@pytest.mark.parametrize("scale", [1, 100])
+def test_inference_matches_the_training_pass(encoder, precision, scale):
+    values = torch.from_numpy(create_initial_model(encoder.layout, 1).encoder)
+    encoder.split_vector(values)[-1].mul_(100)  # The block outweighs the linear path.
+    features = scale * create_features(70)
+    with encoder.bind(values, torch.zeros_like(values)):
+        expected = encoder.embed(features).detach()
+    encoder.module.allows_bfloat16 = precision == "bfloat16"
+    with encoder.bind(values):
+        assert (
+            measure_error(encoder.embed(features), expected)
+            < (1 if scale == 1 else 5) * TOLERANCES[precision]
+        )
+
+
+def test_inference_is_float32_after_a_round(encoder):
+    with encoder.bind(torch.from_numpy(create_initial_model(encoder.layout, 1).encoder)):
+        expected = encoder.embed(create_features(5))
+        with encoder.allow_bfloat16():
+            rounded = encoder.embed(create_features(5))
+        assert torch.equal(encoder.embed(create_features(5)), expected)
+    assert torch.equal(rounded, expected) != has_kernel(encoder.device)
