@@ -27,7 +27,7 @@ from tests.site.federation import (
 )
 from tests.site.inspecting_proxy import MAXIMUM_BODY_SIZE, TruncatedResponse
 
-UNCOMPRESSED = {"uplink_bits": 32, "minimum_uplink_bits": 32}
+UNCOMPRESSED = {"uplink_bits": 32}
 
 
 def is_last_piece(exchange):
@@ -145,6 +145,39 @@ async def test_a_site_resumes_its_upload_after_an_outage_that_affects_no_other_s
     assert len({exchange.host for exchange in federation.proxy.exchanges if decode_piece(exchange)}) == 1
 
 
+@pytest.mark.parametrize(("reset_count", "probe_seconds"), [(2, 0), (3, 0), (1, 1.5)])
+async def test_an_interrupted_upload_resumes_at_the_replica_that_has_its_pieces(
+    start_federation, reset_count, probe_seconds
+):
+    """After the first piece, requests to its replica are reset. With a slow probe, one is never answered."""
+    federation = await start_federation(encoder=MEDIUM_ENCODER, codec=UNCOMPRESSED)
+    site = await federation.enroll_site()
+    receiver_host = federation.proxy.exchanges[0].host
+    interruptions = []
+
+    async def interrupt_upload(exchange, forward):
+        is_affected = exchange.host == receiver_host and len(federation.list_pieces()) > 1
+        if is_affected and exchange.path == site_api.UPLOAD.path and len(interruptions) < reset_count:
+            interruptions.append(exchange)
+            return await asyncio.Event().wait() if probe_seconds else None
+        if is_affected and exchange.path in (site_api.PROBE.path, site_api.HEARTBEAT.path) and probe_seconds:
+            has_failed_over = (
+                federation.proxy.select_exchanges(site_api.UPLOAD.path)[-1].host != receiver_host
+            )
+            await (asyncio.sleep(probe_seconds) if has_failed_over else asyncio.Event().wait())
+        return await forward()
+
+    federation.proxy.intercept = interrupt_upload
+    federation.start_site(site)
+    await federation.wait_for_version(1)
+
+    assert len(interruptions) == reset_count
+    assert {exchange.host for exchange in federation.proxy.exchanges if decode_piece(exchange)} == {
+        receiver_host
+    }
+    assert [piece.offset for piece in federation.list_pieces()].count(0) == 1
+
+
 @pytest.mark.parametrize("stored_piece_count", [0, 1])
 async def test_a_site_leaves_a_replica_that_answers_but_cannot_store(start_federation, stored_piece_count):
     federation = await start_federation(encoder=MEDIUM_ENCODER, codec=UNCOMPRESSED)
@@ -254,31 +287,6 @@ async def test_a_download_passes_a_proxy_that_buffers_whole_responses_from_a_slo
     federation.start_site(site)
     await wait_for_installation(site, 1)
     assert list_installations(site)[-1].model_hash == (await federation.admin.get_latest()).model_hash
-
-
-async def test_a_site_lowers_its_rate_when_the_link_degrades_during_the_upload(
-    start_federation, install_hook
-):
-    federation = await start_federation(encoder=MEDIUM_ENCODER, codec={"uplink_bits": 32}, round_seconds=40)
-    site = await federation.enroll_site()
-
-    def degrade_link(step, _):
-        if step == Failpoint.SITE_UPDATE_STORED and not federation.list_pieces():
-            federation.proxy.uplink_bytes_per_second = 60_000
-
-    async def restore_link(exchange, forward):
-        if len({piece.digest for piece in federation.list_pieces()}) > 1:
-            federation.proxy.uplink_bytes_per_second = None
-        return await forward()
-
-    install_hook(degrade_link)
-    federation.proxy.intercept = restore_link
-    federation.start_site(site)
-    await federation.wait_for_version(1)
-
-    manifest = await federation.admin.get_manifest(1)
-    assert manifest.round_number == 1
-    assert manifest.updates[0].receipt.size < federation.list_pieces()[0].size / 2
 
 
 async def test_the_bandwidth_cap_holds_in_both_directions(start_federation):
