@@ -71,7 +71,7 @@ def main() -> None:
     layout = definition.layout
     codec.compile_kernels()
     model = codec.create_initial_model(layout, definition.seed)
-    subspace = Subspace(seed=bytes(32), shapes=select_shapes(layout, code_count=0, value_count=UPDATE_SIZE))
+    subspace = Subspace(seed=bytes(32), shapes=select_shapes(layout, code_count=1, value_count=UPDATE_SIZE))
     step = codec.encode_step(
         layout,
         subspace=subspace,

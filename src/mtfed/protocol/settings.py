@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal
 
-from msgspec import UNSET, Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from mtfed.protocol.base import Name, Positive, PositiveCount, Struct
 from mtfed.protocol.learning import AggregationSettings, TaskSettings, TrainingSettings
@@ -22,9 +22,9 @@ class CodecSettings(Struct, frozen=True, kw_only=True):
     uplink_bits: BitRate | None = None
 
     # The files and records of releases 0.1.0 and 0.2.0 have these keys. They have no effect.
-    minimum_uplink_bits: BitRate | None = None
-    maximum_uplink_bits: BitRate | None = None
-    ingest_budget_megabytes: Positive | None = None
+    minimum_uplink_bits: BitRate | UnsetType | None = UNSET
+    maximum_uplink_bits: BitRate | UnsetType | None = UNSET
+    ingest_budget_megabytes: Positive | UnsetType | None = UNSET
 
 
 class SiteSettings(Struct, frozen=True, kw_only=True):

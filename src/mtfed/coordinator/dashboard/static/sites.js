@@ -77,7 +77,6 @@ const SITE_COLUMNS = [
     getSortKey: (site) => site.last_update_round,
   },
   { heading: "Uplink", className: "number", getContent: formatUplink, getSortKey: (site) => site.uplink_kilobits_per_second },
-  { heading: "Bits", className: "number", getContent: (site) => site.uplink_bits?.toFixed(2), getSortKey: (site) => site.uplink_bits },
   { heading: "Labels", className: "number", getContent: (site) => formatCount(countLabels(site)), getSortKey: countLabels },
   { heading: "Tasks", className: "list", getContent: (site) => listTasks(site).join(", ") },
 ];
