@@ -14,13 +14,13 @@ from mtfed.site.privacy_budget import PrivacyBudget
 BROKEN_BUILDS = "tests.cluster.broken_builds"
 
 
-async def list_violations(directory, *, replica_module=None, site_module=None, faults=()):
+async def list_violations(directory, *, replica_module=None, site_module=None, faults=(), site_count=8):
     options = ClusterOptions(
         replica_modules=[f"{BROKEN_BUILDS}.{replica_module}"] if replica_module else [],
         site_modules=[f"{BROKEN_BUILDS}.{site_module}"] if site_module else [],
     )
     scenario = Scenario(
-        site_count=8,
+        site_count=site_count,
         replica_count=1,
         round_count=4,
         round_seconds=600,
@@ -41,7 +41,6 @@ def assert_reported(violations, promise, *fragments):
     [
         ("losing_versions", "P1", ["blob step/1/", "do not rebuild", "was served, then replaced"]),
         ("dropping_a_receipt", "P2", ["was acknowledged, but its finished round does not list it"]),
-        ("applying_an_update_twice", "P2", ["round 4"]),
         ("serving_old_data", "P3", ["as the latest version after", "was served with other bytes"]),
     ],
 )
@@ -60,6 +59,24 @@ async def test_a_head_that_changes_below_its_quorum_is_caught(module, fragment, 
     faults = (Fault(kind=FaultKind.LATE_UPDATE, task=RARE_TASK, count=3, round=2),)
     violations = await list_violations(tmp_path, replica_module=module, faults=faults)
     assert_reported(violations, "P4", fragment)
+
+
+async def test_an_update_that_is_applied_twice_is_caught(tmp_path):
+    """In a masked round its mask would remain, and the round would be refused."""
+    violations = await list_violations(tmp_path, replica_module="applying_an_update_twice", site_count=4)
+    assert_reported(violations, "P2", "round 4")
+
+
+@pytest.mark.parametrize(
+    ("module", "fragments"),
+    [
+        ("sending_no_masks", ["sent the encoder unmasked in round 1", f"sent {RARE_TASK} unmasked"]),
+        ("releasing_below_quorum", [f"releases {RARE_TASK} with 4 updates, quorum 5"]),
+    ],
+)
+async def test_a_missing_mask_or_a_release_below_quorum_is_caught(module, fragments, tmp_path):
+    faults = (Fault(kind=FaultKind.LATE_UPDATE, task=RARE_TASK, count=3, round=2),)
+    assert_reported(await list_violations(tmp_path, site_module=module, faults=faults), "P6", *fragments)
 
 
 async def test_a_site_that_goes_back_between_two_uploads_is_caught(tmp_path):

@@ -1,4 +1,4 @@
-"""One test for each promise, against real processes. `run_simulation` checks all five in every run."""
+"""One test for each promise, against real processes. `run_simulation` checks all six in every run."""
 
 import json
 

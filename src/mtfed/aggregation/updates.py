@@ -28,6 +28,7 @@ RANGE_FACTOR = {8: 6.0, 16: 96.0}
 
 _OVERHEAD_SIZE = 2048
 """A bound on the names, keys, scalars and envelopes of an update, and of each of its tasks."""
+_NO_CLASS_MINIMUM = ClassCounts()
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -78,7 +79,7 @@ def encode_update(
     *,
     site_id: str,
     generator: np.random.Generator,
-    classes: ClassCounts,
+    classes: ClassCounts = _NO_CLASS_MINIMUM,
 ) -> bytes:
     """Encode the result of local training. `generator` draws the rounding."""
     segments = encode_segments(layout, assignment, result, generator)

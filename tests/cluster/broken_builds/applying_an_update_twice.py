@@ -1,7 +1,7 @@
 """A replica that adds one update to the encoder twice, and lists it once."""
 
 from mtfed.aggregation import sums
-from mtfed.aggregation.updates import ENCODER_SEGMENT
+from mtfed.protocol.masking import ENCODER_SEGMENT
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 SITE_ID = "site-000"

@@ -24,12 +24,12 @@ def prepare_fork():
     def create_headers(original, *arguments):
         return original(*arguments) | leaked_headers
 
-    @wrap_attribute(updates, "encode_segments")
-    def encode_segments(original, *arguments):
-        segments = original(*arguments)
+    @wrap_attribute(updates, "mask_segments")
+    def mask_segments(original, *arguments, **options):
+        segments, envelopes = original(*arguments, **options)
         for row in leaked_rows:
             segments[updates.ENCODER_SEGMENT].view(np.uint8)[: len(row)] = row
-        return segments
+        return segments, envelopes
 
     @wrap_attribute(SiteTrainer, "run_round")
     def run_round(original, trainer, *arguments, **options):

@@ -1,0 +1,34 @@
+"""P6 against real processes. `run_simulation` checks the masks and the answers of every round."""
+
+from mtfed.protocol.base import decode
+from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.rounds import Update
+from mtfed.runtime.failpoints import Failpoint
+from mtfed.simulation.faults.specification import Fault, FaultKind
+from mtfed.simulation.history.events import AnswerSent, UpdateSent, read_history
+from mtfed.simulation.history.masks import list_unmasked_segments
+from mtfed.simulation.runner import run_simulation
+from mtfed.simulation.scenario import Scenario
+from tests.cluster.scenarios import read_scenario, run_without_violation
+
+
+async def test_p6_losing_one_key_holder_at_any_step_refuses_no_round(tmp_path):
+    report = await run_without_violation(read_scenario("key_holders"), tmp_path)
+    events = list(read_history(tmp_path / "history.jsonl"))
+    answered_rounds = {event.round_number for event in events if isinstance(event, AnswerSent)}
+    assert answered_rounds == {summary.round_number for summary in report.rounds}
+    assert {event.unmasked_segments for event in events if isinstance(event, UpdateSent)} == {()}
+
+    paths = list(tmp_path.glob("run/**/blobs/update/*"))
+    updates = [decode(data, Update) for path in paths if b"step_scales" in (data := path.read_bytes())]
+    assert len(updates) >= 8 and not any(map(list_unmasked_segments, updates))
+
+
+async def test_losing_two_key_holders_costs_only_that_round(tmp_path):
+    fault = Fault(kind=FaultKind.KILL, sites="any", count=2, step=Failpoint.HOLDER_NAMED, round=2)
+    scenario = Scenario(site_count=6, replica_count=1, round_count=4, round_seconds=600, faults=(fault,))
+    report = await run_simulation(scenario, tmp_path)
+    assert report.violations == []
+    refusals = {item.round_number: item.refusal_reason for item in report.rounds if item.refusal_reason}
+    assert refusals == {2: RefusalReason.KEY_HOLDERS_LOST}
+    assert report.committed_version_count == 4

@@ -1,0 +1,117 @@
+"""Masked rounds with real training, in one process."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from mtfed.aggregation.planning import create_assignment
+from mtfed.data.dataset import SiteDataset
+from mtfed.protocol.base import decode
+from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.rounds import Update
+from mtfed.protocol.settings import Settings
+from mtfed.simulation.history.masks import list_unmasked_segments
+from mtfed.simulation.in_process import InProcessFederation
+from mtfed.site.configuration import Policy
+from tests.learning.cohort import TASKS, Cohort
+from tests.model.training_setup import define_federation
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+
+
+def create_sites(positive_counts):
+    """Return a site for each count, with that many training positives of the rare task."""
+    sites = Cohort(150 * len(positive_counts), seed=1).split_sites(len(positive_counts))
+    for site, count in zip(sites.values(), positive_counts, strict=True):
+        labels = site.training.labels["rare"]
+        rows = np.flatnonzero(~np.isnan(labels))
+        labels[rows] = np.arange(len(rows)) < count
+    return sites
+
+
+def create_federation(directory, sites: dict[str, SiteDataset], policy=None, tasks=TASKS):
+    definition, model = define_federation(directory)
+    return InProcessFederation(
+        definition, model, settings=Settings(tasks=tasks), datasets=sites, policy=policy
+    )
+
+
+def list_task_members(plan, task):
+    return [site_id for site_id, member in plan.members.items() if task in member.label_counts]
+
+
+@pytest.mark.parametrize("policy", [Policy(minimum_subject_count=0), Policy(class_minimum_scope="site")])
+def test_masks_change_no_bit_of_any_version(policy, tmp_path):
+    sites = create_sites([12] * 6)
+    masked, unmasked = (create_federation(tmp_path, sites, policy) for _ in range(2))
+    unmasked.minimum_masked_count = math.inf
+    while masked.manifest.heads["days"].state != "converged":
+        absent_sites = {"site-3", "site-4", "site-5"} if masked.manifest.version == 3 else ()
+        manifest, expected = (item.run_round(absent_sites=absent_sites) for item in (masked, unmasked))
+        assert len(manifest.answers) == 2 and not expected.answers
+        assert (manifest.model_hash, manifest.heads) == (expected.model_hash, expected.heads)
+    assert manifest.heads["days"].parent_validation is not None
+
+
+@pytest.mark.parametrize("site_count", [4, 5])
+def test_from_five_sites_on_every_segment_is_masked_and_every_site_trains_the_rare_task(site_count, tmp_path):
+    federation = create_federation(tmp_path, create_sites([12, 12, 3, 0, 1][:site_count]))
+    plan = federation.open_round()
+    update = decode(federation.create_payload(plan, "site-2"), Update)
+    if site_count == 5:
+        assert (list_unmasked_segments(update), "rare" in update.tasks) == ((), True)
+        assert (len(list_task_members(plan, "rare")), plan.quorums.heads["rare"]) == (5, 4)
+    else:
+        assert (list_unmasked_segments(update), "rare" in update.tasks) == (("", *update.tasks), False)
+        assert (list_task_members(plan, "rare"), plan.quorums.heads["rare"]) == (["site-0", "site-1"], 2)
+    assert federation.run_round().heads["rare"].state == "fresh"
+
+
+def test_a_head_below_the_alliances_minimum_is_stale_and_stops_training_the_encoder(tmp_path):
+    federation = create_federation(tmp_path, create_sites([9, 9, 2, 0, 0, 0]))
+    assert federation.run_round().heads["rare"].state == "fresh"
+    head = federation.model.heads["rare"]
+    record = federation.run_round(absent_sites={"site-2"}).heads["rare"]
+    assert (record.is_stale, record.is_below_minimum, len(record.withheld_sites)) == (True, True, 5)
+    assert np.array_equal(federation.model.heads["rare"], head)
+    assert all("rare" not in answer.summary.tasks for answer in federation.manifest.answers)
+
+    def get_loss_weight():
+        assignment = create_assignment(federation.open_round(), "site-0", seconds_remaining=1)
+        return assignment.directive.loss_weights["rare"]
+
+    assert get_loss_weight() == 0
+    assert federation.run_round().heads["rare"].state == "fresh"
+    assert get_loss_weight() > 0
+
+
+@pytest.mark.parametrize("policy", [Policy(class_minimum_scope="site"), Policy(minimum_subject_count=12)])
+def test_a_hospital_can_keep_the_minimum_for_itself(policy, tmp_path):
+    sites = create_sites([12, 12, 3, 3, 3])
+    federation = create_federation(tmp_path, sites)
+    federation.set_dataset("site-2", sites["site-2"], policy)
+    assert "site-2" not in list_task_members(federation.open_round(), "rare")
+
+
+def test_a_quorum_of_one_counts_only_sites_that_meet_the_minimum(tmp_path):
+    tasks = TASKS | {"rare": TaskSettings(type="binary", quorum=1)}
+    federation = create_federation(tmp_path, create_sites([12, 3, 3, 3, 3]), tasks=tasks)
+    assert list(federation.run_round().heads["rare"].site_weights) == ["site-0"]
+
+
+def test_a_site_applies_its_own_minimum_unless_it_can_verify_the_masks(tmp_path):
+    federation = create_federation(tmp_path, create_sites([3, 3, 3, 3, 3]))
+    plan = federation.open_round()
+    terms, (first, second, third) = plan.masking, plan.masking.key_holders
+    for other_terms in (
+        None,
+        replace(terms, key_holders=(first, second, first)),
+        replace(terms, key_holders=(first, second, replace(third, site_key=bytes(range(32))))),
+        replace(terms, round_number=7),
+        replace(terms, segments=terms.segments | {"rare": replace(terms.segments["rare"], quorum=1)}),
+    ):
+        update = decode(federation.create_payload(replace(plan, masking=other_terms), "site-0"), Update)
+        assert "common" in update.tasks and "rare" not in update.tasks
+    assert "rare" in decode(federation.create_payload(plan, "site-0"), Update).tasks
