@@ -12,9 +12,9 @@ from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 
-AFFINITY_RATE = 0.2
+AFFINITY_RATE = 0.3
 """In each round, a pair's affinity moves this fraction of the way toward its measurement."""
-MINIMUM_LENDING_AFFINITY = 0.3
+MINIMUM_LENDING_AFFINITY = 0.1
 MINIMUM_LENDER_COUNT_RATIO = 2
 DECLARATION_LABEL_COUNT = 1000
 """A declared relation has the weight of a measurement on tasks with this many labels."""

@@ -32,23 +32,27 @@ from mtfed.aggregation.terms import (
     Doubles,
     Terms,
 )
+from mtfed.aggregation.weights import HALF_WEIGHT_EVENT_COUNT
 from mtfed.codec import Model, Vector, get_head, get_training_head
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.learning import TaskSettings, TaskState
 from mtfed.protocol.rounds import RoundPlan
 
 WARMUP_ROUND_COUNT = 2
-"""A new head equals its training head for this many rounds. Newton's method diverges from further away."""
+"""A new head follows its training head for this many rounds. Newton's method diverges from further away."""
 
 _MINIMUM_SQUARED_ERROR = 1e-4
 """The sites divide by a task's squared error, so it must be positive."""
 _DAMPING = 0.03
 """The addition to the Hessian's diagonal, relative to its mean eigenvalue."""
-_NOISE_DAMPING = 6.0
+_NOISE_DAMPING = 2.0
 """A further addition, relative to the noise in the gradient."""
 _TRACE_FRACTION = 0.25
 """Outside the probes, no direction is assumed to have more than this fraction of the remaining curvature."""
 _MEAN_SHRINKAGE = 1.5
+_MAXIMUM_STEP_NORMS = {"binary": 2.0, "regression": 1.0}
+"""The most that a step can change a row's logit or standardized output. Noisy curvature can be near zero."""
+BIAS_RATE = 0.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -60,9 +64,17 @@ class FreshHead:
     lending_tasks: tuple[str, ...]
 
 
-def get_units(task: TaskSettings, squared_error: float | None) -> tuple[float, float]:
-    """Return the divisors of a row's error and of its curvature, which bring both to at most about 1."""
-    return (1.0, 0.5) if task.type == "binary" else (ERROR_LIMIT * math.sqrt(squared_error or 1), 4.0)
+def get_units(task: TaskSettings, squared_error: float | None, row_ratio: float) -> tuple[float, float]:
+    """Return the divisors of a row's error and of its curvature, which bring a subject's term to about 1.
+
+    The rows of a long stay all err in one direction in a regression task. Clipping that subject's term
+    would bias the head toward short stays, so the divisors grow with `row_ratio`.
+    """
+    if task.type == "binary":
+        return 1.0, 0.5
+    root = math.sqrt(max(row_ratio, 1))
+    factor = root * math.sqrt(root)
+    return ERROR_LIMIT * math.sqrt(squared_error or 1) * factor, 4 * factor
 
 
 def create_probes(head: Vector, state: TaskState) -> Doubles:
@@ -115,15 +127,21 @@ def _update_head(
     if task not in parent.heads:
         state = TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
     head, prior = get_head(layout, parent, task), create_prior(layout, plan, parent, task)
+    squared_error_sum = max(float(terms["squared_error_sum"]), NOISE_SCALE)
     if state.warmup_round_count:
-        head, state = training_head, replace(state, warmup_round_count=state.warmup_round_count - 1)
+        # The training head of a task with few events is mostly noise, which the steps would remove slowly.
+        kept_fraction = squared_error_sum / (squared_error_sum + HALF_WEIGHT_EVENT_COUNT)
+        mean_output = (plan.learning_state.embedding_norm or 1) * compute_dot(pooled_mean, training_head[:-1])
+        head = np.append(
+            kept_fraction * training_head[:-1], training_head[-1] + (1 - kept_fraction) * mean_output
+        )
+        state = replace(state, warmup_round_count=state.warmup_round_count - 1)
     elif state.row_ratio and plan.learning_state.embedding_norm:  # Else the terms had provisional units.
         step, output_variance = _compute_step(plan, task, head, terms["head"], prior, pooled_mean)
         head = head + compute_head_rate(settings, plan.rate) * delivered_fraction * step
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
         steps = (direction, *state.steps)[: PROBE_COUNT - 1]
         state = replace(state, steps=steps, output_variance=output_variance)
-    squared_error_sum = max(float(terms["squared_error_sum"]), NOISE_SCALE)
     return FreshHead(
         head=head.astype(np.float32),
         training_head=training_head.astype(np.float32),
@@ -138,7 +156,9 @@ def _compute_step(
 ) -> tuple[Doubles, float]:
     """Return the whole step of `head`, and the variance of its outputs."""
     state, size = plan.learning_state, len(head) - 1
-    error_unit, curvature_unit = get_units(plan.settings.tasks[task], state.squared_errors.get(task))
+    error_unit, curvature_unit = get_units(
+        plan.settings.tasks[task], state.squared_errors.get(task), state.get_task(task).row_ratio
+    )
     norm, probes = state.embedding_norm or 1.0, create_probes(head, state.get_task(task))
     weights = norm * head[:-1].astype(np.float64)
     curvature = curvature_unit * max(float(terms["bias_curvatures"][-1]), 2 * NOISE_SCALE) / BIAS_INPUT
@@ -168,8 +188,12 @@ def _compute_step(
     remaining_gradient = gradient - multiply_arrays(probes.T, probed_gradient)
     step -= remaining_gradient / (remaining_curvature + 1 / prior.variance + damping)
 
+    limit = _MAXIMUM_STEP_NORMS[plan.settings.tasks[task].type]
+    step *= limit / max(math.sqrt(compute_dot(step, step)), limit)
+
     probed_weights = multiply_arrays(probes, weights)
     output_variance = max(
         compute_dot(probed_weights, multiply_arrays(hessian, probed_weights)) / curvature, 0
     )
+    bias_gradient *= max(BIAS_RATE / compute_head_rate(plan.settings.tasks[task], plan.rate), 1)
     return np.append(step / norm, -bias_gradient / curvature - compute_dot(mean, step)), output_variance

@@ -18,7 +18,7 @@ from mtfed.codec import Model
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.rounds import RoundPlan
 
-_WEIGHT_VARIANCE = 0.3
+_WEIGHT_VARIANCE = 0.12
 """The prior variance of each weight of a head without lenders, where the embeddings have norm 1."""
 _MINIMUM_OUTPUT_VARIANCE = 0.01
 """It bounds the factor that scales a nearly constant lender's output to variance 1."""

@@ -16,6 +16,7 @@ from mtfed.aggregation.schedule import (
 )
 from mtfed.aggregation.weights import (
     cap_label_counts,
+    compute_row_gain,
     compute_task_shares,
     compute_task_weights,
     estimate_event_counts,
@@ -77,7 +78,13 @@ def plan_round(
     capped_counts = cap_label_counts(select_label_counts(settings, label_counts), settings.aggregation)
     totals = {task: sum(counts.get(task, 0) for counts in capped_counts.values()) for task in settings.tasks}
     event_counts = estimate_event_counts(settings.tasks, totals, base.learning_state.squared_errors)
-    task_weights = compute_task_weights(totals, event_counts, settings.aggregation.task_weight_exponent)
+    effective_counts = {
+        task: total * compute_row_gain(base.learning_state.get_task(task).row_ratio)
+        for task, total in totals.items()
+    }
+    task_weights = compute_task_weights(
+        effective_counts, event_counts, settings.aggregation.task_weight_exponent
+    )
     untrained_tasks = tuple(task for task, head in base.heads.items() if head.is_untrained)
     event_count = math.fsum(event_counts.values())
     cycle = plan_cycle(

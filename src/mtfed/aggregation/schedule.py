@@ -29,6 +29,8 @@ FINE_TUNING_PEAK_RATE = 0.1
 MINIMUM_HEAD_RATE = 0.05
 
 _DATA_FACTOR_RANGE = (0.4, 1.8)
+_MINIMUM_HALF_RATE_AGE = 6
+"""The heads need this many rounds to converge and to average their noise, however few the events are."""
 _DECAY_GAIN = 13
 """At the full rate and a data factor of 1, a round's decay is this multiple of `weight_decay`."""
 _WHITENING_DAMPING = 0.3
@@ -168,5 +170,7 @@ def _compute_data_factor(event_count: float) -> float:
 
 def _compute_annealing(age: int, event_count: float) -> float:
     """Return the fraction of the peak rate that remains `age` rounds into a cycle."""
-    half_rate_age = HALF_RATE_AGE * math.pow(_compute_data_factor(event_count), 1.5)
+    half_rate_age = max(
+        HALF_RATE_AGE * math.pow(_compute_data_factor(event_count), 1.5), _MINIMUM_HALF_RATE_AGE
+    )
     return 1 / (1 + (age / half_rate_age) ** 4)

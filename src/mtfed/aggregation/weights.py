@@ -1,6 +1,6 @@
 """Task weights and site weights, from the registered label counts.
 
-Everything but `compute_task_weights`, whose result the plan records, is bit-exact on any CPU.
+Everything but the task weights, which the plan records, and `compute_row_gain` is bit-exact on any CPU.
 """
 
 import math
@@ -68,8 +68,13 @@ def estimate_event_counts(
     return {task: count * estimate_event_fraction(task) for task, count in label_counts.items() if count > 0}
 
 
+def compute_row_gain(row_ratio: float) -> float:
+    """Return how many single labels a subject is worth who has `row_ratio` correlated rows, such as hours."""
+    return math.cbrt(max(row_ratio, 1))
+
+
 def compute_task_weights(
-    label_counts: Mapping[str, int], event_counts: Mapping[str, float], exponent: float
+    label_counts: Mapping[str, float], event_counts: Mapping[str, float], exponent: float
 ) -> dict[str, float]:
     """Return `w_t` for the tasks that have labels: a power of `N_t`, reduced for a task with few events.
 

@@ -12,6 +12,7 @@ from torch import Tensor
 
 from mtfed.aggregation.heads import create_probes, get_units
 from mtfed.aggregation.terms import BIAS_INPUT, NORM_FACTOR, SUBJECT_BOUND, Doubles
+from mtfed.aggregation.weights import compute_row_gain
 from mtfed.codec import Vector
 from mtfed.model.sampling import Rows
 from mtfed.model.task_types import create_task_type
@@ -38,7 +39,8 @@ class HeadRows:
 def compute_head_terms(task: str, head: Vector, directive: TrainingDirective, rows: HeadRows) -> Doubles:
     """Return the `head` field of the task's terms, flattened and without noise."""
     task_type, squared_error = create_task_type(directive.tasks[task]), directive.squared_errors.get(task)
-    error_unit, curvature_unit = get_units(directive.tasks[task], squared_error)
+    state = directive.get_task_state(task)
+    error_unit, curvature_unit = get_units(directive.tasks[task], squared_error, state.row_ratio)
     outputs = rows.embeddings @ torch.tensor(head[:-1]) + float(head[-1])
     shared_curvature = task_type.estimate_curvature(squared_error or _DEFAULT_SQUARED_ERROR)
     curvatures = task_type.compute_curvatures(outputs).lerp(
@@ -48,7 +50,7 @@ def compute_head_terms(task: str, head: Vector, directive: TrainingDirective, ro
     embeddings = rows.embeddings / directive.embedding_norm
     norms = embeddings.norm(dim=1, keepdim=True)
     inputs = torch.nn.functional.pad(embeddings, (0, 1), value=BIAS_INPUT)
-    probed = embeddings @ torch.from_numpy(create_probes(head, directive.get_task_state(task))).float().T
+    probed = embeddings @ torch.from_numpy(create_probes(head, state)).float().T
     # A long embedding gets a lower weight. That ignores the label, so the fixed point stays calibrated.
     errors = task_type.compute_gradients(outputs, rows.targets)[:, None] / error_unit / norms.clamp(min=1)
     curvatures = curvatures[:, None] / curvature_unit / norms.clamp(min=1)
@@ -57,11 +59,12 @@ def compute_head_terms(task: str, head: Vector, directive: TrainingDirective, ro
             errors * inputs,
             curvatures * inputs,
             ((curvatures * probed)[:, :, None] * probed[:, None]).flatten(1),
-            NORM_FACTOR * norms.clamp(max=_MAXIMUM_NORM),
+            NORM_FACTOR / compute_row_gain(state.row_ratio) * norms.clamp(max=_MAXIMUM_NORM),
         ],
         dim=1,
     )
+    weights = rows.weights * compute_row_gain(state.row_ratio)
     subject_terms = torch.zeros(int(rows.subject_indexes.max()) + 1, row_terms.shape[1])
-    subject_terms.index_add_(0, torch.from_numpy(rows.subject_indexes), rows.weights[:, None] * row_terms)
+    subject_terms.index_add_(0, torch.from_numpy(rows.subject_indexes), weights[:, None] * row_terms)
     factors = (SUBJECT_BOUND / subject_terms.norm(dim=1)).clamp(max=1)
     return (factors @ subject_terms).numpy().astype(np.float64)

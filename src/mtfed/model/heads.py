@@ -4,6 +4,7 @@ A version's predictions come from other heads (`mtfed.aggregation.heads`). An en
 those would correct the same error a second time, and oscillate. The last value of a head is its bias.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -13,8 +14,8 @@ from torch.nn import functional
 
 from mtfed.model.task_types import TaskType
 
-_VARIANCE_FLOOR = 1e-4
-"""This fraction of the embeddings' mean square is added to their variance, which is 0 for identical rows."""
+_VARIANCE_FLOOR = 0.3
+"""The embeddings' variance is at least this fraction of their squared norm. A few rows underestimate it."""
 _CURVATURE_EXPONENT = 0.7
 """A training head's weights have a rate that is inversely proportional to this power of the curvature."""
 _WEIGHT_RATE_FACTOR = 3.0
@@ -23,7 +24,6 @@ _BIAS_RATE_FACTOR = 0.4
 _MAXIMUM_BIAS_STEP = 3
 """The limit of a bias's step before `_BIAS_RATE_FACTOR`, in logits or standard deviations."""
 _MAXIMUM_ERROR_RATIO = 2.0
-FIXED = False
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -38,10 +38,24 @@ class LocalTask:
 
 
 class TrainingHeads:
-    """Trains the training heads of `tasks` by SGD, normalized by the embeddings' variance."""
+    """Trains the training heads of `tasks` by SGD, normalized by the embeddings' variance.
 
-    def __init__(self, tasks: Sequence[LocalTask], *, learning_rate: float) -> None:
+    The encoder's gradient passes through heads that have moved by `local_fraction` of their local steps.
+    """
+
+    def __init__(
+        self,
+        tasks: Sequence[LocalTask],
+        *,
+        learning_rate: float,
+        embedding_norm: float,
+        local_fraction: float,
+    ) -> None:
         self.heads = torch.stack([task.training_head for task in tasks])
+        self._initial_weights = self.heads[:, :-1].clone()
+        # A head that starts at zero would pass no gradient.
+        self._local_fractions = torch.where(self._initial_weights.any(1, keepdim=True), local_fraction, 1.0)
+        self._minimum_variance = _VARIANCE_FLOOR * embedding_norm**2
         self._task_types = [task.task_type for task in tasks]
         self._squared_errors = torch.tensor([task.squared_error for task in tasks])
         self._loss_weights = torch.tensor(
@@ -53,7 +67,6 @@ class TrainingHeads:
             maximum_curvatures * (curvatures / maximum_curvatures) ** _CURVATURE_EXPONENT
         )
         self._bias_rates = learning_rate / curvatures
-        self._initial = self.heads[:, :-1].clone()
         self._error_sum = self._expected_error_sum = 0.0
 
     def train_batch(self, embeddings: Tensor, targets: Tensor, row_weights: Tensor) -> Tensor:
@@ -67,16 +80,15 @@ class TrainingHeads:
         # The biases correct the mean error. If the encoder did so too, its mean output would oscillate.
         # The divisor counts one extra row, so that a task with one row in the batch keeps a gradient.
         mean_errors = bias_gradients / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
-        gradient = ((errors - mean_errors) * row_weights * self._loss_weights) @ (
-            self._initial if FIXED and self._initial.any() else weights
-        )
+        passing_weights = self._initial_weights.lerp(weights, self._local_fractions)
+        gradient = ((errors - mean_errors) * row_weights * self._loss_weights) @ passing_weights
         sensitivities = (row_weights * self._loss_weights).square() * weights.square().sum(1)
         self._error_sum += float((sensitivities * errors.square()).sum())
         self._expected_error_sum += float((sensitivities * self._squared_errors).sum())
 
         steps, mean = errors * row_weights * self._rates, embeddings.mean(0)
         centered = embeddings - mean
-        variance = centered.square().sum(1).mean() + _VARIANCE_FLOOR * mean.square().sum() + 1e-12
+        variance = centered.square().sum(1).mean().clamp(min=self._minimum_variance)
         weight_steps = _WEIGHT_RATE_FACTOR * steps.T @ centered / variance
         weights -= weight_steps
         bias_steps = (bias_gradients * self._bias_rates).clamp(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
@@ -85,9 +97,9 @@ class TrainingHeads:
         return gradient
 
     def estimate_influence(self, index: int, embeddings: Tensor) -> float:
-        """Return the norm of one step of task `index` that a subject with an error of 1 causes, times n."""
-        variance = float(embeddings.var(0, correction=0).sum()) + 1e-3
-        return _WEIGHT_RATE_FACTOR * float(self._rates[index]) / variance**0.5
+        """Return the norm of one step of task `index` that a subject with an error of 1 adds to the sum."""
+        variance = max(float(embeddings.var(0, correction=0).sum()), self._minimum_variance)
+        return _WEIGHT_RATE_FACTOR * float(self._rates[index]) / math.sqrt(variance)
 
     def get_error_ratio(self) -> float:
         """Return the RMS of the errors so far, relative to its expected value in the federation."""

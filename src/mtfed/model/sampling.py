@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from mtfed.codec import Vector
 from mtfed.data.classes import split_classes
 from mtfed.data.dataset import Dataset
+from mtfed.protocol.learning import TrainingSettings
 
 SUBJECT_WEIGHT_FACTOR = 3
 """A subject's weight is its row count, up to this multiple of the median subject's."""
@@ -44,6 +45,35 @@ class Batches:
     """Each step's consecutive indexes in `sample`."""
     required_draw_count: int
     """Training must use this many draws before it stops, to meet the subject minimum."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SiteScale:
+    """How a site's local steps depend on its size, so that a subject counts alike at any site.
+
+    A step is divided by its gradient's RMS, which is mostly sampling noise, and so grows with the root of the
+    batch size. A small site would also fit its few subjects within a few steps. So it moves only
+    `local_fraction` as far, and multiplies its delta by `gain`. See journal/small-sites.md.
+    """
+
+    local_fraction: float
+    """The site's subjects, over those of a site that just fills the largest batches."""
+    gain: float
+    head_fraction: float
+    """The site's subjects, over those of the smallest batch. It scales the training heads' rate."""
+
+
+def compute_site_scale(subject_count: int, settings: TrainingSettings) -> SiteScale:
+    full_count = MAXIMUM_BATCH_FACTOR * settings.batch_size * max(settings.step_count, 1) / EPOCH_COUNT
+    local_fraction = min(subject_count / full_count, 1)
+    return SiteScale(
+        local_fraction=local_fraction,
+        gain=1 / local_fraction / max(local_fraction, 1 / MAXIMUM_BATCH_FACTOR) ** GAIN,
+        head_fraction=min(subject_count / settings.batch_size, 1),
+    )
+
+
+GAIN = 0.5
 
 
 def compute_row_weights(subject_indexes: Rows) -> NDArray[np.float64]:

@@ -24,7 +24,7 @@ from mtfed.model.heads import LocalTask, TrainingHeads
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.optimizer import PROBE_ROW_COUNT, LocalOptimizer
 from mtfed.model.rare_codes import TrainingFeatures
-from mtfed.model.sampling import Rows, RowSampler
+from mtfed.model.sampling import Rows, RowSampler, SiteScale, compute_site_scale
 from mtfed.model.targets import compute_targets, scale_labels
 from mtfed.model.task_types import create_task_type
 from mtfed.model.validation import add_validation_terms, validate_model
@@ -35,9 +35,6 @@ from mtfed.runtime.allocator import release_free_memory
 
 _LARGE_SAMPLE_SIZE = 500
 """Smaller samples free too little memory to be worth the page faults of the next round."""
-RATE_EXPONENT = 0.0
-RATE_SUBJECTS = 1280
-AMPLIFICATION = 1.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -130,8 +127,16 @@ class LocalTrainer:
             cache = _EmbeddingCache(encoder, inputs.base, self._features)
             samples = self._draw_head_rows(inputs, generator, cache)
             local_tasks = [self._create_task(inputs, name, rows) for name, rows in samples.items()]
-            heads = TrainingHeads(local_tasks, learning_rate=inputs.directive.training.head_learning_rate)
-            coefficients, step_scales = self._train_encoder(inputs, subspace, heads, generator, cache)
+            scale = compute_site_scale(
+                max(self._sampler.subject_counts[name] for name in tasks), inputs.directive.training
+            )
+            heads = TrainingHeads(
+                local_tasks,
+                learning_rate=scale.head_fraction * inputs.directive.training.head_learning_rate,
+                embedding_norm=inputs.directive.embedding_norm,
+                local_fraction=scale.local_fraction,
+            )
+            coefficients, step_scales = self._train_encoder(inputs, subspace, scale, heads, generator, cache)
         for index, (name, rows) in enumerate(samples.items()):
             self._add_training_terms(inputs, name, rows, local_tasks[index], heads.heads[index], tasks[name])
             if self._minimum_subject_count:
@@ -227,6 +232,7 @@ class LocalTrainer:
         self,
         inputs: LocalRound,
         subspace: Subspace,
+        scale: SiteScale,
         heads: TrainingHeads,
         generator: np.random.Generator,
         cache: _EmbeddingCache,
@@ -255,14 +261,15 @@ class LocalTrainer:
         )
         if isinstance(encoder.module, BuiltinEncoder):
             encoder.module.dropout_rate = settings.dropout_rate
-        subject_count = max(self._sampler.subject_counts[name] for name in directive.loss_weights)
-        factor = min(subject_count / RATE_SUBJECTS, 1) ** RATE_EXPONENT
         values = torch.tensor(cache.training_encoder, device=encoder.device)
         with encoder.bind(values, torch.zeros_like(values)):
             probe_features = gather_features(features, rows[:PROBE_ROW_COUNT], encoder.device)
             with features.freeze_rare_codes(rows[:PROBE_ROW_COUNT]):
                 optimizer = LocalOptimizer(
-                    encoder, subspace, probe_features, learning_rate=settings.learning_rate * factor
+                    encoder,
+                    subspace,
+                    probe_features,
+                    learning_rate=scale.local_fraction * settings.learning_rate,
                 )
             for draws in batches.steps:
                 with features.freeze_rare_codes(rows[draws]):
@@ -275,7 +282,7 @@ class LocalTrainer:
                 optimizer.apply_gradients(heads.get_error_ratio())
                 if draws[-1] + 1 >= batches.required_draw_count and time.monotonic() >= inputs.deadline:
                     break
-        return optimizer.get_coefficients() / np.float32(factor**AMPLIFICATION), step_scales
+        return np.float32(scale.gain) * optimizer.get_coefficients(), step_scales
 
 
 def _add_noise(terms: Terms, key: bytes, training_influence: float, site_count: int) -> None:

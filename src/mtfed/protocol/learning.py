@@ -49,7 +49,7 @@ class AggregationSettings(Struct, frozen=True, kw_only=True):
     """A site's label count is capped at no more than this multiple of the task's median."""
     clip_factor: Factor = 3.0
     """A site scales down a delta that is above this multiple of the norm that the plan expects of it."""
-    learning_rate: Annotated[float, Meta(gt=0, le=100)] = 1.4
+    learning_rate: Annotated[float, Meta(gt=0, le=100)] = 1.05
     """It multiplies the encoder's step."""
     momentum: Fraction = 0.9
     weight_decay: Fraction = 0.016
@@ -77,7 +77,7 @@ class TaskState(Struct, frozen=True, kw_only=True):
     """The directions of the last steps of the weights, newest first, as int8 values."""
     output_variance: NonNegative = 0.0
     warmup_round_count: Count = 0
-    """The number of further rounds in which the head equals its training head."""
+    """The number of further rounds in which the head follows its training head."""
 
 
 class TrainingDirective(Struct, frozen=True, kw_only=True):
