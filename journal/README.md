@@ -16,6 +16,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [faulty-sites](faulty-sites.md) | Limiting what one faulty site costs |
 | | [training-round](training-round.md) | The training round |
 | | [pooled-baselines](pooled-baselines.md) | Pooled baselines that tune themselves |
+| | [best-version](best-version.md) | Naming a best version from noisy scores |
 | | [validation-reports](validation-reports.md) | Validation metrics from sites that have one positive, or none |
 | | [encoder-checks](encoder-checks.md) | Checking a custom encoder |
 | | [model-migrations](model-migrations.md) | Changing the model of a running federation |
@@ -23,10 +24,12 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [differential-privacy](differential-privacy.md) | Differential privacy as a site policy |
 | Data | [features](features.md) | Features from MEDS events |
 | | [csv-import](csv-import.md) | Ambiguous dates and numbers in CSV exports |
+| | [event-leaks](event-leaks.md) | Dates, missing times, label columns and text results |
 | | [synthetic-cohort](synthetic-cohort.md) | The generator behind the quality figures |
 | | [hospital-cohorts](hospital-cohorts.md) | Synthetic cohorts that resemble hospitals |
 | | [event-cache](event-cache.md) | Computing features from events |
 | | [data-inspection](data-inspection.md) | Refusing data that does not fit the schema |
+| | [stated-units](stated-units.md) | Comparing stated units before ranges, and absent codes by their names |
 | | [daily-append](daily-append.md) | Adding a daily export |
 | Speed | [baseline](baseline.md) | The first complete commit, and its figures |
 | | [codec](codec.md) | Rotation, quantization and entropy coding |
@@ -51,12 +54,15 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [etcd-failures-and-copies](etcd-failures-and-copies.md) | Unknown etcd failures, and copied replicas |
 | | [restore-side-effects](restore-side-effects.md) | What a restore must not undo or touch |
 | | [long-histories](long-histories.md) | Export and restore after a year of versions |
+| | [converged-storage](converged-storage.md) | What a year of validation rounds keeps and writes |
 | | [version-listings](version-listings.md) | Listing, ranking and tagging a year of versions |
 | Site | [site-state](site-state.md) | What a site makes durable, and its memory |
 | | [site-transfers](site-transfers.md) | Timeouts, link estimates and downloads |
 | | [site-export](site-export.md) | Exporting at a site |
+| | [site-adaptation](site-adaptation.md) | Adapting the heads to a site, and its miscalibration flag |
 | | [site-comparison](site-comparison.md) | Did joining help, and recalibration |
 | | [installation](installation.md) | Installing by role |
+| | [kernel-cache](kernel-cache.md) | Compiled kernels after an upgrade or a corruption |
 | Simulation | [simulator-processes](simulator-processes.md) | 1,000 real site processes on one machine |
 | | [link-shaping](link-shaping.md) | Link shaping and the load generator |
 | | [fault-injection](fault-injection.md) | Injecting faults without root |

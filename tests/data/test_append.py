@@ -189,9 +189,32 @@ def test_a_unit_that_the_mapping_lacks_changes_nothing(append_rows, directory, t
     mapping_path.write_text(f"local_code,unit,code,factor\nCREA,umol/L,{code},0.011312\n")
     append_rows("1,2024-03-04 06:00,CREA,88,umol/L", mapping_path=mapping_path)
     files, export = read_files(directory), f"2,2024-03-05 06:00,CREA,1.1,{unit}"
-    with pytest.raises(DataError, match=f"'{unit}' .*line 2"):
+    with pytest.raises(DataError, match=f"{unit or 'unstated unit'}.*line 2"):
         append_rows(export)
     assert read_files(directory) == files
     mapping_path.write_text(mapping_path.read_text() + f"CREA,{unit},{code},\n")
     append_rows(export, mapping_path=mapping_path)
     assert MedsReader(directory).read_events()["numeric_value"].to_list() == pytest.approx([1, 1.1], abs=0.01)
+
+
+@pytest.mark.parametrize("time", ["2024-03-01 06:00", ""])
+def test_a_row_without_a_value_or_unit_erases_neither(append_rows, directory, time):
+    append_rows(f"1,{time},LACTATE,6.5,mmol/L")
+    for value in ("6.5", ""):
+        assert append_rows(f"1,{time},LACTATE,{value}").event_changes.replaced_row_count == 0
+    rows = pl.read_parquet(directory / "data").select("numeric_value", "unit").rows()
+    assert rows == [(6.5, "mmol/L"), (None, None)]
+
+
+def test_a_repeated_export_upgrades_what_an_earlier_release_stored(append_rows, directory):
+    stored = {"code": ["K", "SURGERY", "VENT"], "numeric_value": [4.0, None, None]}
+    table = pl.DataFrame({"subject_id": 1, "time": datetime(2024, 3, 1), **stored})
+    write_table(directory / "data/0.parquet", table.with_columns(text_value=pl.Series([None, None, "no"])))
+    summary = append_rows("1,2024-03-01,K,4\n1,2024-03-01,SURGERY,\n1,2024-03-01,VENT,no")
+    assert summary.event_changes == ChangeCounts(3, 3, 0)
+
+
+def test_a_word_is_no_number_beside_stored_measurements(append_rows, directory):
+    append_rows("1,2024-03-01 06:00,HCG,250,IU/L")
+    append_rows("2,2024-03-02 06:00,HCG,positive")
+    assert read_values(directory) == [(1, 250), (2, None)]

@@ -13,7 +13,7 @@ from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.errors import ConfigurationError, FormatError
 from mtfed.protocol.rounds import Update
-from mtfed.protocol.site_api import Caller, DeclineReason, DeclineRequest, ExclusionReason
+from mtfed.protocol.site_api import Caller, DeclineReason, DeclineRequest, ExclusionReason, Miscalibration
 from mtfed.site.activity import read_activity
 from mtfed.site.audit import audit_site
 from mtfed.site.client import connect_site
@@ -41,6 +41,8 @@ def list_leaves(annotation, path):
     elif isinstance(annotation, msgspec.inspect.DictType):
         yield f"{path}[task]", annotation.key_type
         yield from list_leaves(annotation.value_type, f"{path}[task]")
+    elif isinstance(annotation, msgspec.inspect.VarTupleType):
+        yield from list_leaves(annotation.item_type, path)
     else:
         yield path, annotation
 
@@ -67,7 +69,7 @@ def test_the_privacy_page_lists_exactly_the_fields_that_leave_a_site():
     page = (Path(__file__).parents[2] / "docs" / "privacy.md").read_text()
     documented = set(re.findall(r"^\| `([A-Z]\w+\.[^`]+)` \|", page, flags=re.MULTILINE))
     assert documented == {path for path, _ in list_outbound_fields()}
-    assert all(f"`{reason}`" in page for reason in (*DeclineReason, *ExclusionReason))
+    assert all(f"`{reason}`" in page for reason in (*DeclineReason, *ExclusionReason, *Miscalibration))
 
 
 def test_no_outbound_field_is_free_text():
@@ -141,7 +143,8 @@ async def test_the_policy_holds_when_the_coordinator_asks_for_more(start_federat
     await federation.wait_for_version(1)
 
     (update,) = list_sent_updates(federation)
-    assert list(update.heads) == ["sepsis"] and update.heads["sepsis"].report.validation is None
+    assert update.tasks == ("sepsis",)
+    assert (await federation.admin.get_manifest(1)).heads["sepsis"].parent_validation is None
     assert list((await federation.admin.get_status()).sites[0].label_counts) == ["sepsis"]
 
 
@@ -187,7 +190,7 @@ async def test_a_running_site_follows_changes_of_its_data_its_policy_and_the_tas
         version = (await federation.admin.get_latest()).version + 1
         await federation.apply_settings(last_version=version)
         await wait_for_installation(site, version)
-        assert sorted(list_sent_updates(federation)[-1].heads) == expected_tasks
+        assert sorted(list_sent_updates(federation)[-1].tasks) == expected_tasks
 
     await train_one_round(["mortality"])
     write_labels(data_directory, "sepsis", 100)
@@ -256,7 +259,7 @@ async def test_a_dry_run_sends_nothing_that_derives_from_the_data(start_federati
     preview, payload = await perform_dry_run(site.directory)
 
     assert (
-        list(preview.heads) == list(preview.label_counts) == list(decode(payload, Update).heads) == ["sepsis"]
+        list(preview.heads) == list(preview.label_counts) == list(decode(payload, Update).tasks) == ["sepsis"]
     )
     assert preview.update_size == len(payload)
     paths = [exchange.path for exchange in federation.proxy.exchanges]
@@ -268,8 +271,8 @@ async def test_a_dry_run_shows_a_value_for_every_reported_field(start_federation
     federation = await start_federation(encoder=encoder)
     preview, _ = await perform_dry_run((await federation.enroll_site()).directory)
     report = preview.heads["sepsis"].report
-    assert report.squared_error > 0 and list(report.correlations) == ["mortality"]
-    assert report.validation.is_perturbed and report.validation.label_sum % 1 != 0
+    assert report["squared_error_sum"] > 0 and report["subject_count"] > 0
+    assert report["validation"]["perturbed_site_count"] == 1 and report["validation"]["label_sum"] % 1 != 0
 
 
 def test_the_log_is_bounded_and_survives_a_truncated_line(tmp_path):

@@ -9,11 +9,12 @@ from mtfed.protocol.base import Count, Digest, Name, PositiveCount, Struct
 from mtfed.protocol.cluster import MetadataDump, ReplicaAddress
 from mtfed.protocol.endpoint import Empty, Endpoint
 from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.learning import CycleReason
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.rounds import Quorums
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import LIST_VERSIONS as SITE_LIST_VERSIONS
-from mtfed.protocol.site_api import DeclineReason, ExcludedTasks, Phase
+from mtfed.protocol.site_api import DeclineReason, ExcludedTasks, MiscalibratedTasks, Phase
 
 MAXIMUM_ROUND_COUNT = 1000
 MAXIMUM_MIGRATION_SIZE = 2 * 1024**3
@@ -44,6 +45,12 @@ class PauseRequest(Struct, frozen=True, kw_only=True):
     """While paused, no round opens. An open round finishes."""
 
     is_paused: bool
+
+
+class RetrainRequest(Struct, frozen=True, kw_only=True):
+    """Raises the federation's count of requests to `retraining_count`, so a repetition has no effect."""
+
+    retraining_count: PositiveCount
 
 
 class ApplyRequest(Struct, frozen=True, kw_only=True):
@@ -94,11 +101,13 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     site_id: Name
     state: Literal["invited", "enrolled", "revoked"]
     label_counts: dict[Name, Count]
+    """The registered tasks that the settings allow the site to train."""
     outcome: SiteOutcome
     decline_reason: DeclineReason | None
     """The reason of the last decline. It stays until the site delivers an update."""
     uplink_kilobits_per_second: PositiveCount | None
     uplink_bits: float | None
+    """The bits of each of the encoder's residues. None unless the site is in a training round."""
     declined_round: Count | None = None
     phase: Phase | None = None
     """None if the site is absent."""
@@ -107,6 +116,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     installed_version: Count | None = None
     last_update_round: Count | None = None
     excluded_tasks: ExcludedTasks = {}
+    miscalibrated_tasks: MiscalibratedTasks = {}
 
     @property
     def is_available(self) -> bool:
@@ -116,6 +126,42 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     @property
     def is_contributing(self) -> bool:
         return self.state == "enrolled" and self.outcome in ("uploaded", "included", "active")
+
+
+class MissingSite(Struct, frozen=True, kw_only=True):
+    """A site that has or had labels for a task, and does not train its head."""
+
+    site_id: Name
+    reason: str
+    since: float | None = None
+    """Unix time."""
+
+
+class TaskStatus(Struct, frozen=True, kw_only=True):
+    state: str
+    """`HeadRecord.state` in the latest version."""
+    changed_version: Count
+    changed_at: float | None
+    """The Unix time of `changed_version`. None if the head is untrained."""
+    site_count: Count
+    """The members of the next round that train the task."""
+    quorum: PositiveCount
+    """That of the next round."""
+    missing_sites: tuple[MissingSite, ...] = ()
+    """Set if the head is stale or `site_count` is below `quorum`. The most recent loss is first."""
+    advice: str | None = None
+    """Set if the head cannot meet its quorum until an operator acts."""
+
+
+class CycleStatus(Struct, frozen=True, kw_only=True):
+    """The training cycle of the current round or, between rounds, of the latest version."""
+
+    state: Literal["training", "converged"]
+    reason: CycleReason
+    base_version: Count
+    """The version on which its first round trained."""
+    has_pending_request: bool
+    """Whether the next round starts another cycle, because of `mtfed admin retrain`."""
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
@@ -152,6 +198,10 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     has_pending_migration: bool = False
     required_site_count: PositiveCount = 1
     """The next round waits until this many sites have registered a task."""
+    tasks: dict[Name, TaskStatus] = {}
+    cycle: CycleStatus | None = None
+    """None until a round of this release has opened."""
+    retraining_count: Count = 0
 
 
 def format_names(names: Sequence[str], *, maximum_count: int = 8) -> str:
@@ -163,6 +213,7 @@ def format_names(names: Sequence[str], *, maximum_count: int = 8) -> str:
 INVITE = Endpoint("/v1/admin/invite", InviteRequest, RegistryResponse)
 REVOKE = Endpoint("/v1/admin/revoke", RevokeRequest, RegistryResponse)
 PAUSE = Endpoint("/v1/admin/pause", PauseRequest, Empty)
+RETRAIN = Endpoint("/v1/admin/retrain", RetrainRequest, Empty)
 APPLY = Endpoint("/v1/admin/apply", ApplyRequest, Empty)
 APPLY_MODEL = Endpoint("/v1/admin/apply-model", ApplyModelRequest, Empty)
 EXCLUDE_ABSENT = Endpoint("/v1/admin/exclude-absent", Empty, ExcludeResponse)

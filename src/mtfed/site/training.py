@@ -130,11 +130,9 @@ class SiteTrainer:
 
     def __init__(self, configuration: SiteConfiguration, definition: Definition, data: PermittedData) -> None:
         self.configuration = configuration
-        self._label_counts, self._layout, self._secret_seed = (
-            data.label_counts,
-            definition.layout,
-            data.secret_seed,
-        )
+        self.definition = definition
+        self.data = data
+        self._label_counts = data.label_counts
         with translate_errors(DeclineReason.POLICY):
             configuration.policy.check_encoder(definition)
         with translate_errors(DeclineReason.MODEL_MISMATCH):
@@ -190,7 +188,7 @@ class SiteTrainer:
             round_number=assignment.round_number,
             base=base,
             base_model_hash=assignment.base_model_hash,
-            subspace=assignment.code and assignment.code.subspace,
+            subspace=assignment.code.subspace if assignment.code else None,
             is_masked=is_masked,
             baselines={} if baselines is None else baselines,
             directive=msgspec.structs.replace(assignment.directive, loss_weights=loss_weights),
@@ -204,10 +202,10 @@ class SiteTrainer:
 
     def encode_result(self, assignment: Assignment, result: TrainingResult, *, site_id: str) -> bytes:
         """Return the update for a result of `run_round`."""
-        seed = hash_bytes(encode([self._secret_seed, "rounding", assignment.round_number]))
+        seed = hash_bytes(encode([self.data.secret_seed, "rounding", assignment.round_number]))
         with translate_errors(DeclineReason.TRAINING_ERROR):
             return encode_update(
-                self._layout,
+                self.definition.layout,
                 assignment,
                 result,
                 site_id=site_id,

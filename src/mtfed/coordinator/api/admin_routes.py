@@ -52,6 +52,7 @@ class AdminRoutes:
             serving.create_route(admin_api.INVITE, self._invite_site, authorize=authorize),
             serving.create_route(admin_api.REVOKE, self._revoke_site, authorize=authorize),
             serving.create_route(admin_api.PAUSE, self._set_paused, authorize=authorize),
+            serving.create_route(admin_api.RETRAIN, self._request_retraining, authorize=authorize),
             serving.create_route(admin_api.APPLY, self._apply_settings, authorize=authorize),
             serving.create_route(
                 admin_api.APPLY_MODEL,
@@ -84,6 +85,10 @@ class AdminRoutes:
         await registry.set_paused(self._view, is_paused=request.is_paused)
         return Empty()
 
+    async def _request_retraining(self, request: admin_api.RetrainRequest) -> Empty:
+        await registry.request_retraining(self._view, request.retraining_count)
+        return Empty()
+
     async def _apply_settings(self, request: admin_api.ApplyRequest) -> Empty:
         await registry.apply_settings(self._view, request.settings)
         return Empty()
@@ -93,7 +98,7 @@ class AdminRoutes:
         return Empty()
 
     async def _exclude_absent(self, _: Empty) -> admin_api.ExcludeResponse:
-        if self._monitor.get_moment().is_recovering:
+        if self._monitor.get_context().is_recovering:
             raise UnavailableError("running sites may still be reconnecting to this replica")
         sites = (await self._status.get_cluster_status()).sites
         site_ids = tuple(site.site_id for site in sites if site.label_counts and not site.is_available)

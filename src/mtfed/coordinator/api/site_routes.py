@@ -167,6 +167,7 @@ class SiteRoutes:
             tasks=self._view.settings.settings.tasks,
             label_counts=self._view.sites[site.site_id].label_counts,
             excluded_tasks=self._view.sites[site.site_id].excluded_tasks,
+            miscalibrated_tasks=self._view.sites[site.site_id].miscalibrated_tasks,
             has_registered=bool(self._view.sites[site.site_id].has_registered),
             budget_spending=self._view.sites[site.site_id].budget_spending,
             urls=self._peers.list_api_urls(),
@@ -178,13 +179,13 @@ class SiteRoutes:
     async def _register_tasks(self, site: AuthenticatedSite, request: site_api.RegisterTasksRequest) -> Empty:
         """A request that changes nothing here is repeated after the site's next poll."""
         # A site that fails must not raise the quorums, least of all after `admin exclude-absent`.
-        is_premature = (
+        would_raise_quorums = (
             site.caller.failure_reason
             and request.label_counts
             and not self._view.sites[site.site_id].label_counts
         )
         self._monitor.record_request(site, Phase.CONNECTING)
-        if not is_premature and not self._monitor.table.is_copy(site.caller, time.monotonic()):
+        if not would_raise_quorums and not self._monitor.table.is_copy(site.caller, time.monotonic()):
             await registry.register_tasks(self._view, site.site_id, request)
         return Empty()
 
@@ -204,7 +205,15 @@ class SiteRoutes:
             transfer_size=max(0, request.size - request.offset - len(request.data)),
             uplink_kilobits_per_second=request.uplink_kilobits_per_second,
         )
-        response = await self._ingest.receive_piece(site.site_id, site.public_key, request)
+        try:
+            response = await self._ingest.receive_piece(site.site_id, site.public_key, request)
+        except RequestError as error:
+            # A site reports every other refusal itself, but reads `LATE` as the end of the round.
+            is_open = self._ingest.accepts_update(site.site_id, request.round_number)
+            if error.code is ErrorCode.LATE and is_open and site.caller.instance_id:
+                reason = site_api.DeclineReason.WRONG_BASE_MODEL
+                self._monitor.table.record_decline(site.caller, request.round_number, reason)
+            raise
         if response.receipt is not None:
             self._monitor.table.record_delivery(site.caller, request.round_number)
         return response

@@ -3,26 +3,29 @@
 import asyncio
 import contextlib
 import dataclasses
+import time
 from typing import NoReturn
 
+from mtfed.aggregation.planning import compute_quorums, select_label_counts
 from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api.site_status import describe_stall, list_site_alerts, list_site_statuses
-from mtfed.coordinator.blobs.history import History, OutdatedPlanError
+from mtfed.coordinator.api.task_status import describe_task
+from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds import round_logic
-from mtfed.coordinator.rounds.liveness import Moment
+from mtfed.coordinator.rounds.liveness import RoundContext
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
-from mtfed.protocol.admin_api import ClusterStatus, ReplicaStatus, RoundStatus
+from mtfed.protocol.admin_api import ClusterStatus, CycleStatus, ReplicaStatus, RoundStatus
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.endpoint import Empty
-from mtfed.protocol.errors import RefusalReason, UnavailableError
-from mtfed.protocol.rounds import RoundPlan
-from mtfed.storage.records import RoundRecord, RoundState
-from mtfed.storage.seed import ROUNDS_PER_EPOCH
+from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.learning import Cycle
+from mtfed.protocol.rounds import OutdatedPlanError, RoundPlan
+from mtfed.storage.records import RoundRecord, RoundState, SettingsRecord
 
 _PEER_TIMEOUT_SECONDS = 1.0
 _ALERT_INTERVAL_SECONDS = 15.0
@@ -51,6 +54,10 @@ class StatusReporter:
         self._minimum_extension_seconds = minimum_extension_seconds
 
     async def get_cluster_status(self) -> ClusterStatus:
+        with self._health.translate_store_errors():
+            return await self._read_cluster_status()
+
+    async def _read_cluster_status(self) -> ClusterStatus:
         view = self._view
         replicas = await asyncio.gather(
             *(self._get_replica_status(item) for item in self._peers.get_addresses())
@@ -58,28 +65,52 @@ class StatusReporter:
         await view.synchronize_revision()
         record = view.round
         manifest = await self._history.get_manifest(record.latest)
+        commit_times = {
+            task: await self._history.get_commit_time(head.changed_version)
+            for task, head in manifest.heads.items()
+        }
         plan = await _find_plan(self._history, record)
-        refused_round_count, refusal_reason = await _describe_refusals(self._history, record)
+        refused_round_count, refusal_reason = await self._history.describe_refusals(record)
         is_current = view.round.round_number == record.round_number
-        moment = dataclasses.replace(self._monitor.get_moment(), round_number=record.round_number)
+        context = dataclasses.replace(self._monitor.get_context(), round_number=record.round_number)
+        settings = view.settings
+        label_counts = select_label_counts(settings.settings, view.get_label_counts())
         sites = list_site_statuses(
             view.sites,
             self._monitor.table,
-            moment,
+            context,
+            label_counts=label_counts,
             plan=plan,
             uploaded=view.receipts if is_current else {},
             included={receipt.site_id: receipt for receipt in manifest.receipts},
             last_finished_round=record.last_finished_round,
         )
+        has_same_settings = record.settings_generation == settings.generation
+        quorums = compute_quorums(
+            settings.settings, label_counts, record.quorums if has_same_settings else None
+        )
+        tasks = {
+            task: describe_task(
+                task,
+                settings.settings,
+                manifest,
+                sites,
+                view.sites,
+                quorum=quorum,
+                changed_at=commit_times.get(task),
+                now=time.time(),
+            )
+            for task, quorum in quorums.heads.items()
+        }
         current_round = seconds_to_next_round = None
         if record.state is RoundState.FINISHED:
             seconds_to_next_round = round_logic.get_seconds_to_next_round(
                 record, view.settings, age_seconds=view.round_age_seconds
             )
         elif plan is not None:
-            current_round = self._get_round_status(record, plan, moment)
+            current_round = self._get_round_status(record, plan, context)
         stall = None
-        if not moment.is_recovering and (current_round is not None or seconds_to_next_round is not None):
+        if not context.is_recovering and (current_round is not None or seconds_to_next_round is not None):
             stall = describe_stall(sites, plan, refused_round_count, refusal_reason)
         return ClusterStatus(
             name=self._history.definition.name,
@@ -91,16 +122,21 @@ class StatusReporter:
             last_round_number=record.round_number,
             current_round=current_round,
             sites=sites,
+            tasks=tasks,
             replicas=tuple(replicas),
             seconds_to_next_round=seconds_to_next_round,
             refused_round_count=refused_round_count,
             refusal_reason=refusal_reason,
             has_pending_migration=bool(view.settings.migration_hash),
             required_site_count=round_logic.get_required_site_count(record, view.settings),
+            cycle=_describe_cycle(
+                (plan if current_round and plan else manifest).learning_state.cycle, settings
+            ),
+            retraining_count=settings.retraining_count or 0,
             is_stalled=stall is not None,
             alerts=(
                 *([stall] if stall else []),
-                *list_site_alerts(sites, self._monitor.table, moment.now),
+                *list_site_alerts(sites, self._monitor.table, context.now),
                 *self._alerts.task_messages.values(),
             ),
         )
@@ -113,7 +149,7 @@ class StatusReporter:
                 messages = (await self.get_cluster_status()).alerts if self._election.is_leader else ()
                 self._alerts.set_site_alerts(set(messages) - set(self._alerts.task_messages.values()))
 
-    def _get_round_status(self, record: RoundRecord, plan: RoundPlan, moment: Moment) -> RoundStatus:
+    def _get_round_status(self, record: RoundRecord, plan: RoundPlan, context: RoundContext) -> RoundStatus:
         view, is_open = self._view, record.state is RoundState.OPEN
         seconds_remaining = round_logic.get_seconds_remaining(
             plan,
@@ -129,7 +165,7 @@ class StatusReporter:
             head_receipt_counts=dict(round_logic.count_head_receipts(view.receipts.values())),
             quorums=plan.quorums,
             is_extended=is_open and view.round_age_seconds >= plan.settings.deadline_seconds,
-            awaited_sites=tuple(sorted(self._monitor.list_awaited_sites(plan, moment))) if is_open else (),
+            awaited_sites=tuple(sorted(self._monitor.list_awaited_sites(plan, context))) if is_open else (),
         )
 
     async def _get_replica_status(self, address: ReplicaAddress) -> ReplicaStatus:
@@ -150,9 +186,12 @@ async def _find_plan(history: History, record: RoundRecord) -> RoundPlan | None:
         return None
 
 
-async def _describe_refusals(history: History, record: RoundRecord) -> tuple[int, RefusalReason | None]:
-    """Return the number of this epoch's rounds that were refused since the latest version, and why."""
-    last_round = record.last_finished_round
-    count = min(last_round - record.latest.round_number, last_round % ROUNDS_PER_EPOCH)
-    result = await history.find_result(last_round) if count else None
-    return count, None if result is None else (await history.get_refusal(result)).reason
+def _describe_cycle(cycle: Cycle | None, settings: SettingsRecord) -> CycleStatus | None:
+    if cycle is None or not cycle.reason:
+        return None
+    return CycleStatus(
+        state="converged" if cycle.has_ended else "training",
+        reason=cycle.reason,
+        base_version=cycle.base_version,
+        has_pending_request=(cycle.retraining_count or 0) != (settings.retraining_count or 0),
+    )

@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 
 from mtfed import codec
 from mtfed.aggregation.aggregate import Aggregate, aggregate_round
-from mtfed.aggregation.update_sum import UpdateSum
+from mtfed.aggregation.sums import UpdateSum
 from mtfed.codec import Model
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
@@ -64,12 +64,8 @@ class Aggregator:
         async with self._lock:
             plan = await self._history.get_plan(record)
             early_sum = self._take_early_sum(await self._history.get_definition(plan.base_version), plan)
-            # More threads would contend with the event loop, which is receiving the other updates.
-            thread_count = max(1, self._thread_count // 4)
             async with self._repair_on_corruption(receipts):
-                await asyncio.to_thread(
-                    early_sum.add_early, receipts, self._read_payload, thread_count=thread_count
-                )
+                await asyncio.to_thread(early_sum.add_updates, receipts, self._read_payload)
             self._early_sum = early_sum
 
     async def aggregate_round(self, record: RoundRecord, receipts: Sequence[Receipt]) -> Aggregate:
@@ -113,11 +109,11 @@ class Aggregator:
         if loaded_version is not None and loaded_version > record.version:
             raise UnavailableError(f"version {record.version} is superseded by version {loaded_version}")
         manifest = await self._history.get_manifest(record)
-        optimizer_state = None
-        if loaded_version != record.version - 1:
-            optimizer_state = await self._read_optimizer_state(manifest)
+        is_successor = loaded_version == record.version - 1
+        optimizer_state = None if is_successor else await self._read_optimizer_state(manifest)
+        lacks_state = optimizer_state is None and manifest.optimizer_state_hash is not None
         aggregate = None
-        if optimizer_state is None and manifest.updates:
+        if manifest.updates and (is_successor or lacks_state):
             aggregate = await self._recompute_version(record, manifest)
         if aggregate is not None:
             self._version = _Version(record, manifest, aggregate.model, aggregate.optimizer_state)
@@ -206,7 +202,7 @@ class Aggregator:
         early_sum, self._early_sum = self._early_sum, None
         if early_sum is not None and early_sum.plan == plan:
             return early_sum
-        return UpdateSum(definition, plan)
+        return UpdateSum(definition.layout, plan)
 
     def _read_payload(self, receipt: Receipt) -> bytes:
         payload = self._replicator.blobs.get_blob(records.get_update_key(receipt))
@@ -228,9 +224,7 @@ class Aggregator:
         return rebuilt.model
 
     async def _store_snapshot(self, record: VersionRecord, model: Model) -> None:
-        if record.version % SNAPSHOT_INTERVAL == 0:
-            key = records.get_snapshot_key(record)
+        blobs, key = self._replicator.blobs, records.get_snapshot_key(record)
+        if record.version % SNAPSHOT_INTERVAL == 0 and not blobs.contains_blob(key):
             with contextlib.suppress(StorageError):  # Snapshots are a cache.
-                await asyncio.to_thread(
-                    self._replicator.blobs.put_blob, key, codec.iterate_snapshot_parts(model)
-                )
+                await asyncio.to_thread(blobs.put_blob, key, codec.iterate_snapshot_parts(model))

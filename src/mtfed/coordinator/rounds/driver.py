@@ -9,7 +9,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import compute_quorums, plan_round, select_label_counts
-from mtfed.coordinator.blobs.history import History, OutdatedPlanError
+from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.peers import Peers
@@ -21,7 +21,7 @@ from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration
 from mtfed.protocol.errors import UnavailableError
-from mtfed.protocol.rounds import RoundPlan
+from mtfed.protocol.rounds import OutdatedPlanError, RoundPlan
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
@@ -57,7 +57,6 @@ class RoundDriver:
         self._monitor = monitor
         self._committer = committer
         self._migrator = migrator
-        self._link_kilobits_per_second: dict[str, int] = {}
         self._wait_times = round_logic.WaitTimes()
         self._awaited_sites: set[str] = set()
         self._next_check_time = 0.0
@@ -118,9 +117,7 @@ class RoundDriver:
         if member_count < round_logic.get_required_site_count(previous, settings):
             return
         base = await history.get_manifest(previous.latest)
-        for receipt in base.receipts:
-            if receipt.uplink_kilobits_per_second is not None:
-                self._link_kilobits_per_second[receipt.site_id] = receipt.uplink_kilobits_per_second
+        _, refusal_reason = await history.describe_refusals(previous)
         has_same_settings = previous.settings_generation == settings.generation
         plan = plan_round(
             definition=await history.get_definition(base.version),
@@ -129,8 +126,9 @@ class RoundDriver:
             base=base,
             settings=settings.settings,
             label_counts=label_counts,
-            link_kilobits_per_second=self._link_kilobits_per_second,
             previous_quorums=previous.quorums if has_same_settings else None,
+            previous_refusal=refusal_reason,
+            retraining_count=settings.retraining_count or 0,
         )
         encoded_plan = encode(plan)
         record = RoundRecord(
@@ -161,13 +159,13 @@ class RoundDriver:
     def _decide_seal(self, record: RoundRecord, plan: RoundPlan) -> bool:
         """Return whether to seal the round now. If so, record the sites that it waited for in vain."""
         view, monitor = self._view, self._monitor
-        moment, receipt_count = monitor.get_moment(), len(view.receipts)
+        context, receipt_count = monitor.get_context(), len(view.receipts)
         # Every receipt wakes the driver, so checking each member every time would take quadratic time.
-        if moment.now < self._next_check_time and not self._awaited_sites <= view.receipts.keys():
+        if context.now < self._next_check_time and not self._awaited_sites <= view.receipts.keys():
             return False
-        self._next_check_time = moment.now + _TICK_SECONDS
-        self._awaited_sites = set(monitor.list_awaited_sites(plan, moment))
-        self._wait_times.record_awaited_sites(self._awaited_sites, moment, receipt_count=receipt_count)
+        self._next_check_time = context.now + _TICK_SECONDS
+        self._awaited_sites = set(monitor.list_awaited_sites(plan, context))
+        self._wait_times.record_awaited_sites(self._awaited_sites, context, receipt_count=receipt_count)
         if not round_logic.should_seal_round(
             plan,
             receipt_count=receipt_count,
@@ -178,15 +176,12 @@ class RoundDriver:
         ):
             return False
         if receipt_count >= plan.quorums.encoder:
-            for site_id in self._wait_times.list_delaying_sites(plan):
-                weight = 2 if site_id in self._awaited_sites else 1  # It held the round to its deadline.
-                monitor.table.record_miss(
-                    site_id, moment, weight=weight, round_seconds=plan.settings.round_seconds
-                )
+            for site_id, wait_seconds in self._wait_times.seconds.items():
+                monitor.table.record_miss(site_id, context, wait_seconds=wait_seconds)
         missing_sites = sorted(plan.members.keys() - view.receipts.keys())
         details = {
             "open_seconds": round(view.round_age_seconds, 3),
-            "seconds_since_last_receipt": round(self._wait_times.get_elapsed_seconds(moment), 3),
+            "seconds_since_last_receipt": round(self._wait_times.get_elapsed_seconds(context), 3),
             "last_site": next(reversed(view.receipts), None),
             "missing_count": len(missing_sites),
             "missing_sites": missing_sites[:_LOGGED_SITE_COUNT],

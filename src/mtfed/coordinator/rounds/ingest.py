@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from mtfed.aggregation.updates import get_maximum_update_size, validate_update
+from mtfed.aggregation.planning import get_member
+from mtfed.aggregation.updates import get_update_size, validate_update
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.transfers import OutgoingTransfer
@@ -96,7 +97,7 @@ class Ingest:
         # the round. Status requests and refusals do.
         if not request.data or not self._is_open(request.round_number):
             await self._view.synchronize_revision()
-        if not self._accepts_update(site_id, request.round_number):
+        if not self.accepts_update(site_id, request.round_number):
             return request.size, await self._resolve_closed_upload(site_id, request)
         plan = await self._history.get_plan(self._view.round)
         await self._check_size(site_id, plan, request)
@@ -120,7 +121,7 @@ class Ingest:
     def _is_open(self, round_number: int) -> bool:
         return self._view.round.round_number == round_number and self._view.round.state is RoundState.OPEN
 
-    def _accepts_update(self, site_id: str, round_number: int) -> bool:
+    def accepts_update(self, site_id: str, round_number: int) -> bool:
         return self._is_open(round_number) and site_id not in self._view.receipts
 
     async def _resolve_closed_upload(self, site_id: str, request: UploadRequest) -> Receipt:
@@ -137,7 +138,7 @@ class Ingest:
 
     async def _check_size(self, site_id: str, plan: RoundPlan, request: UploadRequest) -> None:
         definition = await self._history.get_definition(plan.base_version)
-        maximum_size = get_maximum_update_size(definition, plan, site_id)
+        maximum_size = get_update_size(definition.layout, plan.code, get_member(plan, site_id).label_counts)
         if request.size > maximum_size:
             raise RequestError(
                 ErrorCode.TOO_LARGE, f"size {request.size} exceeds the limit of {maximum_size}"
@@ -217,11 +218,11 @@ class Ingest:
             summary=summary,
             uplink_kilobits_per_second=request.uplink_kilobits_per_second,
         )
-        if self._accepts_update(site_id, plan.round_number):
+        if self.accepts_update(site_id, plan.round_number):
             if await self._write_receipt(receipt, durability_conditions):
                 reach_failpoint(Failpoint.INGEST_RECEIPT_WRITTEN, plan.round_number)
                 return receipt
-            if self._accepts_update(site_id, plan.round_number):
+            if self.accepts_update(site_id, plan.round_number):
                 raise UnavailableError("a replica rejoined or the site's record changed during the upload")
         return await self._resolve_closed_upload(site_id, request)
 
@@ -233,7 +234,7 @@ class Ingest:
             raise RequestError(
                 ErrorCode.DIGEST_MISMATCH, f"the {upload.size} bytes do not have digest {upload.key.digest}"
             )
-        return validate_update(definition, plan, site_id=site_id, payload=payload)
+        return validate_update(definition.layout, plan, site_id=site_id, payload=payload)
 
     def _store_upload(self, upload: _Upload) -> None:
         if upload.path.exists():
