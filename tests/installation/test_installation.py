@@ -94,7 +94,7 @@ def test_a_name_that_the_locale_cannot_encode_is_refused(tmp_path):
         sys.executable, "-m", "mtfed", *arguments, LC_ALL="C", PYTHONUTF8="0", PYTHONCOERCECLOCALE="0"
     )
     assert result.returncode == 1
-    assert result.stderr.startswith("error: the locale's encoding")
+    assert result.stderr.startswith("error: 'ascii' codec can't encode")
 
 
 def test_control_characters_are_printed_as_escapes(capsys):

@@ -12,10 +12,18 @@ FEDERATION = 'name = "wuyan"\nfeatures = "features.csv"\n[tasks.mortality]\ntype
     ("value_type", "text", "expected"),
     [
         (FederationConfiguration, "round_second = 10\n" + FEDERATION, "did you mean `round_seconds`"),
-        (FederationConfiguration, FEDERATION + "round_seconds = 10", "belongs under another"),
+        (
+            FederationConfiguration,
+            FEDERATION + "round_seconds = 10",
+            r"`round_seconds` at `\$.tasks.mortality`",
+        ),
         (FederationConfiguration, FEDERATION.replace("tasks.", "task."), "did you mean `tasks`"),
         (FederationConfiguration, FEDERATION.replace("binary", "binry"), "did you mean `binary`"),
-        (FederationConfiguration, "xyz = 1\n" + FEDERATION, "unknown field `xyz`$"),
+        (
+            FederationConfiguration,
+            "xyz = 1\n" + FEDERATION,
+            "unknown field `xyz`.*expected one of .*features",
+        ),
         (SiteConfiguration, 'data_directory = "."\n[policy]\nallow_tasks = []', "mean `allowed_tasks`"),
         (Scenario, '[[faults]]\nkind = "kil"', "did you mean `kill`"),
     ],

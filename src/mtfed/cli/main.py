@@ -82,16 +82,10 @@ def main() -> None:
     warnings.filterwarnings("error", _CPU_WARNING, RuntimeWarning)
     try:
         app()
-    except (MtfedError, OSError) as error:
+    except (MtfedError, OSError, UnicodeError) as error:
         # deploy/mtfed-site.service sets the variable, so that systemd does not restart a revoked site.
         is_revoked = isinstance(error, RequestError) and error.code == ErrorCode.REVOKED
         _exit_with_error(str(error), int(os.environ.get("MTFED_REVOKED_EXIT_STATUS", 1)) if is_revoked else 1)
-    except UnicodeEncodeError as error:
-        _exit_with_error(
-            f"the locale's encoding, {error.encoding}, cannot represent "
-            f"{error.object[error.start : error.end]!r}; "
-            "use a UTF-8 locale (LC_ALL=C.UTF-8) and UTF-8 file names"
-        )
     except RuntimeWarning as error:
         if not str(error).startswith(_CPU_WARNING):
             raise

@@ -3,9 +3,6 @@
 No function here interprets markup, and each escapes control characters.
 """
 
-import json
-import re
-import sys
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import datetime
@@ -50,11 +47,9 @@ def print_error(text: str) -> None:
 
 
 def print_json(value: object) -> None:
-    """Print structs, dataclasses and containers as JSON. Bytes become base64, and paths strings."""
+    """Print structs, dataclasses and containers as UTF-8 JSON. Bytes become base64, and paths strings."""
     text = msgspec.json.format(msgspec.json.encode(value, enc_hook=str)).decode()
-    if sys.stdout.encoding.lower() != "utf-8":
-        text = re.sub(r"[^\x00-\x7f]+", lambda match: json.dumps(match[0])[1:-1], text)
-    print(escape_control_characters(text))
+    typer.echo(escape_control_characters(text).encode())
 
 
 def print_table(

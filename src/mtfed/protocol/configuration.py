@@ -1,7 +1,6 @@
 """Reading and writing TOML files, among them federation.toml."""
 
 import difflib
-import functools
 import re
 import tomllib
 import unicodedata
@@ -10,6 +9,7 @@ from typing import Literal
 
 import msgspec
 import tomli_w
+from msgspec import inspect
 
 from mtfed.protocol.base import Count, Struct, T
 from mtfed.protocol.errors import ConfigurationError
@@ -55,7 +55,7 @@ def read_toml(path: Path, value_type: type[T]) -> T:
 
     try:
         text = path.read_text(encoding="utf-8-sig")
-        document = _normalize_choices(tomllib.loads(text), msgspec.inspect.type_info(value_type))
+        document = _check_words(tomllib.loads(text), inspect.type_info(value_type), "$")
         return msgspec.convert(document, value_type, strict=False, dec_hook=resolve_path)
     except OSError as error:
         raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
@@ -64,24 +64,37 @@ def read_toml(path: Path, value_type: type[T]) -> T:
     except tomllib.TOMLDecodeError as error:
         raise ConfigurationError(f"{path}: {error}{_name_invalid_character(str(error), text)}") from error
     except msgspec.ValidationError as error:
-        raise ConfigurationError(f"{path}: {error}{_suggest_correction(str(error), value_type)}") from error
+        raise ConfigurationError(f"{path}: {error}") from error
 
 
-def _normalize_choices(value: object, value_type: msgspec.inspect.Type | None) -> object:
-    """Return `value` with each choice of an enumeration, such as "Binary", in lower case."""
+def _check_words(value: object, value_type: inspect.Type, location: str) -> object:
+    """Refuse an unknown key or choice, and return `value` with each choice in lower case."""
     match value_type, value:
-        case msgspec.inspect.UnionType(types=types), _:
-            return functools.reduce(_normalize_choices, types, value)
-        case msgspec.inspect.LiteralType() | msgspec.inspect.EnumType(), str(choice):
-            return unicodedata.normalize("NFKC", choice).strip().lower()
-        case msgspec.inspect.StructType(fields=fields), dict(table):
+        case inspect.UnionType(types=types), _:
+            for member in types:
+                value = _check_words(value, member, location)
+        case inspect.LiteralType(values=choices) | inspect.EnumType(cls=choices), str(choice):
+            value = unicodedata.normalize("NFKC", choice).strip().lower()
+            _require_word("choice", value, list(map(str, choices)), location)
+        case inspect.StructType(fields=fields), dict(table):
             field_types = {field.encode_name: field.type for field in fields}
-            return {key: _normalize_choices(child, field_types.get(key)) for key, child in table.items()}
-        case msgspec.inspect.DictType(value_type=child_type), dict(table):
-            return {key: _normalize_choices(child, child_type) for key, child in table.items()}
-        case msgspec.inspect.CollectionType(item_type=child_type), list(items):
-            return [_normalize_choices(child, child_type) for child in items]
+            for key in table:
+                _require_word("field", key, list(field_types), location)
+            return {key: _check_words(table[key], field_types[key], f"{location}.{key}") for key in table}
+        case inspect.DictType(value_type=child_type), dict(table):
+            return {key: _check_words(table[key], child_type, f"{location}.{key}") for key in table}
+        case inspect.CollectionType(item_type=child_type), list(items):
+            return [
+                _check_words(item, child_type, f"{location}[{index}]") for index, item in enumerate(items)
+            ]
     return value
+
+
+def _require_word(kind: str, word: str, known_words: list[str], location: str) -> None:
+    if word not in known_words:
+        matches = difflib.get_close_matches(word.lower(), known_words, 1)
+        hint = f"did you mean `{matches[0]}`?" if matches else f"expected one of {', '.join(known_words)}"
+        raise msgspec.ValidationError(f"unknown {kind} `{word}` at `{location}`; {hint}")
 
 
 def _name_invalid_character(message: str, text: str) -> str:
@@ -94,25 +107,6 @@ def _name_invalid_character(message: str, text: str) -> str:
         if not character.isascii():
             return f"; replace the {unicodedata.name(character, 'character').lower()} there with ASCII"
     return ""
-
-
-def _suggest_correction(message: str, value_type: type) -> str:
-    """Return a hint for an unknown key or choice that `message` quotes, or "" if there is none."""
-    match = re.search(r"(unknown field|Invalid enum value) [`'](.+?)[`']", message)
-    if match is None:
-        return ""
-    tables = msgspec.json.schema(value_type, schema_hook=lambda _: {"type": "string"})["$defs"].values()
-    fields = [field for table in tables for field in table.get("properties", {}).items()]
-    if match[1] == "unknown field":
-        words = [name for name, _ in fields]
-        if match[2] in words:
-            return "; that key belongs under another [table], or above the first one"
-    else:
-        schemas = (*tables, *(schema for _, schema in fields))
-        words = [str(choice) for schema in schemas for choice in schema.get("enum", ())]
-    return "".join(
-        f"; did you mean `{word}`?" for word in difflib.get_close_matches(match[2].lower(), words, 1)
-    )
 
 
 def format_toml(value: Struct) -> bytes:
