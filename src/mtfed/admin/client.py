@@ -98,7 +98,9 @@ class AdminClient(Archive):
         await self.call_endpoint(admin_api.PAUSE, admin_api.PauseRequest(is_paused=False))
 
     async def apply_settings(self, settings: Settings) -> None:
-        await self.call_endpoint(admin_api.APPLY, admin_api.ApplyRequest(settings=settings))
+        """Apply `settings` to the current model. This cancels a pending migration."""
+        manifest = await self.get_manifest()
+        await self.apply_model(settings, b"", base_specification_version=manifest.specification_version)
 
     async def apply_model(
         self, settings: Settings, migration: bytes, *, base_specification_version: int

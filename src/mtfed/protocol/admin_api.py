@@ -46,15 +46,10 @@ class PauseRequest(Struct, frozen=True, kw_only=True):
     is_paused: bool
 
 
-class ApplyRequest(Struct, frozen=True, kw_only=True):
-    """Takes effect at the next round, whose quorums are computed anew."""
+class ApplyModelRequest(Struct, frozen=True, kw_only=True):
+    """Sets the settings and the migration that follow the current round. The quorums are computed anew."""
 
     settings: Settings
-
-
-class ApplyModelRequest(ApplyRequest, frozen=True, kw_only=True):
-    """It also sets the migration that follows the current round."""
-
     base_specification_version: Count
     """The request is refused unless the latest version has this `Manifest.specification_version`."""
     migration: bytes
@@ -191,7 +186,6 @@ def format_names(names: Sequence[str], *, maximum_count: int = 8) -> str:
 INVITE = Endpoint("/v1/admin/invite", InviteRequest, RegistryResponse)
 REVOKE = Endpoint("/v1/admin/revoke", RevokeRequest, RegistryResponse)
 PAUSE = Endpoint("/v1/admin/pause", PauseRequest, Empty)
-APPLY = Endpoint("/v1/admin/apply", ApplyRequest, Empty)
 APPLY_MODEL = Endpoint("/v1/admin/apply-model", ApplyModelRequest, Empty)
 EXCLUDE_ABSENT = Endpoint("/v1/admin/exclude-absent", Empty, ExcludeResponse)
 GET_STATUS = Endpoint("/v1/admin/status", Empty, ClusterStatus)

@@ -52,7 +52,6 @@ class AdminRoutes:
             serving.create_route(admin_api.INVITE, self._invite_site, authorize=authorize),
             serving.create_route(admin_api.REVOKE, self._revoke_site, authorize=authorize),
             serving.create_route(admin_api.PAUSE, self._set_paused, authorize=authorize),
-            serving.create_route(admin_api.APPLY, self._apply_settings, authorize=authorize),
             serving.create_route(
                 admin_api.APPLY_MODEL,
                 self._apply_model,
@@ -82,10 +81,6 @@ class AdminRoutes:
 
     async def _set_paused(self, request: admin_api.PauseRequest) -> Empty:
         await registry.set_paused(self._view, is_paused=request.is_paused)
-        return Empty()
-
-    async def _apply_settings(self, request: admin_api.ApplyRequest) -> Empty:
-        await registry.apply_settings(self._view, request.settings)
         return Empty()
 
     async def _apply_model(self, request: admin_api.ApplyModelRequest) -> Empty:

@@ -133,10 +133,6 @@ async def set_paused(view: ClusterView, *, is_paused: bool) -> None:
     await _update_record(view, SETTINGS_KEY, lambda: replace(view.settings, is_paused=is_paused))
 
 
-async def apply_settings(view: ClusterView, settings: Settings) -> None:
-    await _update_record(view, SETTINGS_KEY, lambda: create_settings_record(view.settings, settings))
-
-
 def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsRecord:
     known_tasks = old.removed_tasks | old.settings.tasks
     for name, old_task in known_tasks.items():
