@@ -142,6 +142,14 @@ async def test_a_new_state_directory_does_not_renew_the_budget(start_federation,
     assert (status.remaining_round_count, status.has_uncovered_releases) == (1, True)
 
 
+async def test_a_site_that_has_never_run_keeps_its_whole_budget_in_a_new_directory(start_federation):
+    federation = await start_federation()
+    shutil.rmtree((await federation.enroll_site()).directory)
+    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
+    status = await get_budget_status(site)
+    assert (status.remaining_round_count, status.has_uncovered_releases) == (BUDGET.round_count, False)
+
+
 @pytest.mark.parametrize("lost_directory", [".", "privacy"])
 async def test_an_old_or_partial_copy_of_the_state_does_not_renew_the_budget(
     start_federation, tmp_path, lost_directory
