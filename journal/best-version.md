@@ -21,3 +21,20 @@ lower bound. Two sets of sites with equal counts are taken to be the same.
 
 The sampling term is two standard errors of a difference of independent scores. Nearby versions share most of their error,
 so this is conservative for them. An early version shares little with the latest, and those caused the wrong answers.
+
+## Measurement
+
+PhysioNet 2019 in 240 ICU sites, with the "small" model and the learning of release 0.2.0. Each rule read the same
+manifests. A case is one task at one version from 10 on, and "worse" means that the named version scores lower on the
+test set than the latest scored one.
+
+| `minimum_subject_count`, absent sites, versions | Cases | Highest score: named another, worse, mean change | Alerts | This rule: named another, alerts |
+|---|---|---|---|---|
+| 11, none, 30 | 100 | 94, 81, -.008 | 0 | 0, 0 |
+| 11, 3% at random, 30 | 100 | 97, 63, -.004 | 0 | 0, 0 |
+| 2, none, 30 | 120 | 114, 99, -.013 | 0 | 0, 0 |
+| 0, none, 19 | 54 | 50, 32, -.008 | 2, both naming a worse version | 0, 0 |
+
+Each row has its own seed. With one standard error in place of two, the last row names another version in 4 cases, all
+worse, and keeps both false alerts. These runs measure only false positives. The tests check on simulated scores that a
+real fall is reported. The cost is sensitivity: a fall below about 2.8 standard errors of one score is not reported.
