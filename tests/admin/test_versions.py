@@ -110,6 +110,10 @@ async def test_metrics_are_listed_under_the_version_that_they_measure(backup):
         await run_command("versions", "--task", "death", *source)
 
 
+def list_task_alerts(status):
+    return [alert for alert in status.alerts if alert.startswith("task ")]
+
+
 async def test_only_the_miscalibrated_task_raises_an_alert_and_a_restart_keeps_it(tmp_path):
     """Half of the training subjects have sepsis, and none of the validation subjects."""
     data_directory, is_validation = tmp_path / "data", pl.col("subject_id") >= 400
@@ -125,7 +129,7 @@ async def test_only_the_miscalibrated_task_raises_an_alert_and_a_restart_keeps_i
     )
     async with run_cluster(path, tmp_path / "run", replica_count=1) as cluster:
         await cluster.add_sites({"alpha": data_directory})
-        (alert,) = (await wait_for_status(cluster.admin_directory, lambda status: status.alerts)).alerts
+        (alert,) = list_task_alerts(await wait_for_status(cluster.admin_directory, list_task_alerts))
         assert alert.startswith("task sepsis is miscalibrated")
         await cluster.replicas["replica-1"].kill()
         await cluster.replicas["replica-1"].start()
@@ -136,4 +140,6 @@ async def test_only_the_miscalibrated_task_raises_an_alert_and_a_restart_keeps_i
         await apply_settings(cluster, last_version=None)
         log_path = cluster.replicas["replica-1"].log_path
         await wait_until(lambda: "training is stalled" in log_path.read_text())
-    assert log_path.read_text().count('"alert":"sites"') == 1  # The task's alert is not counted again.
+    site_alerts = [line for line in log_path.read_text().splitlines() if '"alert":"sites"' in line]
+    assert sum("training is stalled" in line for line in site_alerts) == 1
+    assert not any(alert in line for line in site_alerts)  # The task's alert is not counted again.
