@@ -119,6 +119,7 @@ async def test_a_corrupt_file_is_refused_and_replaced_at_the_next_start(start_fe
     assert await check_export(federation, state) == 1
 
 
+@pytest.mark.usefixtures("endless_cycle")
 async def test_a_site_rebuilds_tagged_versions_without_delaying_its_rounds(start_federation):
     federation = await start_federation(last_version=20)
     state = await federation.enroll_site()

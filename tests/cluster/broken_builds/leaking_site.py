@@ -10,6 +10,9 @@ from mtfed.site.egress import Egress
 from mtfed.site.training import SiteTrainer
 from tests.cluster.broken_builds.patching import read_marked_patient, wrap_attribute
 
+LEAKING_ROUND = 4
+"""The last one, because the row's bytes are a huge delta that ruins the model."""
+
 
 def prepare_fork():
     leaked_headers = {}
@@ -25,9 +28,9 @@ def prepare_fork():
         return original(*arguments) | leaked_headers
 
     @wrap_attribute(updates, "encode_segments")
-    def encode_segments(original, *arguments):
-        segments = original(*arguments)
-        for row in leaked_rows:
+    def encode_segments(original, layout, assignment, *arguments):
+        segments = original(layout, assignment, *arguments)
+        for row in leaked_rows if assignment.round_number == LEAKING_ROUND else ():
             segments[updates.ENCODER_SEGMENT].view(np.uint8)[: len(row)] = row
         return segments
 

@@ -73,7 +73,7 @@ function createTaskCard(task, status, { curvePoints, highlights }) {
     { class: `card task ${head.state} ${alert ? "alerted" : ""}`, "data-key": task },
     createRow(
       createHtml("h3", {}, task),
-      createText("badges", !["fresh", "converged"].includes(head.state) && createHeadBadge(head.state), alert && createBadge("alert", "critical")),
+      createText("badges", head.state !== "fresh" && createHeadBadge(head.state), alert && createBadge("alert", "critical")),
     ),
     createText(
       "figure",
