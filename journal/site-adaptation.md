@@ -35,7 +35,10 @@ No option raised the AUROC of sites with 133 subjects, so the choice is the one 
   Variance 1 now has probability 0.1.
 - Seeds 1 to 3 showed a squared error 2% above the shared head's at 120 sites. On seed 0, a tenth of the weights' variance
   takes that from .2203 to .2168 (shared .2158, standard error .001), and costs .0001 at 12 sites. Regression tasks use it,
-  and [the manual](../docs/models.md#adaptation-to-a-site) reports seeds 4 to 6.
+  and [the manual](../docs/models.md#adaptation-to-a-site) reports seeds 4 to 6 for them.
+
+At 180 sites with 10 subjects each (seeds 4 to 6), AUROC changes by +.0001, log loss by +.0001 to +.0005, and squared error
+by +0.4 to +0.9%. None of the 6 pairs with 20 test positives is within the limits, adapted, and at most one shared.
 
 ## The limit of the measurement
 
