@@ -10,6 +10,9 @@ from mtfed.site.egress import Egress
 from mtfed.site.training import SiteTrainer
 from tests.cluster.broken_builds.patching import read_marked_patient, wrap_attribute
 
+LEAKING_ROUND = 4
+"""The last one, because the row's bytes are a huge delta that ruins the model."""
+
 
 def prepare_fork():
     leaked_headers = {}
@@ -25,9 +28,9 @@ def prepare_fork():
         return original(*arguments) | leaked_headers
 
     @wrap_attribute(updates, "mask_segments")
-    def mask_segments(original, *arguments, **options):
-        segments, envelopes = original(*arguments, **options)
-        for row in leaked_rows:
+    def mask_segments(original, terms, *arguments, **options):
+        segments, envelopes = original(terms, *arguments, **options)
+        for row in leaked_rows if terms.round_number == LEAKING_ROUND else ():
             segments[updates.ENCODER_SEGMENT].view(np.uint8)[: len(row)] = row
         return segments, envelopes
 
