@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from mtfed.aggregation.affinity import update_affinity
 from mtfed.aggregation.answers import Release, combine_answers
 from mtfed.aggregation.heads import FreshHead, measure_embedding_norm, update_heads
+from mtfed.aggregation.inspection import inspect_updates
 from mtfed.aggregation.metrics import summarize_validation
 from mtfed.aggregation.optimizer import Transform, compute_encoder_step, create_optimizer
 from mtfed.aggregation.planning import compute_quorums
@@ -90,7 +91,9 @@ def aggregate_round(
     tasks = [task for task, sites in task_sites.items() if len(sites) >= plan.quorums.heads[task]]
     release = Release()
     if plan.masking is not None:
-        release = combine_answers(plan.masking, list(map(read_payload, answers)), tasks)
+        release = combine_answers(plan.masking, list(map(read_payload, answers)), tasks, receipts)
+    if plan.inspects_updates:
+        inspect_updates(layout, plan, receipts, read_payload, release.mask_samples)
     tasks = [task for task in tasks if task not in release.tasks_below_minimum]
     sums = update_sum.decode_sums(tasks, release.mask_sums)
 

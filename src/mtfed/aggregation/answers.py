@@ -1,18 +1,28 @@
 """The coordinator's side of `mtfed.masking`: forwarding envelopes, and reading the key holders' answers."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+
+import numpy as np
 
 from mtfed.codec.residues import Residues
 from mtfed.masking.holder import hash_sealed_set
+from mtfed.masking.samples import get_sample_size
 from mtfed.masking.shares import combine_shares, get_share_size, parse_share
 from mtfed.protocol.base import Buffer, decode
-from mtfed.protocol.errors import ErrorCode, FormatError, RefusalReason, RequestError, RoundRefusedError
+from mtfed.protocol.errors import (
+    ErrorCode,
+    FaultySiteError,
+    FormatError,
+    RefusalReason,
+    RequestError,
+    RoundRefusedError,
+)
 from mtfed.protocol.masking import ENCODER_SEGMENT, REQUIRED_ANSWER_COUNT, Answer, Envelope, MaskingTerms
 from mtfed.protocol.rounds import Receipt, RoundPlan, Update, UpdateSummary
 
-_ANSWER_OVERHEAD = 1024**2
-"""A bound on the names in an answer."""
+_ANSWER_OVERHEAD = 4 * 1024**2
+"""A bound on the names and the samples in an answer."""
 
 
 @dataclass(frozen=True)
@@ -21,6 +31,8 @@ class Release:
 
     mask_sums: dict[str, Residues] = field(default_factory=dict)
     tasks_below_minimum: frozenset[str] = frozenset()
+    mask_samples: dict[str, dict[str, Residues]] = field(default_factory=dict)
+    """By site and segment."""
 
 
 def get_held_terms(plan: RoundPlan, site_id: str) -> MaskingTerms:
@@ -64,12 +76,19 @@ def validate_answer(
             raise FormatError("unreadable_sites must be a subset of the sealed set")
         for name, data in answer.shares.items():
             parse_share(data, terms.segments[name])
+        for receipt in receipts if terms.opens_samples else ():
+            samples = answer.samples.get(receipt.site_id, {})
+            for name in answer.shares.keys() & {ENCODER_SEGMENT, *receipt.summary.tasks}:
+                if name not in samples or len(samples[name]) != get_sample_size(name, terms.segments[name]):
+                    raise FormatError(f"the samples of site {receipt.site_id} are incomplete")
     except FormatError as error:
         raise RequestError(ErrorCode.INVALID_UPDATE, str(error)) from error
     return UpdateSummary(tasks=tuple(sorted(filter(None, answer.shares))))
 
 
-def combine_answers(terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Collection[str]) -> Release:
+def combine_answers(
+    terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Collection[str], receipts: Iterable[Receipt] = ()
+) -> Release:
     """Combine validated answers. `tasks` have their quorum. Raises `RoundRefusedError`."""
     answers = [decode(payload, Answer) for payload in payloads]
     if len(answers) < REQUIRED_ANSWER_COUNT:
@@ -78,21 +97,34 @@ def combine_answers(terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Coll
             f"{len(answers)} of the key holders {', '.join(terms.holder_ids)} answered; "
             f"{REQUIRED_ANSWER_COUNT} are required",
         )
-    if unreadable_sites := sorted({site_id for answer in answers for site_id in answer.unreadable_sites}):
-        raise RoundRefusedError(
-            RefusalReason.IMPLAUSIBLE_SUM, f"the envelope of {', '.join(unreadable_sites)} is invalid"
-        )
+    if unreadable_sites := set.intersection(*(set(answer.unreadable_sites) for answer in answers)):
+        raise FaultySiteError(unreadable_sites, "the key holders cannot decrypt the envelope")
     below_minimum = frozenset(task for answer in answers for task in answer.tasks_below_minimum)
-    mask_sums = {}
-    for name in {ENCODER_SEGMENT, *tasks} - below_minimum:
-        if not all(name in answer.shares for answer in answers):
+    names = {ENCODER_SEGMENT, *tasks} - below_minimum
+    for answer in answers:
+        if not names <= answer.shares.keys():
             raise RoundRefusedError(
-                RefusalReason.KEY_HOLDERS_LOST, f"an answer lacks the share of {name or 'the encoder'}"
+                RefusalReason.KEY_HOLDERS_LOST,
+                f"the answer of {answer.site_id} lacks a share; it could not decrypt the envelopes of "
+                f"{', '.join(answer.unreadable_sites) or 'no site'}",
             )
-        segment = terms.segments[name]
-        shares = {
-            terms.holder_ids.index(answer.site_id): parse_share(answer.shares[name], segment)
-            for answer in answers
-        }
-        mask_sums[name] = combine_shares(shares)[: segment.length]
-    return Release(mask_sums, below_minimum)
+    indexes = [terms.holder_ids.index(answer.site_id) for answer in answers]
+
+    def combine_segment(name: str, shares: Iterable[Mapping[str, Buffer]]) -> Residues:
+        arrays = (np.frombuffer(item[name], f"<u{terms.segments[name].bits // 8}") for item in shares)
+        return combine_shares(dict(zip(indexes, arrays, strict=True)))
+
+    return Release(
+        mask_sums={
+            name: combine_segment(name, (answer.shares for answer in answers))[: terms.segments[name].length]
+            for name in names
+        },
+        tasks_below_minimum=below_minimum,
+        mask_samples={
+            receipt.site_id: {
+                name: combine_segment(name, (answer.samples[receipt.site_id] for answer in answers))
+                for name in names & {ENCODER_SEGMENT, *receipt.summary.tasks}
+            }
+            for receipt in (receipts if terms.opens_samples else ())
+        },
+    )

@@ -133,8 +133,8 @@ def plan_round(
         retraining_count=retraining_count,
     )
     rate, code = compute_rate(cycle, base.version, event_count), None
+    has_overflowed = previous_refusal is RefusalReason.IMPLAUSIBLE_SUM
     if not cycle.has_ended:
-        has_overflowed = previous_refusal is RefusalReason.IMPLAUSIBLE_SUM
         code = plan_code(
             definition,
             settings,
@@ -150,6 +150,7 @@ def plan_round(
             round_number=round_number,
             base_model_hash=base.model_hash,
             key_holders=key_holders,
+            opens_samples=has_overflowed,
             segments={
                 name: SegmentTerms(
                     bits=8 * segment.dtype.itemsize,  # type: ignore[arg-type]
@@ -182,6 +183,7 @@ def plan_round(
             task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum
         ),
         masking=masking,
+        inspects_updates=has_overflowed,
     )
 
 

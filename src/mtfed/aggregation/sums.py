@@ -89,13 +89,13 @@ class UpdateSum:
                 tasks=task_sums, mean_delta=np.zeros(0, np.float32), step_scales=(), expected_rms=()
             )
         residues, reduced = segments[ENCODER_SEGMENT], reduce_layout(layout, code.subspace)
-        if _compute_rms(center_residues(residues)) > _SATURATED_RMS:
+        if compute_rms(center_residues(residues)) > _SATURATED_RMS:
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, "the encoder's sum has overflowed")
         values = decode_rotated(residues, sign_seed=code.subspace.seed, value_count=reduced.parameter_count)
         weight = math.fsum(compute_site_weight(self.plan, receipt) for receipt in self._receipts.values())
         step_scales = tuple(median_low(scales) for scales in zip(*self._step_scales, strict=True))
         ratios = [
-            RANGE_FACTOR[code.bits] * _compute_rms(values[part]) / weight
+            RANGE_FACTOR[code.bits] * compute_rms(values[part]) / weight
             for _, part in reduced.iterate_slices()
         ]
         return RoundSums(
@@ -111,9 +111,13 @@ class UpdateSum:
     def _decode_terms(self, task: str, residues: Residues) -> Terms:
         head_size = self._layout.head_size if self.plan.code else None
         terms = parse_terms(decode_fixed_point(residues), head_size)
-        if np.abs(flatten_terms(terms)).max() > _MAXIMUM_TERM * (self.plan.total_label_counts[task] + 100):
+        if np.abs(flatten_terms(terms)).max() > get_term_limit(self.plan, task):
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
         return terms
+
+
+def get_term_limit(plan: RoundPlan, task: str) -> float:
+    return _MAXIMUM_TERM * (plan.total_label_counts[task] + 100)
 
 
 def list_task_sites(plan: RoundPlan, receipts: Sequence[Receipt]) -> dict[str, list[str]]:
@@ -125,5 +129,5 @@ def list_task_sites(plan: RoundPlan, receipts: Sequence[Receipt]) -> dict[str, l
     return sites
 
 
-def _compute_rms(values: Vector) -> float:
+def compute_rms(values: Vector) -> float:
     return math.sqrt(sum_squares(values) / len(values))

@@ -7,6 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from mtfed.codec.residues import Residues
 from mtfed.masking.envelopes import open_envelope
+from mtfed.masking.samples import coarsen_share, draw_sample
 from mtfed.masking.shares import create_share, generate_stream
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.errors import FormatError, VerificationError
@@ -30,6 +31,7 @@ class HeldRound:
         self._classes: defaultdict[str, list[ClassCounts]] = defaultdict(list)
         """By segment, an entry for each site that has it."""
         self._sums: tuple[dict[str, Residues], dict[str, Residues]] = ({}, {})
+        self._samples: defaultdict[str, dict[str, bytes]] = defaultdict(dict)
         self._answer: Answer | None = None
 
     @property
@@ -49,9 +51,16 @@ class HeldRound:
                 continue
             for name in {ENCODER_SEGMENT, *envelope.tasks}:
                 self._classes[name].append(contents.classes)
-                for seed, sums in zip(contents.seeds, self._sums, strict=True):
-                    stream = generate_stream(seed, name, self.terms.segments[name])
-                    sums[name] = sums[name] + stream if name in sums else stream
+                self._add_streams(envelope, name, contents.seeds)
+
+    def _add_streams(self, envelope: Envelope, name: str, seeds: Iterable[bytes]) -> None:
+        segment = self.terms.segments[name]
+        streams = [generate_stream(seed, name, segment) for seed in seeds]
+        for stream, sums in zip(streams, self._sums, strict=True):
+            sums[name] = sums[name] + stream if name in sums else stream
+        if self.terms.opens_samples:
+            samples = (draw_sample(name, item[: segment.length], envelope.update_digest) for item in streams)
+            self._samples[envelope.site_id][name] = coarsen_share(name, create_share(*samples)).tobytes()
 
     def answer_round(self, sealed_set_hash: Digest) -> Answer:
         """Return the answer, or raise `VerificationError` if the added envelopes are another set."""
@@ -83,6 +92,11 @@ class HeldRound:
             shares={
                 name: memoryview(create_share(first_sums[name], second_sums[name]).tobytes())
                 for name in released
+            },
+            samples={
+                site_id: {name: samples[name] for name in samples.keys() & released}
+                for site_id, samples in self._samples.items()
+                if released
             },
             tasks_below_minimum=below_minimum,
             unreadable_sites=tuple(sorted(self._unreadable_sites)),

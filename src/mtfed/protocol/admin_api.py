@@ -112,6 +112,7 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     last_update_round: Count | None = None
     excluded_tasks: ExcludedTasks = {}
     miscalibrated_tasks: MiscalibratedTasks = {}
+    is_suspended: bool = False
 
     @property
     def is_available(self) -> bool:

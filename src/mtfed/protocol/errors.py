@@ -1,6 +1,7 @@
 """The exception tree, and the error codes that cross the network."""
 
 import enum
+from collections.abc import Iterable
 from typing import Literal
 
 
@@ -123,6 +124,7 @@ class RefusalReason(enum.StrEnum):
     NO_ENCODER_QUORUM = "no_encoder_quorum"
     NON_FINITE_AGGREGATE = "non_finite_aggregate"
     IMPLAUSIBLE_SUM = "implausible_sum"
+    FAULTY_SITE = "faulty_site"
     KEY_HOLDERS_LOST = "key_holders_lost"
     UNRECOVERABLE_UPDATE = "unrecoverable_update"
     RESTORED = "restored"
@@ -141,3 +143,11 @@ class RoundRefusedError(MtfedError):
     def __init__(self, reason: RefusalReason, message: str) -> None:
         super().__init__(message)
         self.reason = reason
+
+
+class FaultySiteError(RoundRefusedError):
+    """A round is refused because of the updates of `site_ids`, which later rounds leave out."""
+
+    def __init__(self, site_ids: Iterable[str], description: str) -> None:
+        self.site_ids = sorted(site_ids)
+        super().__init__(RefusalReason.FAULTY_SITE, f"{', '.join(self.site_ids)}: {description}")

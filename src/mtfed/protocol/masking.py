@@ -59,6 +59,8 @@ class MaskingTerms(Struct, frozen=True, kw_only=True):
     base_model_hash: Digest
     key_holders: KeyHolders
     segments: dict[SegmentName, SegmentTerms]
+    opens_samples: bool = False
+    """See `mtfed.masking.samples`."""
 
     @property
     def holder_ids(self) -> tuple[str, ...]:
@@ -98,6 +100,8 @@ class Answer(Struct, frozen=True, kw_only=True):
     sealed_set_hash: Digest
     shares: dict[SegmentName, memoryview]
     """It has only the segments that meet their quorum and their class minimum."""
+    samples: dict[Name, dict[SegmentName, bytes]] = {}
+    """By site, the shares of the masks' samples in those segments, if the terms open samples."""
     tasks_below_minimum: tuple[Name, ...]
     unreadable_sites: tuple[Name, ...]
     """The sites whose envelope is invalid. If there is one, the answer has no share."""

@@ -78,6 +78,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each task's noise is divided."""
     masking: MaskingTerms | None = None
+    inspects_updates: bool = False
+    """Whether the last round's sum was implausible, so that this one looks for the site that caused it."""
 
 
 class OutdatedPlanError(UnavailableError):

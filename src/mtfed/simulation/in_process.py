@@ -22,7 +22,7 @@ from mtfed.model.definition import create_definition
 from mtfed.protocol.base import Buffer, encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import (
     KEY_HOLDER_COUNT,
@@ -100,6 +100,7 @@ class InProcessFederation:
         self.minimum_masked_count: float = MINIMUM_MASKED_SITE_COUNT
         """Infinity turns masking off, for comparisons."""
         self.baselines: dict[str, dict[str, Baseline]] = {}
+        self.suspended_sites: set[str] = set()
         self.retraining_count = 0
         """Raising it starts a cycle, as `mtfed admin retrain` does."""
         self._refusal_reason: RefusalReason | None = None
@@ -135,7 +136,11 @@ class InProcessFederation:
         self._round_number += 1
         members, is_masked = select_members(
             self._settings,
-            self.label_counts,
+            {
+                site_id: counts
+                for site_id, counts in self.label_counts.items()
+                if site_id not in self.suspended_sites
+            },
             {
                 site_id: trainer.data.admission.masked_only_tasks
                 for site_id, trainer in self._trainers.items()
@@ -208,6 +213,7 @@ class InProcessFederation:
             )
         except RoundRefusedError as error:
             self._refusal_reason = error.reason
+            self.suspended_sites.update(error.site_ids if isinstance(error, FaultySiteError) else ())
             raise
         self._refusal_reason = None
         models = {version: self.anchors[task] for task, version in self._anchor_versions.items()}

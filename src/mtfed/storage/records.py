@@ -110,6 +110,8 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     masked_only_tasks: TaskNames = ()
     miscalibrated_tasks: MiscalibratedTasks = {}
     is_revoked: bool = False
+    is_suspended: bool = False
+    """Whether a round was refused because of its update. It is no member until it enrolls again."""
     unused_token_hash: Digest | None = None
     used_token_hash: Digest | None = None
     """The token that registered `public_key`, kept so that the enrollment can be retried or reinstated."""

@@ -62,6 +62,7 @@ def list_site_statuses(
             state="revoked" if site.is_revoked else "invited" if site.public_key is None else "enrolled",
             label_counts=label_counts.get(site_id, {}),
             excluded_tasks=site.excluded_tasks,
+            is_suspended=site.is_suspended,
             miscalibrated_tasks=site.miscalibrated_tasks,
             outcome=get_outcome(site_id, process, update_round),
             decline_reason=failure_reason or (decline.decline_reason if decline else None),
@@ -129,6 +130,11 @@ def list_site_alerts(sites: Sequence[SiteStatus], table: LivenessTable, now: flo
         alerts.append(
             f"sites have installed a version that this cluster has lost: {format_names(diverged)}. "
             "Its disk may have been rolled back; docs/operations.md describes how to continue"
+        )
+    if suspended := [site.site_id for site in sites if site.is_suspended and site.state == "enrolled"]:
+        alerts.append(
+            f"sites are suspended, because their update got a round refused: {format_names(suspended)}. "
+            "Once a site has repaired its installation, invite it and have it enroll again"
         )
     flagged = defaultdict(list)
     for site in sites:

@@ -37,6 +37,7 @@ async def enroll_site(view: ClusterView, site_id: str, request: EnrollRequest) -
                 site,
                 public_key=request.public_key,
                 is_revoked=False,
+                is_suspended=False,
                 revoked_at=None,
                 unused_token_hash=None,
                 used_token_hash=token_hash,

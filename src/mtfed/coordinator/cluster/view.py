@@ -116,7 +116,11 @@ class ClusterView:
 
     def select_members(self) -> tuple[dict[str, dict[str, int]], bool]:
         """Return the label counts of the next round's members, and whether that round is masked."""
-        sites = {site_id: site for site_id, site in self.sites.items() if not site.is_revoked}
+        sites = {
+            site_id: site
+            for site_id, site in self.sites.items()
+            if not (site.is_revoked or site.is_suspended)
+        }
         return select_members(
             self.settings.settings,
             {site_id: site.label_counts for site_id, site in sites.items()},

@@ -16,12 +16,15 @@ from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator, OptimizerStateLostError
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
 from mtfed.protocol.manifest import Refusal, RoundResult, VersionRecord
 from mtfed.protocol.rounds import OutdatedPlanError, Receipt
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, RoundRecord, RoundState
+
+_MAXIMUM_SUSPENSION_COUNT = 32
+"""For each round, because a transaction has a limited size."""
 
 _logger = logging.getLogger(__name__)
 
@@ -55,7 +58,7 @@ class RoundCommitter:
         result = RoundResult(
             round_number=record.round_number, plan_hash=record.plan_hash, update_count=len(receipts)
         )
-        is_superseded = False
+        is_superseded, puts = False, {}
         try:
             aggregate = await self._aggregator.aggregate_round(record, receipts, answers)
             result, blobs = self.prepare_version(result, record.latest, aggregate)
@@ -67,6 +70,13 @@ class RoundCommitter:
             has_new_settings = record.settings_generation != self._view.settings.generation
             is_superseded = has_new_settings or error.reason is RefusalReason.KEY_HOLDERS_LOST
             result, blobs = self._prepare_refusal(result, receipts, error)
+            for site_id in (
+                error.site_ids[:_MAXIMUM_SUSPENSION_COUNT] if isinstance(error, FaultySiteError) else ()
+            ):
+                puts[records.SITE_PREFIX + site_id] = encode(
+                    replace(self._view.sites[site_id], is_suspended=True)
+                )
+            conditions |= self._view.get_conditions(*puts)
         except OptimizerStateLostError as error:
             _logger.error("resetting the optimizer in round %d: %s", record.round_number, error)
             reset = replace(record, is_optimizer_reset=True)
@@ -75,7 +85,9 @@ class RoundCommitter:
         aggregation_seconds = time.monotonic() - sealed_at
         # Without a plan hash the next round opens at once, at either pace.
         record = replace(record, plan_hash=None) if is_superseded else record
-        if committed := await self.commit_result(record, result, blobs, conditions, sealed_at=sealed_at):
+        if committed := await self.commit_result(
+            record, result, blobs, conditions, puts=puts, sealed_at=sealed_at
+        ):
             outcome = "refused" if result.version is None else "committed"
             self._metrics.finished_rounds.labels(outcome).inc()
             self._metrics.seal_to_finish_seconds.observe(committed.seal_to_finish_seconds)
