@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from mtfed.aggregation.answers import combine_answers
-from mtfed.masking.envelopes import list_protected_tasks, mask_segments
+from mtfed.masking.envelopes import create_masks, list_protected_tasks
 from mtfed.masking.holder import KeyRing, hash_sealed_set
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError, VerificationError
@@ -51,12 +51,13 @@ class Round:
             name: generator.integers(0, 3, SEGMENTS[name].length).astype(f"<u{SEGMENTS[name].bits // 8}")
             for name in ("", *counts)
         }
-        self.masked[site_id], ciphertexts = mask_segments(
+        masks, ciphertexts = create_masks(
             terms or self.terms,
             self.residues[site_id],
             site_id=site_id,
             classes=ClassCounts(minimum=minimum, counts=counts),
         )
+        self.masked[site_id] = {name: values + masks[name] for name, values in self.residues[site_id].items()}
         digest = hash_bytes(site_id.encode())
         self.envelopes[site_id] = [
             Envelope(site_id=site_id, update_digest=digest, tasks=tuple(counts), ciphertext=ciphertext)

@@ -213,6 +213,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         seconds_remaining=max(seconds_remaining, 0.0),
         code=plan.code,
         task_shares=shares,
+        clip_factor=plan.settings.aggregation.clip_factor,
         masking=plan.masking,
         directive=TrainingDirective(
             training=plan.settings.training,

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from mtfed.aggregation.terms import get_terms_type
-from mtfed.codec.residues import FIXED_POINT_TYPE, Residues, get_rotated_length
+from mtfed.codec.residues import CHECKSUM_LENGTH, FIXED_POINT_TYPE, Residues, get_rotated_length
 from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Layout
@@ -38,12 +38,17 @@ class SegmentFormat:
 def get_segment_formats(
     layout: Layout, code: UplinkCode | None, tasks: Iterable[str]
 ) -> dict[str, SegmentFormat]:
-    """Return the segments of an update that has `tasks`. Without a `code`, the encoder's is empty."""
-    encoder_format = SegmentFormat(np.dtype("<u1"), 0)
+    """Return the segments of an update that has `tasks`. Each ends with its checksum.
+
+    Without a `code`, the encoder's segment has nothing else.
+    """
+    encoder_format = SegmentFormat(np.dtype("<u1"), CHECKSUM_LENGTH)
     if code is not None:
         value_count = reduce_layout(layout, code.subspace).parameter_count
-        encoder_format = SegmentFormat(np.dtype(f"<u{code.bits // 8}"), get_rotated_length(value_count))
+        encoder_format = SegmentFormat(
+            np.dtype(f"<u{code.bits // 8}"), get_rotated_length(value_count) + CHECKSUM_LENGTH
+        )
     term_count = get_terms_type(None if code is None else layout.head_size).itemsize // 8
     return {ENCODER_SEGMENT: encoder_format} | dict.fromkeys(
-        tasks, SegmentFormat(FIXED_POINT_TYPE, term_count)
+        tasks, SegmentFormat(FIXED_POINT_TYPE, term_count + CHECKSUM_LENGTH)
     )

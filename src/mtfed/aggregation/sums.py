@@ -21,7 +21,13 @@ from mtfed.aggregation.updates import (
 from mtfed.aggregation.weights import compute_site_weight
 from mtfed.codec import Vector
 from mtfed.codec.kernels import sum_squares
-from mtfed.codec.residues import Residues, center_residues, decode_fixed_point, decode_rotated
+from mtfed.codec.residues import (
+    CHECKSUM_LENGTH,
+    Residues,
+    center_residues,
+    decode_fixed_point,
+    decode_rotated,
+)
 from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.base import Buffer, decode
 from mtfed.protocol.definition import Layout
@@ -83,6 +89,7 @@ class UpdateSum:
         """Return the sums of the encoder and of `tasks`. Raises `RoundRefusedError` if one is implausible."""
         layout, code = self._layout, self.plan.code
         segments = self._segments | {name: self._segments[name] - mask for name, mask in mask_sums.items()}
+        segments = {name: residues[:-CHECKSUM_LENGTH] for name, residues in segments.items()}
         task_sums = {task: self._decode_terms(task, segments[task]) for task in tasks}
         if code is None:
             return RoundSums(

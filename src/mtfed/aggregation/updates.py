@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec import UNSET
 
 from mtfed.aggregation.planning import get_member
 from mtfed.aggregation.segments import Segments, get_segment_formats
@@ -12,11 +13,13 @@ from mtfed.aggregation.terms import Terms, flatten_terms
 from mtfed.codec import Vector
 from mtfed.codec.geometry import check_finite
 from mtfed.codec.residues import (
+    append_checksum,
+    compute_checksum,
     encode_fixed_point,
     encode_rotated,
 )
 from mtfed.codec.subspace import reduce_layout
-from mtfed.masking.envelopes import mask_segments
+from mtfed.masking.envelopes import create_masks
 from mtfed.protocol.base import Buffer, decode, encode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
@@ -40,6 +43,7 @@ class TrainingResult:
     """The encoder's delta in the round's subspace."""
     step_scales: tuple[float, ...]
     """The magnitude of each tensor's local step. It depends only on the encoder's code."""
+    is_scaled_down: bool = False
 
 
 def compute_ranges(layout: Layout, code: UplinkCode, step_scales: Iterable[float]) -> Vector:
@@ -69,7 +73,7 @@ def encode_segments(
         if not np.isfinite(flatten_terms(terms)).all():
             raise FormatError(f"the terms of task {task} have a non-finite value")
         segments[task] = encode_fixed_point(flatten_terms(terms))
-    return segments
+    return {name: append_checksum(residues) for name, residues in segments.items()}
 
 
 def encode_update(
@@ -83,7 +87,14 @@ def encode_update(
 ) -> bytes:
     """Encode the result of local training. `generator` draws the rounding."""
     segments = encode_segments(layout, assignment, result, generator)
-    return pack_update(assignment, segments, step_scales=result.step_scales, site_id=site_id, classes=classes)
+    return pack_update(
+        assignment,
+        segments,
+        step_scales=result.step_scales,
+        site_id=site_id,
+        classes=classes,
+        is_scaled_down=result.is_scaled_down,
+    )
 
 
 def pack_update(
@@ -92,12 +103,16 @@ def pack_update(
     *,
     step_scales: tuple[float, ...],
     site_id: str,
-    classes: ClassCounts,
+    classes: ClassCounts = _NO_CLASS_MINIMUM,
+    is_scaled_down: bool = False,
 ) -> bytes:
     """Return the update that has `segments`, under masks if the round has them."""
     envelopes: tuple[bytes, ...] = ()
+    mask_checksums = {}
     if assignment.masking is not None:
-        segments, envelopes = mask_segments(assignment.masking, segments, site_id=site_id, classes=classes)
+        masks, envelopes = create_masks(assignment.masking, segments, site_id=site_id, classes=classes)
+        segments = {name: residues + masks[name] for name, residues in segments.items()}
+        mask_checksums = {name: compute_checksum(mask).tobytes() for name, mask in masks.items()}
     return encode(
         Update(
             site_id=site_id,
@@ -106,6 +121,8 @@ def pack_update(
             step_scales=step_scales,
             segments={name: residues.data.cast("B") for name, residues in segments.items()},
             envelopes=envelopes,
+            mask_checksums=mask_checksums,
+            is_scaled_down=is_scaled_down,
         )
     )
 
@@ -125,7 +142,7 @@ def get_update_size(layout: Layout, code: UplinkCode | None, tasks: Iterable[str
 
 
 def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: Buffer) -> UpdateSummary:
-    """Check the form of `payload`. Any residues are valid: `check_sums` judges their sum.
+    """Check the form and the checksums of `payload`. Only the sum shows whether the residues are plausible.
 
     Raises `RequestError`: `LATE` for another round or base version, otherwise `INVALID_UPDATE`.
     """
@@ -146,7 +163,12 @@ def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: B
             raise FormatError(f"step_scales has {len(update.step_scales)} values, expected {expected_count}")
         if len(update.envelopes) != (expected_count := KEY_HOLDER_COUNT if plan.masking else 0):
             raise FormatError(f"the update has {len(update.envelopes)} envelopes, expected {expected_count}")
-        parse_segments(layout, plan, update)
+        for name, residues in parse_segments(layout, plan, update).items():
+            offset = compute_checksum(residues) - 1
+            if offset.tobytes() != (
+                update.mask_checksums.get(name) if plan.masking else bytes(offset.nbytes)
+            ):
+                raise FormatError(f"the segment of {name or 'the encoder'} has changed since its encoding")
     except FormatError as error:
         raise RequestError(ErrorCode.INVALID_UPDATE, str(error)) from error
-    return UpdateSummary(tasks=update.tasks)
+    return UpdateSummary(tasks=update.tasks, is_scaled_down=update.is_scaled_down or UNSET)

@@ -18,6 +18,7 @@ Residues = NDArray[np.unsignedinteger[Any]]
 
 FIXED_POINT_TYPE = np.dtype("<u8")
 _FIXED_POINT_SCALE = 2.0**20
+CHECKSUM_LENGTH = 8
 
 
 def get_rotated_length(value_count: int) -> int:
@@ -60,6 +61,22 @@ def encode_fixed_point(values: NDArray[np.float64]) -> Residues:
 def decode_fixed_point(residues: Residues) -> NDArray[np.float64]:
     values: NDArray[np.float64] = residues.view("<i8") / _FIXED_POINT_SCALE
     return values
+
+
+def append_checksum(residues: Residues) -> Residues:
+    """Append `CHECKSUM_LENGTH` residues that make `compute_checksum` all ones, which no scaling preserves."""
+    extended = np.concatenate([residues, np.zeros(CHECKSUM_LENGTH, residues.dtype)])
+    extended[-CHECKSUM_LENGTH:] = 1 - compute_checksum(extended)
+    return extended
+
+
+def compute_checksum(residues: Residues) -> Residues:
+    """Return the sums of `CHECKSUM_LENGTH` interleaved lanes, which are aligned at the end. It is linear."""
+    padded = np.concatenate([np.zeros(-len(residues) % BLOCK_SIZE, residues.dtype), residues])
+    # NumPy adds long rows much faster than short ones.
+    block = padded.reshape(-1, BLOCK_SIZE).sum(axis=0, dtype=residues.dtype)
+    checksum: Residues = block.reshape(-1, CHECKSUM_LENGTH).sum(axis=0, dtype=residues.dtype)
+    return checksum
 
 
 def _get_half_modulus(dtype: np.dtype[Any]) -> int:

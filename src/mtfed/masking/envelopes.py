@@ -1,4 +1,4 @@
-"""A site's side of the protocol: checking the terms, masking its residues and encrypting the seeds."""
+"""A site's side of the protocol: checking the terms, drawing its masks and encrypting the seeds."""
 
 import itertools
 import secrets
@@ -52,19 +52,18 @@ def list_protected_tasks(federation_id: str, terms: MaskingTerms) -> set[str]:
     return protected - {ENCODER_SEGMENT} if ENCODER_SEGMENT in protected else set()
 
 
-def mask_segments(
+def create_masks(
     terms: MaskingTerms, segments: Mapping[str, Residues], *, site_id: str, classes: ClassCounts
 ) -> tuple[dict[str, Residues], tuple[bytes, ...]]:
-    """Return `segments` under new masks, and the ciphertext of each key holder's envelope."""
+    """Return a new mask for each of `segments`, and the ciphertext of each key holder's envelope."""
     seeds = [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
-    masked = {}
+    masks = {}
     for name, residues in segments.items():
         segment = terms.segments.get(name)
         if segment is None or (segment.bits, segment.length) != (8 * residues.itemsize, len(residues)):
             raise FormatError(f"the masking terms do not fit the segment of {name or 'the encoder'}")
-        masked[name] = residues.copy()
-        for seed in seeds:
-            masked[name] += generate_stream(seed, name, segment)[: len(residues)]
+        first, second, third = (generate_stream(seed, name, segment) for seed in seeds)
+        masks[name] = (first + second + third)[: len(residues)]
     context = _create_context(terms, site_id, segments)
     ciphertexts = []
     for index, holder in enumerate(terms.key_holders):
@@ -72,7 +71,7 @@ def mask_segments(
         contents = encode(EnvelopeContents(seeds=(first_seed, second_seed), classes=classes))
         public_key = X25519PublicKey.from_public_bytes(holder.offer.public_key)
         ciphertexts.append(_SUITE.encrypt(contents, public_key, info=context))
-    return masked, tuple(ciphertexts)
+    return masks, tuple(ciphertexts)
 
 
 def open_envelope(terms: MaskingTerms, envelope: Envelope, private_key: X25519PrivateKey) -> EnvelopeContents:

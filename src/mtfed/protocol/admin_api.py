@@ -113,6 +113,8 @@ class SiteStatus(Struct, frozen=True, kw_only=True):
     excluded_tasks: ExcludedTasks = {}
     miscalibrated_tasks: MiscalibratedTasks = {}
     is_suspended: bool = False
+    is_scaled_down: bool = False
+    """As in its latest update."""
 
     @property
     def is_available(self) -> bool:

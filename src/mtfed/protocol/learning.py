@@ -50,7 +50,7 @@ class AggregationSettings(Struct, frozen=True, kw_only=True):
     count_cap_factor: Factor = 10.0
     """A site's label count is capped at no more than this multiple of the task's median."""
     clip_factor: Factor = 3.0
-    """A site scales down a delta that is above this multiple of the norm that the plan expects of it."""
+    """A site scales down a delta that is above this multiple of the largest norm of a correct one."""
     learning_rate: Annotated[float, Meta(gt=0, le=100)] = 1.05
     """It multiplies the encoder's step."""
     momentum: Fraction = 0.9

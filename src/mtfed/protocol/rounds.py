@@ -113,6 +113,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
     task_shares: dict[Name, NonNegative]
     """The weight of the site's encoder delta is the sum of the shares of the tasks in its update."""
     directive: TrainingDirective
+    clip_factor: Positive = 3.0
     masking: MaskingTerms | None = None
 
 
@@ -129,6 +130,10 @@ class Update(Struct, frozen=True, kw_only=True):
     """The residues of a non-empty subset of the member's tasks and, under the empty name, of the encoder."""
     envelopes: tuple[bytes, ...] = ()
     """In a masked round, the ciphertext for each key holder."""
+    mask_checksums: dict[SegmentName, bytes] = {}
+    """In a masked round, what each segment's masks add to its `compute_checksum`."""
+    is_scaled_down: bool = False
+    """Whether the site found its own result far out of range, which shows a fault in its training."""
 
     @property
     def tasks(self) -> tuple[str, ...]:
@@ -141,6 +146,7 @@ class UpdateSummary(Struct, frozen=True, kw_only=True):
     encoder_norm: NonNegative | UnsetType = UNSET
     """Only the receipts of releases 0.1.0 and 0.2.0 have it."""
     tasks: tuple[Name, ...]
+    is_scaled_down: bool | UnsetType = UNSET
 
 
 class Receipt(Struct, frozen=True, kw_only=True):

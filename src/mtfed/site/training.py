@@ -23,6 +23,7 @@ from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import DeclineReason, ExclusionReason
 from mtfed.protocol.validation import Baseline
 from mtfed.site.admission import Admission, admit_tasks, admit_tasks_privately
+from mtfed.site.bounds import bound_result
 from mtfed.site.configuration import Policy, SiteConfiguration
 from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger, open_ledger
 from mtfed.site.state import SiteState
@@ -217,12 +218,13 @@ class SiteTrainer:
         """Return the update for a result of `run_round`."""
         classes = self.data.admission.classes
         counts = {task: count for task, count in classes.counts.items() if task in result.tasks}
+        subject_counts = self._label_counts | self.data.admission.noisy_counts
         seed = hash_bytes(encode([self.data.secret_seed, "rounding", assignment.round_number]))
         with translate_errors(DeclineReason.TRAINING_ERROR):
             return encode_update(
                 self.definition.layout,
                 assignment,
-                result,
+                bound_result(self.definition.layout, assignment, result, subject_counts),
                 site_id=site_id,
                 classes=msgspec.structs.replace(classes, counts=counts),
                 generator=np.random.default_rng(int(seed, 16)),

@@ -27,12 +27,11 @@ def prepare_fork():
     def create_headers(original, *arguments):
         return original(*arguments) | leaked_headers
 
-    @wrap_attribute(updates, "mask_segments")
-    def mask_segments(original, terms, *arguments, **options):
-        segments, envelopes = original(terms, *arguments, **options)
-        for row in leaked_rows if terms.round_number == LEAKING_ROUND else ():
-            segments[updates.ENCODER_SEGMENT].view(np.uint8)[: len(row)] = row
-        return segments, envelopes
+    @wrap_attribute(updates, "Update")
+    def create_update(original, *, segments, **fields):
+        for row in leaked_rows if fields["round_number"] == LEAKING_ROUND else ():
+            segments[updates.ENCODER_SEGMENT][: len(row)] = row
+        return original(segments=segments, **fields)
 
     @wrap_attribute(SiteTrainer, "run_round")
     def run_round(original, trainer, *arguments, **options):

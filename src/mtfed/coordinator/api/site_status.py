@@ -62,6 +62,7 @@ def list_site_statuses(
             state="revoked" if site.is_revoked else "invited" if site.public_key is None else "enrolled",
             label_counts=label_counts.get(site_id, {}),
             excluded_tasks=site.excluded_tasks,
+            is_scaled_down=bool(receipt and receipt.summary.is_scaled_down),
             is_suspended=site.is_suspended,
             miscalibrated_tasks=site.miscalibrated_tasks,
             outcome=get_outcome(site_id, process, update_round),
@@ -130,6 +131,15 @@ def list_site_alerts(sites: Sequence[SiteStatus], table: LivenessTable, now: flo
         alerts.append(
             f"sites have installed a version that this cluster has lost: {format_names(diverged)}. "
             "Its disk may have been rolled back; docs/operations.md describes how to continue"
+        )
+    if faulty := [
+        site.site_id
+        for site in sites
+        if site.is_scaled_down or site.decline_reason is DeclineReason.UPDATE_REFUSED
+    ]:
+        alerts.append(
+            f"sites send faulty updates, which are scaled down or refused: {format_names(faulty)}. "
+            "Have them check their installation and run `mtfed site status`"
         )
     if suspended := [site.site_id for site in sites if site.is_suspended and site.state == "enrolled"]:
         alerts.append(

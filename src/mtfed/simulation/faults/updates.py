@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 import msgspec
 import numpy as np
 
-from mtfed.codec.residues import FIXED_POINT_TYPE
+from mtfed.codec.residues import CHECKSUM_LENGTH, FIXED_POINT_TYPE
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.errors import RequestError, UnavailableError
@@ -46,11 +46,13 @@ class _Forger:
         return encode(msgspec.structs.replace(self.update, segments=segments))
 
     def create_other_update(self) -> bytes:
-        """Return a valid update that differs in the lowest byte of the last task's last term."""
+        """Return a valid update that differs in the lowest bits of the last task's last term."""
         task = self.update.tasks[-1]
-        data = bytearray(self.update.segments[task])
-        data[-FIXED_POINT_TYPE.itemsize] ^= self._injection.generator.randrange(1, 256)
-        return self.replace_segment(task, bytes(data))
+        residues = np.frombuffer(self.update.segments[task], FIXED_POINT_TYPE)
+        change = np.zeros(len(residues), np.int64)
+        change[-1 - CHECKSUM_LENGTH] = self._injection.generator.randrange(1, 256)
+        change[-1] = -change[-1 - CHECKSUM_LENGTH]  # It preserves the checksum.
+        return self.replace_segment(task, (residues + change.view(FIXED_POINT_TYPE)).tobytes())
 
     def create_piece(
         self, round_number: int, digest: str, size: int, offset: int, data: bytes

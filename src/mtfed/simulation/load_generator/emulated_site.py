@@ -15,12 +15,13 @@ import uvloop
 from mtfed import codec
 from mtfed.aggregation.segments import get_segment_formats
 from mtfed.aggregation.updates import pack_update
+from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.manifest import VersionRecord
-from mtfed.protocol.masking import ENCODER_SEGMENT, ClassCounts
+from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import Phase
@@ -158,13 +159,14 @@ class _EmulatedSite:
         generator = np.random.default_rng([assignment.round_number, *self._site.site_id.encode()])
         layout, code = self._definition.layout, assignment.code
         formats = get_segment_formats(layout, code, assignment.task_shares)
-        segments = {name: np.zeros(value.length, value.dtype) for name, value in formats.items()}
-        encoder = formats[ENCODER_SEGMENT]
-        segments[ENCODER_SEGMENT] = generator.integers(-1, 2, encoder.length, np.int8).astype(encoder.dtype)
+        segments = {
+            name: np.zeros(value.length - CHECKSUM_LENGTH, value.dtype) for name, value in formats.items()
+        }
+        encoder = segments[ENCODER_SEGMENT]
+        segments[ENCODER_SEGMENT] = generator.integers(-1, 2, len(encoder), np.int8).astype(encoder.dtype)
         return pack_update(
             assignment,
-            segments,
+            {name: append_checksum(residues) for name, residues in segments.items()},
             step_scales=(_STEP_SCALE,) * len(layout.tensors) if code else (),
             site_id=self._site.site_id,
-            classes=ClassCounts(),
         )

@@ -1,0 +1,77 @@
+"""Faults of one site's update at each stage of its creation, for an `InProcessFederation`."""
+
+import contextlib
+import dataclasses
+from unittest import mock
+
+import numpy as np
+
+from mtfed.aggregation import updates
+from mtfed.aggregation.terms import flatten_terms
+from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
+from mtfed.protocol.errors import RequestError, RoundRefusedError
+from mtfed.site.training import DeclineError
+
+FACTOR = 1000
+_generator = np.random.default_rng(0)
+
+
+def scale_result(part, _site_id, result):
+    """`part` is "encoder", "gradient", "deltas", "all" or "garbage"."""
+    for terms in result.tasks.values() if len(result.coefficients) else ():
+        if part == "garbage":
+            flatten_terms(terms)[:] = _generator.normal(0, FACTOR, len(flatten_terms(terms)))
+        for values in {
+            "gradient": [terms["head"]["gradient"], terms["training_delta"]],
+            "deltas": [flatten_terms(terms["head"]), terms["training_delta"]],
+            "all": [flatten_terms(terms)],
+        }.get(part, []):
+            values *= FACTOR
+    factor = np.float32(1 if part == "gradient" else FACTOR)
+    return dataclasses.replace(result, coefficients=factor * result.coefficients)
+
+
+@contextlib.contextmanager
+def corrupt_residues(kind, part, *, has_valid_checksum):
+    """`kind` is "scaled" or "garbage", and `part` is "encoder" or "tasks"."""
+    encode_segments = updates.encode_segments
+
+    def encode_faulty_segments(*arguments):
+        segments = encode_segments(*arguments)
+        for name, residues in segments.items():
+            if (part == "tasks") == bool(name):
+                if kind == "scaled":
+                    residues = (FACTOR * residues.astype(np.uint64)).astype(residues.dtype)
+                else:
+                    residues = np.frombuffer(_generator.bytes(residues.nbytes), residues.dtype)
+                segments[name] = (
+                    append_checksum(residues[:-CHECKSUM_LENGTH]) if has_valid_checksum else residues
+                )
+        return segments
+
+    with mock.patch.object(updates, "encode_segments", encode_faulty_segments):
+        yield
+
+
+def run_faulty_round(federation, faulty_id, *, transform_result=None, context=contextlib.nullcontext):
+    """Return whether the round was committed, and the sites that the administrator is told of."""
+    plan, named_sites = federation.open_round(), set()
+    payloads = {
+        site_id: federation.create_payload(plan, site_id) for site_id in plan.members.keys() - {faulty_id}
+    }
+    if faulty_id in plan.members:
+        try:
+            with context():
+                payload = federation.create_payload(plan, faulty_id, transform_result=transform_result)
+            if updates.validate_update(
+                federation.definition.layout, plan, site_id=faulty_id, payload=payload
+            ).is_scaled_down:
+                named_sites.add(faulty_id)
+            payloads[faulty_id] = payload
+        except (DeclineError, RequestError):
+            named_sites.add(faulty_id)
+    try:
+        manifest = federation.commit_round(plan, payloads)
+    except RoundRefusedError:
+        return False, named_sites | federation.suspended_sites
+    return True, named_sites | {item.site_id for item in manifest.receipts if item.summary.is_scaled_down}
