@@ -1,6 +1,6 @@
 """A site's check of its own result, which nobody else can see under masks. See journal/faulty-sites.md.
 
-A part that is far above its usual size is scaled to a low one. Leaving the update out would lose the site's
+A part that is far above its usual size is scaled down. Leaving the update out would lose the site's
 data, which may be most of a task's.
 """
 
@@ -10,7 +10,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from mtfed.aggregation.terms import NORM_FACTOR, Doubles, Terms, flatten_terms
+from mtfed.aggregation.terms import NORM_FACTOR, Doubles, flatten_terms
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec.subspace import reduce_layout
 from mtfed.model.sampling import MAXIMUM_HEAD_SUBJECT_COUNT
@@ -22,43 +22,50 @@ _NOISE_COUNT = 100
 """It is added to a site's subjects, to cover its noise."""
 
 
+class _Scaler:
+    def __init__(self, clip_factor: float) -> None:
+        self.has_scaled = False
+        self._clip_factor = clip_factor
+        self._fault_factor: float | None = None
+
+    def restore_count(self, values: Doubles, count: float, expected_count: float) -> None:
+        """Scale down `values`, which have a `count` of subjects. That measures the fault's factor."""
+        if count > self._clip_factor * 4 * (expected_count + _NOISE_COUNT):
+            self._fault_factor, self.has_scaled = count / expected_count, True
+            values /= self._fault_factor
+
+    def limit_size(self, values: Doubles, size: float, *, low: float, highest: float) -> None:
+        """Scale down by the measured factor or else to `low`, which does less harm than too large a size."""
+        if size > self._clip_factor * highest:
+            values /= max(self._fault_factor or size / low, size / highest)
+            self.has_scaled = True
+
+
 def bound_result(
     layout: Layout, assignment: Assignment, result: TrainingResult, subject_counts: Mapping[str, float]
 ) -> TrainingResult:
     """Return `result` or a copy that `is_scaled_down`. Raise `FormatError` if scaling cannot repair it."""
-    divisors = []
-
-    def scale_down(values: Doubles, size: float, *, usual: float, highest: float) -> None:
-        """`highest` is the largest `size` of a correct site."""
-        if size > assignment.clip_factor * highest:
-            divisors.append(size / usual)
-            values /= divisors[-1]
-
-    def bound_terms(terms: Terms, count: float) -> None:
-        head, padded_count = terms["head"], count + _NOISE_COUNT
-        scale_down(flatten_terms(terms), float(terms["subject_count"]), usual=count, highest=4 * padded_count)
-        norm_sum = float(head["norm_sum"]) / NORM_FACTOR
-        scale_down(flatten_terms(head), norm_sum, usual=count, highest=4 * padded_count)
-        for values, usual, highest in ((head["gradient"], 0.01, 0.4), (terms["training_delta"], 0.05, 7)):
-            scale_down(values, float(np.linalg.norm(values)) / padded_count, usual=usual, highest=highest)
-
-    tasks = {task: terms.copy() for task, terms in result.tasks.items()}
-    coefficients = result.coefficients
-    if assignment.code is not None:
-        for task, terms in tasks.items():
-            bound_terms(terms, min(subject_counts[task], MAXIMUM_HEAD_SUBJECT_COUNT))
-        sizes = [tensor.size for tensor in reduce_layout(layout, assignment.code.subspace).tensors]
-        values, training = coefficients.astype(np.float64), assignment.directive.training
-        scale_down(
-            values,
-            math.sqrt(np.mean(np.square(values / np.repeat(result.step_scales, sizes)))),
-            usual=math.sqrt(np.average(np.square(assignment.code.expected_rms), weights=sizes)),
-            highest=40 * training.learning_rate * training.step_count,
-        )
-        coefficients = values.astype(np.float32)
-    for task, terms in tasks.items():
-        if not 0 <= terms["validation"]["site_count"] <= assignment.clip_factor * 10:
-            raise FormatError(f"the terms of task {task} are corrupt")
-    if not divisors:
+    if (code := assignment.code) is None:
         return result
-    return replace(result, tasks=tasks, coefficients=coefficients, is_scaled_down=True)
+    scaler = _Scaler(assignment.clip_factor)
+    tasks = {task: terms.copy() for task, terms in result.tasks.items()}
+    for task, terms in tasks.items():
+        head, count = terms["head"], min(subject_counts[task], MAXIMUM_HEAD_SUBJECT_COUNT)
+        scaler.restore_count(flatten_terms(terms), float(terms["subject_count"]), count)
+        scaler.restore_count(flatten_terms(head), float(head["norm_sum"]) / NORM_FACTOR, count)
+        for values, low, highest in ((head["gradient"], 0.01, 0.4), (terms["training_delta"], 0.05, 7)):
+            size = float(np.linalg.norm(values)) / (count + _NOISE_COUNT)
+            scaler.limit_size(values, size, low=low, highest=highest)
+        if not 0 <= terms["validation"]["site_count"] <= 10 * assignment.clip_factor:
+            raise FormatError(f"the terms of task {task} are corrupt")
+    sizes = [tensor.size for tensor in reduce_layout(layout, code.subspace).tensors]
+    coefficients, training = result.coefficients.astype(np.float64), assignment.directive.training
+    scaler.limit_size(
+        coefficients,
+        math.sqrt(np.mean(np.square(coefficients / np.repeat(result.step_scales, sizes)))),
+        low=math.sqrt(np.average(np.square(code.expected_rms), weights=sizes)),
+        highest=40 * training.learning_rate * training.step_count,
+    )
+    if not scaler.has_scaled:
+        return result
+    return replace(result, tasks=tasks, coefficients=coefficients.astype(np.float32), is_scaled_down=True)
