@@ -26,6 +26,8 @@ _FREQUENCY_EXPONENT = 0.5
 """An input's scale is inversely proportional to this power of its frequency plus `_FREQUENCY_FLOOR`."""
 _WHITENING_DAMPING = 0.03
 """It is relative to the trace of the inputs' second moment."""
+_SAMPLING_DAMPING = 1.5
+"""Among n subjects, each one alone has 1 / n of the trace. A lower damping would remove its gradient."""
 
 
 class LocalOptimizer:
@@ -35,8 +37,15 @@ class LocalOptimizer:
     """
 
     def __init__(
-        self, encoder: Encoder, subspace: Subspace, probe_features: Tensor, *, learning_rate: float
+        self,
+        encoder: Encoder,
+        subspace: Subspace,
+        probe_features: Tensor,
+        *,
+        learning_rate: float,
+        subject_count: int,
     ) -> None:
+        damping = max(_WHITENING_DAMPING, _SAMPLING_DAMPING / subject_count)
         with torch.no_grad(), _InputRecorder() as recorder:
             encoder.embed(probe_features)
         self._tensors = [
@@ -44,6 +53,7 @@ class LocalOptimizer:
                 tensor,
                 recorder.inputs.get(id(tensor.parameter)),
                 step_size=_RELATIVE_RATE_FACTOR * learning_rate * scale,
+                damping=damping,
             )
             for tensor, scale in zip(encoder.trained_tensors, encoder.get_step_scales(subspace), strict=True)
         ]
@@ -65,9 +75,13 @@ class LocalOptimizer:
 
 
 class _TensorOptimizer:
-    def __init__(self, tensor: TrainedTensor, inputs: tuple[Tensor, int] | None, *, step_size: float) -> None:
+    def __init__(
+        self, tensor: TrainedTensor, inputs: tuple[Tensor, int] | None, *, step_size: float, damping: float
+    ) -> None:
         self._tensor, self._step_size = tensor, step_size
-        self._preconditioner = _Preconditioner(tensor.project_inputs(*inputs), inputs[1]) if inputs else None
+        self._preconditioner = (
+            _Preconditioner(tensor.project_inputs(*inputs), inputs[1], damping) if inputs else None
+        )
         self.coefficients = tensor.parameter.new_zeros(tensor.shape)
         self._squared_norm_sum, self._value_count = 0.0, 0
 
@@ -90,7 +104,7 @@ class _Preconditioner:
     directions in which the inputs are largest get a lower one.
     """
 
-    def __init__(self, inputs: Tensor, input_axis: int) -> None:
+    def __init__(self, inputs: Tensor, input_axis: int, damping: float) -> None:
         self._input_axis = input_axis
         frequencies = (inputs != 0).float().mean(0)
         scales = ((1 + _FREQUENCY_FLOOR) / (frequencies + _FREQUENCY_FLOOR)) ** _FREQUENCY_EXPONENT
@@ -99,7 +113,7 @@ class _Preconditioner:
             inputs = inputs * scales
         inputs = inputs[torch.randperm(len(inputs))[:PROBE_ROW_COUNT]]
         gram = inputs @ inputs.T
-        gram.diagonal().add_(_WHITENING_DAMPING * gram.trace() + 1e-12)
+        gram.diagonal().add_(damping * gram.trace() + 1e-12)
         self._basis = torch.linalg.solve_triangular(torch.linalg.cholesky(gram), inputs, upper=False)
         """`I - basis.T @ basis` is proportional to the inverse of the inputs' damped second moment."""
 

@@ -56,6 +56,7 @@ class SiteScale:
     `local_fraction` as far, and multiplies its delta by `gain`. See journal/small-sites.md.
     """
 
+    subject_count: int
     local_fraction: float
     """The site's subjects, over those of a site that just fills the largest batches."""
     gain: float
@@ -67,13 +68,11 @@ def compute_site_scale(subject_count: int, settings: TrainingSettings) -> SiteSc
     full_count = MAXIMUM_BATCH_FACTOR * settings.batch_size * max(settings.step_count, 1) / EPOCH_COUNT
     local_fraction = min(subject_count / full_count, 1)
     return SiteScale(
+        subject_count=subject_count,
         local_fraction=local_fraction,
-        gain=1 / local_fraction / max(local_fraction, 1 / MAXIMUM_BATCH_FACTOR) ** GAIN,
+        gain=1 / local_fraction / math.sqrt(max(local_fraction, 1 / MAXIMUM_BATCH_FACTOR)),
         head_fraction=min(subject_count / settings.batch_size, 1),
     )
-
-
-GAIN = 0.5
 
 
 def compute_row_weights(subject_indexes: Rows) -> NDArray[np.float64]:

@@ -273,6 +273,7 @@ class LocalTrainer:
                     subspace,
                     probe_features,
                     learning_rate=scale.local_fraction * settings.learning_rate,
+                    subject_count=scale.subject_count,
                 )
             for draws in batches.steps:
                 with features.freeze_rare_codes(rows[draws]):

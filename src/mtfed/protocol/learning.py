@@ -51,7 +51,7 @@ class AggregationSettings(Struct, frozen=True, kw_only=True):
     """A site's label count is capped at no more than this multiple of the task's median."""
     clip_factor: Factor = 3.0
     """A site scales down a delta that is above this multiple of the norm that the plan expects of it."""
-    learning_rate: Annotated[float, Meta(gt=0, le=100)] = 1.05
+    learning_rate: Annotated[float, Meta(gt=0, le=100)] = 1.0
     """It multiplies the encoder's step."""
     momentum: Fraction = 0.9
     weight_decay: Fraction = 0.016
