@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from mtfed.codec import kernels
 from mtfed.codec.delta import decode_delta, encode_delta
 from mtfed.codec.framing import Reader, encode_header
-from mtfed.codec.geometry import CHUNK_SIZE, Vector, check_finite, convert_vector
+from mtfed.codec.geometry import Vector, check_finite, convert_vector
 from mtfed.codec.migration import (
     MIGRATION_PREAMBLE,
     Migration,
@@ -22,10 +22,9 @@ from mtfed.codec.migration import (
     migrate_heads,
     parse_migration,
 )
-from mtfed.codec.parallel import open_thread_pool
 from mtfed.codec.residues import decode_rotated, encode_rotated
 from mtfed.codec.snapshot import Model, get_head, hash_model
-from mtfed.codec.subspace import expand_coefficients, reduce_layout
+from mtfed.codec.subspace import add_coefficients, reduce_layout
 from mtfed.protocol.base import Buffer, Fraction, Name, Struct, hash_bytes
 from mtfed.protocol.definition import Layout, Subspace, TensorSpec
 from mtfed.protocol.errors import FormatError, VerificationError
@@ -188,24 +187,14 @@ def _apply_change(
     subspace = header.subspace or Subspace()
     reduced_layout = reduce_layout(delta_layout, subspace)
     coefficients = decode_delta(reduced_layout, delta, sign_seed=header.sign_seed, thread_count=thread_count)
-    encoder = expand_coefficients(delta_layout, subspace, coefficients)
+    if header.mappings:
+        zeros = np.full(delta_layout.parameter_count, -0.0, np.float32)  # Adding -0 keeps the sign of a zero.
+        factors = [1.0] * len(delta_layout.tensors)
+        coefficients, subspace = add_coefficients(delta_layout, subspace, coefficients, zeros, factors), Subspace()
     for mapping, later_layout in zip(header.mappings, later_layouts, strict=True):
-        source, encoder = encoder, np.zeros(later_layout.parameter_count, np.float32)
-        copy_mapped_entries(mapping, source, later_layout, encoder)
-    parts = [
-        (slice(start, min(start + CHUNK_SIZE, indexes.stop)), factor)
-        for (_, indexes), factor in zip(layout.iterate_slices(), header.parent_factors, strict=True)
-        for start in range(indexes.start, indexes.stop, CHUNK_SIZE)
-    ]
-
-    def add_parent(part: tuple[slice, float]) -> None:
-        indexes, factor = part
-        kernels.add_scaled(encoder[indexes], factor, parent[indexes])
-        check_finite(encoder[indexes], "the encoder after the step")
-
-    with open_thread_pool(thread_count, encoder.size // CHUNK_SIZE) as map_tasks:
-        list(map_tasks(add_parent, parts))
-    return encoder
+        source, coefficients = coefficients, np.zeros(later_layout.parameter_count, np.float32)
+        copy_mapped_entries(mapping, source, later_layout, coefficients)
+    return add_coefficients(layout, subspace, coefficients, parent, header.parent_factors, thread_count=thread_count)
 
 
 def _apply_version_1_step(layout: Layout, parent: Model, reader: Reader, thread_count: int) -> Model:
@@ -248,5 +237,6 @@ def compile_kernels() -> None:
     kernels.add_scaled(
         decode_delta(layout, encode_delta(layout, values, sign_seed=b"", bits=1), sign_seed=b""), 1, values
     )
+    add_coefficients(layout, Subspace(), values, values, [1.0])
     residues = encode_rotated(values, sign_seed=b"", dtype=np.dtype("<u1"), generator=np.random.default_rng())
     decode_rotated(residues, sign_seed=b"", value_count=1)

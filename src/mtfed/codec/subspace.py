@@ -7,17 +7,20 @@ buckets' *coefficients*. Every site has the same subspace, so coefficients add.
 import bisect
 import functools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 
-from mtfed.codec.geometry import Vector
+from mtfed.codec.geometry import CHUNK_SIZE, Vector, check_shape
 from mtfed.codec.hash_stream import read_hash_stream
+from mtfed.codec.kernels import get_read_only_view
+from mtfed.codec.parallel import open_thread_pool
 from mtfed.protocol.definition import Layout, Subspace, TensorSpec
 from mtfed.protocol.errors import FormatError
+from mtfed.runtime.compilation import compile_kernel
 
 MINIMUM_BUCKET_COUNT = 128
 """Fewer buckets learn too slowly, so a model with very many matrices or codes exceeds its value count."""
@@ -51,12 +54,6 @@ class AxisHash(Generic[Array]):
                 self.weights[row : row + size, None],
             )
             offset += size
-
-    def add_expansion(self, buckets: Array, rows: Array) -> None:
-        """Add to each of `rows` its weighted bucket. That is one product and one sum, so it is bit-exact."""
-        for start in range(0, len(rows), self.bucket_count):
-            part = slice(start, start + self.bucket_count)
-            rows[part] += self.weights[part, None] * buckets[: len(rows) - start]
 
 
 def get_matrix_shape(tensor: TensorSpec) -> tuple[int, int]:
@@ -127,23 +124,57 @@ def _create_hash(seed: bytes, axis: int, size: int, bucket_count: int) -> AxisHa
     if bucket_count == size:
         return AxisHash(np.ones(size, np.float32), size)
     bits = np.frombuffer(read_hash_stream(seed + bytes([axis]), 0, size), np.uint8) & 1
-    buckets = np.arange(size) % bucket_count
-    weights = (1 - 2.0 * bits) / np.sqrt(np.bincount(buckets))[buckets]
-    return AxisHash(weights.astype(np.float32), bucket_count)
+    bucket_sizes = size // bucket_count + (np.arange(bucket_count) < size % bucket_count)
+    magnitudes = np.resize((1 / np.sqrt(bucket_sizes)).astype(np.float32), size)
+    return AxisHash((1 - 2 * bits.view(np.int8)) * magnitudes, bucket_count)
 
 
-def expand_coefficients(layout: Layout, subspace: Subspace, coefficients: Vector) -> Vector:
-    """Return the change of the encoder that `coefficients` stand for, bit for bit on any CPU."""
-    if not subspace.shapes:
-        return coefficients
-    delta = np.zeros(layout.parameter_count, np.float32)
-    parts = zip(layout.iterate_slices(), reduce_layout(layout, subspace).iterate_slices(), strict=True)
-    for (tensor, indexes), (reduced, reduced_indexes) in parts:
-        if tensor.name not in subspace.shapes:
-            delta[indexes] = coefficients[reduced_indexes]
-            continue
+def add_coefficients(
+    layout: Layout,
+    subspace: Subspace,
+    coefficients: Vector,
+    parent: Vector,
+    parent_factors: Sequence[float],
+    *,
+    thread_count: int = 1,
+) -> Vector:
+    """Return the expansion of `coefficients`, plus each tensor of `parent` times its factor.
+
+    It takes one pass, and is bit-exact on any CPU. Raises `FormatError` if a value is not finite.
+    """
+    reduced_layout = reduce_layout(layout, subspace)
+    check_shape(coefficients, reduced_layout.parameter_count, "the coefficients")
+    check_shape(parent, layout.parameter_count, "the parent")
+    result, parent, tasks = np.empty(parent.size, np.float32), get_read_only_view(parent), []
+    parts = zip(layout.iterate_slices(), reduced_layout.iterate_slices(), parent_factors, strict=True)
+    for (tensor, indexes), (_, reduced_indexes), factor in parts:
         rows, columns = create_hashes(tensor, subspace)
-        buckets = np.zeros((rows.bucket_count, len(columns.weights)), np.float32)
-        columns.add_expansion(coefficients[reduced_indexes].reshape(reduced.shape).T, buckets.T)
-        rows.add_expansion(buckets, delta[indexes].reshape(get_matrix_shape(tensor)))
-    return delta
+        buckets, width = coefficients[reduced_indexes].reshape(rows.bucket_count, -1), len(columns.weights)
+        if not columns.is_identity:
+            buckets = buckets.take(np.arange(width) % columns.bucket_count, axis=1) * columns.weights
+        row_count = math.ceil(CHUNK_SIZE / width)
+        for start in range(0, len(rows.weights), row_count):
+            chunk = slice(start * width, (start + row_count) * width)
+            arrays = result[indexes][chunk], parent[indexes][chunk], get_read_only_view(buckets)
+            tasks.append((*arrays, rows.weights, start, np.float32(factor)))
+    with open_thread_pool(thread_count, result.size // CHUNK_SIZE) as map_tasks:
+        if any(list(map_tasks(lambda arguments: _add_buckets(*arguments), tasks))):
+            raise FormatError("the encoder after the step has a non-finite value")
+    return result
+
+
+@compile_kernel
+def _add_buckets(
+    result: Vector, parent: Vector, buckets: Vector, weights: Vector, first_row: int, factor: np.float32
+) -> bool:
+    """Write the rows from `first_row` on, with three roundings. Return whether a value is not finite."""
+    bucket_count, width = buckets.shape
+    has_non_finite = False
+    for row in range(result.size // width):
+        weight, bucket = weights[first_row + row], buckets[(first_row + row) % bucket_count]
+        source, destination = parent[row * width :], result[row * width :]
+        for column in range(width):
+            value = weight * bucket[column] + factor * source[column]
+            destination[column] = value
+            has_non_finite |= not abs(value) < np.float32(np.inf)
+    return has_non_finite

@@ -10,10 +10,12 @@ from typing import Any
 import numpy as np
 
 from mtfed.codec import Vector
-from mtfed.codec.kernels import align_buffer
+from mtfed.codec.kernels import CACHE_LINE_SIZE, align_buffer
 from mtfed.model.vectors import (
     LANE_COUNT,
+    SUM_COUNT,
     clip_vector,
+    get_address,
     load_vector,
     multiply_pairs,
     pack_pairs,
@@ -35,7 +37,7 @@ _ACTIVATION_SIZE = _GROUP_SIZE * LANE_COUNT
 
 @compile_kernel
 def _allocate_scratch(size: int) -> Vector:
-    return align_buffer(np.zeros(4 * size + 64, np.uint8)).view(np.float32)
+    return align_buffer(np.zeros(4 * size + CACHE_LINE_SIZE, np.uint8)).view(np.float32)
 
 
 @compile_kernel
@@ -77,6 +79,8 @@ def run_block(
     rows, columns = _allocate_scratch(_EXPANSION_SIZE), _allocate_scratch(_EXPANSION_SIZE)
     outputs, products = _allocate_scratch(_PROJECTION_SIZE // 2), _allocate_scratch(2 * _ACTIVATION_SIZE)
     units, pairs = _allocate_scratch(_ACTIVATION_SIZE), _allocate_scratch(_ACTIVATION_SIZE)
+    # The products prefetch the next group's weights, and the buckets at these addresses.
+    addresses = np.full(2 * _GROUP_SIZE // SUM_COUNT, get_address(products, 0))
     for first in range(first_gate, stop_gate, _GROUP_SIZE):
         gate_row = first + first // CHUNK_GATE_COUNT * CHUNK_GATE_COUNT
         value_row, following = gate_row + CHUNK_GATE_COUNT, first + _GROUP_SIZE
@@ -99,24 +103,35 @@ def run_block(
 
         for tile in range(tile_count):
             lanes = tile * LANE_COUNT
+            gate_bucket, value_bucket = gate_row % change_count, value_row % change_count
+            unit_bucket = first % bucket_count
+            if is_adapted:
+                gate_start = lanes * change_count + gate_bucket * LANE_COUNT
+                value_start = lanes * change_count + value_bucket * LANE_COUNT
+                unit_start = lanes * bucket_count + unit_bucket * LANE_COUNT
+                addresses[0] = get_address(changes, gate_start)
+                addresses[1] = get_address(changes, value_start)
+                addresses[2] = get_address(bucket_gradient if is_backward else bucket_result, unit_start)
+                if is_backward:
+                    addresses[3] = get_address(bucket_result, gate_start)
+                    addresses[4] = get_address(bucket_result, value_start)
             # fmt: off
-            for part in range(2):
+            for row in range(0, 2 * _GROUP_SIZE, SUM_COUNT):
+                prefetched_row = next_row + row // _GROUP_SIZE * CHUNK_GATE_COUNT + row % _GROUP_SIZE
                 multiply_pairs(
-                    products, part * _ACTIVATION_SIZE, False,
-                    rows, part * _EXPANSION_SIZE // 2, INPUT_SIZE // 2, 1,
-                    hidden, lanes * (INPUT_SIZE // 2), _GROUP_SIZE, INPUT_SIZE // 2,
-                    expansion, (next_row + part * CHUNK_GATE_COUNT) * INPUT_SIZE,
+                    products, row * LANE_COUNT, False,
+                    rows, row * INPUT_SIZE // 2, INPUT_SIZE // 2, 1,
+                    hidden, lanes * (INPUT_SIZE // 2), SUM_COUNT, INPUT_SIZE // 2,
+                    get_address(expansion, prefetched_row * INPUT_SIZE), addresses[row // SUM_COUNT],
                 )
             if is_backward:
                 multiply_pairs(
                     units, 0, False,
                     outputs, 0, OUTPUT_SIZE // 2, 1,
                     output_gradient, lanes * (OUTPUT_SIZE // 2), _GROUP_SIZE, OUTPUT_SIZE // 2,
-                    projection, following * OUTPUT_SIZE,
+                    get_address(projection, following * OUTPUT_SIZE),
                 )
             # fmt: on
-            gate_bucket, value_bucket = gate_row % change_count, value_row % change_count
-            unit_bucket = first % bucket_count
             for unit in range(_GROUP_SIZE):
                 start = unit * LANE_COUNT
                 gate, value = load_vector(products, start), load_vector(products, _ACTIVATION_SIZE + start)
@@ -155,7 +170,6 @@ def run_block(
                     result, lanes * INPUT_SIZE, True,
                     columns, 0, 1, INPUT_SIZE,
                     pairs, 0, INPUT_SIZE, _GROUP_SIZE,
-                    result, (lanes + LANE_COUNT) * INPUT_SIZE,
                 )
                 continue
             for start in range(0, _ACTIVATION_SIZE // 2, LANE_COUNT):
@@ -165,6 +179,6 @@ def run_block(
                 result, lanes * OUTPUT_SIZE, True,
                 outputs, 0, 1, OUTPUT_SIZE,
                 pairs, 0, OUTPUT_SIZE, _GROUP_SIZE // 2,
-                projection, following * OUTPUT_SIZE,
+                get_address(projection, following * OUTPUT_SIZE),
             )
             # fmt: on

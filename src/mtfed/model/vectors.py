@@ -12,9 +12,11 @@ from llvmlite import ir  # type: ignore[import-untyped]
 from numba.core import cgutils
 from numba.extending import intrinsic, models, overload, register_model
 
+from mtfed.codec.kernels import CACHE_LINE_SIZE
+
 LANE_COUNT = 32
 _REGISTER_LANE_COUNT = 16
-_SUM_COUNT = 8
+SUM_COUNT = 8
 """The vectors that a product accumulates at once. They fill half of the registers."""
 
 _INTEGER = ir.IntType(32)
@@ -120,16 +122,16 @@ def _generate_pack(builder: _Builder, first: Any, second: Any) -> Any:
 
 def _generate_product(builder: _Builder, *arguments: Any) -> None:
     sums, sum_start, accumulates, weights, weight_start, sum_stride, input_stride = arguments[:7]
-    inputs, input_start, sum_count, input_count, prefetched, prefetch_start = arguments[7:]
+    inputs, input_start, sum_count, input_count, *prefetched_addresses = arguments[7:]
     code, index_type, halves = builder.code, sum_start.type, (0, _REGISTER_LANE_COUNT)
 
     def offset(start: Any, index: Any, stride: Any) -> Any:
         index, stride = (index_type(value) if isinstance(value, int) else value for value in (index, stride))
         return code.add(start, code.mul(index, stride))
 
-    registers = [cgutils.alloca_once(code, _FLOATS) for _ in range(_SUM_COUNT * len(halves))]
-    with cgutils.for_range(code, code.udiv(sum_count, index_type(_SUM_COUNT))) as group:
-        first_sum = code.mul(group.index, index_type(_SUM_COUNT))
+    registers = [cgutils.alloca_once(code, _FLOATS) for _ in range(SUM_COUNT * len(halves))]
+    with cgutils.for_range(code, code.udiv(sum_count, index_type(SUM_COUNT))) as group:
+        first_sum = code.mul(group.index, index_type(SUM_COUNT))
         sum_indexes = [
             offset(offset(sum_start, first_sum, LANE_COUNT), index, _REGISTER_LANE_COUNT)
             for index in range(len(registers))
@@ -140,9 +142,10 @@ def _generate_product(builder: _Builder, *arguments: Any) -> None:
             )
             code.store(initial, register)
         with cgutils.for_range(code, input_count) as loop:
-            line = offset(prefetch_start, offset(loop.index, group.index, input_count), _REGISTER_LANE_COUNT)
-            address = builder.get_pointer(prefetched, line, ir.IntType(8))
-            builder.call("llvm.prefetch.p0", ir.VoidType(), address, _INTEGER(0), _INTEGER(2), _INTEGER(1))
+            for address in prefetched_addresses:
+                line = offset(address, offset(loop.index, group.index, input_count), CACHE_LINE_SIZE)
+                pointer = code.inttoptr(line, ir.IntType(8).as_pointer())
+                builder.call("llvm.prefetch.p0", ir.VoidType(), pointer, *map(_INTEGER, (0, 2, 1)))
             first_input = offset(input_start, loop.index, LANE_COUNT)
             pairs = [builder.load(inputs, offset(first_input, half, 1), _PAIRS) for half in halves]
             first_weight = offset(offset(weight_start, first_sum, sum_stride), loop.index, input_stride)
@@ -174,9 +177,15 @@ clip_vector = _define_operation(_vector_type, _generate_clip)
 """`clip_vector(vector, minimum, maximum)`"""
 multiply_pairs = _define_operation(numba.void, _generate_product, has_indexes=True)
 """`multiply_pairs(sums, sum_start, accumulates, weights, weight_start, sum_stride, input_stride, inputs,
-input_start, sum_count, input_count, prefetched, prefetch_start)`
+input_start, sum_count, input_count, *prefetched_addresses)`
 
 Vector i of `sums` becomes, or gains, the sum over k of the pair `weights[weight_start + i * sum_stride + k *
-input_stride]` times vector k of `inputs`. `sum_count` is a multiple of 8. Meanwhile, it prefetches
-`2 * sum_count * input_count` values of `prefetched`, which may be out of bounds.
+input_stride]` times vector k of `inputs`. `sum_count` is a multiple of `SUM_COUNT`. It prefetches
+`sum_count * input_count / SUM_COUNT` cache lines from each of `prefetched_addresses`, which need not be valid.
 """
+get_address = _define_operation(
+    numba.intp,
+    lambda builder, array, index: builder.code.ptrtoint(builder.get_pointer(array, index), index.type),
+    has_indexes=True,
+)
+"""`get_address(array, index)`"""
