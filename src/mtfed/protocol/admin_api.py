@@ -53,15 +53,10 @@ class RetrainRequest(Struct, frozen=True, kw_only=True):
     retraining_count: PositiveCount
 
 
-class ApplyRequest(Struct, frozen=True, kw_only=True):
-    """Takes effect at the next round, whose quorums are computed anew."""
+class ApplyModelRequest(Struct, frozen=True, kw_only=True):
+    """Sets the settings and the migration that follow the current round. The quorums are computed anew."""
 
     settings: Settings
-
-
-class ApplyModelRequest(ApplyRequest, frozen=True, kw_only=True):
-    """It also sets the migration that follows the current round."""
-
     base_specification_version: Count
     """The request is refused unless the latest version has this `Manifest.specification_version`."""
     migration: bytes
@@ -214,7 +209,6 @@ INVITE = Endpoint("/v1/admin/invite", InviteRequest, RegistryResponse)
 REVOKE = Endpoint("/v1/admin/revoke", RevokeRequest, RegistryResponse)
 PAUSE = Endpoint("/v1/admin/pause", PauseRequest, Empty)
 RETRAIN = Endpoint("/v1/admin/retrain", RetrainRequest, Empty)
-APPLY = Endpoint("/v1/admin/apply", ApplyRequest, Empty)
 APPLY_MODEL = Endpoint("/v1/admin/apply-model", ApplyModelRequest, Empty)
 EXCLUDE_ABSENT = Endpoint("/v1/admin/exclude-absent", Empty, ExcludeResponse)
 GET_STATUS = Endpoint("/v1/admin/status", Empty, ClusterStatus)

@@ -53,7 +53,6 @@ class AdminRoutes:
             serving.create_route(admin_api.REVOKE, self._revoke_site, authorize=authorize),
             serving.create_route(admin_api.PAUSE, self._set_paused, authorize=authorize),
             serving.create_route(admin_api.RETRAIN, self._request_retraining, authorize=authorize),
-            serving.create_route(admin_api.APPLY, self._apply_settings, authorize=authorize),
             serving.create_route(
                 admin_api.APPLY_MODEL,
                 self._apply_model,
@@ -87,10 +86,6 @@ class AdminRoutes:
 
     async def _request_retraining(self, request: admin_api.RetrainRequest) -> Empty:
         await registry.request_retraining(self._view, request.retraining_count)
-        return Empty()
-
-    async def _apply_settings(self, request: admin_api.ApplyRequest) -> Empty:
-        await registry.apply_settings(self._view, request.settings)
         return Empty()
 
     async def _apply_model(self, request: admin_api.ApplyModelRequest) -> Empty:

@@ -142,10 +142,6 @@ async def request_retraining(view: ClusterView, retraining_count: int) -> None:
     await _update_record(view, SETTINGS_KEY, raise_count)
 
 
-async def apply_settings(view: ClusterView, settings: Settings) -> None:
-    await _update_record(view, SETTINGS_KEY, lambda: create_settings_record(view.settings, settings))
-
-
 def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsRecord:
     known_tasks = old.removed_tasks | old.settings.tasks
     for name, old_task in known_tasks.items():
