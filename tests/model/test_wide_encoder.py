@@ -7,14 +7,12 @@ import pytest
 import torch
 
 from mtfed.codec import create_initial_model
-from mtfed.data.features import CHANNEL_COUNT
 from mtfed.model.architectures import BUILTIN_FACTORIES, WideEncoder
 from mtfed.model.encoder import Encoder
 from mtfed.model.gated_block import has_kernel
-from mtfed.model.optimizer import LocalOptimizer
 from mtfed.protocol.definition import Subspace
+from tests.model.subspace_training import CODE_COUNT, create_features, measure_error, train_encoder
 
-CODE_COUNT = 7
 GATE_COUNT = 3 * 1024
 TOLERANCES = {"float32": 1e-4, "bfloat16": 1e-2}
 
@@ -38,29 +36,6 @@ def _thread_count(request):
     torch.set_num_threads(request.param)
     yield
     torch.set_num_threads(previous)
-
-
-def create_features(row_count):
-    return torch.randn(row_count, CODE_COUNT, CHANNEL_COUNT, generator=torch.manual_seed(row_count))
-
-
-def measure_error(actual, expected):
-    return float((actual - expected).norm() / expected.norm())
-
-
-def train_encoder(encoder, values, subspace):
-    """Return each tensor's coefficients, and the change of the embeddings."""
-    probe = create_features(20)
-    with encoder.bind_subspace(values, subspace):
-        optimizer = LocalOptimizer(encoder, subspace, probe, learning_rate=0.01)
-        before = encoder.embed(probe).detach()
-        for row_count in (1, 32, 45):
-            outputs = encoder.embed(create_features(row_count))
-            (outputs - torch.randn_like(outputs)).square().sum().backward()
-            optimizer.apply_gradients(1.0)
-        sizes = [int(np.prod(tensor.shape)) for tensor in encoder.trained_tensors]
-        coefficients = torch.from_numpy(optimizer.get_coefficients()).split(sizes)
-        return [*coefficients, encoder.embed(probe).detach() - before]
 
 
 @pytest.mark.usefixtures("_thread_count")
@@ -104,7 +79,7 @@ def test_inference_matches_the_training_pass(encoder, precision, scale):
 def test_inference_is_float32_after_a_round(encoder):
     with encoder.bind(torch.from_numpy(create_initial_model(encoder.layout, 1).encoder)):
         expected = encoder.embed(create_features(5))
-        with encoder.allow_bfloat16():
+        with encoder.use_fast_kernels():
             rounded = encoder.embed(create_features(5))
         assert torch.equal(encoder.embed(create_features(5)), expected)
     assert torch.equal(rounded, expected) != has_kernel(encoder.device)

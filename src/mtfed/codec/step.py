@@ -190,11 +190,16 @@ def _apply_change(
     if header.mappings:
         zeros = np.full(delta_layout.parameter_count, -0.0, np.float32)  # Adding -0 keeps the sign of a zero.
         factors = [1.0] * len(delta_layout.tensors)
-        coefficients, subspace = add_coefficients(delta_layout, subspace, coefficients, zeros, factors), Subspace()
+        coefficients, subspace = (
+            add_coefficients(delta_layout, subspace, coefficients, zeros, factors),
+            Subspace(),
+        )
     for mapping, later_layout in zip(header.mappings, later_layouts, strict=True):
         source, coefficients = coefficients, np.zeros(later_layout.parameter_count, np.float32)
         copy_mapped_entries(mapping, source, later_layout, coefficients)
-    return add_coefficients(layout, subspace, coefficients, parent, header.parent_factors, thread_count=thread_count)
+    return add_coefficients(
+        layout, subspace, coefficients, parent, header.parent_factors, thread_count=thread_count
+    )
 
 
 def _apply_version_1_step(layout: Layout, parent: Model, reader: Reader, thread_count: int) -> Model:

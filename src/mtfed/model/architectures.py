@@ -55,7 +55,26 @@ _VERSION_1_FILTERS: _Filters = (
 )
 
 
-class BuiltinEncoder(nn.Module):
+class EncoderControls:
+    """What a module supports beyond `forward`, and the options of its next passes.
+
+    A built-in encoder is its own controls. A custom one has these defaults, and ignores the options.
+    """
+
+    preserves_parameters = False
+    """Whether `forward` is known not to write to a parameter."""
+    can_freeze_codes = False
+    adapted_names: tuple[str, ...] = ()
+    """The matrices that train through `adapters`, without a copy or a full gradient."""
+
+    dropout_rate = 0.0
+    frozen_codes: Tensor | None = None
+    """`[row_count, code_count]`. Where it is true, the row adds no gradient to the code's weights."""
+    allows_bfloat16 = False
+    adapters: tuple[RowAdapter, ...] = ()
+
+
+class BuiltinEncoder(nn.Module, EncoderControls):
     """The common part of the built-in encoders: a temporal filter that all codes share, and an input layer.
 
     The filter reduces a code's channels (summaries, and ordered time bins with their masks) to six
@@ -63,18 +82,12 @@ class BuiltinEncoder(nn.Module):
     treat a missing bin differently from an average value. It maps a code without events to zeros.
     """
 
-    adapted_names: tuple[str, ...] = ()
-    """The matrices that train through `adapters`, without a copy or a full gradient."""
+    preserves_parameters = can_freeze_codes = True
 
     def __init__(
         self, code_count: int, *, width: int, filters: _Filters, active_code_count: float = math.inf
     ) -> None:
         super().__init__()
-        self.dropout_rate = 0.0
-        self.allows_bfloat16 = False
-        self.adapters: tuple[RowAdapter, ...] = ()
-        self.frozen_codes: Tensor | None = None
-        """`[row_count, code_count]`. Where it is true, the row adds no gradient to the code's weights."""
         self.specs: dict[str, TensorSpec] = {}
         self.step_scales: dict[str, float] = {}
         """Each tensor's local step is proportional to its entry."""

@@ -116,8 +116,7 @@ class LocalBaseline:
         self, names: tuple[str, ...], candidate: _Hyperparameters
     ) -> Iterator[tuple[int, Model]]:
         encoder, training = self._encoder, self._dataset.training
-        if isinstance(encoder.module, BuiltinEncoder):
-            encoder.module.dropout_rate = candidate.dropout_rate
+        encoder.controls.dropout_rate = candidate.dropout_rate
         rows_by_task = {name: np.flatnonzero(~np.isnan(training.labels[name])) for name in names}
         values = torch.tensor(self._initial_model.encoder, device=encoder.device)
         values.grad = torch.zeros_like(values)

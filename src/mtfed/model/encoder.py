@@ -14,8 +14,9 @@ from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Vector
 from mtfed.data.features import CHANNEL_COUNT, VALUE_LIMIT
-from mtfed.model.architectures import BUILTIN_FACTORIES, EMBEDDING_SIZE, BuiltinEncoder
+from mtfed.model.architectures import BUILTIN_FACTORIES, EMBEDDING_SIZE, BuiltinEncoder, EncoderControls
 from mtfed.model.device import cast_operands, select_device
+from mtfed.model.linear_layers import replace_linear_passes
 from mtfed.model.trained_tensors import HashedMatrix, RowAdapter, TrainedTensor
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.definition import (
@@ -60,10 +61,12 @@ class Encoder:
             parameter.data = parameter.data.float()
 
         if isinstance(self.module, BuiltinEncoder):
+            self.controls: EncoderControls = self.module
             tensors = tuple(self.module.specs[key] for key in self.parameters)
             embedding_size = EMBEDDING_SIZE
             self.step_scales = [self.module.step_scales[key] for key in self.parameters]
         else:
+            self.controls = EncoderControls()
             tensors = tuple(
                 TensorSpec(name=key, shape=tuple(value.shape), is_quantized=value.squeeze().ndim > 1)
                 for key, value in self.parameters.items()
@@ -111,8 +114,8 @@ class Encoder:
         Without `gradients`, `values` stays unchanged even if the module writes to its parameters, as
         `nn.Embedding(max_norm=...)` does.
         """
-        if gradients is None and not isinstance(self.module, BuiltinEncoder):
-            values = values.clone()
+        if gradients is None and not self.controls.preserves_parameters:
+            values = _copy_tensor(values, values.device)
         with self._bind_views(self.split_vector(values), is_training=gradients is not None):
             if gradients is not None:
                 for parameter, view in zip(
@@ -124,10 +127,9 @@ class Encoder:
     @contextlib.contextmanager
     def bind_subspace(self, values: Vector, subspace: Subspace) -> Iterator[None]:
         """Train the module from `values`, which stay unchanged, through `trained_tensors`."""
-        module = self.module
-        adapted_names = module.adapted_names if isinstance(module, BuiltinEncoder) else ()
+        adapted_names = self.controls.adapted_names
         views = [
-            view.to(self.device, copy=name not in adapted_names)
+            view.to(self.device) if name in adapted_names else _copy_tensor(view, self.device)
             for name, view in zip(self.parameters, self.split_vector(from_dlpack(values)), strict=True)
         ]
         with self._bind_views(views, is_training=True):
@@ -139,25 +141,24 @@ class Encoder:
                 else:
                     tensor = TrainedTensor(parameter)
                 self.trained_tensors.append(tensor)
-            adapters = tuple(tensor for tensor in self.trained_tensors if isinstance(tensor, RowAdapter))
-            with self._set_option("adapters", adapters):
-                yield
-
-    def allow_bfloat16(self) -> contextlib.AbstractContextManager[None]:
-        """Let a built-in encoder round the factors of its large products in the block, if that is faster."""
-        return self._set_option("allows_bfloat16", True)
+            self.controls.adapters = tuple(
+                tensor for tensor in self.trained_tensors if isinstance(tensor, RowAdapter)
+            )
+            yield
 
     @contextlib.contextmanager
-    def _set_option(self, name: str, value: object) -> Iterator[None]:
-        """Set an attribute of a built-in encoder in the block. A custom encoder has no options."""
-        options: dict[str, object] = (
-            vars(self.module) if isinstance(self.module, BuiltinEncoder) else {name: None}
-        )
-        previous, options[name] = options[name], value
+    def use_fast_kernels(self) -> Iterator[None]:
+        """In the block, large products may round differently: a built-in encoder's factors to bfloat16."""
+        self.controls.allows_bfloat16 = True
         try:
-            yield
+            with replace_linear_passes(self.module, self._find_matrix):
+                yield
         finally:
-            options[name] = previous
+            self.controls.allows_bfloat16 = False
+
+    def _find_matrix(self, parameter: Tensor) -> HashedMatrix | None:
+        matrices = (tensor for tensor in self.trained_tensors if isinstance(tensor, HashedMatrix))
+        return next((matrix for matrix in matrices if matrix.parameter is parameter), None)
 
     @contextlib.contextmanager
     def _bind_views(self, views: Sequence[Tensor], *, is_training: bool) -> Iterator[None]:
@@ -169,7 +170,7 @@ class Encoder:
             with torch.set_grad_enabled(is_training):
                 yield
         finally:
-            self._bound_views, self.trained_tensors = [], []
+            self._bound_views, self.trained_tensors, self.controls.adapters = [], [], ()
             placeholder = views[0].new_zeros(())
             for parameter in self.parameters.values():
                 parameter.grad = None
@@ -276,6 +277,11 @@ def seed_generators(seed: int, device: torch.device) -> Iterator[None]:
         if is_cuda:
             torch.cuda.default_generators[device.index].manual_seed(seed)
         yield
+
+
+def _copy_tensor(tensor: Tensor, device: torch.device) -> Tensor:
+    """NumPy asks for huge pages, so its copy has few page faults."""
+    return torch.from_numpy(tensor.numpy().copy()) if device == _CPU else tensor.to(device, copy=True)
 
 
 def _create_module(name: str, code_count: int, definition_version: int) -> nn.Module:

@@ -14,7 +14,6 @@ from numpy.typing import NDArray
 
 from mtfed.data.dataset import Dataset
 from mtfed.data.features import LOG_COUNT
-from mtfed.model.architectures import BuiltinEncoder
 from mtfed.model.encoder import Encoder
 
 CODE_MINIMUM_FRACTION = 0.25
@@ -46,22 +45,22 @@ class TrainingFeatures:
 
     def __getitem__(self, rows: NDArray[np.intp]) -> NDArray[np.float32]:
         features = self._dataset.features[rows]
-        if self._rare_codes and not isinstance(self._encoder.module, BuiltinEncoder):
+        if self._rare_codes and not self._encoder.controls.can_freeze_codes:
             features[self._find_rare_codes(rows)] = 0
         return features
 
     @contextlib.contextmanager
     def freeze_rare_codes(self, rows: NDArray[np.intp]) -> Iterator[None]:
         """Enclose each forward pass on `rows` whose inputs or gradients affect the encoder's delta."""
-        module = self._encoder.module
-        if not self._rare_codes or not isinstance(module, BuiltinEncoder):
+        controls = self._encoder.controls
+        if not self._rare_codes:
             yield
             return
-        module.frozen_codes = torch.from_numpy(self._find_rare_codes(rows)).to(self._encoder.device)
+        controls.frozen_codes = torch.from_numpy(self._find_rare_codes(rows)).to(self._encoder.device)
         try:
             yield
         finally:
-            module.frozen_codes = None
+            controls.frozen_codes = None
 
     def _find_rare_codes(self, rows: NDArray[np.intp]) -> NDArray[np.bool_]:
         result = np.zeros((len(rows), self._dataset.features.shape[1]), bool)

@@ -36,19 +36,31 @@ class HashedMatrix(TrainedTensor):
             for axis in create_hashes(spec, subspace)
         )
         self.shape = self.row_hash.bucket_count, self._column_hash.bucket_count
+        self._zeros = parameter.new_zeros(self.shape, requires_grad=True)
 
     def project_inputs(self, inputs: Tensor, axis: int) -> Tensor:
         return _project_rows((self.row_hash, self._column_hash)[axis], inputs.T).T
 
+    def trace_product(self, inputs: Tensor) -> Tensor:
+        """Return zeros. Added to `inputs @ parameter.detach().T`, they give the coefficients their gradient."""
+        buckets = self.project_inputs(inputs.detach(), 1) @ self._zeros.T
+        row_count = len(self.row_hash.weights)
+        return buckets.repeat(1, -(-row_count // self.shape[0]))[:, :row_count] * self.row_hash.weights
+
     def take_gradient(self) -> Tensor:
-        return _project_rows(self._column_hash, self._take_bucket_gradient().T).T.contiguous()
+        gradient = _take_gradient(self._zeros)
+        if (buckets := self._take_bucket_gradient()) is not None:
+            gradient += _project_rows(self._column_hash, buckets.T).T
+        return gradient
 
     def add_step(self, step: Tensor) -> None:
         buckets = step.new_zeros(len(step), self._matrix_shape[1])
         add_expansion(self._column_hash, step.T, buckets.T)
         self._add_buckets(buckets)
 
-    def _take_bucket_gradient(self) -> Tensor:
+    def _take_bucket_gradient(self) -> Tensor | None:
+        if self.parameter.grad is None:
+            return None
         return _project_rows(self.row_hash, _take_gradient(self.parameter).reshape(self._matrix_shape))
 
     def _add_buckets(self, buckets: Tensor) -> None:

@@ -16,7 +16,6 @@ from mtfed.codec import Model, Vector, compute_training_encoder, get_head, get_t
 from mtfed.codec.subspace import reduce_layout
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.anchors import AnchorLoss
-from mtfed.model.architectures import BuiltinEncoder
 from mtfed.model.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddings
 from mtfed.model.head_terms import HeadRows, compute_head_terms
@@ -122,7 +121,7 @@ class LocalTrainer:
         with (
             seed_generators(torch_seed, encoder.device),
             encoder.report_batches(inputs.report_progress),
-            encoder.allow_bfloat16(),
+            encoder.use_fast_kernels(),
         ):
             if self._reports_metrics:
                 self._add_validation_terms(inputs, tasks)
@@ -263,8 +262,7 @@ class LocalTrainer:
         anchor_loss = AnchorLoss(
             encoder, base, directive, anchors=inputs.anchors, features=features, rows=rows
         )
-        if isinstance(encoder.module, BuiltinEncoder):
-            encoder.module.dropout_rate = settings.dropout_rate
+        encoder.controls.dropout_rate = settings.dropout_rate
         with encoder.bind_subspace(cache.training_encoder, subspace):
             probe_features = gather_features(features, rows[:PROBE_ROW_COUNT], encoder.device)
             with features.freeze_rare_codes(rows[:PROBE_ROW_COUNT]):

@@ -12,7 +12,7 @@ from dataclasses import dataclass, replace
 from mtfed import codec
 from mtfed.aggregation.aggregate import Aggregate, aggregate_round
 from mtfed.aggregation.sums import UpdateSum
-from mtfed.codec import Model
+from mtfed.codec import Model, compute_training_encoder
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
@@ -58,6 +58,17 @@ class Aggregator:
         """The result for a sealed round, until that round is seen to be committed."""
         self._early_sum: UpdateSum | None = None
         """The updates of the open round that are already added. Losing it costs only time."""
+
+    async def apply_pending_change(self, record: RoundRecord) -> None:
+        """Compute the encoder that the open round `record` will commit, which no update affects."""
+        async with self._lock:
+            plan = await self._history.get_plan(record)
+            if plan.code is not None:
+                layout = (await self._history.get_definition(plan.base_version)).layout
+                model = (await self._load_version(record.latest)).model
+                await asyncio.to_thread(
+                    compute_training_encoder, layout, model, thread_count=self._thread_count
+                )
 
     async def add_early(self, record: RoundRecord, receipts: Sequence[Receipt]) -> None:
         """Add the locally stored updates of the open round `record`, to shorten its `aggregate_round`."""

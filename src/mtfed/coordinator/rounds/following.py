@@ -36,6 +36,7 @@ class RoundFollower:
         if record.state is not RoundState.SEALED:
             await self._aggregator.advance_to_version(record.latest)
             if record.state is RoundState.OPEN:
+                await self._aggregator.apply_pending_change(record)
                 await self._add_arriving_updates(record)
         elif not self._election.is_leader:
             with contextlib.suppress(RoundRefusedError):
