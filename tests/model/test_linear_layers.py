@@ -23,7 +23,7 @@ class Plain(nn.Module):
         return self.run_block(self.input(features)).mean(1)
 
     def run_block(self, hidden):
-        return self.projection(self.expansion(hidden).tanh_())
+        return self.projection(self.expansion(hidden).mul_(2).tanh())
 
 
 class Tied(Plain):

@@ -126,7 +126,7 @@ def _create_hash(seed: bytes, axis: int, size: int, bucket_count: int) -> AxisHa
     bits = np.frombuffer(read_hash_stream(seed + bytes([axis]), 0, size), np.uint8) & 1
     bucket_sizes = size // bucket_count + (np.arange(bucket_count) < size % bucket_count)
     magnitudes = np.resize((1 / np.sqrt(bucket_sizes)).astype(np.float32), size)
-    return AxisHash((1 - 2 * bits.view(np.int8)) * magnitudes, bucket_count)
+    return AxisHash(magnitudes * (1 - 2 * bits.astype(np.float32)), bucket_count)
 
 
 def add_coefficients(

@@ -42,7 +42,7 @@ class HashedMatrix(TrainedTensor):
         return _project_rows((self.row_hash, self._column_hash)[axis], inputs.T).T
 
     def trace_product(self, inputs: Tensor) -> Tensor:
-        """Return zeros. Added to `inputs @ parameter.detach().T`, they give the coefficients their gradient."""
+        """Return zeros. Added to `inputs @ parameter.detach().T`, they carry the coefficients' gradient."""
         buckets = self.project_inputs(inputs.detach(), 1) @ self._zeros.T
         row_count = len(self.row_hash.weights)
         return buckets.repeat(1, -(-row_count // self.shape[0]))[:, :row_count] * self.row_hash.weights

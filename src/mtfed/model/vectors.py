@@ -177,11 +177,11 @@ clip_vector = _define_operation(_vector_type, _generate_clip)
 """`clip_vector(vector, minimum, maximum)`"""
 multiply_pairs = _define_operation(numba.void, _generate_product, has_indexes=True)
 """`multiply_pairs(sums, sum_start, accumulates, weights, weight_start, sum_stride, input_stride, inputs,
-input_start, sum_count, input_count, *prefetched_addresses)`
+input_start, sum_count, input_count, *addresses)`
 
 Vector i of `sums` becomes, or gains, the sum over k of the pair `weights[weight_start + i * sum_stride + k *
-input_stride]` times vector k of `inputs`. `sum_count` is a multiple of `SUM_COUNT`. It prefetches
-`sum_count * input_count / SUM_COUNT` cache lines from each of `prefetched_addresses`, which need not be valid.
+input_stride]` times vector k of `inputs`. `sum_count` is a multiple of `SUM_COUNT`. The loop prefetches
+`sum_count * input_count / SUM_COUNT` cache lines from each of `addresses`, which need not be valid.
 """
 get_address = _define_operation(
     numba.intp,
