@@ -76,10 +76,6 @@ class _Upload:
             if response.receipt is None:
                 self._receiver_url = url
                 response = await self._advance_upload(url, response.offset)
-        except UnavailableError as error:
-            if is_timeout(error) and not self._highest_offsets:
-                self._receiver_url = None  # A silent replica without a confirmed piece is not worth a probe.
-            raise
         except RequestError as error:
             self._mismatch_count += error.code == ErrorCode.DIGEST_MISMATCH
             if error.code != ErrorCode.DIGEST_MISMATCH or self._mismatch_count == _MAXIMUM_ATTEMPT_COUNT:
