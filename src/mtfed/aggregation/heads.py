@@ -1,8 +1,8 @@
 """A head's step, from the sum of its sites' terms. See journal/summed-heads.md.
 
 The sum has the gradient over all rows, so the head's fixed point is that of pooled training, however the
-subjects are split. It also has the curvature along the bias and a few *probes*: the head itself and its
-last steps. The step is a Newton step in their span, and a gradient step outside it.
+subjects are split. It also has the curvature along the bias and a few *probes*: the head, its training
+head and its last steps. The step is a Newton step in their span, and a gradient step outside it.
 
 Inside this module, embeddings are divided by their mean norm, and weights are multiplied by it.
 """
@@ -52,7 +52,6 @@ _TRACE_FRACTION = 0.25
 _MEAN_SHRINKAGE = 1.5
 _MAXIMUM_STEP_NORMS = {"binary": 2.0, "regression": 1.0}
 """The most that a step can change a row's logit or standardized output. Noisy curvature can be near zero."""
-BIAS_RATE = 0.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -77,11 +76,16 @@ def get_units(task: TaskSettings, squared_error: float | None, row_ratio: float)
     return ERROR_LIMIT * math.sqrt(squared_error or 1) * factor, 4 * factor
 
 
-def create_probes(head: Vector, state: TaskState) -> Doubles:
+def create_probes(head: Vector, training_head: Vector, state: TaskState) -> Doubles:
     """Return `PROBE_COUNT` rows, each of which is orthonormal or zero."""
     size = len(head) - 1
     steps = [np.frombuffer(step, np.int8).astype(np.float64) for step in state.steps if len(step) == size]
-    vectors = [head[:-1].astype(np.float64), *steps, *[np.zeros(size)] * PROBE_COUNT]
+    vectors = [
+        head[:-1].astype(np.float64),
+        training_head[:-1].astype(np.float64),
+        *steps,
+        *[np.zeros(size)] * PROBE_COUNT,
+    ]
     return orthonormalize_vectors(vectors[:PROBE_COUNT])
 
 
@@ -137,10 +141,12 @@ def _update_head(
         )
         state = replace(state, warmup_round_count=state.warmup_round_count - 1)
     elif state.row_ratio and plan.learning_state.embedding_norm:  # Else the terms had provisional units.
-        step, output_variance = _compute_step(plan, task, head, terms["head"], prior, pooled_mean)
+        step, output_variance = _compute_step(
+            plan, task, head, get_training_head(layout, parent, task), terms["head"], prior, pooled_mean
+        )
         head = head + compute_head_rate(settings, plan.rate) * delivered_fraction * step
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
-        steps = (direction, *state.steps)[: PROBE_COUNT - 1]
+        steps = (direction, *state.steps)[: PROBE_COUNT - 2]
         state = replace(state, steps=steps, output_variance=output_variance)
     return FreshHead(
         head=head.astype(np.float32),
@@ -152,14 +158,20 @@ def _update_head(
 
 
 def _compute_step(
-    plan: RoundPlan, task: str, head: Vector, terms: Terms, prior: Prior, pooled_mean: Doubles
+    plan: RoundPlan,
+    task: str,
+    head: Vector,
+    training_head: Vector,
+    terms: Terms,
+    prior: Prior,
+    pooled_mean: Doubles,
 ) -> tuple[Doubles, float]:
     """Return the whole step of `head`, and the variance of its outputs."""
     state, size = plan.learning_state, len(head) - 1
     error_unit, curvature_unit = get_units(
         plan.settings.tasks[task], state.squared_errors.get(task), state.get_task(task).row_ratio
     )
-    norm, probes = state.embedding_norm or 1.0, create_probes(head, state.get_task(task))
+    norm, probes = state.embedding_norm or 1.0, create_probes(head, training_head, state.get_task(task))
     weights = norm * head[:-1].astype(np.float64)
     curvature = curvature_unit * max(float(terms["bias_curvatures"][-1]), 2 * NOISE_SCALE) / BIAS_INPUT
 
@@ -195,5 +207,4 @@ def _compute_step(
     output_variance = max(
         compute_dot(probed_weights, multiply_arrays(hessian, probed_weights)) / curvature, 0
     )
-    bias_gradient *= max(BIAS_RATE / compute_head_rate(plan.settings.tasks[task], plan.rate), 1)
     return np.append(step / norm, -bias_gradient / curvature - compute_dot(mean, step)), output_variance

@@ -1,8 +1,9 @@
 """The Gaussian prior of a head, through which related tasks lend it strength. See journal/lending.md.
 
-Its covariance is isotropic, plus one rank along the base version's head of each lender. A lender that the
-administrator has declared as related also moves the mean, and narrows the isotropic part. A measured
-affinity does neither, because it comes from this very head, and would confirm itself.
+Its covariance is isotropic, plus one rank along the task's training head and one along the base version's
+head of each lender. A lender that the administrator has declared as related also moves the mean, and narrows
+the isotropic part. A measured affinity does neither, because it comes from this very head, and would confirm
+itself.
 """
 
 import math
@@ -14,12 +15,17 @@ from mtfed.aggregation.affinity import get_declared_affinity, select_lending_tas
 from mtfed.aggregation.linear_algebra import invert_matrix, multiply_arrays
 from mtfed.aggregation.terms import Doubles
 from mtfed.aggregation.weights import estimate_event_counts
-from mtfed.codec import Model
+from mtfed.codec import Model, get_training_head
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.rounds import RoundPlan
 
 _WEIGHT_VARIANCE = 0.12
 """The prior variance of each weight of a head without lenders, where the embeddings have norm 1."""
+_TRAINING_HEAD_DEVIATION = 0.16
+"""The prior's standard deviation along the task's training head, as a fraction of that head. The encoder
+puts a task's own features there, and an isotropic prior would suppress them."""
+_HALF_RELIABLE_EVENT_COUNT = 35
+"""With fewer events, the training head has mostly memorized them."""
 _MINIMUM_OUTPUT_VARIANCE = 0.01
 """It bounds the factor that scales a nearly constant lender's output to variance 1."""
 _MAXIMUM_VARIANCE_REDUCTION = 0.9
@@ -69,6 +75,9 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
             declared = min(strength, 1) * affinity
             mean += share * declared * direction
             reduction = max(reduction, _MAXIMUM_VARIANCE_REDUCTION * declared * declared)
+    reliability = event_counts[task] / (event_counts[task] + _HALF_RELIABLE_EVENT_COUNT)
+    own = get_training_head(layout, base, task)[:-1].astype(np.float64) * (state.embedding_norm or 1)
+    factors = np.vstack([factors, _TRAINING_HEAD_DEVIATION * reliability * reliability * own])
     return Prior(
         lending_tasks=lenders, mean=mean, variance=_WEIGHT_VARIANCE * (1 - reduction), factors=factors
     )

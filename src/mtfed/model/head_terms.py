@@ -13,7 +13,7 @@ from torch import Tensor
 from mtfed.aggregation.heads import create_probes, get_units
 from mtfed.aggregation.terms import BIAS_INPUT, NORM_FACTOR, SUBJECT_BOUND, Doubles
 from mtfed.aggregation.weights import compute_row_gain
-from mtfed.codec import Vector
+from mtfed.codec import Model
 from mtfed.model.sampling import Rows
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.learning import TrainingDirective
@@ -36,8 +36,10 @@ class HeadRows:
     subject_indexes: Rows
 
 
-def compute_head_terms(task: str, head: Vector, directive: TrainingDirective, rows: HeadRows) -> Doubles:
+def compute_head_terms(task: str, base: Model, directive: TrainingDirective, rows: HeadRows) -> Doubles:
     """Return the `head` field of the task's terms, flattened and without noise."""
+    zeros = np.zeros(rows.embeddings.shape[1] + 1, np.float32)
+    head = base.heads.get(task, zeros)
     task_type, squared_error = create_task_type(directive.tasks[task]), directive.squared_errors.get(task)
     state = directive.get_task_state(task)
     error_unit, curvature_unit = get_units(directive.tasks[task], squared_error, state.row_ratio)
@@ -50,7 +52,10 @@ def compute_head_terms(task: str, head: Vector, directive: TrainingDirective, ro
     embeddings = rows.embeddings / directive.embedding_norm
     norms = embeddings.norm(dim=1, keepdim=True)
     inputs = torch.nn.functional.pad(embeddings, (0, 1), value=BIAS_INPUT)
-    probed = embeddings @ torch.from_numpy(create_probes(head, state)).float().T
+    probed = (
+        embeddings
+        @ torch.from_numpy(create_probes(head, base.training_heads.get(task, head), state)).float().T
+    )
     # A long embedding gets a lower weight. That ignores the label, so the fixed point stays calibrated.
     errors = task_type.compute_gradients(outputs, rows.targets)[:, None] / error_unit / norms.clamp(min=1)
     curvatures = curvatures[:, None] / curvature_unit / norms.clamp(min=1)

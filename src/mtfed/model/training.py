@@ -12,7 +12,7 @@ from torch import Tensor
 
 from mtfed.aggregation.terms import NOISE_SCALE, Terms, create_terms, flatten_terms
 from mtfed.aggregation.updates import TrainingResult
-from mtfed.codec import Model, Vector, compute_training_encoder, get_head, get_training_head
+from mtfed.codec import Model, Vector, compute_training_encoder, get_training_head
 from mtfed.codec.subspace import reduce_layout
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.anchors import AnchorLoss
@@ -224,9 +224,7 @@ class LocalTrainer:
         terms["subject_count"] = subject_count
         terms["row_count"] = subject_count * self._sampler.get_row_ratio(name)
         terms["squared_error_sum"] = float(rows.weights @ squared_errors)
-        flatten_terms(terms["head"])[:] = compute_head_terms(
-            name, get_head(layout, base, name), directive, rows
-        )
+        flatten_terms(terms["head"])[:] = compute_head_terms(name, base, directive, rows)
         terms["training_delta"] = subject_count * (
             trained_head.numpy() - get_training_head(layout, base, name)
         )
