@@ -62,5 +62,10 @@ def _is_plain_product(weight: Tensor, inputs: Tensor) -> bool:
         == (torch.strided, False, torch.float32, torch.float32)
         and inputs.numel() > 0
         and not torch.is_autocast_enabled(inputs.device.type)
-        and not torch._C._are_functorch_transforms_active()  # noqa: SLF001
+        and not is_transform_active()
     )
+
+
+def is_transform_active() -> bool:
+    """Return whether the caller runs within a `torch.func` transform, whose tensors must not escape it."""
+    return torch._C._are_functorch_transforms_active()  # noqa: SLF001

@@ -13,6 +13,7 @@ from torch.overrides import TorchFunctionMode
 
 from mtfed.codec import Vector
 from mtfed.model.encoder import Encoder
+from mtfed.model.linear_layers import is_transform_active
 from mtfed.model.trained_tensors import TrainedTensor
 from mtfed.protocol.definition import Subspace
 
@@ -129,7 +130,9 @@ class _InputRecorder(TorchFunctionMode):
         keywords: Mapping[str, Any] | None = None,
     ) -> Any:
         match name := getattr(function, "__name__", ""), arguments:
-            case ("linear" | "matmul", [inputs, matrix, *_]) | ("addmm", [_, inputs, matrix]):
+            case ("linear" | "matmul", [inputs, matrix, *_]) | ("addmm", [_, inputs, matrix]) if (
+                not is_transform_active()
+            ):
                 if isinstance(matrix, torch.nn.Parameter) and matrix.ndim == 2 and inputs.numel():
                     # `inputs` can be a parameter, whose views require a gradient even under `no_grad`.
                     rows = inputs.detach().to_dense().reshape(-1, inputs.shape[-1]).float()
