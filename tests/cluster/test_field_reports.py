@@ -1,6 +1,7 @@
 """Failures that users of other federated learning systems have reported."""
 
 import asyncio
+import json
 
 import pytest
 
@@ -52,7 +53,7 @@ async def test_the_run_continues_unchanged_after_every_replica_restarts_mid_roun
     manifests = [
         (tmp_path / name / "model" / "manifest.json").read_text() for name in ("faults", "reference")
     ]
-    learning_states = [manifest[manifest.index('"learning_state"') :] for manifest in manifests]
+    learning_states = [json.loads(manifest)["learning_state"] for manifest in manifests]
     assert "affinity" in learning_states[0]
     assert learning_states[0] == learning_states[1]
 

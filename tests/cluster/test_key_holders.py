@@ -1,14 +1,18 @@
 """P6 against real processes. `run_simulation` checks the masks and the answers of every round."""
 
+import shutil
+
 from mtfed.protocol.base import decode
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.rounds import Update
 from mtfed.runtime.failpoints import Failpoint
+from mtfed.simulation.cluster import ClusterOptions
 from mtfed.simulation.faults.specification import Fault, FaultKind
 from mtfed.simulation.history.events import AnswerSent, UpdateSent, read_history
 from mtfed.simulation.history.masks import list_unmasked_segments
 from mtfed.simulation.runner import run_simulation
 from mtfed.simulation.scenario import Scenario
+from tests.cluster.broken_builds import sending_garbage
 from tests.cluster.scenarios import read_scenario, run_without_violation
 
 
@@ -32,3 +36,23 @@ async def test_losing_two_key_holders_costs_only_that_round(tmp_path):
     refusals = {item.round_number: item.refusal_reason for item in report.rounds if item.refusal_reason}
     assert refusals == {2: RefusalReason.KEY_HOLDERS_LOST}
     assert report.committed_version_count == 4
+
+
+async def test_a_site_that_sends_masked_garbage_is_suspended_until_it_enrolls_again(start_cluster):
+    options = ClusterOptions(site_modules=[sending_garbage.__name__])
+    cluster = await start_cluster(site_count=6, options=options, minimum_site_count=6, last_version=2)
+    await cluster.wait_for_version(2)
+    assert [result.version is None for result in await cluster.admin.get_rounds(1)] == [
+        True,
+        True,
+        False,
+        False,
+    ]
+    (alert,) = (await cluster.admin.get_status()).alerts
+    assert alert.startswith("sites are suspended") and sending_garbage.SITE_ID in alert
+
+    site = cluster.sites[sending_garbage.SITE_ID]
+    await site.kill()
+    shutil.rmtree(site.state.directory)
+    await cluster.enroll_sites([site.name])
+    assert not any(item.is_suspended for item in (await cluster.admin.get_status()).sites)

@@ -53,7 +53,7 @@ def bound_result(
         head, count = terms["head"], min(subject_counts[task], MAXIMUM_HEAD_SUBJECT_COUNT)
         scaler.restore_count(flatten_terms(terms), float(terms["subject_count"]), count)
         scaler.restore_count(flatten_terms(head), float(head["norm_sum"]) / NORM_FACTOR, count)
-        for values, low, highest in ((head["gradient"], 0.01, 0.4), (terms["training_delta"], 0.05, 7)):
+        for values, low, highest in ((head["gradient"], 0.004, 0.4), (terms["training_delta"], 0.05, 7)):
             size = float(np.linalg.norm(values)) / (count + _NOISE_COUNT)
             scaler.limit_size(values, size, low=low, highest=highest)
         if not 0 <= terms["validation"]["site_count"] <= 10 * assignment.clip_factor:
