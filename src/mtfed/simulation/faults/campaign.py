@@ -16,8 +16,8 @@ from mtfed.simulation.faults.specification import (
 )
 
 _SITE_SEQUENCE_COUNT = 2
-_REPLICA_STEPS = [step for step in Failpoint if not is_site_step(step) and not is_holder_step(step)]
-_SITE_STEPS = [step for step in Failpoint if is_site_step(step)]
+_REPLICA_STEPS = [step for step in Failpoint if not is_site_step(step)]
+_SITE_STEPS = [step for step in Failpoint if is_site_step(step) and not is_holder_step(step)]
 _HOLDER_STEPS = [step for step in Failpoint if is_holder_step(step)]
 _HOLDER_KINDS = [FaultKind.KILL, FaultKind.PAUSE, FaultKind.OUTAGE, FaultKind.LOSE_STATE]
 _STEP_PROBABILITY = 0.7

@@ -283,6 +283,4 @@ def _targets_key_holders(fault: Fault) -> bool:
 
 
 def _is_reached_by_sites(step: str | None) -> bool:
-    return step is not None and (
-        is_site_step(step) or is_holder_step(step) or step == SimulatorStep.RECEIPT_ARRIVED
-    )
+    return step is not None and (is_site_step(step) or step == SimulatorStep.RECEIPT_ARRIVED)

@@ -45,7 +45,7 @@ Names = Annotated[tuple[Name, ...], Meta(min_length=1)]
 
 
 def is_site_step(step: str) -> bool:
-    return step.startswith("site.")
+    return step.startswith(("site.", "holder."))
 
 
 def is_holder_step(step: str) -> bool:
