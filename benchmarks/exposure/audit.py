@@ -59,7 +59,7 @@ def audit_budget(
         np.float32
     )  # Maximizes its error.
     federation = InProcessFederation(definition, model, settings=settings, datasets={"site": sites[0]})
-    assignment = create_assignment(definition, federation.open_round(), "site", seconds_remaining=0)
+    assignment = create_assignment(federation.open_round(), "site", seconds_remaining=0)
     model = Model(model.encoder, dict.fromkeys(dataset.labels, head), dict.fromkeys(dataset.labels, head))
     policy = Policy(minimum_subject_count=0, privacy_budget=budget, permitted_encoder=definition.encoder)
     configuration = SiteConfiguration(
@@ -68,7 +68,7 @@ def audit_budget(
 
     def observe_sums(site: SiteDataset) -> np.ndarray:
         """Return what the trainer gives to the ledger. The update is a function of the ledger's result."""
-        data = apply_policy(policy, site, secret_seed=bytes(32))
+        data = apply_policy(policy, site, settings.tasks, secret_seed=bytes(32))
         observed = []
         data.ledger.release_sums = lambda sums: observed.append(sums) or sums
         admission = dataclasses.replace(data.admission, label_counts=counts, noisy_counts=counts)

@@ -9,11 +9,13 @@ import pytest
 import scipy.stats
 
 from benchmarks.exposure.audit import audit_budget
+from mtfed.aggregation.terms import flatten_terms, parse_terms
+from mtfed.codec.residues import FIXED_POINT_TYPE, decode_fixed_point
+from mtfed.model.architectures import EMBEDDING_SIZE
 from mtfed.model.noise import convert_to_normal, draw_normal_vector
 from mtfed.protocol import admin_api
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import FormatError, StorageError, UnavailableError
-from mtfed.protocol.learning import TaskReport
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import ExclusionReason
 from mtfed.site.configuration import Policy
@@ -102,7 +104,11 @@ async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federati
     await federation.wait_for_version(version)
     assert await federation.list_contributors(version) == ["beta"]
     updates = [update for update in list_sent_updates(federation) if update.site_id == "alpha"]
-    assert [head.report for update in updates for head in update.heads.values()] == [TaskReport()] * 4
+    segments = [
+        np.frombuffer(update.segments[task], FIXED_POINT_TYPE) for update in updates for task in TASKS
+    ]
+    terms = [parse_terms(decode_fixed_point(segment), EMBEDDING_SIZE + 1) for segment in segments]
+    assert [flatten_terms(entry["validation"]).any() for entry in terms] == [False] * 4
     assert not (await get_budget_status(site)).has_uncovered_releases
 
 

@@ -103,7 +103,7 @@ class UpdateSum:
             mean_delta=values * compute_ranges(layout, code, step_scales) / np.float32(weight),
             step_scales=step_scales,
             expected_rms=tuple(
-                max(rms * max(ratio, 1 / _MAXIMUM_RMS_FALL), _MINIMUM_RMS)
+                max(rms * max(ratio or 1, 1 / _MAXIMUM_RMS_FALL), _MINIMUM_RMS)  # Zeros measure nothing.
                 for rms, ratio in zip(code.expected_rms, ratios, strict=True)
             ),
         )

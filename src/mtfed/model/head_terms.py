@@ -37,6 +37,11 @@ class HeadRows:
 
 def compute_head_terms(task: str, head: Vector, directive: TrainingDirective, rows: HeadRows) -> Doubles:
     """Return the `head` field of the task's terms, flattened and without noise."""
+    return compute_subject_terms(task, head, directive, rows).sum(0).numpy().astype(np.float64)
+
+
+def compute_subject_terms(task: str, head: Vector, directive: TrainingDirective, rows: HeadRows) -> Tensor:
+    """Return each subject's part of `compute_head_terms`, with a norm of at most `SUBJECT_BOUND`."""
     task_type, squared_error = create_task_type(directive.tasks[task]), directive.squared_errors.get(task)
     error_unit, curvature_unit = get_units(directive.tasks[task], squared_error)
     outputs = rows.embeddings @ torch.tensor(head[:-1]) + float(head[-1])
@@ -63,5 +68,4 @@ def compute_head_terms(task: str, head: Vector, directive: TrainingDirective, ro
     )
     subject_terms = torch.zeros(int(rows.subject_indexes.max()) + 1, row_terms.shape[1])
     subject_terms.index_add_(0, torch.from_numpy(rows.subject_indexes), rows.weights[:, None] * row_terms)
-    factors = (SUBJECT_BOUND / subject_terms.norm(dim=1)).clamp(max=1)
-    return (factors @ subject_terms).numpy().astype(np.float64)
+    return subject_terms.renorm(p=2, dim=0, maxnorm=SUBJECT_BOUND)

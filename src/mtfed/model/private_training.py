@@ -1,7 +1,7 @@
 """One site's round under differential privacy. See journal/differential-privacy.md.
 
-The data enters the update only through one release of clipped gradient sums. The statistics that ordinary
-training takes from the site's rows come from synthetic rows here.
+The data enters the update only through one release of sums that are clipped for each subject, and through
+the subject counts, which were released earlier.
 """
 
 import itertools
@@ -10,37 +10,40 @@ from collections.abc import Callable, Iterator, Mapping
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor
 
-from mtfed.aggregation.updates import HeadResult, TrainingResult
-from mtfed.codec import Vector, compute_training_encoder, get_training_head
+from mtfed.aggregation.heads import get_units
+from mtfed.aggregation.terms import NOISE_SCALE, SUBJECT_BOUND, Doubles, Terms, create_terms, flatten_terms
+from mtfed.aggregation.updates import TrainingResult
+from mtfed.codec import Vector, compute_training_encoder
 from mtfed.data.dataset import Dataset
-from mtfed.data.features import BIN_MASKS, BIN_VALUES, CHANNEL_COUNT, LOG_COUNT, RECENCY
 from mtfed.model.architectures import BuiltinEncoder
-from mtfed.model.clipped_gradients import BIAS_INPUT, Block, PublicInputs, sum_gradients
-from mtfed.model.encoder import load_encoder, seed_generators
+from mtfed.model.clipped_gradients import Block, PublicHeads, sanitize_values, sum_gradients
+from mtfed.model.encoder import load_encoder
 from mtfed.model.evaluation import INFERENCE_BATCH_SIZE, gather_features, stack_heads
-from mtfed.model.noise import KeyedNoise, derive_key
+from mtfed.model.head_terms import HeadRows, compute_subject_terms
+from mtfed.model.noise import KeyedNoise, derive_key, draw_normal_vector
+from mtfed.model.sampling import Rows
 from mtfed.model.task_types import create_task_type
+from mtfed.model.trained_tensors import HashedMatrix
 from mtfed.model.training import LocalRound
-from mtfed.protocol.definition import Definition
-from mtfed.protocol.learning import TaskReport, TrainingDirective
+from mtfed.protocol.definition import Definition, Subspace
+from mtfed.protocol.learning import TrainingDirective
 
-_HEAD_COST_FRACTION = 0.4
-_HEAD_RATE = 3.0
-_BIAS_RATE = 0.7
-_MINIMUM_CURVATURE = 0.05
-_MAXIMUM_HEAD_STEP = 3.0
-_WHITENING_DAMPING = 0.03
-_WHITENED_NORM = 0.8
-_ENCODER_RATE_FACTOR = 12.0
-"""It gives a delta about the norm of an ordinary one, so that the coordinator does not clip it."""
-_SPARSE_CODE_FREQUENCY = 0.05
+_HEAD_COST_FRACTION = 0.6
+_TASK_NORM_FRACTION = 0.3
+"""A subject seldom has a large error in all tasks, so their joint bound allows this fraction of each's."""
+_SQUARED_ERROR_FACTOR = 0.5
+"""The weight of a subject's squared error in its terms."""
+_TERM_VARIANCE = 0.01
+"""About the variance that one subject adds to one of the larger directions of a head's gradient."""
+_MAXIMUM_BIAS_STEP = 3.0
+_ENCODER_RATE_FACTOR = 25.0
+"""The RMS of the encoder's delta, relative to its step scale and to the rate of all local steps."""
 
 
 class PrivateTrainer:
-    """`release_sums` adds the noise. `subject_counts` must be free to publish."""
+    """`release_sums` adds noise of variance `1 / release_cost`. `subject_counts` must be free to publish."""
 
     def __init__(
         self,
@@ -49,82 +52,75 @@ class PrivateTrainer:
         *,
         secret_seed: bytes,
         subject_counts: Mapping[str, float],
-        release_sums: Callable[[NDArray[np.float64]], NDArray[np.float64]],
+        release_sums: Callable[[Doubles], Doubles],
+        release_cost: float,
         device: str = "auto",
     ) -> None:
         self._encoder = load_encoder(definition, device=device)
-        self._code_frequencies = [
-            _SPARSE_CODE_FREQUENCY if feature.mean is None else 1.0 for feature in definition.features
-        ]
         self._dataset = dataset
         self._secret_seed = secret_seed
         self._subject_counts = subject_counts
         self._release_sums = release_sums
+        self._release_cost = release_cost
         self._is_builtin = isinstance(self._encoder.module, BuiltinEncoder)
         slices = {spec.name: indexes for spec, indexes in definition.layout.iterate_slices()}
         self._trained_indexes = slices["input_weight"] if self._is_builtin else slice(None)
 
     def train_round(self, inputs: LocalRound) -> TrainingResult:
-        encoder, directive = self._encoder, inputs.directive
+        """Spend one round of the budget. A validation round gets zeros, and spends nothing."""
+        encoder, directive, names = self._encoder, inputs.directive, list(inputs.directive.loss_weights)
+        if inputs.subspace is None:
+            tasks = {name: create_terms(None) for name in names}
+            return TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
         key = derive_key(self._secret_seed, "private training", str(inputs.round_number))
-        values = torch.tensor(compute_training_encoder(encoder.layout, inputs.base), device=encoder.device)
-        # Without dropout, whose masks would depend on the number of earlier subjects.
-        with encoder.bind(values), encoder.report_batches(inputs.report_progress):
-            public = self._create_public_inputs(inputs, probe := self._embed_synthetic_rows())
-            head_sum = torch.zeros_like(public.heads, dtype=torch.float64)
-            encoder_sum = torch.zeros(len(values[self._trained_indexes]), dtype=torch.float64)
-            for block in self._iterate_blocks(directive, key):
-                with torch.set_grad_enabled(True):
-                    head_term, encoder_term = sum_gradients(encoder, public, block)
-                head_sum += head_term
-                encoder_sum += encoder_term
-        trains_encoder = (
-            directive.training.step_count and (public.training_weights.T * public.loss_weights).any()
-        )
-        fraction = _HEAD_COST_FRACTION if trains_encoder else 1.0
-        sums = torch.cat([math.sqrt(fraction) * head_sum.flatten(), math.sqrt(1 - fraction) * encoder_sum])
-        noisy_heads, noisy_encoder = np.split(self._release_sums(sums.numpy()), [head_sum.numel()])
-
-        counts = torch.tensor([self._subject_counts[name] for name in directive.loss_weights])
-        gradients = torch.from_numpy(noisy_heads).view_as(head_sum) / math.sqrt(fraction) / counts[:, None]
-        deltas = _compute_head_deltas(public, probe, gradients.float()).numpy()
-        return TrainingResult(
-            self._scale_encoder_delta(directive, noisy_encoder * bool(trains_encoder)),
-            {
-                name: HeadResult(delta=delta, training_delta=delta, report=TaskReport())
-                for name, delta in zip(directive.loss_weights, deltas, strict=True)
-            },
-        )
-
-    def _embed_synthetic_rows(self) -> Tensor:
-        shape = (INFERENCE_BATCH_SIZE, len(self._code_frequencies))
-        with seed_generators(0, self._encoder.device):
-            features = 0.9 * torch.randn(*shape, 1) + 0.4 * torch.randn(*shape, CHANNEL_COUNT)
-            features[..., [LOG_COUNT, RECENCY]] = 0.7
-            features[..., BIN_MASKS] = features[..., BIN_MASKS].bernoulli(0.5)
-            features[..., BIN_VALUES] *= features[..., BIN_MASKS]
-            features[torch.rand(shape) >= torch.tensor(self._code_frequencies)] = 0
-            return self._encoder.embed(features.to(self._encoder.device)).cpu()
-
-    def _create_public_inputs(self, inputs: LocalRound, probe: Tensor) -> PublicInputs:
-        layout, base, names = self._encoder.layout, inputs.base, list(inputs.directive.loss_weights)
-        variances, directions = torch.linalg.eigh(probe.T.cov().view(probe.shape[1], -1))
-        scales = (variances + _WHITENING_DAMPING * variances.sum() + 1e-12).rsqrt()
-        scales *= _WHITENED_NORM / (variances @ scales.square() + 1e-12).sqrt()
-        loss_weights = torch.tensor(list(inputs.directive.loss_weights.values()))
-        return PublicInputs(
-            task_types=[create_task_type(inputs.directive.tasks[name]) for name in names],
-            heads=torch.from_numpy(stack_heads(layout, base, names)),
-            training_weights=torch.stack(
-                [torch.tensor(get_training_head(layout, base, name)[:-1]) for name in names]
-            ),
+        loss_weights = torch.tensor(list(directive.loss_weights.values()))
+        public = PublicHeads(
+            task_types=[create_task_type(directive.tasks[name]) for name in names],
+            heads=torch.from_numpy(stack_heads(encoder.layout, inputs.base, names)),
             loss_weights=loss_weights / (loss_weights.max() + 1e-12),
-            embedding_mean=probe.mean(0),
-            whitening=directions * scales,
+        )
+        head_sums, encoder_sum = self._sum_subjects(inputs, public, key)
+        trains_encoder = bool(directive.training.step_count and (public.heads[:, :-1].T * loss_weights).any())
+        fraction = _HEAD_COST_FRACTION if trains_encoder else 1.0
+        head_factor = math.sqrt(fraction) / _get_joint_bound(len(names))
+        sums = torch.cat([head_factor * head_sums.flatten(), math.sqrt(1 - fraction) * encoder_sum])
+        noisy_heads, noisy_encoder = np.split(self._release_sums(sums.numpy()), [head_sums.numel()])
+
+        # From here on, no data is read.
+        noisy_heads = noisy_heads.reshape(len(names), -1) / head_factor
+        noise_scale = 1 / math.sqrt(self._release_cost) / head_factor
+        return TrainingResult(
+            tasks={
+                name: self._create_terms(inputs, name, values, noise_scale, float(error_limit), key)
+                for name, values, error_limit in zip(names, noisy_heads, public.error_limits, strict=True)
+            },
+            coefficients=self._create_coefficients(
+                directive, inputs.subspace, noisy_encoder * trains_encoder
+            ),
+            step_scales=encoder.get_step_scales(inputs.subspace),
         )
 
-    def _iterate_blocks(self, directive: TrainingDirective, key: bytes) -> Iterator[Block]:
-        """Yield one row for each subject and task. No subject changes the choice of another's rows."""
+    def _sum_subjects(self, inputs: LocalRound, public: PublicHeads, key: bytes) -> tuple[Tensor, Tensor]:
+        """Return the sums of `_sum_head_terms` and of `sum_gradients`."""
+        encoder, (rows, targets) = self._encoder, self._draw_rows(inputs.directive, key)
+        subject_indexes = np.unique(self._dataset.subject_ids[rows], return_inverse=True)[1]
+        values = torch.tensor(compute_training_encoder(encoder.layout, inputs.base), device=encoder.device)
+        embeddings = torch.empty(len(rows), encoder.layout.head_size - 1)
+        encoder_sum = torch.zeros(len(values[self._trained_indexes]), dtype=torch.float64)
+        # Without dropout, whose masks would depend on the number of earlier subjects.
+        with encoder.bind(values), encoder.report_batches(inputs.report_progress), torch.enable_grad():
+            for part in self._iterate_blocks(subject_indexes):
+                block = Block(
+                    features=gather_features(self._dataset.features, rows[part], encoder.device),
+                    targets=targets[part],
+                    subject_indexes=torch.from_numpy(subject_indexes[part] - subject_indexes[part.start]),
+                )
+                embeddings[part], gradient_sum = sum_gradients(encoder, public, block)
+                encoder_sum += gradient_sum
+        return _sum_head_terms(inputs.directive, public, embeddings, targets, subject_indexes), encoder_sum
+
+    def _draw_rows(self, directive: TrainingDirective, key: bytes) -> tuple[Rows, Tensor]:
+        """Return one row for each subject and task, by subject. No subject changes another's rows."""
         dataset = self._dataset
         targets = torch.full((dataset.row_count, len(directive.loss_weights)), torch.nan)
         by_subject = np.lexsort((dataset.prediction_times, dataset.subject_ids))
@@ -137,37 +133,83 @@ class PrivateTrainer:
             labels = torch.from_numpy(dataset.labels[name][rows])
             targets[rows, index] = create_task_type(directive.tasks[name]).scale_labels(labels)
         rows = by_subject[~targets.isnan().all(1).numpy()[by_subject]]
-        subjects, indexes = np.unique(dataset.subject_ids[rows], return_inverse=True)
-        block_size = INFERENCE_BATCH_SIZE if self._is_builtin else 1
-        for start, stop in itertools.pairwise(
-            indexes.searchsorted(range(0, len(subjects) + block_size, block_size))
-        ):
-            yield Block(
-                features=gather_features(dataset.features, rows[start:stop], self._encoder.device),
-                targets=targets[rows[start:stop]],
-                subject_indexes=torch.from_numpy(indexes[start:stop] - indexes[start]),
-            )
+        return rows, targets[rows]
 
-    def _scale_encoder_delta(self, directive: TrainingDirective, gradient: NDArray[np.float64]) -> Vector:
-        layout, settings = self._encoder.layout, directive.training
-        delta = np.zeros(layout.parameter_count, np.float32)
-        delta[self._trained_indexes] = gradient / (math.sqrt(np.square(gradient).mean()) + 1e-30)
+    def _iterate_blocks(self, subject_indexes: Rows) -> Iterator[slice]:
+        size = INFERENCE_BATCH_SIZE if self._is_builtin else 1
+        starts = subject_indexes.searchsorted(range(0, subject_indexes.max(initial=-1) + 1 + size, size))
+        return itertools.starmap(slice, itertools.pairwise(starts.tolist()))
+
+    def _create_terms(
+        self, inputs: LocalRound, name: str, sums: Doubles, noise_scale: float, error_limit: float, key: bytes
+    ) -> Terms:
+        """Weigh a task's released `sums`, so that they count like as many exact subjects as are as precise.
+
+        The task's sum needs this site's share of noise anyway, so the weight is at least that of this share.
+        """
+        directive, count = inputs.directive, self._subject_counts[name]
+        share = NOISE_SCALE / math.sqrt(directive.noise_site_counts[name])
+        weight = min(max(count / (count + noise_scale**2 / _TERM_VARIANCE), share / noise_scale), 1)
+        missing_scale = math.sqrt(max(share**2 - (weight * noise_scale) ** 2, 0))
+        sums = weight * sums + missing_scale * draw_normal_vector(derive_key(key, name), len(sums))
+
+        terms, state = create_terms(self._encoder.layout.head_size), directive.get_task_state(name)
+        terms["subject_count"] = weight * count
+        terms["row_count"] = (
+            weight * count * (state.row_ratio or 1)
+        )  # It leaves the ratio to the other sites.
+        terms["squared_error_sum"] = sums[-1] * error_limit**2 / _SQUARED_ERROR_FACTOR
+        flatten_terms(terms["head"])[:] = sums[:-1]
+        if name not in inputs.base.heads or state.warmup_round_count:
+            # The head equals the training head, so a Newton step of its bias gives it the mean label.
+            error_unit, curvature_unit = get_units(directive.tasks[name], directive.squared_errors.get(name))
+            curvature = curvature_unit * max(terms["head"]["bias_curvatures"][-1], weight * noise_scale)
+            step = -error_unit * terms["head"]["gradient"][-1] / curvature
+            terms["training_delta"][-1] = weight * count * step.clip(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
+        return terms
+
+    def _create_coefficients(self, directive: TrainingDirective, subspace: Subspace, sums: Doubles) -> Vector:
+        encoder, settings = self._encoder, directive.training
+        gradient = np.zeros(encoder.layout.parameter_count, np.float32)
+        gradient[self._trained_indexes] = sums / (math.sqrt(np.square(sums).mean()) + 1e-30)
         rate = _ENCODER_RATE_FACTOR * settings.learning_rate * math.sqrt(settings.step_count)
-        for (_, indexes), scale in zip(layout.iterate_slices(), self._encoder.step_scales, strict=True):
-            delta[indexes] *= -rate * scale
-        return delta
+        tensors = encoder.split_vector(torch.from_numpy(gradient))
+        parts = []
+        for spec, tensor, scale in zip(
+            encoder.layout.tensors, tensors, encoder.get_step_scales(subspace), strict=True
+        ):
+            is_hashed = spec.name in subspace.shapes
+            part = HashedMatrix(tensor, spec, subspace).project_matrix(tensor) if is_hashed else tensor
+            parts.append(-rate * scale * part.flatten())
+        return torch.cat(parts).numpy()
 
 
-def _compute_head_deltas(public: PublicInputs, probe: Tensor, mean_gradients: Tensor) -> Tensor:
-    """Take one step in the whitened coordinates, with the curvature that the heads have on `probe`."""
-    outputs = public.heads[:, :-1] @ probe.T + public.heads[:, -1:]
-    curvatures = torch.stack(
-        [
-            task_type.compute_curvatures(row).mean()
-            for task_type, row in zip(public.task_types, outputs, strict=True)
-        ]
-    ).clamp(min=_MINIMUM_CURVATURE)
-    steps = -mean_gradients * (public.head_norm_limit * public.error_limits / curvatures)[:, None]
-    weights = (_HEAD_RATE * steps[:, :-1]).clamp(-_MAXIMUM_HEAD_STEP, _MAXIMUM_HEAD_STEP) @ public.whitening.T
-    biases = (_BIAS_RATE / BIAS_INPUT * steps[:, -1]).clamp(-_MAXIMUM_HEAD_STEP, _MAXIMUM_HEAD_STEP)
-    return torch.column_stack([weights, biases - weights @ public.embedding_mean])
+def _get_joint_bound(task_count: int) -> float:
+    return SUBJECT_BOUND * max(_TASK_NORM_FRACTION * math.sqrt(task_count), 1)
+
+
+def _sum_head_terms(
+    directive: TrainingDirective,
+    public: PublicHeads,
+    embeddings: Tensor,
+    targets: Tensor,
+    subject_indexes: Rows,
+) -> Tensor:
+    """Return each task's head terms and squared errors. A subject adds at most `_get_joint_bound` to all."""
+    squared_errors = _SQUARED_ERROR_FACTOR * public.compute_errors(embeddings, targets).square()
+    size = len(flatten_terms(create_terms(public.heads.shape[1])["head"]))
+    terms = torch.zeros(subject_indexes.max(initial=-1) + 1, len(public.heads), size + 1, dtype=torch.float64)
+    for index, name in enumerate(directive.loss_weights):
+        if len(rows := np.flatnonzero(~targets[:, index].isnan().numpy())):
+            head_rows = HeadRows(
+                embeddings=embeddings[rows],
+                targets=targets[rows, index],
+                weights=torch.ones(len(rows)),
+                subject_indexes=np.arange(len(rows)),
+            )
+            head_terms = compute_subject_terms(name, public.heads[index].numpy(), directive, head_rows)
+            terms[subject_indexes[rows], index] = torch.column_stack(
+                [sanitize_values(head_terms), squared_errors[rows, index]]
+            )
+    factors = (_get_joint_bound(len(public.heads)) / terms.flatten(1).norm(dim=1)).clamp(max=1)
+    return torch.einsum("s,stv->tv", factors, terms)

@@ -40,6 +40,9 @@ class HashedMatrix(TrainedTensor):
     def project_inputs(self, inputs: Tensor, axis: int) -> Tensor:
         return _project_rows((self.row_hash, self._column_hash)[axis], inputs.T).T
 
+    def project_matrix(self, matrix: Tensor) -> Tensor:
+        return self.project_inputs(_project_rows(self.row_hash, matrix.reshape(self._matrix_shape)), 1)
+
     def take_gradient(self) -> Tensor:
         return _project_rows(self._column_hash, self._take_bucket_gradient().T).T.contiguous()
 

@@ -147,6 +147,7 @@ class SiteTrainer:
                     secret_seed=data.secret_seed,
                     subject_counts=data.admission.noisy_counts,
                     release_sums=data.ledger.release_sums,
+                    release_cost=data.ledger.budget.round_cost,
                     device=configuration.resources.device,
                 )
                 return
