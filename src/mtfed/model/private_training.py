@@ -161,8 +161,10 @@ class PrivateTrainer:
         terms["squared_error_sum"] = sums[-1] * error_limit**2 / _SQUARED_ERROR_FACTOR
         flatten_terms(terms["head"])[:] = sums[:-1]
         if name not in inputs.base.heads or state.warmup_round_count:
-            # The head equals the training head, so a Newton step of its bias gives it the mean label.
-            error_unit, curvature_unit = get_units(directive.tasks[name], directive.squared_errors.get(name))
+            # The head follows the training head, whose bias needs a Newton step to reach the mean label.
+            error_unit, curvature_unit = get_units(
+                directive.tasks[name], directive.squared_errors.get(name), state.row_ratio
+            )
             curvature = curvature_unit * max(terms["head"]["bias_curvatures"][-1], weight * noise_scale)
             step = -error_unit * terms["head"]["gradient"][-1] / curvature
             terms["training_delta"][-1] = weight * count * step.clip(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
