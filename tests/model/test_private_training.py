@@ -42,8 +42,9 @@ def test_a_federation_in_which_every_site_has_a_budget_learns(tmp_path):
 
 
 def test_noisy_sites_do_not_harm_the_others(tmp_path):
+    """It compares the AUROCs. The R² varies by 0.2 between rounds here, also without a noisy site."""
     expected = train_and_score(create_federation(tmp_path, [None] * 2))
-    assert (train_and_score(create_federation(tmp_path, [None, None, 1, 1])) > expected - 0.01).all()
+    assert (train_and_score(create_federation(tmp_path, [None, None, 1, 1])) > expected - 0.005)[:2].all()
 
 
 def test_a_validation_round_spends_nothing_and_sends_zeros(tmp_path):

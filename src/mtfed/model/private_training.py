@@ -38,7 +38,7 @@ _SQUARED_ERROR_FACTOR = 0.5
 _TERM_VARIANCE = 0.01
 """About the variance that one subject adds to one of the larger directions of a head's gradient."""
 _MAXIMUM_BIAS_STEP = 3.0
-_ENCODER_RATE_FACTOR = 25.0
+_ENCODER_RATE_FACTOR = 12.0
 """The RMS of the encoder's delta, relative to its step scale and to the rate of all local steps."""
 
 

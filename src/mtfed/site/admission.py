@@ -11,7 +11,7 @@ from mtfed.protocol.site_api import ExclusionReason, RegisterTasksRequest
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger
 
-_NOISE_SUBJECT_COUNT = 10
+_NOISE_SUBJECT_COUNT = 100
 """Noise of variance 1 in a gradient sum is about the sampling noise of this many subjects."""
 
 
