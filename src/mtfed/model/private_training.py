@@ -117,7 +117,7 @@ class PrivateTrainer:
                 )
                 embeddings[part], gradient_sum = sum_gradients(encoder, public, block)
                 encoder_sum += gradient_sum
-        return _sum_head_terms(inputs.directive, public, embeddings, targets, subject_indexes), encoder_sum
+        return _sum_head_terms(inputs, public, embeddings, targets, subject_indexes), encoder_sum
 
     def _draw_rows(self, directive: TrainingDirective, key: bytes) -> tuple[Rows, Tensor]:
         """Return one row for each subject and task, by subject. No subject changes another's rows."""
@@ -191,7 +191,7 @@ def _get_joint_bound(task_count: int) -> float:
 
 
 def _sum_head_terms(
-    directive: TrainingDirective,
+    inputs: LocalRound,
     public: PublicHeads,
     embeddings: Tensor,
     targets: Tensor,
@@ -201,7 +201,7 @@ def _sum_head_terms(
     squared_errors = _SQUARED_ERROR_FACTOR * public.compute_errors(embeddings, targets).square()
     size = len(flatten_terms(create_terms(public.heads.shape[1])["head"]))
     terms = torch.zeros(subject_indexes.max(initial=-1) + 1, len(public.heads), size + 1, dtype=torch.float64)
-    for index, name in enumerate(directive.loss_weights):
+    for index, name in enumerate(inputs.directive.loss_weights):
         if len(rows := np.flatnonzero(~targets[:, index].isnan().numpy())):
             head_rows = HeadRows(
                 embeddings=embeddings[rows],
@@ -209,7 +209,7 @@ def _sum_head_terms(
                 weights=torch.ones(len(rows)),
                 subject_indexes=np.arange(len(rows)),
             )
-            head_terms = compute_subject_terms(name, public.heads[index].numpy(), directive, head_rows)
+            head_terms = compute_subject_terms(name, inputs.base, inputs.directive, head_rows)
             terms[subject_indexes[rows], index] = torch.column_stack(
                 [sanitize_values(head_terms), squared_errors[rows, index]]
             )

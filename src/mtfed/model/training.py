@@ -12,11 +12,10 @@ from torch import Tensor
 
 from mtfed.aggregation.terms import NOISE_SCALE, Terms, create_terms, flatten_terms
 from mtfed.aggregation.updates import TrainingResult
-from mtfed.codec import Model, Vector, compute_training_encoder, get_head, get_training_head
+from mtfed.codec import Model, Vector, compute_training_encoder, get_training_head
 from mtfed.codec.subspace import reduce_layout
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.anchors import AnchorLoss
-from mtfed.model.architectures import BuiltinEncoder
 from mtfed.model.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddings
 from mtfed.model.head_terms import HeadRows, compute_head_terms
@@ -122,7 +121,7 @@ class LocalTrainer:
         with (
             seed_generators(torch_seed, encoder.device),
             encoder.report_batches(inputs.report_progress),
-            encoder.allow_bfloat16(),
+            encoder.use_fast_kernels(),
         ):
             if self._reports_metrics:
                 self._add_validation_terms(inputs, tasks)
@@ -225,9 +224,7 @@ class LocalTrainer:
         terms["subject_count"] = subject_count
         terms["row_count"] = subject_count * self._sampler.get_row_ratio(name)
         terms["squared_error_sum"] = float(rows.weights @ squared_errors)
-        flatten_terms(terms["head"])[:] = compute_head_terms(
-            name, get_head(layout, base, name), directive, rows
-        )
+        flatten_terms(terms["head"])[:] = compute_head_terms(name, base, directive, rows)
         terms["training_delta"] = subject_count * (
             trained_head.numpy() - get_training_head(layout, base, name)
         )
@@ -263,8 +260,7 @@ class LocalTrainer:
         anchor_loss = AnchorLoss(
             encoder, base, directive, anchors=inputs.anchors, features=features, rows=rows
         )
-        if isinstance(encoder.module, BuiltinEncoder):
-            encoder.module.dropout_rate = settings.dropout_rate
+        encoder.controls.dropout_rate = settings.dropout_rate
         with encoder.bind_subspace(cache.training_encoder, subspace):
             probe_features = gather_features(features, rows[:PROBE_ROW_COUNT], encoder.device)
             with features.freeze_rare_codes(rows[:PROBE_ROW_COUNT]):
@@ -273,6 +269,7 @@ class LocalTrainer:
                     subspace,
                     probe_features,
                     learning_rate=scale.local_fraction * settings.learning_rate,
+                    subject_count=scale.subject_count,
                 )
             for draws in batches.steps:
                 with features.freeze_rare_codes(rows[draws]):
