@@ -38,6 +38,11 @@ class HeadRows:
 
 def compute_head_terms(task: str, base: Model, directive: TrainingDirective, rows: HeadRows) -> Doubles:
     """Return the `head` field of the task's terms, flattened and without noise."""
+    return compute_subject_terms(task, base, directive, rows).sum(0).numpy().astype(np.float64)
+
+
+def compute_subject_terms(task: str, base: Model, directive: TrainingDirective, rows: HeadRows) -> Tensor:
+    """Return each subject's part of `compute_head_terms`, with a norm of at most `SUBJECT_BOUND`."""
     zeros = np.zeros(rows.embeddings.shape[1] + 1, np.float32)
     head = base.heads.get(task, zeros)
     task_type, squared_error = create_task_type(directive.tasks[task]), directive.squared_errors.get(task)
@@ -71,5 +76,4 @@ def compute_head_terms(task: str, base: Model, directive: TrainingDirective, row
     weights = rows.weights * compute_row_gain(state.row_ratio)
     subject_terms = torch.zeros(int(rows.subject_indexes.max()) + 1, row_terms.shape[1])
     subject_terms.index_add_(0, torch.from_numpy(rows.subject_indexes), weights[:, None] * row_terms)
-    factors = (SUBJECT_BOUND / subject_terms.norm(dim=1)).clamp(max=1)
-    return (factors @ subject_terms).numpy().astype(np.float64)
+    return subject_terms.renorm(p=2, dim=0, maxnorm=SUBJECT_BOUND)

@@ -41,6 +41,9 @@ class HashedMatrix(TrainedTensor):
     def project_inputs(self, inputs: Tensor, axis: int) -> Tensor:
         return _project_rows((self.row_hash, self._column_hash)[axis], inputs.T).T
 
+    def project_matrix(self, matrix: Tensor) -> Tensor:
+        return self.project_inputs(_project_rows(self.row_hash, matrix.reshape(self._matrix_shape)), 1)
+
     def trace_product(self, inputs: Tensor) -> Tensor:
         """Return zeros. Added to `inputs @ parameter.detach().T`, they carry the coefficients' gradient."""
         buckets = self.project_inputs(inputs.detach(), 1) @ self._zeros.T
