@@ -32,8 +32,13 @@ Each attempt starts with an empty piece that asks for the offset. It costs one r
 acknowledgement was lost, a closed round and a silently dropped connection before any data moves.
 
 A partial upload exists on one replica only. When the site's own link fails, every replica fails in turn, and the site
-would resume at a random one from offset 0. It therefore goes back to the replica that holds its pieces, unless that one
-alone was silent.
+would resume at a random one from offset 0. It therefore goes back to the replica that holds its pieces, if that one answers
+a probe within 2.5 s, up to five times without progress. With 0.5 s and two returns, a slow probe or two resets restarted the
+upload elsewhere. The price is 2 s more when the replica is really silent (calculated). Skipping the probe while no piece
+is confirmed failed a test: in an outage of the site's own link, the first piece arrives and only its confirmation is lost.
+
+After any timeout the site probes the other replicas, 0.25 s apart, and takes the first that answers. Trying them in turn
+cost a timeout for each silent one. A refused connection costs no time, and needs no probe.
 
 **Wrong guess:** the first version treated a response without a higher offset as a failure. A replica that needs more
 than 2 s to validate and replicate answers exactly that, so under load the site would have moved on and sent 3 MB again.
@@ -75,6 +80,30 @@ the download takes. The site takes that for a dead replica. Time to fetch and in
 
 The first design succeeded only because the timeout grew to the length of the download. It is capped at 30 s, so a
 160 MB snapshot would never have arrived. The range size is kept between downloads, so the timeout is paid once.
+
+## Catching up
+
+Steps differ a thousandfold in size between training rounds and the rounds between cycles. Taking unlisted steps to be as large
+as the latest therefore chose the wrong route in both directions. The site now lists records backwards until the cheapest route,
+with unlisted steps counted as empty, is fully listed. That route is then the cheapest.
+
+Downloads run up to 8 steps ahead of the computation. Steps of over 16 KiB take turns, so that a heartbeat does not queue behind
+them. A replay hashes and stores the model for its last 16 versions, and otherwise every 3 s. Each step is still checked against
+its signed hash, and a wrong intermediate model fails the next check.
+
+One run each, at 1 Mbps with 40 ms round trips, on a loaded machine:
+
+| A real site replays | ec048c8 | Now |
+|---|---|---|
+| 400 steps of 170 bytes, "small", with snapshots disabled | 32.6 s | 6.4 s |
+| Bytes received per version besides the step | 962 | 861 |
+| 145 steps of 306 kB, "40m", after a day offline. The link alone needs 371 s | not measured | 382 s |
+| 160 such steps from the seed, with an empty disk. The link alone needs 409 s | not measured | 420 s |
+
+The last two rows are `python -m benchmarks.speed.catch_up` with `downlink_bits = 0.06`. Ten minutes at 1 Mbps carry 70 MB, which is
+about 230 such steps, and a month of versions between cycles takes 70 s (both calculated).
+
+An endpoint for several steps at once was not built. It would save only the HTTP headers, and the records are about half of the overhead.
 
 ## A leak found by a test
 

@@ -24,7 +24,7 @@ from mtfed.site.versions import DivergedHistoryError, LoadedModel
 from mtfed.storage.files import translate_write_errors
 from mtfed.storage.rebuilding import derive_initial_model, derive_next_model
 
-STEP_OVERHEAD_SIZE = 700
+STEP_OVERHEAD_SIZE = 850
 """The bytes that a site receives for each version besides its step: the record and the response's header."""
 _SMALL_STEP_SIZE = 16 * 1024
 """Round trips bound the download of smaller steps, so several are in flight at once."""
