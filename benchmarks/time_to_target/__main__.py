@@ -28,7 +28,7 @@ def run_machine(
     index: Annotated[int, typer.Option(min=0, help="This machine's index. The replicas come first.")],
     output_directory: Annotated[Path, typer.Option(help="A new directory on this machine.")],
     site_count: Annotated[int, typer.Option(min=2, help="The number of machines after the replicas.")] = 240,
-    variant: str = "holdout",
+    variant: str = "default",
     seed: int = 1,
     subject_count: int | None = None,
     encoder: str = "40m",
@@ -43,6 +43,7 @@ def run_machine(
         Path | None, typer.Option(help="The target.json of an earlier run on this cohort, on machine 0.")
     ] = None,
     scores_versions: Annotated[bool, typer.Option("--scores/--no-scores")] = True,
+    first_scored_version: Annotated[int, typer.Option(min=1, help="Earlier versions count as misses.")] = 1,
     workload: Annotated[
         Path | None, typer.Option(help="Run the load generator's emulated sites on the site machines.")
     ] = None,
@@ -60,6 +61,7 @@ def run_machine(
         crash_round_count=round_count if crash_round_count is None else crash_round_count,
         leader_crash_round=leader_crash_round,
         restart_seconds=restart_seconds,
+        first_scored_version=first_scored_version,
         workload=workload and read_toml(workload, Workload),
     )
     if index >= (machine_count := len(plan.replicas) + site_count):
@@ -87,6 +89,7 @@ def print_report(results_directory: Path) -> None:
         print_load_report(summarize_runs(runs, first_round=2))
     else:
         timing.print_rounds()
+        timing.print_round_quantiles()
         timing.print_link_classes()
     timing.print_replicas()
     if (results_directory / TARGET_FILE_NAME).exists():

@@ -104,8 +104,9 @@ class Machine:
             if scores_versions:
                 from benchmarks.time_to_target.scoring import score_versions  # Imports PyTorch.
 
-                versions = range(1 + self._index, plan.round_count + 1, len(plan.replicas))
-                evaluations = await score_versions(plan, admin, versions, self.cohort_directory)
+                versions = range(plan.first_scored_version, plan.round_count + 1)
+                own_versions = versions[self._index :: len(plan.replicas)]
+                evaluations = await score_versions(plan, admin, own_versions, self.cohort_directory)
             await self._exchange.put_record(f"scores-{name}.json", evaluations)
             # Scoring needs a majority of the replicas, and the other machines need the first one's server.
             for replica in plan.replicas:

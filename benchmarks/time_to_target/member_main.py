@@ -22,7 +22,7 @@ def run_member() -> None:
     del sys.argv[1:4]
 
     def handle_step(step: Failpoint, round_number: int) -> None:
-        if not step.startswith("ingest.") and step is not Failpoint.SITE_PIECE_SENT:
+        if not step.startswith("ingest.") and not step.endswith(".piece_sent"):
             event = Event(site_id=name, step=step, round_number=round_number, time=time.time())
             file.write(msgspec.json.encode(event) + b"\n")
             if [step, round_number] in json.loads(crash_points):

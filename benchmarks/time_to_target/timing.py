@@ -92,6 +92,24 @@ class Timing:
             title="Rounds (seconds; the sites' phases as median / maximum)",
         )
 
+    def print_round_quantiles(self) -> None:
+        """A round's time runs from the previous commit to its own."""
+        commit_seconds = [0.0, *self.compute_commit_seconds().values()]
+        durations = {
+            "Round": [end - start for start, end in pairwise(commit_seconds)],
+            "Seal to commit": [
+                seconds
+                for finished in self._rounds
+                for seconds in self._list_durations(
+                    finished.result.round_number, Failpoint.SEAL_WRITTEN, Failpoint.COMMIT_WRITTEN
+                )
+            ],
+        }
+        print_table(
+            ["Interval", "Seconds: median / p99"],
+            [[name, _format_quantiles(values, 0.5, 0.99, precision=2)] for name, values in durations.items()],
+        )
+
     def print_link_classes(self) -> None:
         groups = {"all": self._sites}
         for site in sorted(self._sites, key=lambda site: site.link.uplink_kilobits_per_second):
