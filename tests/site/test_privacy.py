@@ -12,6 +12,7 @@ from mtfed.protocol import admin_api, site_api
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.errors import ConfigurationError, FormatError
+from mtfed.protocol.masking import Answer, EnvelopeContents
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.site_api import Caller, DeclineReason, DeclineRequest, ExclusionReason, Miscalibration
 from mtfed.site.activity import read_activity
@@ -41,6 +42,9 @@ def list_leaves(annotation, path):
     elif isinstance(annotation, msgspec.inspect.DictType):
         yield f"{path}[task]", annotation.key_type
         yield from list_leaves(annotation.value_type, f"{path}[task]")
+    elif isinstance(annotation, msgspec.inspect.TupleType):
+        for item_type in annotation.item_types:
+            yield from list_leaves(item_type, path)
     elif isinstance(annotation, msgspec.inspect.VarTupleType):
         yield from list_leaves(annotation.item_type, path)
     else:
@@ -48,7 +52,13 @@ def list_leaves(annotation, path):
 
 
 def list_outbound_fields():
-    roots = [Caller, Update, *(endpoint.request_type for endpoint in SITE_ENDPOINTS)]
+    roots = [
+        Caller,
+        Update,
+        Answer,
+        EnvelopeContents,
+        *(endpoint.request_type for endpoint in SITE_ENDPOINTS),
+    ]
     return [leaf for root in roots for leaf in list_leaves(msgspec.inspect.type_info(root), root.__name__)]
 
 
@@ -74,7 +84,10 @@ def test_the_privacy_page_lists_exactly_the_fields_that_leave_a_site():
 
 def test_no_outbound_field_is_free_text():
     text_paths = {path for path, kind in list_outbound_fields() if isinstance(kind, msgspec.inspect.StrType)}
-    assert all(path.endswith(("site_id", "[task]", "_hash", "digest")) for path in text_paths)
+    assert all(
+        path.endswith(("site_id", "[task]", "_tasks", "_minimum", "_sites", "_hash", "digest"))
+        for path in text_paths
+    )
     scalar_kinds = {
         "BoolType",
         "BytesType",

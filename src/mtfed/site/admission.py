@@ -21,9 +21,9 @@ class Admission:
     label_counts: dict[str, int]
     """The number of labelled training subjects of each admitted task."""
     explanations: dict[str, str]
-    """Why each other task is excluded. They hold small counts, and must stay at the site."""
+    """Why each other task is excluded, or is masked-only. They hold small counts, and stay at the site."""
     reasons: dict[str, ExclusionReason] = field(default_factory=dict)
-    """The code of each of `explanations`, which is sent to the coordinator."""
+    """The code of each exclusion, which is sent to the coordinator."""
     noisy_counts: dict[str, float] = field(default_factory=dict)
     """Under a privacy budget, the divisor of each task's gradient. It is at least its own standard error."""
     masked_only_tasks: set[str] = field(default_factory=set)
@@ -51,19 +51,18 @@ def admit_tasks(policy: Policy, training: Dataset) -> Admission:
     admission = Admission({}, {}, classes=ClassCounts(minimum=min(minimum, MAXIMUM_CLASS_COUNT)))
     for task, subject_count in _count_subjects(policy, training).items():
         counts = [len(np.unique(training.subject_ids[rows])) for rows in split_classes(training.labels[task])]
-        if subject_count and (subject_count if policy.shares_class_minimum else min(counts)) >= minimum:
-            admission.label_counts[task] = subject_count
-            admission.classes.counts[task] = min(*counts, MAXIMUM_CLASS_COUNT)
-            if min(counts) < minimum:
-                admission.masked_only_tasks.add(task)
-        else:
-            class_detail = f", of which {min(counts)} are in its smaller class" * (len(counts) > 1)
-            admission.exclude_task(
-                task,
-                ExclusionReason.TOO_FEW_SUBJECTS,
-                f"it has {subject_count} training subjects{class_detail}, "
-                f"and minimum_subject_count is {policy.minimum_subject_count}",
-            )
+        class_detail = f", of which {min(counts)} are in its smaller class" * (len(counts) > 1)
+        explanation = (
+            f"it has {subject_count} training subjects{class_detail}, and minimum_subject_count is {minimum}"
+        )
+        if not subject_count or (subject_count if policy.shares_class_minimum else min(counts)) < minimum:
+            admission.exclude_task(task, ExclusionReason.TOO_FEW_SUBJECTS, explanation)
+            continue
+        admission.label_counts[task] = subject_count
+        admission.classes.counts[task] = min(*counts, MAXIMUM_CLASS_COUNT)
+        if min(counts) < minimum:
+            admission.masked_only_tasks.add(task)
+            admission.explanations[task] = f"only in rounds without masks, because {explanation}"
     return admission
 
 

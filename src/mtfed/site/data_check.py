@@ -25,7 +25,7 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
         yield CheckResult("data", "failed", "the policy and the data admit no task", fix)
     for task, explanation in data.admission.explanations.items():
         fix = "none; the policy protects these subjects, and docs/privacy.md describes its settings"
-        if data.admission.reasons[task] == ExclusionReason.WRONG_LABEL_SCALE:
+        if data.admission.reasons.get(task) == ExclusionReason.WRONG_LABEL_SCALE:
             fix = f"correct labels/{task}/ or the task; docs/data.md describes this check"
         yield CheckResult("data", "warning", f"task {task} is left out: {explanation}", fix)
     known_names = {task.casefold() for task in federation.tasks}  # labels/ matches in any letter case.

@@ -1,6 +1,7 @@
 """`mtfed site dry-run`: trains one round locally, and shows what would be sent without sending it."""
 
 import asyncio
+from dataclasses import replace
 from pathlib import Path
 
 from mtfed.aggregation.aggregate import create_genesis_manifest
@@ -34,6 +35,7 @@ class DryRun(Struct, frozen=True, kw_only=True):
     site_id: str
     label_counts: dict[str, int]
     excluded_tasks: dict[str, ExclusionReason]
+    masked_only_tasks: tuple[str, ...]
     update_size: int
     encoder_delta_size: int
     heads: dict[str, HeadPreview]
@@ -56,7 +58,9 @@ def _create_update(
     configuration = state.read_configuration()
     site_id = state.read_identity().site_id
     data = load_permitted_data(state, configuration, definition, tasks)
-    trainer = SiteTrainer(configuration, definition, data)
+    # The preview has no masks, so that it can be read, but it has the tasks of a masked round.
+    admission = replace(data.admission, masked_only_tasks=set())
+    trainer = SiteTrainer(configuration, definition, replace(data, admission=admission))
     if not data.label_counts:
         raise DeclineError(
             DeclineReason.POLICY, "the policy and the data admit no task; run `mtfed site check`"
@@ -79,6 +83,7 @@ def _create_update(
         site_id=site_id,
         label_counts=data.label_counts,
         excluded_tasks=data.admission.reasons,
+        masked_only_tasks=data.admission.registration.masked_only_tasks,
         update_size=len(payload),
         encoder_delta_size=len(segments[ENCODER_SEGMENT]),
         heads={

@@ -34,6 +34,8 @@ def show_dry_run(
     for task, head in preview.heads.items():
         print_line(f"\n{task}", style="bold")
         print_line(f"  label_count: {preview.label_counts[task]} (sent when it changes)")
+        if task in preview.masked_only_tasks:
+            print_line("  masked_only: true (sent when it changes)")
         print_line(f"  terms: {head.delta_size} bytes, with these scalars")
         for name, value in head.report.items():
             print_line(f"  {name}: {_format_value(value)}")
@@ -42,7 +44,8 @@ def show_dry_run(
         print_line(f"  excluded: {reason} (sent when it changes)")
     print_line()
     print_line(
-        "The values come from a new model in its first round, under the default settings. Nothing was sent."
+        "The values come from a new model in its first round, under the default settings, "
+        "and without the masks of a federation with 5 or more sites. Nothing was sent."
     )
 
 

@@ -8,7 +8,7 @@ from mtfed.protocol.admin_api import SiteOutcome, SiteStatus, format_names
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.masking import KEY_HOLDER_COUNT
 from mtfed.protocol.rounds import Receipt, RoundPlan
-from mtfed.protocol.site_api import DeclineReason, Phase
+from mtfed.protocol.site_api import DeclineReason, ExclusionReason, Phase
 from mtfed.storage.records import SiteRecord
 
 _DUPLICATE_ALERT_SECONDS = 3600.0
@@ -57,11 +57,15 @@ def list_site_statuses(
         decline = max(declines, key=lambda process: process.declined_round, default=None)
         rates = [source.uplink_kilobits_per_second for source in (process, receipt) if source is not None]
         failure_reason = process.failure_reason if process else None
+        unmasked_tasks = [
+            task for task in site.masked_only_tasks if task not in label_counts.get(site_id, {})
+        ]
         return SiteStatus(
             site_id=site_id,
             state="revoked" if site.is_revoked else "invited" if site.public_key is None else "enrolled",
             label_counts=label_counts.get(site_id, {}),
-            excluded_tasks=site.excluded_tasks,
+            excluded_tasks=site.excluded_tasks
+            | dict.fromkeys(unmasked_tasks, ExclusionReason.TOO_FEW_SUBJECTS),
             is_scaled_down=bool(receipt and receipt.summary.is_scaled_down),
             is_suspended=site.is_suspended,
             miscalibrated_tasks=site.miscalibrated_tasks,

@@ -10,9 +10,11 @@ from mtfed.protocol.site_api import ExclusionReason
 from mtfed.storage.records import SiteRecord
 
 _REVOKED = "revoked"
+_SUSPENDED = "suspended"
 _RESTRICTED = "restricted in federation.toml"
 _REMEDIES: dict[str, str] = {
     _REVOKED: "invite a revoked site again",
+    _SUSPENDED: "invite a suspended site again",
     _RESTRICTED: "add the task to a site's `tasks` in federation.toml",
     ExclusionReason.TOO_FEW_SUBJECTS: (
         "have the sites with too few subjects lower `minimum_subject_count` or set a privacy budget"
@@ -45,6 +47,11 @@ def describe_task(
     advice = None
     if len(members) < quorum and any(site.state != "invited" for site in sites):
         advice = _describe_remedies(task, settings, missing_sites, member_count=len(members), quorum=quorum)
+    elif head.is_below_minimum:
+        advice = (
+            "Without the site that has the most, its sites have too few subjects in one class. To train it, "
+            "add a site that has such subjects, or have the sites lower `minimum_subject_count`."
+        )
     return TaskStatus(
         state=head.state,
         changed_version=head.changed_version,
@@ -61,7 +68,8 @@ def _find_former_member(task: str, site: SiteStatus, record: SiteRecord) -> Miss
     if task in site.label_counts:
         return None
     if task in record.label_counts:
-        reason = _REVOKED if record.is_revoked else _RESTRICTED
+        reason = _SUSPENDED if record.is_suspended else site.excluded_tasks.get(task, _RESTRICTED)
+        reason = _REVOKED if record.is_revoked else reason
         return MissingSite(site_id=site.site_id, reason=reason, since=record.revoked_at)
     if task not in record.excluded_tasks and task not in record.withdrawal_times:
         return None
