@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mtfed.masking.shares import create_share
 from mtfed.protocol.base import decode, encode
-from mtfed.protocol.errors import FaultySiteError, RefusalReason
+from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
 from mtfed.protocol.rounds import Update
 from tests.learning.cohort import Cohort, create_federation
 from tests.masking.faults import corrupt_residues, run_faulty_round, scale_result
@@ -77,3 +78,15 @@ def test_a_site_with_an_invalid_envelope_is_suspended(tmp_path):
         federation.commit_round(plan, payloads)
     assert (refusal.value.reason, refusal.value.site_ids) == (RefusalReason.FAULTY_SITE, ["site-4"])
     assert len(federation.run_round().updates) == 5
+
+
+def test_an_answer_with_one_wrong_bit_gets_its_round_refused(tmp_path, monkeypatch):
+    def create_wrong_share(*sums):
+        share = create_share(*sums)
+        share[0] ^= 1
+        return share
+
+    federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
+    monkeypatch.setattr("mtfed.masking.holder.create_share", create_wrong_share)
+    with pytest.raises(RoundRefusedError, match="do not remove the masks"):
+        federation.run_round()

@@ -85,11 +85,11 @@ class UpdateSum:
             receipt.digest for receipt in receipts
         }
 
-    def decode_sums(self, tasks: Iterable[str], mask_sums: Segments) -> RoundSums:
+    def decode_sums(self, tasks: Collection[str], mask_sums: Segments) -> RoundSums:
         """Return the sums of the encoder and of `tasks`. Raises `RoundRefusedError` if one is implausible."""
         layout, code = self._layout, self.plan.code
         segments = self._segments | {name: self._segments[name] - mask for name, mask in mask_sums.items()}
-        segments = {name: residues[:-CHECKSUM_LENGTH] for name, residues in segments.items()}
+        segments = {name: self._remove_checksum(name, segments[name]) for name in (ENCODER_SEGMENT, *tasks)}
         task_sums = {task: self._decode_terms(task, segments[task]) for task in tasks}
         if code is None:
             return RoundSums(
@@ -114,6 +114,14 @@ class UpdateSum:
                 for rms, ratio in zip(code.expected_rms, ratios, strict=True)
             ),
         )
+
+    def _remove_checksum(self, name: str, residues: Residues) -> Residues:
+        """Each update adds 1 to the checksum, so another value shows that masks remain in the sum."""
+        count = sum(name in (ENCODER_SEGMENT, *receipt.summary.tasks) for receipt in self._receipts.values())
+        if np.any(compute_checksum(residues) != np.array(count).astype(residues.dtype)):
+            message = f"the answers do not remove the masks of {name or 'the encoder'}"
+            raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, message)
+        return residues[:-CHECKSUM_LENGTH]
 
     def _decode_terms(self, task: str, residues: Residues) -> Terms:
         head_size = self._layout.head_size if self.plan.code else None

@@ -1,6 +1,7 @@
 """A replica that adds one update to the encoder twice, and lists it once."""
 
 from mtfed.aggregation import sums
+from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from tests.cluster.broken_builds.patching import wrap_attribute
 
@@ -12,5 +13,5 @@ def prepare_fork():
     def parse_segments(original, layout, plan, update):
         segments = original(layout, plan, update)
         if update.site_id == SITE_ID:
-            segments[ENCODER_SEGMENT] = 2 * segments[ENCODER_SEGMENT]
+            segments[ENCODER_SEGMENT] = append_checksum(2 * segments[ENCODER_SEGMENT][:-CHECKSUM_LENGTH])
         return segments

@@ -17,7 +17,12 @@ from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import RETRY_SECONDS, ClusterView
 from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.commit import RoundCommitter
-from mtfed.coordinator.rounds.key_holders import can_answer, needs_answers, select_key_holders
+from mtfed.coordinator.rounds.key_holders import (
+    KeyHolderHistory,
+    can_answer,
+    needs_answers,
+    select_key_holders,
+)
 from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.base import encode, hash_bytes
@@ -61,6 +66,7 @@ class RoundDriver:
         self._committer = committer
         self._migrator = migrator
         self._wait_times = round_logic.WaitTimes()
+        self._holder_history = KeyHolderHistory()
         self._awaited_sites: set[str] = set()
         self._next_check_time = 0.0
 
@@ -119,7 +125,8 @@ class RoundDriver:
             return
         base = await history.get_manifest(previous.latest)
         _, refusal_reason = await history.describe_refusals(previous)
-        key_holders = await self._select_key_holders(previous, label_counts) if is_masked else None
+        self._holder_history.record_outcome(previous.round_number, refusal_reason)
+        key_holders = self._select_key_holders(previous.round_number + 1, label_counts) if is_masked else None
         if is_masked and key_holders is None:
             return
         has_same_settings = previous.settings_generation == settings.generation
@@ -150,20 +157,13 @@ class RoundDriver:
             reach_failpoint(Failpoint.OPEN_WRITTEN, record.round_number)
             _logger.info("opened round %d", record.round_number, extra={"member_count": len(plan.members)})
 
-    async def _select_key_holders(self, previous: RoundRecord, members: Iterable[str]) -> KeyHolders | None:
-        """Avoid the key holders of a round that was just refused, because they may be the cause."""
-        history, terms = self._history, None
-        if previous.round_number != previous.latest.round_number:
-            result = await history.find_result(previous.round_number)
-            if result is not None and result.plan_hash is not None:
-                with contextlib.suppress(UnavailableError):
-                    terms = (await history.get_plan(result)).masking
+    def _select_key_holders(self, round_number: int, members: Iterable[str]) -> KeyHolders | None:
         return select_key_holders(
-            history.definition.federation_id,
+            self._history.definition.federation_id,
             {site_id: key for site_id in members if (key := self._view.sites[site_id].public_key)},
             self._monitor.table,
             self._monitor.get_context(),
-            avoided_sites=terms.holder_ids if terms else (),
+            refusal_counts=self._holder_history.count_refusals(round_number),
         )
 
     async def _finish_round(self, record: RoundRecord, conditions: dict[str, int]) -> None:
@@ -172,6 +172,7 @@ class RoundDriver:
         receipts, answers = view.get_sorted_receipts(), view.list_first_answers()
         with contextlib.suppress(OutdatedPlanError):
             plan = await self._history.get_plan(record)
+            self._holder_history.last_terms = plan.masking
             timeout_seconds = max(
                 plan.settings.deadline_seconds, self._configuration.minimum_extension_seconds
             )

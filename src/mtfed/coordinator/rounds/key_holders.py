@@ -1,17 +1,45 @@
 """Which sites a masked round names as key holders, and how long it waits for their answers. Pure."""
 
 import contextlib
+from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
 from mtfed.masking.envelopes import verify_key_holder
-from mtfed.protocol.errors import VerificationError
-from mtfed.protocol.masking import KEY_HOLDER_COUNT, REQUIRED_ANSWER_COUNT, KeyHolder, KeyHolders
+from mtfed.protocol.errors import RefusalReason, VerificationError
+from mtfed.protocol.masking import (
+    KEY_HOLDER_COUNT,
+    REQUIRED_ANSWER_COUNT,
+    KeyHolder,
+    KeyHolders,
+    MaskingTerms,
+)
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.site_api import Phase
 
 _FAST_KILOBITS_PER_SECOND = 20_000
 """An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
+_AVOIDED_ROUND_COUNTS = {RefusalReason.KEY_HOLDERS_LOST: 1, RefusalReason.IMPLAUSIBLE_SUM: 1000}
+"""A wrong answer makes the sum implausible, and nothing shows which of the two it was."""
+
+
+class KeyHolderHistory:
+    """The key holders of the refused rounds that one leader has seen. They may have been the cause."""
+
+    def __init__(self) -> None:
+        self.last_terms: MaskingTerms | None = None
+        self._suspects: list[tuple[int, str]] = []
+        """The last round that avoids a site, and the site."""
+
+    def record_outcome(self, round_number: int, reason: RefusalReason | None) -> None:
+        terms, self.last_terms = self.last_terms, None
+        if terms is not None and terms.round_number == round_number and reason in _AVOIDED_ROUND_COUNTS:
+            last_round = round_number + _AVOIDED_ROUND_COUNTS[reason]
+            self._suspects += [(last_round, site_id) for site_id in terms.holder_ids]
+
+    def count_refusals(self, round_number: int) -> Counter[str]:
+        self._suspects = [suspect for suspect in self._suspects if suspect[0] >= round_number]
+        return Counter(site_id for _, site_id in self._suspects)
 
 
 def select_key_holders(
@@ -20,15 +48,15 @@ def select_key_holders(
     table: LivenessTable,
     context: RoundContext,
     *,
-    avoided_sites: Collection[str],
+    refusal_counts: Mapping[str, int],
 ) -> KeyHolders | None:
     """Return three running sites of `site_keys` with distinct valid keys, if there are that many."""
 
-    def rank_process(process: ProcessRecord) -> tuple[bool, bool, bool, int, str, float]:
+    def rank_process(process: ProcessRecord) -> tuple[bool, int, bool, int, str, float]:
         rate = min(process.uplink_kilobits_per_second or 1, _FAST_KILOBITS_PER_SECOND)
         return (
             context.now >= process.expires_at or process.is_disconnected,
-            process.site_id in avoided_sites,
+            refusal_counts.get(process.site_id, 0),
             process.phase in (Phase.CATCHING_UP, Phase.STALLED),
             -rate.bit_length(),
             process.site_id,

@@ -1,0 +1,79 @@
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from mtfed.coordinator.rounds.key_holders import KeyHolderHistory, can_answer, select_key_holders
+from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
+from mtfed.masking.holder import KeyRing
+from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.masking import MaskingTerms
+from mtfed.protocol.site_api import Caller, Phase, PollRequest
+
+
+def create_context(now):
+    return RoundContext(
+        now=now,
+        round_number=1,
+        round_opened_at=0,
+        latest_version=0,
+        outage_started_at=-99,
+        outage_ended_at=-99,
+    )
+
+
+class Sites:
+    def __init__(self, rates):
+        self.table, self.keys = LivenessTable(1), {}
+        for site_id, rate in rates.items():
+            self.keys[site_id] = Ed25519PrivateKey.generate()
+            self.record_poll(site_id, rate=rate)
+
+    def record_poll(self, site_id, *, now=0, instance_id=1, rate=None):
+        offer = KeyRing("test", site_id).create_offer(self.keys[site_id].sign)
+        self.table.record_request(
+            Caller(site_id=site_id, known_version=None, instance_id=instance_id),
+            Phase.IDLE,
+            create_context(now),
+            poll=PollRequest(handled_round=0, wait_seconds=0, key_offer=offer),
+            uplink_kilobits_per_second=rate,
+        )
+
+    def select_holders(self, *, now=0, refusal_counts=None):
+        site_keys = {site_id: key.public_key().public_bytes_raw() for site_id, key in self.keys.items()}
+        return select_key_holders(
+            "test", site_keys, self.table, create_context(now), refusal_counts=refusal_counts or {}
+        )
+
+    def select_names(self, **options):
+        return "".join(holder.site_id for holder in self.select_holders(**options) or ())
+
+
+def test_key_holders_are_distinct_running_sites_with_valid_keys_on_the_fastest_links():
+    sites = Sites({"a": 1000, "b": 50_000, "c": 900_000, "d": None, "e": 9000, "f": 50_000})
+    sites.record_poll("b", instance_id=2, rate=50_000)
+    assert sites.select_names() == "bcf"
+    sites.keys["c"] = Ed25519PrivateKey.generate()
+    assert sites.select_names() == "bfe"
+    for site_id in "ad":
+        sites.record_poll(site_id, now=20)
+    assert sites.select_names(now=20) == ""
+
+
+def test_a_round_waits_while_two_key_holders_have_answered_or_still_have_their_key():
+    sites = Sites(dict.fromkeys("abc"))
+    holders = sites.select_holders()
+    sites.record_poll("a", now=20)
+    sites.record_poll("b", now=20, instance_id=2)
+    assert not can_answer(holders, (), sites.table, create_context(20))
+    assert can_answer(holders, ("c",), sites.table, create_context(20))
+
+
+def test_a_key_holder_that_gives_wrong_answers_is_soon_avoided():
+    sites, history, names = Sites(dict.fromkeys("abcde")), KeyHolderHistory(), []
+    for round_number in range(1, 6):
+        holders = sites.select_holders(refusal_counts=history.count_refusals(round_number))
+        history.last_terms = terms = MaskingTerms(
+            round_number=round_number, base_model_hash=hash_bytes(b""), key_holders=holders, segments={}
+        )
+        names.append("".join(terms.holder_ids))
+        history.record_outcome(round_number, RefusalReason.IMPLAUSIBLE_SUM if "a" in names[-1] else None)
+    assert names == ["abc", "dea", "bcd", "bcd", "bcd"]
