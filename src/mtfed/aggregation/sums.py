@@ -25,6 +25,7 @@ from mtfed.codec.residues import (
     CHECKSUM_LENGTH,
     Residues,
     center_residues,
+    compute_checksum,
     decode_fixed_point,
     decode_rotated,
 )

@@ -26,7 +26,8 @@ def draw_sample(name: str, residues: Residues, update_digest: Digest) -> Residue
     if name != ENCODER_SEGMENT:
         return np.array([half.sum() for half in np.array_split(residues, 2)], residues.dtype)
     stream = blake3.blake3(update_digest.encode()).digest(4 * min(_ENCODER_SAMPLE_LENGTH, len(residues)))
-    return residues.take(np.frombuffer(stream, "<u4") % max(len(residues), 1))
+    sample: Residues = residues[np.frombuffer(stream, "<u4") % max(len(residues), 1)]
+    return sample
 
 
 def coarsen_share(name: str, share: Residues) -> Residues:
