@@ -1,16 +1,17 @@
 """A site's check of its own result, which nobody else can see under masks. See journal/faulty-sites.md.
 
-A part that is far above its usual size is scaled down. Leaving the update out would lose the site's
-data, which may be most of a task's.
+The parts that are far above their usual size are divided by an estimate of the fault's factor. Leaving the
+update out would lose the site's data, which may be most of a task's.
 """
 
 import math
-from collections.abc import Mapping
-from dataclasses import replace
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, replace
+from statistics import geometric_mean
 
 import numpy as np
 
-from mtfed.aggregation.terms import NORM_FACTOR, Doubles, flatten_terms
+from mtfed.aggregation.terms import NORM_FACTOR, Doubles, Terms, flatten_terms
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec.subspace import reduce_layout
 from mtfed.model.sampling import MAXIMUM_HEAD_SUBJECT_COUNT
@@ -20,25 +21,17 @@ from mtfed.protocol.rounds import Assignment
 
 _NOISE_COUNT = 100
 """It is added to a site's subjects, to cover its noise."""
+_FIRST_ROUND_FACTOR = 8
+"""The gradients of a task without a head are this many times the later ones."""
 
 
-class _Scaler:
-    def __init__(self, clip_factor: float) -> None:
-        self.has_scaled = False
-        self._clip_factor = clip_factor
-        self._fault_factor: float | None = None
-
-    def restore_count(self, values: Doubles, count: float, expected_count: float) -> None:
-        """Scale down `values`, which have a `count` of subjects. That measures the fault's factor."""
-        if count > self._clip_factor * 4 * (expected_count + _NOISE_COUNT):
-            self._fault_factor, self.has_scaled = count / expected_count, True
-            values /= self._fault_factor
-
-    def limit_size(self, values: Doubles, size: float, *, low: float, highest: float) -> None:
-        """Scale down by the measured factor or else to `low`, which does less harm than too large a size."""
-        if size > self._clip_factor * highest:
-            values /= max(self._fault_factor or size / low, size / highest)
-            self.has_scaled = True
+@dataclass(frozen=True)
+class _Part:
+    values: Doubles
+    size: float
+    usual_size: float
+    highest_size: float
+    """That of a correct site."""
 
 
 def bound_result(
@@ -47,25 +40,50 @@ def bound_result(
     """Return `result` or a copy that `is_scaled_down`. Raise `FormatError` if scaling cannot repair it."""
     if (code := assignment.code) is None:
         return result
-    scaler = _Scaler(assignment.clip_factor)
     tasks = {task: terms.copy() for task, terms in result.tasks.items()}
+    coefficients, directive = result.coefficients.astype(np.float64), assignment.directive
+    sampled_fraction = min(MAXIMUM_HEAD_SUBJECT_COUNT / max(subject_counts.values()), 1)
+    counts = {task: sampled_fraction * subject_counts[task] for task in tasks}
+
+    def iterate_counted_parts(terms: Terms, count: float) -> Iterator[_Part]:
+        highest_count = 4 * (count + _NOISE_COUNT)
+        yield _Part(flatten_terms(terms), float(terms["subject_count"]), count, highest_count)
+        head = terms["head"]
+        yield _Part(flatten_terms(head), float(head["norm_sum"]) / NORM_FACTOR, count, highest_count)
+
+    def iterate_deltas() -> Iterator[_Part]:
+        for task, terms in tasks.items():
+            count = counts[task] * (1 if task in directive.squared_errors else _FIRST_ROUND_FACTOR)
+            for values, usual, highest in (
+                (terms["head"]["gradient"], 0.02, 0.4),
+                (terms["training_delta"], 0.2, 7),
+            ):
+                yield _Part(
+                    values,
+                    float(np.linalg.norm(values)),
+                    usual * count,
+                    highest * (counts[task] + _NOISE_COUNT),
+                )
+        sizes = [tensor.size for tensor in reduce_layout(layout, code.subspace).tensors]
+        yield _Part(
+            coefficients,
+            size=math.sqrt(np.mean(np.square(coefficients / np.repeat(result.step_scales, sizes)))),
+            usual_size=math.sqrt(np.average(np.square(code.expected_rms), weights=sizes)),
+            highest_size=40 * directive.training.learning_rate * directive.training.step_count,
+        )
+
+    factors = []
     for task, terms in tasks.items():
-        head, count = terms["head"], min(subject_counts[task], MAXIMUM_HEAD_SUBJECT_COUNT)
-        scaler.restore_count(flatten_terms(terms), float(terms["subject_count"]), count)
-        scaler.restore_count(flatten_terms(head), float(head["norm_sum"]) / NORM_FACTOR, count)
-        for values, low, highest in ((head["gradient"], 0.004, 0.4), (terms["training_delta"], 0.05, 7)):
-            size = float(np.linalg.norm(values)) / (count + _NOISE_COUNT)
-            scaler.limit_size(values, size, low=low, highest=highest)
+        for part in iterate_counted_parts(terms, counts[task]):
+            if part.size > assignment.clip_factor * part.highest_size:
+                factors.append(part.size / part.usual_size)
+                part.values[:] /= factors[-1]
         if not 0 <= terms["validation"]["site_count"] <= 10 * assignment.clip_factor:
             raise FormatError(f"the terms of task {task} are corrupt")
-    sizes = [tensor.size for tensor in reduce_layout(layout, code.subspace).tensors]
-    coefficients, training = result.coefficients.astype(np.float64), assignment.directive.training
-    scaler.limit_size(
-        coefficients,
-        math.sqrt(np.mean(np.square(coefficients / np.repeat(result.step_scales, sizes)))),
-        low=math.sqrt(np.average(np.square(code.expected_rms), weights=sizes)),
-        highest=40 * training.learning_rate * training.step_count,
-    )
-    if not scaler.has_scaled:
+    deltas = [part for part in iterate_deltas() if part.size > assignment.clip_factor * part.highest_size]
+    factors = factors or [part.size / part.usual_size for part in deltas]
+    if not factors:
         return result
+    for part in deltas:
+        part.values[:] /= max(geometric_mean(factors), part.size / part.highest_size)
     return replace(result, tasks=tasks, coefficients=coefficients.astype(np.float32), is_scaled_down=True)
