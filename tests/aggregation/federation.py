@@ -1,16 +1,19 @@
-"""A small federation with random updates, for tests of the pure round logic."""
+"""A small federation with fabricated updates, for tests of the pure round logic."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
+import msgspec
 import numpy as np
 
 from mtfed.aggregation.aggregate import aggregate_round, create_genesis_manifest
 from mtfed.aggregation.planning import create_assignment, plan_round
-from mtfed.aggregation.updates import HeadResult, TrainingResult, encode_update, validate_update
-from mtfed.codec import compute_training_encoder, create_initial_model
+from mtfed.aggregation.terms import create_terms, flatten_terms
+from mtfed.aggregation.updates import TrainingResult, encode_update, validate_update
+from mtfed.codec import Model, compute_training_encoder, create_initial_model
+from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition, FeatureSpec, Layout, TensorSpec
-from mtfed.protocol.learning import TaskReport, TaskSettings
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.settings import CodecSettings, Settings
 
@@ -27,18 +30,24 @@ DEFINITION = Definition(
     seed=1,
     public_key=bytes(32),
     encoder="small",
-    features=(FeatureSpec(code="code"),),
+    features=tuple(FeatureSpec(code=f"code-{index}") for index in range(5)),
     layout=LAYOUT,
 )
+LARGE_MATRIX = TensorSpec(name="large", shape=(4001, 150), is_quantized=True, initial_bound=0.1)
+LARGE_DEFINITION = msgspec.structs.replace(
+    DEFINITION, layout=Layout(tensors=(*LAYOUT.tensors, LARGE_MATRIX), head_size=LAYOUT.head_size)
+)
+"""Its last matrix is hashed, and its residues have 8 bits."""
 TASKS = {"common": TaskSettings(type="binary"), "rare": TaskSettings(type="binary")}
 SITE_IDS = [f"site-{index:02}" for index in range(12)]
 RARE_SITE_IDS = SITE_IDS[:7]
 UNCOMPRESSED = CodecSettings(uplink_bits=32, downlink_bits=32)
+STEP_SCALE = 0.1
 
 
 def create_label_counts():
     return {
-        site_id: {"common": 1000 + 100 * index} | ({"rare": 40 + index} if site_id in RARE_SITE_IDS else {})
+        site_id: {"common": 5000 + 500 * index} | ({"rare": 40 + index} if site_id in RARE_SITE_IDS else {})
         for index, site_id in enumerate(SITE_IDS)
     }
 
@@ -48,55 +57,66 @@ def is_model_finite(model):
     return all(np.isfinite(vector).all() for vector in vectors)
 
 
+def draw_terms(head_size, subject_count, generator):
+    """Return random terms of a training round, with plausible magnitudes."""
+    terms = create_terms(head_size)
+    flatten_terms(terms["head"])[:] = generator.uniform(-1, 1, len(flatten_terms(terms["head"])))
+    terms["head"]["bias_curvatures"][-1] = 0.1 * subject_count
+    terms["head"]["probe_curvatures"] += 0.02 * subject_count * np.eye(len(terms["head"]["probe_curvatures"]))
+    terms["head"]["norm_sum"] = 0.05 * subject_count
+    terms["subject_count"] = terms["row_count"] = subject_count
+    terms["squared_error_sum"] = subject_count * generator.uniform(0.1, 0.2)
+    terms["training_delta"] = subject_count * generator.uniform(-0.1, 0.1, head_size)
+    return terms
+
+
 @dataclass
 class Federation:
     settings: Settings = field(default_factory=lambda: Settings(tasks=TASKS))
     label_counts: dict = field(default_factory=create_label_counts)
+    definition: Definition = DEFINITION
+    model: Model | None = None
 
     def __post_init__(self):
-        self.model = create_initial_model(LAYOUT, DEFINITION.seed)
-        self.manifest = create_genesis_manifest(DEFINITION, settings=self.settings, model=self.model)
+        self.layout = self.definition.layout
+        self.model = self.model or create_initial_model(self.layout, self.definition.seed)
+        self.manifest = create_genesis_manifest(self.definition, settings=self.settings, model=self.model)
         self.optimizer_state = None
+        self.retraining_count = 0
 
-    def plan_round(self, *, previous_quorums=None):
+    def plan_round(self, *, previous_quorums=None, previous_refusal=None):
         return plan_round(
-            definition=DEFINITION,
+            definition=self.definition,
             epoch=1,
             round_number=self.manifest.round_number + 1,
             base=self.manifest,
             settings=self.settings,
             label_counts=self.label_counts,
-            link_kilobits_per_second={},
             previous_quorums=previous_quorums,
+            previous_refusal=previous_refusal,
+            retraining_count=self.retraining_count,
         )
 
     def create_result(self, plan, site_id):
-        """Return the parts of a random `TrainingResult`, by the names that `create_payload` overrides."""
+        counts = plan.members[site_id].label_counts
+        if plan.code is None:
+            tasks = {task: create_terms(None) for task in counts}
+            return TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
         generator = np.random.default_rng([plan.round_number, *site_id.encode()])
-        tasks = plan.members[site_id].label_counts
+        value_count = reduce_layout(self.layout, plan.code.subspace).parameter_count
+        return TrainingResult(
+            coefficients=generator.uniform(-0.02, 0.02, value_count).astype(np.float32),
+            tasks={task: draw_terms(self.layout.head_size, counts[task], generator) for task in counts},
+            step_scales=(STEP_SCALE,) * len(self.layout.tensors),
+        )
 
-        def draw_head_deltas():
-            return {task: generator.normal(0, 0.1, LAYOUT.head_size).astype(np.float32) for task in tasks}
-
-        return {
-            "encoder_delta": generator.normal(0, 0.01, LAYOUT.parameter_count).astype(np.float32),
-            "head_deltas": draw_head_deltas(),
-            "training_deltas": draw_head_deltas(),
-            "reports": {task: TaskReport(squared_error=generator.uniform(0.1, 0.2)) for task in tasks},
-        }
+    def encode_result(self, plan, site_id, result):
+        assignment = create_assignment(plan, site_id, seconds_remaining=1)
+        generator = np.random.default_rng([*site_id.encode(), plan.round_number])
+        return encode_update(self.layout, assignment, result, site_id=site_id, generator=generator)
 
     def create_payload(self, plan, site_id, **overrides):
-        assignment = create_assignment(DEFINITION, plan, site_id, seconds_remaining=1)
-        parts = self.create_result(plan, site_id) | overrides
-        heads = {
-            task: HeadResult(
-                delta=delta, training_delta=parts["training_deltas"][task], report=parts["reports"][task]
-            )
-            for task, delta in parts["head_deltas"].items()
-        }
-        return encode_update(
-            DEFINITION, assignment, TrainingResult(parts["encoder_delta"], heads), site_id=site_id
-        )
+        return self.encode_result(plan, site_id, replace(self.create_result(plan, site_id), **overrides))
 
     def create_payloads(self, plan, site_ids=None):
         return {site_id: self.create_payload(plan, site_id) for site_id in site_ids or plan.members}
@@ -110,7 +130,7 @@ class Federation:
                 size=len(payload),
                 public_key=bytes(32),
                 signature=bytes(64),
-                summary=validate_update(DEFINITION, plan, site_id=site_id, payload=payload),
+                summary=validate_update(self.layout, plan, site_id=site_id, payload=payload),
             )
             for site_id, payload in payloads.items()
         ]
@@ -118,7 +138,7 @@ class Federation:
     def aggregate_payloads(self, plan, payloads, **options):
         unread_payloads = dict(payloads)
         return aggregate_round(
-            definition=DEFINITION,
+            definition=self.definition,
             plan=plan,
             parent_manifest=self.manifest,
             parent_hash=hash_bytes(encode(self.manifest)),
@@ -132,6 +152,10 @@ class Federation:
     def commit_round(self, site_ids=None):
         plan = self.plan_round()
         return self.commit_payloads(plan, self.create_payloads(plan, site_ids))
+
+    def commit_results(self, plan, results, **options):
+        payloads = {site_id: self.encode_result(plan, site_id, results[site_id]) for site_id in results}
+        return self.commit_payloads(plan, payloads, **options)
 
     def commit_payloads(self, plan, payloads, **options):
         aggregate = self.aggregate_payloads(plan, payloads, **options)

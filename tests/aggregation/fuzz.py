@@ -1,7 +1,7 @@
 """Mutation fuzzing under a memory cap: `python -m tests.aggregation.fuzz update|manifest CASE_COUNT`.
 
-A mutant must be refused with the parser's own error, or be fully usable. Prints how many were accepted
-and refused.
+A mutant must be refused with the parser's own error, refuse its round, or be fully usable. Prints how many
+were accepted and refused.
 """
 
 import random
@@ -11,9 +11,9 @@ import numpy as np
 
 from mtfed.aggregation.updates import validate_update
 from mtfed.protocol.base import decode, encode
-from mtfed.protocol.errors import FormatError, RequestError
+from mtfed.protocol.errors import FormatError, RequestError, RoundRefusedError
 from mtfed.protocol.manifest import Manifest
-from tests.aggregation.federation import DEFINITION, SITE_IDS, Federation, is_model_finite
+from tests.aggregation.federation import LAYOUT, SITE_IDS, Federation, is_model_finite
 from tests.support.system import limit_memory_growth
 
 MEMORY_HEADROOM = 512 * 2**20
@@ -54,14 +54,18 @@ def run_fuzzer(parser, case_count):
         mutant = mutate_bytes(original, generator)
         try:
             if parser == "update":
-                validate_update(DEFINITION, plan, site_id=SITE_IDS[0], payload=mutant)
+                validate_update(LAYOUT, plan, site_id=SITE_IDS[0], payload=mutant)
             else:
                 manifest = decode(mutant, Manifest)
         except expected_error:
             refused_count += 1
             continue
         if parser == "update":
-            aggregate = federation.aggregate_payloads(plan, payloads | {SITE_IDS[0]: mutant})
+            try:
+                aggregate = federation.aggregate_payloads(plan, payloads | {SITE_IDS[0]: mutant})
+            except RoundRefusedError:
+                refused_count += 1
+                continue
             assert is_model_finite(aggregate.model)
             manifest = aggregate.manifest
         assert decode(encode(manifest), Manifest) == manifest

@@ -1,22 +1,24 @@
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import select_lending_tasks, update_affinity
-from mtfed.aggregation.planning import create_assignment
+from mtfed.aggregation.heads import WARMUP_ROUND_COUNT
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.learning import LearningState, TaskReport, TaskSettings
+from mtfed.protocol.learning import LearningState, TaskSettings
 from mtfed.protocol.settings import Settings
-from tests.aggregation.federation import DEFINITION, SITE_IDS, TASKS, Federation
+from tests.aggregation.federation import TASKS, Federation
 
 
-def create_reports(*correlations):
-    return {f"site-{index}": TaskReport(correlations=values) for index, values in enumerate(correlations)}
+def create_heads(**cosines):
+    """Return heads whose weights have these cosines with the first axis. The bias must not count."""
+    return {task: np.float32([3 * cosine, 3 * np.sqrt(1 - cosine**2), 9]) for task, cosine in cosines.items()}
 
 
-def converge_affinity(plan, reports):
+def converge_affinity(plan, heads):
     for _ in range(300):
-        plan = replace(plan, learning_state=LearningState(affinity=update_affinity(plan, reports)))
+        plan = replace(plan, learning_state=LearningState(affinity=update_affinity(plan, heads)))
     return plan.learning_state.affinity
 
 
@@ -24,14 +26,11 @@ def declare_relation(value):
     return Settings(tasks=TASKS | {"rare": TaskSettings(type="binary", related={"common": value})})
 
 
-def test_affinity_converges_to_the_median_report_despite_one_false_report():
-    reports = {
-        "a": create_reports({"b": 0.7, "negative": -0.5}, {"b": -1.0, "unknown": 1.0}),
-        "b": create_reports({"a": 0.7}),
-    }
+def test_affinity_converges_to_the_cosine_of_the_heads():
+    heads = create_heads(a=1, b=0.7, negative=-0.5)
     tasks = dict.fromkeys(["a", "b", "negative", "untrained"], TASKS["common"])
     plan = Federation(Settings(tasks=tasks)).plan_round()
-    affinity = converge_affinity(replace(plan, total_label_counts=dict.fromkeys(tasks, 10**6)), reports)
+    affinity = converge_affinity(replace(plan, total_label_counts=dict.fromkeys(tasks, 10**6)), heads)
     assert affinity["a"] == pytest.approx({"a": 1, "b": 0.7, "negative": -0.5, "untrained": 0}, abs=1e-3)
     assert all(
         value == affinity[other][task] for task, row in affinity.items() for other, value in row.items()
@@ -41,16 +40,16 @@ def test_affinity_converges_to_the_median_report_despite_one_false_report():
 def test_a_correlation_from_few_labels_selects_no_lender():
     plan = Federation().plan_round()
     counts = plan.total_label_counts | {"rare": 100, "common": 10_000}
-    reports = {"rare": create_reports({"common": 0.7})}
-    affinity = converge_affinity(replace(plan, total_label_counts=counts), reports)
+    heads = create_heads(rare=1, common=0.7)
+    affinity = converge_affinity(replace(plan, total_label_counts=counts), heads)
     assert affinity["rare"]["common"] > 0
     assert select_lending_tasks("rare", affinity, counts) == ()
 
 
-def test_affinity_is_unchanged_without_reports():
+def test_affinity_is_unchanged_while_one_head_of_a_pair_is_stale():
     affinity = {"a": {"a": 1.0, "b": 0.4}, "b": {"a": 0.4, "b": 1.0}}
     plan = replace(Federation().plan_round(), learning_state=LearningState(affinity=affinity))
-    assert update_affinity(plan, {"a": create_reports({})}) == affinity
+    assert update_affinity(plan, create_heads(a=1)) == affinity
 
 
 def test_lenders_are_related_with_either_sign_and_have_many_more_labels():
@@ -59,14 +58,14 @@ def test_lenders_are_related_with_either_sign_and_have_many_more_labels():
     assert select_lending_tasks("scarce", affinity, counts) == ("negative", "related")
 
 
-def test_a_declared_relation_lends_from_the_first_round():
+def test_a_declared_relation_is_the_first_affinity_and_lends_once_the_lender_is_fitted():
     federation = Federation(declare_relation(-0.8))
-    assignment = create_assignment(DEFINITION, federation.plan_round(), SITE_IDS[0], seconds_remaining=1)
-    assert assignment.directive.affinity == {
+    assert federation.plan_round().learning_state.affinity == {
         "common": {"common": 1, "rare": -0.8},
         "rare": {"common": -0.8, "rare": 1},
     }
-    heads = federation.commit_round().manifest.heads
+    for _ in range(WARMUP_ROUND_COUNT + 2):
+        heads = federation.commit_round().manifest.heads
     assert (heads["rare"].lending_tasks, heads["common"].lending_tasks) == (("common",), ())
 
 
@@ -81,7 +80,7 @@ def test_a_relation_can_be_declared_changed_and_withdrawn_in_a_running_federatio
 @pytest.mark.parametrize(("label_count", "expected"), [(1, 0.8), (10**6, -0.2)])
 def test_measurements_override_a_declaration_only_with_many_labels(label_count, expected):
     plan = Federation(declare_relation(0.8), {"a": {"common": 10**6, "rare": label_count}}).plan_round()
-    affinity = converge_affinity(plan, {"rare": create_reports({"common": -0.2})})
+    affinity = converge_affinity(plan, create_heads(rare=1, common=-0.2))
     assert affinity["rare"]["common"] == pytest.approx(expected, abs=0.02)
 
 

@@ -2,13 +2,11 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from mtfed.aggregation.metrics import summarize_reports, summarize_validation
 from mtfed.model.task_types import create_task_type
-from mtfed.protocol.validation import SUM_NAMES
+from mtfed.model.validation import add_validation_terms
 from tests.aggregation.federation import SITE_IDS, Federation
-from tests.support.validation import BINARY, REGRESSION, create_reports, draw_rows
+from tests.support.validation import BINARY, REGRESSION, create_reports, draw_rows, summarize_reports
 
 
 def draw_sites(task, site_count, subject_count):
@@ -39,62 +37,21 @@ def test_the_standard_error_covers_the_privacy_noise_of_small_sites(task):
     assert max(summary.score_standard_error for summary in summaries) < 0.05
 
 
-@pytest.mark.parametrize("site_count", [7, 120])
-@pytest.mark.parametrize("name", SUM_NAMES)
-def test_one_faulty_site_cannot_dominate(site_count, name):
-    faulty, *reports = create_reports(BINARY, draw_sites(BINARY, site_count, 7000 // site_count), seed=0)
-    expected = summarize_reports(BINARY, reports)
-    for count_factor in (1, 10**6):
-        sums = {other: count_factor * getattr(faulty, other) for other in ("subject_count", *SUM_NAMES)}
-        for factor in (-1e20, -10, -1, 0, 2, 10, 1e20):
-            summary = summarize_reports(
-                BINARY, [*reports, replace(faulty, **sums | {name: factor * sums[name]})]
-            )
-            tolerance = 0.8 / np.sqrt(site_count)
-            assert summary.auroc - 0.5 == pytest.approx(expected.auroc - 0.5, rel=2 * tolerance)
-            assert summary.predicted_over_observed == pytest.approx(
-                expected.predicted_over_observed, rel=tolerance
-            )
-            if abs(factor) == 1e20:
-                assert summary.auroc == pytest.approx(expected.auroc, abs=0.02)
-
-
-def test_an_absent_site_makes_no_peak_while_the_model_improves():
-    sites = draw_sites(BINARY, len(SITE_IDS), 500)
-    noise = np.random.default_rng(99).normal(size=500).astype(np.float32)
-
-    def compute_curve(absent_rounds):
-        federation, summaries = Federation(), []
-        for round_index, noise_scale in enumerate([2.0, 1.5, 1.0, 0.8, 0.8]):
-            # The model is worse at the first site than at the others.
-            rows = [
-                (outputs + (noise_scale + 2 * (index == 0)) * noise, *rest)
-                for index, (outputs, *rest) in enumerate(sites)
-            ]
-            plan, payloads = federation.plan_round(), {}
-            for site_id, validation in zip(SITE_IDS, create_reports(BINARY, rows), strict=True):
-                if site_id != SITE_IDS[0] or round_index not in absent_rounds:
-                    reports = federation.create_result(plan, site_id)["reports"]
-                    reports["common"] = replace(reports["common"], validation=validation)
-                    payloads[site_id] = federation.create_payload(plan, site_id, reports=reports)
-            manifest = federation.commit_payloads(plan, payloads).manifest
-            summaries.append(manifest.heads["common"].parent_validation)
-        return summaries
-
-    expected, actual = compute_curve(()), compute_curve((1, 2, 4))
-    assert [summary.auroc for summary in actual] == pytest.approx(
-        [summary.auroc for summary in expected], abs=0.01
+def test_the_manifest_has_the_metrics_and_the_coverage_of_the_sites_that_delivered():
+    federation, site_ids = Federation(), SITE_IDS[2:]
+    plan, reports = federation.plan_round(), create_reports(BINARY, draw_sites(BINARY, len(site_ids), 500))
+    results = {site_id: federation.create_result(plan, site_id) for site_id in site_ids}
+    for result, report in zip(results.values(), reports, strict=True):
+        add_validation_terms(result.tasks["common"], report, plan.base_model_hash, None)
+    heads = federation.commit_results(plan, results).manifest.heads
+    summary, counts = heads["common"].parent_validation, federation.label_counts
+    assert (summary.site_count, summary.subject_count) == (len(site_ids), 500 * len(site_ids))
+    assert summary.auroc == pytest.approx(summarize_reports(BINARY, reports).auroc)
+    assert (
+        summary.coverage
+        == sum(counts[site_id]["common"] for site_id in site_ids) / plan.total_label_counts["common"]
     )
-    assert actual[4].auroc == pytest.approx(actual[3].auroc)
-    assert {summary.subject_count for summary in actual} == {500 * len(SITE_IDS)}
-    assert actual[4].coverage == pytest.approx(1 - 1 / len(SITE_IDS))
-
-
-def test_a_site_that_is_no_longer_a_member_is_not_imputed():
-    (report,) = create_reports(BINARY, draw_sites(BINARY, 1, 10))
-    state = {"common": {"revoked": report, SITE_IDS[0]: report}, "removed task": {SITE_IDS[0]: report}}
-    summaries, next_state = summarize_validation(Federation().plan_round(), {}, state)
-    assert (summaries, next_state) == ({}, {"common": {SITE_IDS[0]: report}, "rare": {}})
+    assert heads["rare"].parent_validation is None
 
 
 def test_noise_never_makes_a_scarce_task_look_perfect_or_removes_its_score():

@@ -6,17 +6,22 @@ from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from tests.codec.samples import create_layout
 
 
-def create_step(layout, delta, *, parent_value=1.0):
+def create_step(layout, delta, *, parent_value=1.0, hashed_names=()):
     return EncoderStep(
         layout=layout,
-        parent=np.full(layout.parameter_count, parent_value, np.float32),
+        parents={
+            tensor.name: np.full(tensor.size, parent_value, np.float32)
+            for tensor in layout.tensors
+            if tensor.name not in hashed_names
+        },
+        step_scales=[1.0] * len(layout.tensors),
         delta=np.full(layout.parameter_count, delta, np.float32),
         parent_factors=[1.0] * len(layout.tensors),
         thread_count=3,
     )
 
 
-def test_momentum_is_the_same_across_chunks_and_threads():
+def test_momentum_follows_its_formula_bit_for_bit():
     delta, previous = np.random.default_rng(0).normal(size=(2, 300_001)).astype(np.float32)
     velocity = np.float32(0.9) * previous + delta
     step = create_step(create_layout(len(delta)), delta)
@@ -43,3 +48,12 @@ def test_weight_decay_accepts_a_zero_matrix():
     step = create_step(create_layout(4), 1, parent_value=0)
     WeightDecay(0.25).transform_step(step, {})
     assert step.parent_factors == [1]
+
+
+def test_a_hashed_matrix_has_no_decay_and_no_momentum_from_an_earlier_subspace():
+    step, velocity = create_step(create_layout(1, 1, 1), 0, hashed_names=["tensor0"]), np.ones(3, np.float32)
+    NesterovMomentum(0.5, learning_rate=4).transform_step(step, {"momentum": velocity})
+    assert step.delta.tolist() == [0, 1, 1]
+    step.delta[0] = 1
+    WeightDecay(0.25).transform_step(step, {})
+    assert step.parent_factors == [1, 1, 0.75]

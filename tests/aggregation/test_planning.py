@@ -2,15 +2,16 @@ import math
 
 import pytest
 from hypothesis import given, settings, strategies
+from msgspec.structs import replace
 
 from mtfed.aggregation.planning import compute_quorums, create_assignment
 from mtfed.aggregation.weights import compute_task_shares, compute_task_weights, estimate_event_counts
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.learning import AggregationSettings, TaskSettings
-from mtfed.protocol.rounds import Assignment, RoundPlan
+from mtfed.protocol.rounds import PLAN_VERSION, Assignment, OutdatedPlanError, RoundPlan, decode_plan
 from mtfed.protocol.settings import Settings, SiteSettings
-from tests.aggregation.federation import DEFINITION, RARE_SITE_IDS, SITE_IDS, TASKS, Federation
+from tests.aggregation.federation import RARE_SITE_IDS, SITE_IDS, TASKS, Federation
 
 LABEL_COUNTS = strategies.dictionaries(
     strategies.sampled_from(SITE_IDS),
@@ -47,7 +48,7 @@ def test_settings_select_the_tasks_and_the_members():
     plan = Federation(Settings(tasks=TASKS, sites=sites), label_counts).plan_round()
     assert {site_id: member.label_counts for site_id, member in plan.members.items()} == {"a": {"rare": 5}}
     with pytest.raises(RequestError) as error:
-        create_assignment(DEFINITION, plan, "b", seconds_remaining=1)
+        create_assignment(plan, "b", seconds_remaining=1)
     assert error.value.code == ErrorCode.NOT_MEMBER
 
 
@@ -76,12 +77,11 @@ def test_an_overstated_count_is_capped(task):
     assert plans[0].members[SITE_IDS[0]].label_counts[task] < 10**6
 
 
-@pytest.mark.parametrize(("site_count", "expected_count"), [(3, 1000), (7, 300), (25, 500), (240, 1000)])
-def test_the_cap_grows_with_the_root_of_the_site_count(site_count, expected_count):
+@pytest.mark.parametrize("site_count", [3, 240])
+def test_the_cap_is_a_multiple_of_the_median(site_count):
     label_counts = {str(index): {"rare": 100} for index in range(site_count)} | {"0": {"rare": 10**6}}
-    assert (
-        Federation(label_counts=label_counts).plan_round().members["0"].label_counts["rare"] == expected_count
-    )
+    settings = Settings(tasks=TASKS, aggregation=AggregationSettings(count_cap_factor=7))
+    assert Federation(settings, label_counts).plan_round().members["0"].label_counts["rare"] == 700
 
 
 @pytest.mark.parametrize("factor", [1, 2])
@@ -105,7 +105,7 @@ def test_any_label_counts_give_a_valid_plan_whose_shares_sum_to_the_task_weights
     for task, weight in plan.task_weights.items():
         assert math.fsum(site_shares.get(task, 0) for site_shares in shares) == pytest.approx(weight)
     for site_id, member in plan.members.items():
-        assignment = create_assignment(DEFINITION, plan, site_id, seconds_remaining=-1)
+        assignment = create_assignment(plan, site_id, seconds_remaining=-1)
         assert decode(encode(assignment), Assignment) == assignment
         assert assignment.directive.loss_weights.keys() == member.label_counts.keys()
         assert sum(assignment.directive.loss_weights.values()) == pytest.approx(1)
@@ -116,7 +116,7 @@ def test_a_task_trains_the_encoder_only_once_its_head_has_met_its_quorum():
 
     def get_loss_weights():
         plan = federation.plan_round()
-        return create_assignment(DEFINITION, plan, SITE_IDS[6], seconds_remaining=1).directive.loss_weights
+        return create_assignment(plan, SITE_IDS[6], seconds_remaining=1).directive.loss_weights
 
     assert get_loss_weights()["rare"] > 0
     assert federation.commit_round(SITE_IDS[3:]).manifest.heads["rare"].is_stale
@@ -124,3 +124,11 @@ def test_a_task_trains_the_encoder_only_once_its_head_has_met_its_quorum():
     federation.commit_round()
     assert federation.commit_round(SITE_IDS[3:]).manifest.heads["rare"].is_stale
     assert get_loss_weights()["rare"] > 0
+
+
+@pytest.mark.parametrize("format_version", range(1, PLAN_VERSION))
+def test_a_plan_of_an_earlier_format_version_is_refused(format_version):
+    plan = Federation().plan_round()
+    assert decode_plan(encode(plan)) == plan
+    with pytest.raises(OutdatedPlanError, match=f"version {format_version},"):
+        decode_plan(encode(replace(plan, format_version=format_version)))

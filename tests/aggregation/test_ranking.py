@@ -4,10 +4,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.metrics import summarize_reports
 from mtfed.aggregation.ranking import ALERT_VERSION_COUNT, WARMUP_VERSION_COUNT, VersionRanking
 from mtfed.protocol.validation import ValidationSummary, VersionValidation
-from tests.support.validation import BINARY, REGRESSION, create_reports, draw_rows
+from tests.support.validation import BINARY, REGRESSION, create_reports, draw_rows, summarize_reports
 
 
 def rank_summaries(summaries, *, untrained_versions=()):

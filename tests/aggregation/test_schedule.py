@@ -1,194 +1,206 @@
-"""The learning rate decays on unchanged data, and a change of the data starts a new cycle."""
+"""A training cycle ends on unchanged data, and a change of the data starts another."""
 
 import copy
+import itertools
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.schedule import compute_head_rate, compute_rate, plan_cycle
-from mtfed.protocol.learning import TaskReport, TaskSettings
+from mtfed.aggregation.schedule import plan_cycle
+from mtfed.codec import UNCHANGED_STEP
+from mtfed.model.validation import add_validation_terms
+from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import ValidationReport
 from tests.aggregation.federation import DEFINITION, SITE_IDS, TASKS, Federation
 
-CONVERGED_VERSION = 60
-YEAR_ROUND_COUNT = 52_560
+MAXIMUM_CYCLE_LENGTH = 80
+MONTH_ROUND_COUNT = 4320
 
 
-def run_rounds(federation, round_count, *, site_ids=None, loss_factor=1.0, auroc=0.8):
-    """Return the rate of each round. The validation losses of the sites differ by a factor of 12."""
-    rates = []
-    for _ in range(round_count):
-        plan, payloads = federation.plan_round(), {}
-        for site_id in site_ids or plan.members:
-            validation = ValidationReport(
-                subject_count=1000,
-                is_perturbed=False,
-                label_sum=200,
-                prediction_sum=200,
-                pair_sum=160,
-                concordance_sum=160 * (2 * auroc - 1),
-                loss_sum=loss_factor * 50 * (1 + SITE_IDS.index(site_id)),
-            )
-            reports = dict.fromkeys(plan.settings.tasks, TaskReport(squared_error=0.1, validation=validation))
-            payloads[site_id] = federation.create_payload(plan, site_id, reports=reports)
-        federation.commit_payloads(plan, payloads)
-        rates.append(plan.rate)
-    return rates
+class ValidatingFederation(Federation):
+    """The validation losses of its sites differ by a factor of 12."""
 
+    def __post_init__(self):
+        super().__post_init__()
+        self.baselines = {}
 
-def get_cycle_start(federation):
-    return federation.manifest.learning_state.cycle.base_version
+    def run_rounds(self, round_count, *, site_ids=None, loss_factor=1.0):
+        """Return the reason of each cycle that starts."""
+        reasons = []
+        for _ in range(round_count):
+            plan = self.plan_round()
+            results = {site_id: self.create_result(plan, site_id) for site_id in site_ids or plan.members}
+            for site_id, result in results.items():
+                loss_sum = loss_factor * 50 * (1 + SITE_IDS.index(site_id))
+                report = ValidationReport(
+                    subject_count=1000,
+                    is_perturbed=True,
+                    label_sum=200,
+                    prediction_sum=200,
+                    loss_sum=loss_sum,
+                )
+                for task, terms in result.tasks.items():
+                    baseline = self.baselines.get((site_id, task))
+                    self.baselines[site_id, task] = add_validation_terms(
+                        terms, report, plan.base_model_hash, baseline
+                    )
+            self.commit_results(plan, results)
+            if (cycle := plan.learning_state.cycle).base_version == plan.base_version:
+                reasons.append(cycle.reason)
+        return reasons
 
+    def finish_cycle(self, **options):
+        """Run rounds until three have only validated. Return the reason of each cycle that starts."""
+        reasons = []
+        for _ in range(MAXIMUM_CYCLE_LENGTH):
+            reasons += self.run_rounds(1, **options)
+            if self.manifest.learning_state.cycle.has_ended:
+                return reasons + self.run_rounds(2, **options)
+        raise AssertionError(f"the cycle has not ended after {MAXIMUM_CYCLE_LENGTH} rounds")
 
-def get_peak_rate(federation):
-    return federation.manifest.learning_state.cycle.peak_rate
-
-
-def add_task(federation, site_ids):
-    federation.settings = Settings(tasks=TASKS | {"new": TaskSettings(type="binary")})
-    for site_id in site_ids:
-        federation.label_counts[site_id]["new"] = 500
+    def add_task(self, site_ids):
+        self.settings = Settings(tasks=TASKS | {"new": TaskSettings(type="binary")})
+        for site_id in site_ids:
+            self.label_counts[site_id]["new"] = 500
 
 
 @pytest.fixture(scope="module")
 def converged_federation():
-    federation = Federation()
-    run_rounds(federation, CONVERGED_VERSION)
+    federation = ValidatingFederation()
+    assert federation.finish_cycle() == [CycleReason.START]
     return federation
 
 
 @pytest.fixture
 def federation(converged_federation):
-    federation = copy.copy(converged_federation)
-    federation.label_counts = copy.deepcopy(federation.label_counts)
-    return federation
+    return copy.deepcopy(converged_federation)
 
 
-@pytest.mark.parametrize("event_count", [0, 10**4, 10**12])
-def test_the_rates_of_a_cycle_have_a_finite_sum_but_the_heads_keep_learning(federation, event_count):
-    assert get_cycle_start(federation) == 0
-    cycle = federation.manifest.learning_state.cycle
-    rates = [compute_rate(cycle, version, event_count) for version in range(YEAR_ROUND_COUNT)]
-    assert 0 <= min(rates) < max(rates) <= 1
-    assert sum(rates[1000:]) < 0.01 * sum(rates[:1000])
-    assert 0.001 < compute_head_rate(rates[-1]) <= compute_head_rate(max(rates)) <= 1
+@pytest.mark.parametrize("label_count", [1, 10**4, 10**12])
+def test_a_cycle_ends_and_its_rate_falls(label_count):
+    federation, rates = Federation(label_counts={site_id: {"common": label_count} for site_id in "ab"}), []
+    while (plan := federation.plan_round()).code and len(rates) < MAXIMUM_CYCLE_LENGTH:
+        rates.append(plan.rate)
+        federation.commit_round()
+    assert (plan.code, plan.rate) == (None, 0)
+    assert 0 < rates[-1] < 0.2 * max(rates) <= 0.2
+
+
+@pytest.mark.parametrize(("absent_count", "is_stale"), [(2, False), (3, True)])
+def test_a_head_is_converged_after_the_cycle_and_stale_below_its_quorum(federation, absent_count, is_stale):
+    parent = federation.manifest
+    aggregate = federation.commit_round(SITE_IDS[absent_count:])
+    manifest, heads = aggregate.manifest, aggregate.manifest.heads
+    assert (aggregate.step, aggregate.optimizer_state) == (UNCHANGED_STEP, None)
+    assert (manifest.version, manifest.model_hash) == (parent.version + 1, parent.model_hash)
+    assert manifest.learning_state.tasks == parent.learning_state.tasks
+    assert (heads["common"].is_stale, bool(heads["common"].is_converged)) == (False, True)
+    assert (heads["rare"].is_stale, bool(heads["rare"].is_converged)) == (is_stale, not is_stale)
+    assert heads["rare"].changed_version == parent.heads["rare"].changed_version < parent.version
 
 
 @pytest.mark.parametrize(("is_pretrained", "version"), [(True, 0), (False, 500)])
 def test_the_first_cycle_of_a_trained_encoder_has_a_low_peak(is_pretrained, version):
-    genesis = Federation().manifest
-    cycle = plan_cycle(
-        replace(DEFINITION, is_pretrained=is_pretrained), replace(genesis, version=version), {}, 10**4
-    )
-    assert 0 < cycle.peak_rate <= plan_cycle(DEFINITION, genesis, {}, 10**4).peak_rate / 2
+    genesis, options = Federation().manifest, {"event_count": 10**4, "retraining_count": 0}
+    definition = replace(DEFINITION, is_pretrained=is_pretrained)
+    cycle = plan_cycle(definition, replace(genesis, version=version), {}, **options)
+    assert 0 < cycle.peak_rate <= plan_cycle(DEFINITION, genesis, {}, **options).peak_rate / 2
+
+
+def test_sites_that_join_late_do_not_raise_the_rate_of_fine_tuning():
+    federation = ValidatingFederation(definition=replace(DEFINITION, is_pretrained=True))
+    label_counts, federation.label_counts = federation.label_counts, {}
+    federation.label_counts.update(itertools.islice(label_counts.items(), 3))
+    federation.run_rounds(2)
+    peak_rate, federation.label_counts = federation.manifest.learning_state.cycle.peak_rate, label_counts
+    assert federation.run_rounds(3) == [CycleReason.GROWTH]
+    assert federation.manifest.learning_state.cycle.peak_rate == peak_rate
+
+
+def test_a_request_starts_one_cycle(federation):
+    model_hash = federation.manifest.model_hash
+    federation.retraining_count += 1
+    assert federation.finish_cycle() == [CycleReason.REQUEST]
+    assert federation.manifest.model_hash != model_hash
 
 
 @pytest.mark.parametrize("task", TASKS)
 def test_doubled_labels_start_one_cycle(federation, task):
-    converged_rate = federation.plan_round().rate
     for counts in federation.label_counts.values():
         counts[task] = 2 * counts.get(task, 0)
-    assert max(run_rounds(federation, 8)) > 10 * converged_rate
-    assert get_cycle_start(federation) == CONVERGED_VERSION
+    assert federation.run_rounds(2) + federation.finish_cycle() == [CycleReason.GROWTH]
+
+
+def test_labels_that_are_registered_but_not_delivered_start_no_cycle(federation):
+    federation.label_counts[SITE_IDS[-1]]["common"] *= 8
+    assert federation.run_rounds(5, site_ids=SITE_IDS[:-1]) == []
+    assert federation.run_rounds(2) == [CycleReason.GROWTH]
 
 
 def test_slow_growth_starts_a_cycle_once_it_has_accumulated(federation):
-    cycle_starts = []
+    reasons = []
     for _ in range(30):
         for counts in federation.label_counts.values():
             counts["common"] += counts["common"] // 50
-        run_rounds(federation, 1)
-        cycle_starts.append(get_cycle_start(federation))
-    assert cycle_starts[0] == 0 < cycle_starts[-1]
+        reasons.append(federation.run_rounds(1))
+    assert not any(reasons[:3]) and [CycleReason.GROWTH] in reasons
 
 
-def test_a_new_task_starts_a_cycle(federation):
-    add_task(federation, SITE_IDS[:2])
-    run_rounds(federation, 3)
-    assert get_cycle_start(federation) == CONVERGED_VERSION
+def test_a_new_task_starts_one_cycle(federation):
+    federation.add_task(SITE_IDS[:2])
+    assert federation.finish_cycle() == [CycleReason.NEW_TASK]
+    assert "new" in federation.model.heads
 
 
 def test_a_new_task_starts_a_cycle_when_it_first_meets_its_quorum(federation):
-    add_task(federation, SITE_IDS[:2])
-    run_rounds(federation, 30, site_ids=SITE_IDS[1:])
-    assert get_cycle_start(federation) <= CONVERGED_VERSION
-    run_rounds(federation, 2)
-    assert get_cycle_start(federation) >= CONVERGED_VERSION + 30
+    federation.add_task(SITE_IDS[:2])
+    federation.finish_cycle(site_ids=SITE_IDS[1:])
+    assert federation.run_rounds(2) == [CycleReason.NEW_TASK]
+    assert "new" in federation.model.heads
 
 
 def test_a_task_that_returns_starts_a_cycle_but_its_removal_does_not(federation):
     federation.settings = Settings(tasks={"common": TASKS["common"]})
-    run_rounds(federation, 2)
-    assert get_cycle_start(federation) == 0
+    assert federation.run_rounds(2) == []
     federation.settings = Settings(tasks=TASKS)
-    run_rounds(federation, 1)
-    assert get_cycle_start(federation) == CONVERGED_VERSION + 2
+    assert federation.run_rounds(2) == [CycleReason.NEW_TASK]
+
+
+@pytest.mark.parametrize("returns_in_cycle", [False, True])
+def test_sites_that_return_after_an_early_outage_start_one_cycle(converged_federation, returns_in_cycle):
+    federation = ValidatingFederation()
+    federation.run_rounds(1)
+    round_count = converged_federation.manifest.version - 7 * returns_in_cycle
+    assert federation.run_rounds(round_count, site_ids=SITE_IDS[3:]) == []
+    assert federation.manifest.heads["rare"].changed_version == 1
+    assert federation.finish_cycle() + federation.finish_cycle() == [CycleReason.RETURN]
 
 
 def test_a_lasting_rise_of_the_loss_starts_one_cycle(federation):
-    run_rounds(federation, CONVERGED_VERSION, loss_factor=1.3)
-    assert CONVERGED_VERSION < get_cycle_start(federation) <= CONVERGED_VERSION + 5
+    assert federation.run_rounds(6, loss_factor=1.3) == [CycleReason.SHIFT]
+    assert federation.finish_cycle(loss_factor=1.3) + federation.run_rounds(6, loss_factor=1.3) == []
 
 
-@pytest.mark.parametrize("std", [1e-3, 1e3])
-def test_the_detection_of_a_shift_does_not_depend_on_the_unit_of_the_labels(std):
-    federation = Federation(Settings(tasks={"rare": TaskSettings(type="regression", std=std)}))
-    run_rounds(federation, CONVERGED_VERSION)
-    run_rounds(federation, 6, loss_factor=1.01)
-    assert get_cycle_start(federation) == 0
-    run_rounds(federation, 6, loss_factor=1.3)
-    assert get_cycle_start(federation) > 0
-
-
-def test_a_gradual_rise_of_the_loss_while_the_model_changes_starts_no_cycle(federation):
-    for index in range(20):
-        run_rounds(federation, 1, loss_factor=1 + 0.004 * index)
-    assert get_cycle_start(federation) == 0
-
-
-def test_sites_that_join_late_do_not_raise_the_rate_of_fine_tuning():
-    definition, genesis = replace(DEFINITION, is_pretrained=True), Federation().manifest
-    cycle = plan_cycle(definition, genesis, {"common": 100}, 10**4)
-    base = replace(genesis, version=2, learning_state=replace(genesis.learning_state, cycle=cycle))
-    next_cycle = plan_cycle(definition, base, {"common": 1000}, 10**4)
-    assert (next_cycle.base_version, next_cycle.peak_rate) == (2, cycle.peak_rate)
+def test_a_gradual_rise_of_the_loss_starts_a_cycle_once_it_has_accumulated(federation):
+    reasons = [federation.run_rounds(1, loss_factor=1 + 0.005 * index) for index in range(30)]
+    assert not any(reasons[:5]) and [CycleReason.SHIFT] in reasons
 
 
 def test_one_round_with_a_high_loss_starts_no_cycle(federation):
-    run_rounds(federation, 1, loss_factor=2)
-    run_rounds(federation, 6)
-    assert get_cycle_start(federation) == 0
+    assert federation.run_rounds(1, loss_factor=2) + federation.run_rounds(6) == []
 
 
-@pytest.mark.parametrize("site_ids", [SITE_IDS[2:], SITE_IDS[4:], SITE_IDS[:-4]])
-def test_the_absence_and_return_of_sites_start_no_cycle(federation, site_ids):
-    run_rounds(federation, 15, site_ids=site_ids)
-    run_rounds(federation, 6)
-    assert get_cycle_start(federation) == 0
-
-
-@pytest.mark.parametrize(
-    ("aurocs", "expected_indexes"),
-    [
-        pytest.param([0.5, 0.7, 0.8, 0.8, 0.81], [], id="rise"),
-        pytest.param([0.8, 0.7995, 0.8, 0.7995, 0.8], [], id="noise"),
-        pytest.param([0.7, 0.8, 0.75, 0.75, 0.75], [2], id="one fall"),
-        pytest.param([0.8, 0.75, 0.76, 0.7, 0.7], [1, 3], id="two falls"),
-    ],
-)
-def test_each_fall_of_the_scores_lowers_the_rate_once(aurocs, expected_indexes):
-    federation, indexes = Federation(), []
-    for index, auroc in enumerate(aurocs):
-        run_rounds(federation, 1, auroc=auroc)
-        if federation.plan_round().learning_state.cycle.peak_rate < get_peak_rate(federation):
-            indexes.append(index)
-    assert indexes == expected_indexes
-
-
-def test_small_falls_of_the_scores_accumulate():
-    federation, peak_rates = Federation(), []
-    for index in range(30):
-        run_rounds(federation, 1, auroc=0.8 - 0.001 * index)
-        peak_rates.append(get_peak_rate(federation))
-    assert peak_rates[0] == peak_rates[2] > peak_rates[-1]
+def test_a_month_of_ordinary_outages_starts_no_cycle():
+    """A site is down a tenth of the time: in single rounds, and in outages of about 8 hours."""
+    federation, generator = ValidatingFederation(), np.random.default_rng(0)
+    is_down, reasons, stale_count = np.zeros(len(SITE_IDS), bool), [], 0
+    for _ in range(MAXIMUM_CYCLE_LENGTH + MONTH_ROUND_COUNT):
+        is_down ^= generator.random(len(SITE_IDS)) < np.where(is_down, 0.02, 0.001)
+        site_ids = list(itertools.compress(SITE_IDS, ~is_down & (generator.random(len(SITE_IDS)) > 0.05)))
+        if len(site_ids) >= len(SITE_IDS) / 2:
+            reasons += federation.run_rounds(1, site_ids=site_ids)
+            stale_count += federation.manifest.heads["rare"].is_stale
+    assert reasons == [CycleReason.START]
+    assert stale_count > 10

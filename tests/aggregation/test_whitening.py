@@ -3,8 +3,9 @@ import functools
 import numpy as np
 import pytest
 
+from mtfed.aggregation.linear_algebra import multiply_matrices
 from mtfed.aggregation.schedule import compute_whitening_damping
-from mtfed.aggregation.whitening import BLOCK_WIDTH, _multiply_matrices, whiten_step
+from mtfed.aggregation.whitening import BLOCK_WIDTH, whiten_step
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.definition import Layout, TensorSpec
 
@@ -58,7 +59,7 @@ def test_the_kernel_rounds_every_operation_in_index_order():
     expected = np.zeros((67, 67), np.float32)
     for index in range(67):
         expected += np.outer(left[:, index], right[index])
-    assert _multiply_matrices(left, right).tobytes() == expected.tobytes()
+    assert multiply_matrices(left, right).tobytes() == expected.tobytes()
 
 
 @pytest.mark.parametrize("thread_count", [1, 3])

@@ -6,6 +6,7 @@ import struct
 import blake3
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 BLOCK_SIZE = 4096
 SCALAR_LEVELS = {
@@ -115,38 +116,37 @@ def decode_delta(layout, payload, sign_seed):
     return values if symbols is None else assemble_delta(layout, values, is_zero, scales * symbols, sign_seed)
 
 
-def average_deltas(layout, weighted_payloads, sign_seed, *, exponent, total_weight):
-    """The sums are int64, which shows that the product's float64 sums are exact."""
-    unit, is_zero_in_all = 2.0 ** (exponent - 52), True
-    rotated = unquantized = plain = 0
-    for weight, payload in weighted_payloads:
-        values, is_zero, scales, symbols = read_delta(layout, payload)
-        integers = np.rint(weight / unit * values.astype(np.float64)).astype(np.int64)
-        if symbols is None:
-            plain += integers
-        else:
-            unquantized += integers
-            is_zero_in_all &= is_zero
-            rotated += np.rint(64 * weight / unit * scales.astype(np.float64)).astype(np.int64) * symbols
-    factor = unit / total_weight
-    mean = assemble_delta(
-        layout,
-        np.float32(unquantized * factor),
-        is_zero_in_all,
-        np.float32(rotated * (factor / 64)),
-        sign_seed,
-    )
-    return np.where(plain == 0, mean, mean + np.float32(plain * factor))
-
-
 def read_header(stream):
     return msgspec.msgpack.decode(stream.read(*read_fields(stream, "<I")))
+
+
+def expand_axis(buckets, size, seed):
+    """Return `size` rows, each of which is its weighted row of `buckets`."""
+    if size == len(buckets):
+        return buckets
+    indexes = np.arange(size) % len(buckets)
+    signs = 1 - 2.0 * (np.frombuffer(blake3.blake3(seed).digest(size), np.uint8) % 2)
+    return np.float32(signs / np.sqrt(np.bincount(indexes))[indexes])[:, None] * buckets[indexes]
+
+
+def decode_change(layout, header, payload):
+    seed, shapes = header["subspace"].get("seed", b""), header["subspace"].get("shapes", {})
+    tensors = [replace(tensor, shape=shapes.get(tensor.name, tensor.shape)) for tensor in layout.tensors]
+    reduced_layout = replace(layout, tensors=tuple(tensors))
+    coefficients, parts = decode_delta(reduced_layout, payload, header["sign_seed"]), []
+    for tensor, (reduced, indexes) in zip(layout.tensors, reduced_layout.iterate_slices(), strict=True):
+        values, tensor_seed = coefficients[indexes], seed + tensor.name.encode()
+        if tensor.name in shapes:
+            values = expand_axis(values.reshape(reduced.shape).T, tensor.shape[1], tensor_seed + b"\1").T
+            values = expand_axis(values, tensor.shape[0], tensor_seed + b"\0")
+        parts.append(values.ravel())
+    return np.concatenate(parts)
 
 
 def apply_step(layout, step, *, encoder, heads, training_heads, pending_change):
     """Return the next version's four parts, in the order of the keyword arguments."""
     stream = io.BytesIO(step)
-    assert stream.read(5) == b"MTFS\2"
+    assert stream.read(5) == b"MTFS\3"
     tasks = read_header(stream)["tasks"]
     heads, training_heads = (
         group | {task: read_floats(stream, layout.head_size) for task in tasks}
@@ -156,7 +156,7 @@ def apply_step(layout, step, *, encoder, heads, training_heads, pending_change):
         change = io.BytesIO(pending_change)
         header = read_header(change)
         factors = np.repeat(np.float32(header["parent_factors"]), [tensor.size for tensor in layout.tensors])
-        encoder = factors * encoder + decode_delta(layout, change.read(), header["sign_seed"])
+        encoder = factors * encoder + decode_change(layout, header, change.read())
     return encoder, heads, training_heads, stream.read()
 
 

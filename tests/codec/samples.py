@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 
 from mtfed import codec
-from mtfed.protocol.definition import Layout, TensorSpec
+from mtfed.protocol.definition import Layout, Subspace, TensorSpec
 
 SIGN_SEED = codec.derive_sign_seed(1, 2, "uplink")
 VERSION_2_DIRECTORY = Path(__file__).with_name("version_2_steps")
@@ -53,11 +53,14 @@ def decode_delta(layout, payload):
     return codec.decode_delta(layout, payload, sign_seed=SIGN_SEED)
 
 
-def encode_step(layout, delta, tasks=("a", "死亡 [率]"), bits=0.57, parent_factors=(0.99, 1, 0.3, 0.7)):
+def encode_step(
+    layout, delta, tasks=("a", "死亡 [率]"), bits=0.57, parent_factors=(0.99, 1, 0.3, 0.7), shapes=None
+):
     heads = {task: delta[index : index + layout.head_size] for index, task in enumerate(tasks)}
     return codec.encode_step(
         layout,
-        encoder_delta=delta,
+        subspace=Subspace(seed=SIGN_SEED, shapes=shapes or {}),
+        coefficients=delta,
         parent_factors=parent_factors,
         heads=heads,
         training_heads={task: head[::-1] for task, head in heads.items()},

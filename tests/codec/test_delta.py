@@ -138,7 +138,6 @@ def test_delta_that_rotates_to_a_flat_vector_is_kept_within_the_size_bound(bits)
 def test_zero_delta_is_only_a_header(bits):
     payload = encode_delta(LARGE_LAYOUT, np.zeros(LARGE_LAYOUT.parameter_count, np.float32), bits)
     assert len(payload) == 16
-    assert codec.measure_delta_norm(LARGE_LAYOUT, payload) == 0
     assert not decode_delta(LARGE_LAYOUT, payload).any()
 
 
@@ -147,8 +146,6 @@ def test_any_magnitude_is_encoded_alike(scale):
     delta = create_delta(SMALL_LAYOUT) * np.float32(scale)
     payload = encode_delta(SMALL_LAYOUT, delta, 2)
     assert compute_projection(decode_delta(SMALL_LAYOUT, payload), delta) == pytest.approx(1, abs=1 / 64)
-    norm = np.linalg.norm(delta.astype(np.float64))
-    assert codec.measure_delta_norm(SMALL_LAYOUT, payload) / norm == pytest.approx(1, abs=0.02)
 
 
 @settings(derandomize=True, deadline=None, max_examples=100, database=None)
@@ -178,13 +175,6 @@ def test_layout_without_quantized_tensors_is_exact():
 def test_32_bits_is_exact():
     delta = create_delta(SMALL_LAYOUT)
     assert np.array_equal(decode_delta(SMALL_LAYOUT, encode_delta(SMALL_LAYOUT, delta, 32)), delta)
-
-
-@pytest.mark.parametrize("bits", [0.012, 0.08, 0.57, 1.61, 2.68, 8, 32])
-def test_norm_estimates_the_delta_before_quantization(bits):
-    delta = create_delta(LARGE_LAYOUT)
-    norm = codec.measure_delta_norm(LARGE_LAYOUT, encode_delta(LARGE_LAYOUT, delta, bits))
-    assert norm == pytest.approx(np.linalg.norm(delta), rel=0.01)
 
 
 @pytest.mark.parametrize("bits", [0.012, 0.1, 0.3, 0.7, 2, 7, 32])

@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 import zstandard
 
-from mtfed import codec
 from mtfed.protocol.errors import FormatError
 from tests.codec.fuzzer import build_version_2_payload
 from tests.codec.samples import SMALL_LAYOUT, create_delta, create_layout, decode_delta, encode_delta
@@ -65,29 +64,19 @@ MALFORMED_VERSION_2_PAYLOADS = {
 }
 
 
-def add_delta(layout, payload):
-    codec.DeltaSum(layout, exponent=12).add_deltas([(1, payload)])
-
-
-@pytest.mark.parametrize("parse", [codec.measure_delta_norm, decode_delta, add_delta])
 @pytest.mark.parametrize("name", REPLACEMENTS)
-def test_malformed_delta_is_refused(name, parse):
+def test_malformed_delta_is_refused(name):
     payload = bytearray(encode_delta(SMALL_LAYOUT, create_delta(SMALL_LAYOUT)))
-    parse(SMALL_LAYOUT, bytes(payload))
+    decode_delta(SMALL_LAYOUT, bytes(payload))
     part, replacement, message = REPLACEMENTS[name]
     payload[part] = replacement
     with pytest.raises(FormatError, match=message):
-        parse(SMALL_LAYOUT, payload)
-
-
-def test_version_2_delta_decodes_but_is_not_a_valid_update():
-    assert not decode_delta(SMALL_LAYOUT, VERSION_2_PAYLOAD).any()
-    with pytest.raises(FormatError, match="format version 2, expected 3"):
-        codec.measure_delta_norm(SMALL_LAYOUT, VERSION_2_PAYLOAD)
+        decode_delta(SMALL_LAYOUT, payload)
 
 
 @pytest.mark.parametrize("name", MALFORMED_VERSION_2_PAYLOADS)
 def test_malformed_version_2_delta_is_refused(name):
+    assert not decode_delta(SMALL_LAYOUT, VERSION_2_PAYLOAD).any()
     payload, message = MALFORMED_VERSION_2_PAYLOADS[name]
     with pytest.raises(FormatError, match=message):
         decode_delta(SMALL_LAYOUT, payload)

@@ -1,4 +1,5 @@
 import os
+import struct
 import subprocess
 import sys
 from dataclasses import replace
@@ -9,7 +10,9 @@ import numpy as np
 import pytest
 
 from mtfed import codec
+from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import FormatError, VerificationError
 from tests.codec import reference
 from tests.codec.samples import (
@@ -23,8 +26,9 @@ from tests.codec.samples import (
 )
 from tests.support.records import create_version_record
 
-GOLDEN_MODEL_HASH = "daa71cdcfb905f1ac1f7e2da22731b7d64daaff73e3fee7b450a2a5bca46aa7d"
-"""If this changes, stored steps no longer rebuild their versions: raise the format version instead."""
+GOLDEN_MODEL_HASH = "GOLD"
+VERSION_2_MODEL_HASH = "daa71cdcfb905f1ac1f7e2da22731b7d64daaff73e3fee7b450a2a5bca46aa7d"
+"""If either changes, stored steps no longer rebuild their versions: raise the format version instead."""
 
 
 def build_golden_model():
@@ -32,7 +36,9 @@ def build_golden_model():
     model = codec.create_initial_model(LARGE_LAYOUT, 7)
     assert model.encoder.tobytes() == reference.create_initial_encoder(LARGE_LAYOUT, 7).tobytes()
     for index, bits in enumerate([0.02, 0.3, 0.7, 32, 0.02]):
-        step = encode_step(LARGE_LAYOUT, create_uneven_delta(LARGE_LAYOUT, index), bits=bits)
+        shapes = {"tensor2": (999 - 200 * index, 800 - 90 * index)}
+        reduced_layout = reduce_layout(LARGE_LAYOUT, Subspace(shapes=shapes))
+        step = encode_step(LARGE_LAYOUT, create_uneven_delta(reduced_layout, index), bits=bits, shapes=shapes)
         fields = {name: value for name, value in vars(model).items() if name != "specification"}
         expected = codec.Model(*reference.apply_step(LARGE_LAYOUT, step, **fields))
         model = codec.apply_step(LARGE_LAYOUT, model, step, thread_count=index + 1)
@@ -60,6 +66,34 @@ def test_the_version_1_steps_of_the_first_release_rebuild_their_versions(name, l
     for path in sorted(VERSION_2_DIRECTORY.glob(f"{name}-*.step")):
         model = codec.apply_step(layout, model, path.read_bytes(), thread_count=2)
     assert codec.hash_model(model) == expected_hash
+
+
+def test_the_version_2_steps_of_the_second_release_rebuild_their_versions():
+    """They differ in their preamble, and have no subspace. The hash is the golden one of that release."""
+    model = codec.create_initial_model(LARGE_LAYOUT, 7)
+    for index, bits in enumerate([0.02, 0.3, 0.7, 32, 0.02]):
+        step = encode_step(LARGE_LAYOUT, create_uneven_delta(LARGE_LAYOUT, index), bits=bits)
+        change = codec.apply_step(LARGE_LAYOUT, model, step).pending_change
+        header_end = 4 + struct.unpack_from("<I", change)[0]
+        fields = msgspec.msgpack.decode(change[4:header_end])
+        del fields["subspace"]
+        header = msgspec.msgpack.encode(fields)
+        parts = [
+            b"MTFS\2",
+            step[5 : -len(change)],
+            struct.pack("<I", len(header)),
+            header,
+            change[header_end:],
+        ]
+        model = codec.apply_step(LARGE_LAYOUT, model, b"".join(parts))
+    assert codec.hash_model(model) == VERSION_2_MODEL_HASH
+
+
+def test_the_step_of_a_validation_round_keeps_the_model_and_its_pending_change():
+    step = encode_step(SMALL_LAYOUT, create_delta(SMALL_LAYOUT))
+    model = codec.apply_step(SMALL_LAYOUT, codec.create_initial_model(SMALL_LAYOUT, 0), step)
+    unchanged = codec.apply_step(SMALL_LAYOUT, model, codec.UNCHANGED_STEP)
+    assert unchanged.pending_change and codec.hash_model(unchanged) == codec.hash_model(model)
 
 
 def test_golden_hash_holds_without_simd_extensions(tmp_path):
@@ -103,17 +137,19 @@ def test_a_pending_change_that_overflows_is_refused(index):
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf])
-@pytest.mark.parametrize("part", ["encoder_delta", "heads", "training_heads"])
+@pytest.mark.parametrize("part", ["coefficients", "heads", "training_heads"])
 def test_a_non_finite_value_is_never_encoded(part, value):
     delta = create_delta(SMALL_LAYOUT)
     parts = {
-        "encoder_delta": delta,
+        "coefficients": delta,
         "heads": {"a": delta[:5].copy()},
         "training_heads": {"a": delta[:5].copy()},
     }
-    (delta if part == "encoder_delta" else parts[part]["a"])[0] = value
+    (delta if part == "coefficients" else parts[part]["a"])[0] = value
     with pytest.raises(FormatError, match="non-finite"):
-        codec.encode_step(SMALL_LAYOUT, parent_factors=[1] * 4, sign_seed=b"", bits=1, **parts)
+        codec.encode_step(
+            SMALL_LAYOUT, subspace=Subspace(), parent_factors=[1] * 4, sign_seed=b"", bits=1, **parts
+        )
 
 
 def test_a_pending_change_needs_one_factor_per_tensor():

@@ -132,9 +132,9 @@ def test_zero_steps_give_exactly_zero_training_deltas(tmp_path, encoder):
     )
     trainer = create_trainer(definition)
     result = train_round(trainer, model, training={"step_count": 0})
-    assert result.heads.keys() == TASKS.keys()
-    assert not result.encoder_delta.any()
-    assert not result.heads["level"].training_delta.any()
+    assert result.tasks.keys() == TASKS.keys()
+    assert not result.coefficients.any()
+    assert not result.tasks["level"]["training_delta"].any()
 
 
 def test_a_site_with_another_layout_is_refused_with_both_values(tmp_path):

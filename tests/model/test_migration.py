@@ -15,6 +15,7 @@ from mtfed.model.encoder import load_encoder
 from mtfed.model.encoder_checks import create_probe_rows
 from mtfed.model.migration import plan_migration
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
+from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.learning import TaskSettings
 from tests.model.encoders import Plain
@@ -54,7 +55,8 @@ class Federation:
         heads = {"sepsis": generator.normal(size=layout.head_size).astype(np.float32)}
         step = codec.encode_step(
             layout,
-            encoder_delta=generator.normal(scale=0.01, size=layout.parameter_count).astype(np.float32),
+            subspace=Subspace(),
+            coefficients=generator.normal(scale=0.01, size=layout.parameter_count).astype(np.float32),
             parent_factors=[0.9] * len(layout.tensors),
             heads=heads,
             training_heads=heads,

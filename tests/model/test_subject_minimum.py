@@ -6,13 +6,15 @@ import numpy as np
 import pytest
 import torch
 
+from mtfed.aggregation.terms import NOISE_SCALE, flatten_terms
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.influence import clip_errors, estimate_selection_bias
-from mtfed.model.sampling import MAXIMUM_HEAD_ROW_COUNT, RowSampler
+from mtfed.model.sampling import MAXIMUM_HEAD_SUBJECT_COUNT, RowSampler
 from mtfed.model.targets import compute_targets
 from mtfed.site.admission import admit_tasks
 from mtfed.site.configuration import Policy
 from tests.model.training_setup import (
+    TASKS,
     create_dataset,
     create_directive,
     create_trainer,
@@ -23,7 +25,7 @@ from tests.model.training_setup import (
 
 def create_skewed_dataset():
     """Subject 0 has 300 positive rows, and 11 others have one each."""
-    dataset = create_dataset(3 * MAXIMUM_HEAD_ROW_COUNT)
+    dataset = create_dataset(3 * MAXIMUM_HEAD_SUBJECT_COUNT)
     dataset = dataclasses.replace(dataset, subject_ids=np.maximum(dataset.subject_ids - 299, 0))
     dataset.labels["level"][:] = dataset.subject_ids < 12
     dataset.labels["days"][dataset.subject_ids >= 30] = np.nan
@@ -39,26 +41,40 @@ def count_smallest_class(dataset, rows):
 def train_with_minimum(directory, dataset, minimum, encoder="small"):
     definition, model = define_federation(directory, encoder)
     site = SiteDataset.split_at(dataset, dataset.row_count)
-    return definition, train_round(create_trainer(definition, site, minimum_subject_count=minimum), model)
+    trainer = create_trainer(definition, site, minimum_subject_count=minimum)
+    # A share of the noise that is negligible.
+    return definition, train_round(trainer, model, noise_site_counts=dict.fromkeys(dataset.labels, 10**12))
 
 
 @pytest.mark.parametrize(("step_count", "batch_size"), [(1, 1), (3, 1), (200, 1), (10, 32)])
 def test_every_sample_has_the_minimum_of_each_class_before_it_may_stop(step_count, batch_size):
     dataset, tasks = create_skewed_dataset(), {"level": 0.0, "days": 1.0}
-    sampler = RowSampler(dataset, 11)
+    sampler = RowSampler(dataset)
     for generator in np.random.default_rng(0).spawn(10):
-        batches = sampler.draw_batches(tasks, generator, step_count=step_count, minimum_batch_size=batch_size)
+        batches = sampler.draw_batches(
+            tasks, generator, step_count=step_count, minimum_batch_size=batch_size, minimum_subject_count=11
+        )
         assert len(batches.steps) == step_count
         assert count_smallest_class(dataset, batches.sample.rows[: batches.required_draw_count]) == 11
-        assert count_smallest_class(dataset, sampler.draw_head_sample(tasks, generator).rows) >= 11
+        assert (
+            count_smallest_class(
+                dataset, sampler.draw_head_sample(dict.fromkeys(tasks, 0), generator, 11).rows
+            )
+            >= 11
+        )
 
 
 def test_the_added_positives_do_not_bias_the_prevalence():
-    dataset = create_skewed_dataset()
-    sampler = RowSampler(dataset, 11)
-    samples = [sampler.draw_head_sample({"level": 1}, item) for item in np.random.default_rng(0).spawn(100)]
-    mean = np.mean([sample.weights[:, 0] @ dataset.labels["level"][sample.rows] for sample in samples])
-    assert mean == pytest.approx((11 + 3) / (sampler.subject_counts["level"] + 2), rel=0.05)
+    dataset = create_dataset(3 * MAXIMUM_HEAD_SUBJECT_COUNT)
+    dataset.labels["level"][:] = dataset.subject_ids < 12
+    sampler = RowSampler(dataset)
+    samples = [
+        sampler.draw_head_sample({"level": 1}, item, 11) for item in np.random.default_rng(0).spawn(100)
+    ]
+    means = [
+        np.average(dataset.labels["level"][sample.rows], weights=sample.weights[:, 0]) for sample in samples
+    ]
+    assert np.mean(means) == pytest.approx(12 / dataset.row_count, rel=0.05)
 
 
 @pytest.mark.parametrize(
@@ -88,14 +104,16 @@ def test_clipping_keeps_the_prevalence_of_a_binary_task(tmp_path):
     dataset = dataclasses.replace(dataset, subject_ids=dataset.subject_ids // 10)
     # 6 subjects are positive in 10 rows, and 20 in one.
     dataset.labels["level"][:] = (dataset.subject_ids < 6) | np.isin(np.arange(600), np.arange(60, 260, 10))
-    exact, clipped = (train_with_minimum(tmp_path, dataset, minimum)[1].heads["level"] for minimum in (0, 11))
-    assert clipped.report.squared_error < exact.report.squared_error
-    sampler = RowSampler(dataset, 11)
-    sample = sampler.draw_head_sample({"level": 1}, np.random.default_rng(0))
+    exact, clipped = (train_with_minimum(tmp_path, dataset, minimum)[1].tasks["level"] for minimum in (0, 11))
+    assert clipped["squared_error_sum"] < exact["squared_error_sum"]
+    sampler = RowSampler(dataset)
+    sample = sampler.draw_head_sample({"level": 1}, np.random.default_rng(0), 11)
     targets = compute_targets(
-        sampler, define_federation(tmp_path)[1], create_directive(["level"]), sample, None
+        sampler, define_federation(tmp_path)[1], create_directive(["level"]), sample, None, 11
     )
-    assert float(targets.mean()) == pytest.approx(80 / 600, rel=0.01)
+    assert np.average(targets[:, 0], weights=sample.weights[:, 0]) == pytest.approx(
+        np.average(dataset.labels["level"][sample.rows], weights=sample.weights[:, 0]), rel=0.01
+    )
 
 
 def test_a_regression_outlier_dominates_neither_the_head_nor_the_report(tmp_path):
@@ -104,10 +122,10 @@ def test_a_regression_outlier_dominates_neither_the_head_nor_the_report(tmp_path
 
     def measure_changes(minimum):
         first, second = (
-            train_with_minimum(tmp_path, data, minimum)[1].heads["days"] for data in (regular, with_outlier)
+            train_with_minimum(tmp_path, data, minimum)[1].tasks["days"] for data in (regular, with_outlier)
         )
-        change = np.linalg.norm(second.delta - first.delta)
-        return change, second.report.squared_error / first.report.squared_error
+        change = np.linalg.norm(second["training_delta"] - first["training_delta"])
+        return change, second["squared_error_sum"] / first["squared_error_sum"]
 
     (unclipped_change, unclipped_ratio), (change, ratio) = measure_changes(0), measure_changes(11)
     assert change < unclipped_change / 3 and ratio < 1.5 and unclipped_ratio > 5
@@ -122,7 +140,7 @@ def test_the_weights_of_a_rare_code_do_not_change(tmp_path, carrier_count, minim
     dataset.features[dataset.subject_ids >= carrier_count, 2] = 0
     definition, result = train_with_minimum(tmp_path, dataset, minimum)
     slices = {spec.name: indexes for spec, indexes in definition.layout.iterate_slices()}
-    by_code = result.encoder_delta[slices["input_weight"]].reshape(len(definition.features), -1)
+    by_code = result.coefficients[slices["input_weight"]].reshape(len(definition.features), -1)
     assert by_code.any(axis=1).tolist() == [True, True, is_trained, True]
 
 
@@ -132,3 +150,15 @@ def test_the_selection_bias_is_that_of_the_sites_that_pass_the_minimum():
     assert bias == pytest.approx(counts[counts >= 11].mean() / 12, rel=0.01)
     unselected = estimate_selection_bias(predicted_count=80, subject_count=400, minimum_subject_count=11)
     assert unselected == pytest.approx(1)
+
+
+@pytest.mark.parametrize("site_count", [1, 100])
+def test_the_sites_shares_of_a_heads_noise_add_up_to_the_noise_scale(tmp_path, site_count):
+    definition, model = define_federation(tmp_path)
+    trainer = create_trainer(definition, minimum_subject_count=11)
+    noisy, exact = (
+        train_round(trainer, model, noise_site_counts=dict.fromkeys(TASKS, count)).tasks
+        for count in (site_count, 10**12)
+    )
+    noise = [flatten_terms(noisy[task]["head"]) - flatten_terms(exact[task]["head"]) for task in TASKS]
+    assert np.std(noise) * site_count**0.5 == pytest.approx(NOISE_SCALE, rel=0.1)

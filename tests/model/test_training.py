@@ -7,21 +7,19 @@ from functools import partial
 import numpy as np
 import pytest
 
-from mtfed.aggregation.metrics import summarize_reports
-from mtfed.aggregation.updates import MAXIMUM_DELTA_NORM, TrainingResult
-from mtfed.codec import Model, get_maximum_delta_size, hash_model
+from mtfed.aggregation.metrics import summarize_validation
+from mtfed.aggregation.terms import SUBJECT_BOUND, flatten_terms
+from mtfed.codec import Model, compute_training_encoder, hash_model
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.encoder import Encoder, load_encoder
 from mtfed.model.evaluation import compute_outputs, evaluate_model
-from mtfed.model.sampling import MAXIMUM_HEAD_ROW_COUNT, RowSampler
-from mtfed.model.training import LocalRound
-from mtfed.protocol.base import decode, encode
-from mtfed.protocol.learning import TaskReport
+from mtfed.model.sampling import HEAD_ROWS_PER_SUBJECT, MAXIMUM_HEAD_SUBJECT_COUNT, RowSampler
+from mtfed.protocol.learning import TaskState
 from tests.model.training_setup import (
     TASKS,
-    apply_result,
     create_dataset,
     create_directive,
+    create_round,
     create_site_dataset,
     create_trainer,
     define_federation,
@@ -34,20 +32,15 @@ from tests.model.training_setup import (
 def trained(tmp_path_factory):
     definition, model = define_federation(tmp_path_factory.mktemp("trained"))
     trainer = create_trainer(definition)
-    return definition, trainer, train_rounds(definition, trainer, model, 40)
+    return definition, trainer, train_rounds(definition, trainer, model, 20)
 
 
 def replace_labels(dataset, **labels):
     return dataclasses.replace(dataset, labels={**dataset.labels, **labels})
 
 
-def get_reports(result):
-    return {name: head.report for name, head in result.heads.items()}
-
-
-def concatenate_deltas(result):
-    deltas = [delta for head in result.heads.values() for delta in (head.delta, head.training_delta)]
-    return np.concatenate([result.encoder_delta, *deltas])
+def concatenate_values(result):
+    return np.concatenate([result.coefficients, *map(flatten_terms, result.tasks.values())])
 
 
 def test_builtin_encoders_have_their_stated_sizes():
@@ -55,7 +48,6 @@ def test_builtin_encoders_have_their_stated_sizes():
     layout = Encoder("40m", 32).layout
     assert layout.parameter_count == pytest.approx(40e6, rel=0.02)
     assert sum(spec.size for spec in layout.tensors if not spec.is_quantized) < 2000
-    assert get_maximum_delta_size(layout, 32) >= 4 * layout.parameter_count
 
 
 def test_training_learns_levels_time_order_missingness_and_regression(trained):
@@ -75,9 +67,8 @@ def test_training_is_a_pure_function_of_its_arguments(trained):
         train_round(create_trainer(definition, secret_seed=b"1" * 32), model, training=training),
     ]
     second = train_round(create_trainer(definition), model, training=training)
-    assert np.array_equal(concatenate_deltas(first), concatenate_deltas(second))
-    assert not any(np.array_equal(first.encoder_delta, other.encoder_delta) for other in others)
-    assert get_reports(first) == get_reports(second)
+    assert np.array_equal(concatenate_values(first), concatenate_values(second))
+    assert not any(np.array_equal(first.coefficients, other.coefficients) for other in others)
     assert hash_model(model) == model_hash
 
 
@@ -89,10 +80,12 @@ def test_the_labels_of_an_unassigned_task_have_no_effect(trained):
     )
     expected = train_round(trainer, model, names=["level"])
     actual = train_round(
-        create_trainer(definition, SiteDataset.split_at(dataset, 1000)), model, names=["level"]
+        create_trainer(definition, SiteDataset(dataset, create_site_dataset().validation)),
+        model,
+        names=["level"],
     )
-    assert actual.heads.keys() == {"level"}
-    assert np.array_equal(concatenate_deltas(actual), concatenate_deltas(expected))
+    assert actual.tasks.keys() == {"level"}
+    assert np.array_equal(concatenate_values(actual), concatenate_values(expected))
 
 
 def test_loss_weights_scale_the_encoder_loss_but_not_the_heads_or_the_reports(trained):
@@ -101,30 +94,39 @@ def test_loss_weights_scale_the_encoder_loss_but_not_the_heads_or_the_reports(tr
         train_round(trainer, model, loss_weights={"level": weight}, training={"step_count": 1})
         for weight in (1.0, 0.0)
     )
-    assert weighted.encoder_delta.any()
-    assert not unweighted.encoder_delta.any()
-    expected, actual = weighted.heads["level"], unweighted.heads["level"]
-    assert np.array_equal(actual.delta, expected.delta)
-    np.testing.assert_allclose(actual.training_delta, expected.training_delta, atol=1e-5)
-    assert actual.report == expected.report
+    assert weighted.coefficients.any()
+    assert not unweighted.coefficients.any()
+    expected, actual = (flatten_terms(result.tasks["level"]) for result in (weighted, unweighted))
+    np.testing.assert_allclose(actual, expected, atol=0.01)
 
 
-def test_the_reported_squared_error_is_the_mean_over_the_tasks_rows_to_two_digits(trained):
+def test_the_reported_squared_error_is_the_sum_over_the_tasks_subjects(trained):
     definition, trainer, model = trained
     dataset, model = create_dataset(1000), Model(model.encoder, model.heads)
     outputs = compute_outputs(load_encoder(definition), model, ["days"], dataset.features)[:, 0]
-    expected = np.mean((outputs - (dataset.labels["days"] - 40) / 10) ** 2)
-    assert train_round(trainer, model).heads["days"].report.squared_error == float(f"{expected:.1e}")
+    expected = np.sum((outputs - (dataset.labels["days"] - 40) / 10) ** 2)
+    assert train_round(trainer, model).tasks["days"]["squared_error_sum"] == pytest.approx(expected, rel=1e-3)
 
 
-def test_a_head_is_fitted_to_the_encoder_of_the_version_that_it_joins(tmp_path):
-    definition, model = define_federation(tmp_path)
-    trainer, layout = create_trainer(definition), definition.layout
-    replacement = define_federation(tmp_path, seed=1)[1].encoder
-    model = apply_result(layout, model, TrainingResult(replacement - model.encoder, {}))
-    model = apply_result(layout, model, train_round(trainer, model))
-    expected = apply_result(layout, Model(model.encoder, {}), train_round(trainer, Model(model.encoder, {})))
-    np.testing.assert_allclose(model.heads["days"], expected.heads["days"], atol=1e-5)
+def test_a_heads_terms_are_those_of_the_encoder_of_the_version_that_it_joins(trained):
+    definition, trainer, model = trained
+    actual, expected, unexpected = (
+        flatten_terms(train_round(trainer, base).tasks["days"]["head"])
+        for base in (
+            model,
+            Model(compute_training_encoder(definition.layout, model), model.heads),
+            Model(model.encoder, model.heads),
+        )
+    )
+    assert np.linalg.norm(actual - expected) < 0.01 * np.linalg.norm(actual - unexpected)
+
+
+def test_a_validation_round_has_only_the_validation_sums_of_a_training_round(trained):
+    _, trainer, model = trained
+    result = trainer.train_round(create_round(model, create_directive(), subspace=None))
+    assert (result.coefficients.size, result.step_scales) == (0, ())
+    for name, terms in train_round(trainer, model).tasks.items():
+        assert np.array_equal(flatten_terms(result.tasks[name]), flatten_terms(terms["validation"]))
 
 
 def test_batches_are_unbiased_for_a_task_that_labels_few_rows():
@@ -137,6 +139,7 @@ def test_batches_are_unbiased_for_a_task_that_labels_few_rows():
         np.random.default_rng(0),
         step_count=1000,
         minimum_batch_size=32,
+        minimum_subject_count=0,
     )
     sample = batches.sample
     estimates = np.mean(
@@ -146,36 +149,42 @@ def test_batches_are_unbiased_for_a_task_that_labels_few_rows():
     assert np.mean(sample.weights[:, 0] > 0) >= 0.5
 
 
-@pytest.mark.parametrize("subject_count", [100, 3 * MAXIMUM_HEAD_ROW_COUNT])
-def test_a_subject_with_half_of_the_rows_has_a_bounded_share_of_a_head_sample(subject_count):
-    subject_ids = np.minimum(np.arange(2 * subject_count), subject_count)
+@pytest.mark.parametrize("subject_count", [100, 3 * MAXIMUM_HEAD_SUBJECT_COUNT])
+def test_a_head_sample_has_a_bounded_size_and_counts_every_row_equally(subject_count):
+    subject_ids = np.repeat(np.arange(subject_count), np.where(np.arange(subject_count) % 2, 19, 1))
     dataset = dataclasses.replace(create_dataset(len(subject_ids)), subject_ids=subject_ids)
-    sample = RowSampler(dataset).draw_head_sample({"level": 1}, np.random.default_rng(0))
-    assert len(sample.rows) <= MAXIMUM_HEAD_ROW_COUNT
-    assert sample.weights.sum() == pytest.approx(1)
-    assert sample.weights[sample.rows >= subject_count].sum() < 10 / subject_count
-    assert sample.weights[sample.rows < subject_count / 2].sum() == pytest.approx(0.5, abs=0.05)
+    sample = RowSampler(dataset).draw_head_sample({"level": 10}, np.random.default_rng(0), 0)
+    sampled_count = min(subject_count, MAXIMUM_HEAD_SUBJECT_COUNT)
+    assert len(sample.rows) < 1.2 * HEAD_ROWS_PER_SUBJECT * sampled_count
+    assert sample.weights.sum() == pytest.approx(sampled_count, rel=0.1)
+    assert sample.weights[subject_ids[sample.rows] % 2 == 0].sum() / sampled_count == pytest.approx(
+        0.05, abs=0.02
+    )
 
 
-def test_an_expired_deadline_leaves_one_step_and_the_whole_newton_step(trained):
+def test_a_subject_with_300_rows_has_a_bounded_part_of_a_heads_terms(trained):
+    definition, _, model = trained
+    dataset = dataclasses.replace(create_dataset(300), subject_ids=np.zeros(300, int))
+    trainer = create_trainer(definition, SiteDataset(fill_labels(dataset, 400), dataset))
+    result = train_round(trainer, model, task_states=dict.fromkeys(TASKS, TaskState(row_ratio=1)))
+    for terms in result.tasks.values():
+        assert np.linalg.norm(flatten_terms(terms["head"])) == pytest.approx(SUBJECT_BOUND)
+
+
+def test_an_expired_deadline_leaves_one_step_and_the_heads_whole_terms(trained):
     _, trainer, model = trained
     results, batch_counts = [], []
     for deadline in (0, math.inf):
         calls = []
         directive = create_directive(training={"step_count": 10})
-        inputs = LocalRound(
-            round_number=1,
-            base=model,
-            directive=directive,
-            anchors={},
-            deadline=deadline,
-            report_progress=partial(calls.append, None),
+        inputs = create_round(
+            model, directive, deadline=deadline, report_progress=partial(calls.append, None)
         )
         results.append(trainer.train_round(inputs))
         batch_counts.append(len(calls))
     assert batch_counts[1] - batch_counts[0] == 9
-    assert 0 < np.linalg.norm(results[0].encoder_delta) < np.linalg.norm(results[1].encoder_delta)
-    assert np.array_equal(*(result.heads["level"].delta for result in results))
+    assert 0 < np.linalg.norm(results[0].coefficients) < np.linalg.norm(results[1].coefficients)
+    assert np.array_equal(*(flatten_terms(result.tasks["level"]["head"]) for result in results))
 
 
 def fill_labels(dataset, value):
@@ -201,27 +210,20 @@ DEGENERATE_DATASETS = {
 }
 
 
-def check_result(result):
-    assert np.linalg.norm(concatenate_deltas(result)) < MAXIMUM_DELTA_NORM
-    assert all(decode(encode(report), TaskReport) == report for report in get_reports(result).values())
-
-
-@pytest.mark.parametrize("squared_error", [None, 1e-4, 1e30])
+@pytest.mark.parametrize("minimum_subject_count", [0, 1])
 @pytest.mark.parametrize("name", DEGENERATE_DATASETS)
-def test_degenerate_data_gives_a_valid_update(trained, tmp_path, name, squared_error):
+def test_degenerate_data_commits_finite_versions(trained, tmp_path, name, minimum_subject_count):
     definition, _, trained_model = trained
     dataset = DEGENERATE_DATASETS[name]()
-    trainer = create_trainer(definition, SiteDataset(dataset, dataset))
-    fields = {
-        "squared_errors": dict.fromkeys(TASKS, squared_error) if squared_error else {},
-        "affinity": {"level": {"days": 1.0}},
-        "total_label_counts": dict.fromkeys(TASKS, 10**6) | {"level": 1},
-    }
+    trainer = create_trainer(
+        definition, SiteDataset(dataset, dataset), minimum_subject_count=minimum_subject_count
+    )
     for model in (define_federation(tmp_path)[1], trained_model):
-        for _ in range(3):
-            result = train_round(trainer, model, **fields)
-            check_result(result)
-            model = apply_result(definition.layout, model, result)
+        model = train_rounds(definition, trainer, model, 4)
+        assert np.isfinite(np.concatenate([model.encoder, *model.heads.values()])).all()
+        for squared_error in (1e-4, 1e30):
+            result = train_round(trainer, model, squared_errors=dict.fromkeys(TASKS, squared_error))
+            assert np.isfinite(concatenate_values(result)).all()
 
 
 def test_a_site_trains_256_tasks(trained):
@@ -230,56 +232,26 @@ def test_a_site_trains_256_tasks(trained):
     dataset = create_dataset(60)
     dataset = dataclasses.replace(dataset, labels=dict.fromkeys(tasks, dataset.labels["level"]))
     trainer = create_trainer(definition, SiteDataset.split_at(dataset, 50), minimum_subject_count=11)
-    result = train_round(
-        trainer, model, names=tasks, tasks=tasks, total_label_counts=dict.fromkeys(tasks, 50)
-    )
-    check_result(result)
-    assert result.heads.keys() == tasks.keys()
+    result = train_round(trainer, model, names=tasks, tasks=tasks)
+    assert np.isfinite(concatenate_values(result)).all()
+    assert result.tasks.keys() == tasks.keys()
 
 
 def test_reports_describe_the_base_version(trained):
     definition, trainer, model = trained
-    reports = get_reports(train_round(trainer, model))
     expected = evaluate_model(definition, model, TASKS, create_site_dataset().validation)
-    for name, report in reports.items():
-        summary = summarize_reports(TASKS[name], [report.validation])
+    for name, terms in train_round(trainer, model).tasks.items():
+        summary = summarize_validation(TASKS[name], terms, coverage=1)
         assert (summary.auroc, summary.r2) == pytest.approx((expected[name].auroc, expected[name].r2))
-        assert report.correlations.keys() == TASKS.keys() - {name}
-
-
-def test_correlations_are_those_of_the_heads_outputs(trained):
-    _, trainer, model = trained
-    level = model.heads["level"]
-    model = Model(encoder=model.encoder, heads={"level": level, "trend": -2 * level, "missing": 0 * level})
-    assert train_round(trainer, model, names=["level"]).heads["level"].report.correlations == {"trend": -1}
 
 
 def test_metrics_can_be_turned_off_without_changing_the_deltas(trained):
     definition, trainer, model = trained
     result = train_round(create_trainer(definition, reports_metrics=False), model)
-    assert all(
-        report.validation is None and not report.correlations for report in get_reports(result).values()
-    )
-    assert np.array_equal(concatenate_deltas(result), concatenate_deltas(train_round(trainer, model)))
-
-
-def test_a_subject_with_300_rows_has_the_weight_of_three_subjects_in_correlations(trained):
-    definition, _, model = trained
-    correlations = []
-    for row_count in (3, 300):
-        dataset = create_dataset(72).select_rows(np.r_[np.zeros(row_count, int), 1:72])
-        trainer = create_trainer(definition, SiteDataset.split_at(dataset, dataset.row_count))
-        correlations.append(train_round(trainer, model).heads["level"].report.correlations)
-    assert correlations[0] and correlations[0] == correlations[1]
-
-
-@pytest.mark.parametrize("rows_per_subject", [1, 5])
-def test_correlations_over_ten_subjects_are_suppressed(trained, rows_per_subject):
-    definition, _, model = trained
-    dataset = create_dataset(20).select_rows(np.arange(10).repeat(rows_per_subject))
-    trainer = create_trainer(definition, SiteDataset.split_at(dataset, dataset.row_count))
-    reports = get_reports(train_round(trainer, model))
-    assert reports and not any(report.correlations for report in reports.values())
+    expected = train_round(trainer, model)
+    for terms in expected.tasks.values():
+        flatten_terms(terms["validation"])[:] = 0
+    assert np.array_equal(concatenate_values(result), concatenate_values(expected))
 
 
 def test_an_anchor_keeps_a_stale_heads_outputs(trained):

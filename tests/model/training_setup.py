@@ -1,20 +1,23 @@
 """A small dataset with known signals, and one site that trains on it."""
 
-import math
-
 import numpy as np
+from msgspec.structs import replace
 
 from mtfed import codec
+from mtfed.aggregation.planning import create_assignment
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features import BIN_MASKS, BIN_VALUES, CHANNEL_COUNT, MEAN
 from mtfed.data.schema import write_features
 from mtfed.model.definition import create_definition
 from mtfed.model.training import LocalRound, LocalTrainer
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
-from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.definition import FeatureSpec, Subspace
 from mtfed.protocol.learning import TaskSettings, TrainingDirective, TrainingSettings
+from mtfed.protocol.settings import Settings
+from tests.aggregation.federation import Federation
 
 CODE_COUNT = 4
+REGISTERED_LABEL_COUNT = 100_000
 BINARY = TaskSettings(type="binary")
 TASKS = {
     "level": BINARY,
@@ -68,47 +71,39 @@ def create_directive(names=tuple(TASKS), *, training=None, **fields):
     defaults = {
         "tasks": TASKS,
         "loss_weights": dict.fromkeys(names, 1 / len(names)),
-        "total_label_counts": dict.fromkeys(TASKS, 1000),
+        "noise_site_counts": dict.fromkeys(names, 1),
     }
     return TrainingDirective(training=TrainingSettings(**training or {}), **defaults | fields)
 
 
 def create_trainer(definition, dataset=None, **options):
-    return LocalTrainer(definition, dataset or create_site_dataset(), **{"secret_seed": bytes(32)} | options)
+    defaults = {"secret_seed": bytes(32), "minimum_subject_count": 0}
+    return LocalTrainer(definition, dataset or create_site_dataset(), **defaults | options)
 
 
-def train_round(trainer, model, *, round_number=1, anchors=None, deadline=math.inf, **directive_fields):
+def create_round(model, directive, **fields):
+    defaults = {"round_number": 1, "base_model_hash": codec.hash_model(model), "subspace": Subspace()}
+    return LocalRound(base=model, directive=directive, **defaults | fields)
+
+
+def train_round(trainer, model, *, round_number=1, **directive_fields):
     directive = create_directive(**directive_fields)
-    return trainer.train_round(
-        LocalRound(
-            round_number=round_number,
-            base=model,
-            directive=directive,
+    return trainer.train_round(create_round(model, directive, round_number=round_number))
+
+
+def train_rounds(definition, trainer, model, round_count, *, names=tuple(TASKS), anchors=None):
+    """Train a federation of one site, on the schedule of one with `REGISTERED_LABEL_COUNT` labels."""
+    tasks = {name: replace(task, quorum=1) for name, task in TASKS.items()}
+    label_counts = {"site": dict.fromkeys(names, REGISTERED_LABEL_COUNT)}
+    federation = Federation(Settings(tasks=tasks), label_counts, definition, model)
+    for _ in range(round_count):
+        plan = federation.plan_round()
+        inputs = create_round(
+            federation.model,
+            create_assignment(plan, "site", seconds_remaining=1).directive,
+            round_number=plan.round_number,
+            subspace=plan.code.subspace,
             anchors=anchors or {},
-            deadline=deadline,
         )
-    )
-
-
-def apply_result(layout, model, result):
-    """Apply a site's own deltas, as a federation of one site without a server optimizer would."""
-    step = codec.encode_step(
-        layout,
-        encoder_delta=result.encoder_delta,
-        parent_factors=[1] * len(layout.tensors),
-        heads={name: codec.get_head(layout, model, name) + head.delta for name, head in result.heads.items()},
-        training_heads={
-            name: codec.get_training_head(layout, model, name) + head.training_delta
-            for name, head in result.heads.items()
-        },
-        sign_seed=b"",
-        bits=32,
-    )
-    return codec.apply_step(layout, model, step)
-
-
-def train_rounds(definition, trainer, model, round_count, **options):
-    for index in range(round_count):
-        result = train_round(trainer, model, round_number=index + 1, **options)
-        model = apply_result(definition.layout, model, result)
-    return model
+        federation.commit_results(plan, {"site": trainer.train_round(inputs)})
+    return federation.model

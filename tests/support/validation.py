@@ -2,7 +2,9 @@
 
 import numpy as np
 
-from mtfed.model.validation import create_validation_report
+from mtfed.aggregation.metrics import summarize_validation
+from mtfed.aggregation.terms import create_terms, flatten_terms
+from mtfed.model.validation import add_validation_terms, create_validation_report
 from mtfed.protocol.learning import TaskSettings
 
 BINARY = TaskSettings(type="binary")
@@ -28,3 +30,12 @@ def create_reports(task, sites, *, seed=None):
         create_validation_report(task, *rows, noise_key=None if seed is None else f"{seed} {index}".encode())
         for index, rows in enumerate(sites)
     ]
+
+
+def summarize_reports(task, reports):
+    """Return the metrics that the coordinator computes from the sum of `reports`."""
+    total = create_terms(None)
+    for report in reports:
+        add_validation_terms(terms := create_terms(None), report, "", None)
+        flatten_terms(total)[:] += flatten_terms(terms)
+    return summarize_validation(task, total, coverage=1.0)

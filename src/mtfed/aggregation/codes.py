@@ -12,8 +12,8 @@ UPDATE_SIZE = 400_000
 STEP_BITS = 4.0
 """The step's bits per coefficient."""
 
-_INITIAL_RMS = 0.08
-"""The expected RMS of a tensor's mean delta, relative to its step scale, before any is measured."""
+_INITIAL_RMS_FACTOR = 2
+"""Before any is measured, `expected_rms` is this multiple of the sum of the local steps' learning rates."""
 _RETRY_RANGE_FACTOR = 4
 
 
@@ -28,9 +28,10 @@ def plan_code(
     """Return the code of a training round. `has_overflowed` widens its range after an implausible sum."""
     layout, uplink_bits = definition.layout, settings.get_codec().uplink_bits
     size = uplink_bits * layout.parameter_count / 8 if uplink_bits else UPDATE_SIZE
-    expected_rms = state.expected_rms or (_INITIAL_RMS,) * len(layout.tensors)
+    initial_rms = _INITIAL_RMS_FACTOR * settings.training.learning_rate * max(settings.training.step_count, 1)
+    expected_rms = state.expected_rms or (initial_rms,) * len(layout.tensors)
     if has_overflowed:
-        expected_rms = tuple(_RETRY_RANGE_FACTOR * max(rms, _INITIAL_RMS) for rms in expected_rms)
+        expected_rms = tuple(_RETRY_RANGE_FACTOR * max(rms, initial_rms) for rms in expected_rms)
     return UplinkCode(
         subspace=Subspace(
             seed=derive_sign_seed(definition.seed, round_number, "uplink"),

@@ -6,7 +6,7 @@ from statistics import NormalDist
 
 from msgspec.structs import replace
 
-from mtfed.aggregation.terms import Terms
+from mtfed.aggregation.terms import COUNT_NAMES, Terms
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import SUM_NAMES, ValidationSummary
 
@@ -17,7 +17,7 @@ _MAXIMUM_METRIC = 1e30
 def summarize_validation(task: TaskSettings, terms: Terms, *, coverage: float) -> ValidationSummary | None:
     """Return the base version's metrics from a task's summed terms, or None if no site reported any."""
     sums = terms["validation"]
-    counts = {name: max(round(float(sums[name])), 0) for name in sums.dtype.names if name.endswith("_count")}
+    counts = {name: max(round(float(sums[name])), 0) for name in COUNT_NAMES}
     if not counts["site_count"] or not counts["subject_count"]:
         return None
     summary = ValidationSummary(

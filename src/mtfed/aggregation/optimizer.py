@@ -1,7 +1,7 @@
 """The coordinator's optimizer: a chain of transforms that turns the mean encoder delta into a step.
 
-A transform changes the step's coefficients in place, and may keep named state tensors of their size. Its arithmetic must be
-bit-exact on any CPU.
+A transform changes the step's coefficients in place, and may keep named state tensors of their size. Its
+arithmetic must be bit-exact on any CPU.
 """
 
 import math

@@ -64,6 +64,7 @@ def plan_cycle(
     peak_rate = (cycle.peak_rate if cycle else not definition.is_pretrained) * _compute_annealing(
         age, event_count
     )
+    reason: CycleReason | None
     if cycle is None or cycle.reason is UNSET:
         # An earlier release has no such cycle, and its heads are biased.
         reason, peak_rate = CycleReason.START, max(peak_rate, FINE_TUNING_PEAK_RATE)

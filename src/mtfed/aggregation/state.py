@@ -20,7 +20,7 @@ class _Header(Struct, frozen=True, kw_only=True):
 
 
 def parse_state(data: Buffer | None) -> dict[str, Vector]:
-    """Return copies of the tensors. An earlier format has the momentum of another algorithm, which is dropped."""
+    """Return copies of the tensors. An earlier format has another algorithm's momentum, so it gives none."""
     if data is None or bytes(data[:16]).startswith(_EARLIER_PREAMBLES):
         return {}
     reader = Reader(data, "optimizer state")

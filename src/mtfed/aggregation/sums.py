@@ -81,7 +81,7 @@ class UpdateSum:
         }
 
     def decode_sums(self, tasks: Iterable[str]) -> RoundSums:
-        """Return the sums of the encoder and of `tasks`, or raise `RoundRefusedError` if one is implausible."""
+        """Return the sums of the encoder and of `tasks`. Raises `RoundRefusedError` if one is implausible."""
         layout, code = self._layout, self.plan.code
         task_sums = {task: self._decode_terms(task) for task in tasks}
         if code is None:

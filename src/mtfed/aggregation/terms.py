@@ -27,14 +27,15 @@ NOISE_SCALE = 2 * SUBJECT_BOUND
 """The standard deviation of the noise in each value of a task's summed `head` field."""
 ERROR_LIMIT = 2.5
 """A regression error of this many times the task's RMS error counts like a binary error of 1."""
+COUNT_NAMES = ("site_count", "subject_count", "perturbed_site_count", "perturbed_subject_count")
+"""The counts in the `validation` field."""
 
 
 @functools.cache
 def get_terms_type(head_size: int | None) -> np.dtype[np.void]:
     """Return the record type of a training round or, without `head_size`, of a validation round."""
-    validation = ("site_count", "subject_count", "perturbed_site_count", "perturbed_subject_count")
     fields: list[Any] = [
-        ("validation", [(name, "<f8") for name in (*validation, *SUM_NAMES, "baseline_loss_sum")])
+        ("validation", [(name, "<f8") for name in (*COUNT_NAMES, *SUM_NAMES, "baseline_loss_sum")])
     ]
     if head_size is not None:
         head = [

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mtfed.codec.geometry import BLOCK_SIZE, Vector
-from mtfed.codec.intrinsics import add_signed_group, copy_bytes
+from mtfed.codec.intrinsics import copy_bytes
 from mtfed.codec.kernels import (
     LANE_COUNT,
     Bytes,
@@ -137,16 +137,6 @@ def _decode_sections(code: Bytes, level: int, site_signs: Symbols, rows: Symbols
 
 
 @compile_kernel
-def _add_sections(
-    code: Bytes, level: int, site_signs: Symbols, rows: Symbols, factor: float, sums: Doubles
-) -> None:
-    """Add only the nonzero groups of a block whose level is below `_SPARSE_LEVEL_COUNT`."""
-    for section in range(2 << level):
-        start, row_start = _read_section(code, level, section)
-        add_signed_group(sums, site_signs, start, rows, row_start, factor)
-
-
-@compile_kernel
 def _encode_words(rotated: Vector, scratch: Vector, level: int, tables: CodeTables, code: Bytes) -> None:
     """Quantize `rotated`, whose root mean square is 1, and pack the digits into bytes."""
     cells, digits = scratch.view(np.uint16), tables.cell_digits[level]
@@ -222,22 +212,6 @@ def encode_blocks(
 
 
 @compile_kernel
-def measure_symbol_energies(codes: Bytes, levels: Bytes, tables: CodeTables, energies: Doubles) -> None:
-    """Store the sum of squares of each block's symbols, without decoding them."""
-    offset = 0
-    for block_index in range(levels.size):
-        level, energy = int(np.int64(levels[block_index])), 0
-        if level < SECTION_LEVEL_COUNT:
-            energy = BLOCK_SIZE >> max(0, MAXIMUM_SECTION_BITS - level - MAXIMUM_GROUP_BITS)
-        elif level != ZERO_LEVEL:
-            word_energies, code = tables.word_energies[level], codes[offset:]
-            for index in range(tables.sizes[level]):
-                energy += word_energies[code[index]]
-        energies[block_index] = energy
-        offset += tables.sizes[level]
-
-
-@compile_kernel
 def dequantize_blocks(
     codes: Bytes, levels: Bytes, scales: Vector, site_signs: Symbols, tables: CodeTables, values: Vector
 ) -> None:
@@ -249,46 +223,3 @@ def dequantize_blocks(
         for index in range(BLOCK_SIZE):
             block[index] = scale * np.float32(symbols[index])
         offset += tables.sizes[level]
-
-
-@compile_kernel
-def accumulate_blocks(
-    codes: tuple[Bytes, ...],
-    code_offsets: NDArray[np.int64],
-    levels: Bytes,
-    factors: Doubles,
-    site_signs: Symbols,
-    tables: CodeTables,
-    block_range: tuple[int, int],
-    sums: Doubles,
-) -> None:
-    """Add the symbols of the blocks in `block_range`, times their factors, for `len(factors)` deltas.
-
-    The first index of `sums` is the block, and that of the other arrays is the delta. The loop over the
-    deltas is the inner one, so that `sums` passes through the cache once.
-    """
-    symbols = np.zeros((len(codes) + 3, _SYMBOL_BUFFER_SIZE), np.int8)
-    row_factors = np.zeros(len(symbols))
-    for block_index in range(block_range[0], block_range[1]):
-        block_sums, row_count = sums[block_index], 0
-        for delta_index in range(len(factors)):
-            code = codes[delta_index][code_offsets[delta_index, block_index] :]
-            level, factor = int(np.int64(levels[delta_index, block_index])), factors[delta_index, block_index]
-            if level < _SPARSE_LEVEL_COUNT:
-                _add_sections(code, level, site_signs[delta_index], tables.hadamard_rows, factor, block_sums)
-            elif level != ZERO_LEVEL:
-                _decode_block(code, level, site_signs[delta_index], tables, symbols[row_count])
-                row_factors[row_count] = factor
-                row_count += 1
-        row_factors[row_count:] = 0
-        for row in range(0, row_count, 4):
-            _add_four_rows(block_sums, row_factors[row:], symbols[row:])
-
-
-@compile_kernel
-def _add_four_rows(sums: Doubles, factors: Doubles, symbols: Symbols) -> None:
-    first, second, third, fourth = factors[0], factors[1], factors[2], factors[3]
-    for index in range(BLOCK_SIZE):
-        sums[index] += (first * symbols[0, index] + second * symbols[1, index]) + (
-            third * symbols[2, index] + fourth * symbols[3, index]
-        )

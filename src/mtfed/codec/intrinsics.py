@@ -7,8 +7,6 @@ import numba
 from llvmlite import ir  # type: ignore[import-untyped]
 from numba.extending import intrinsic
 
-from mtfed.codec.levels import MAXIMUM_GROUP_SIZE
-
 
 class _Call:
     """The arguments of one call of an intrinsic, during code generation."""
@@ -41,26 +39,3 @@ def copy_bytes(_: Any, destination: Any, start: Any, source: Any, source_start: 
         call.builder.store(call.load_vector(2, 3, vector_type), call.get_pointer(0, 1, vector_type), align=1)
 
     return numba.void(destination, numba.intp, source, numba.intp, size), generate_code
-
-
-@_compile_intrinsic
-def add_signed_group(
-    _: Any, sums: Any, signs: Any, start: Any, rows: Any, row_start: Any, factor: Any
-) -> Any:
-    """`sums[start:] += factor * signs[start:] * rows[row_start:]` for one group. Both int8 arrays are ±1."""
-
-    def generate_code(*arguments: Any) -> None:
-        call, symbol_type = _Call(*arguments), ir.VectorType(ir.IntType(8), MAXIMUM_GROUP_SIZE)
-        builder, sum_type = call.builder, ir.VectorType(ir.DoubleType(), MAXIMUM_GROUP_SIZE)
-        first = builder.insert_element(sum_type(None), call.arguments[5], ir.IntType(32)(0))
-        factors = builder.shuffle_vector(
-            first, first, ir.VectorType(ir.IntType(32), MAXIMUM_GROUP_SIZE)(None)
-        )
-        is_positive = builder.icmp_signed(
-            "==", call.load_vector(1, 2, symbol_type), call.load_vector(3, 4, symbol_type)
-        )
-        terms = builder.select(is_positive, factors, builder.fneg(factors))
-        result = builder.fadd(call.load_vector(0, 2, sum_type), terms)
-        builder.store(result, call.get_pointer(0, 2, sum_type), align=1)
-
-    return numba.void(sums, signs, numba.intp, rows, numba.intp, numba.float64), generate_code

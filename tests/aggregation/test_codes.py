@@ -1,0 +1,108 @@
+"""The sizes of updates and steps, and the range of a round's sum."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from mtfed.aggregation.codes import UPDATE_SIZE
+from mtfed.aggregation.terms import flatten_terms
+from mtfed.codec import compute_training_encoder
+from mtfed.protocol.base import decode, encode
+from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.learning import AggregationSettings, TrainingSettings
+from mtfed.protocol.settings import CodecSettings, Settings
+from tests.aggregation.federation import LARGE_DEFINITION, SITE_IDS, STEP_SCALE, TASKS, Federation
+
+PARAMETER_COUNT = LARGE_DEFINITION.layout.parameter_count
+FIRST_RELEASE_CODEC = {
+    "downlink_bits": 0.57,
+    "uplink_bits": 0.57,
+    "minimum_uplink_bits": 0.24,
+    "maximum_uplink_bits": 2.0,
+    "ingest_budget_megabytes": 1200.0,
+}
+
+
+def measure_sizes(**settings):
+    """Return the bytes of an update and of a step."""
+    federation = Federation(Settings(tasks=TASKS, **settings), definition=LARGE_DEFINITION)
+    aggregate = federation.commit_round(SITE_IDS[:6])
+    return aggregate.manifest.updates[0].receipt.size, len(aggregate.step)
+
+
+def commit_delta(federation, rms, *, previous_refusal=None):
+    """Let every site send one delta, whose RMS is relative to the step scale. Return the relative error."""
+    plan = federation.plan_round(previous_refusal=previous_refusal)
+    results = {site_id: federation.create_result(plan, site_id) for site_id in SITE_IDS[:6]}
+    delta = results[SITE_IDS[0]].coefficients
+    delta = delta * np.float32(rms * STEP_SCALE / delta.std())
+    results = {
+        site_id: dataclasses.replace(result, coefficients=delta) for site_id, result in results.items()
+    }
+    model = federation.commit_results(plan, results, optimizer_factory=lambda _: []).model
+    change = compute_training_encoder(federation.layout, model) - model.encoder
+    size = federation.layout.tensors[0].size
+    return np.linalg.norm(change[:size] - delta[:size]) / np.linalg.norm(delta[:size])
+
+
+def create_large_federation(**training):
+    settings = Settings(
+        tasks=TASKS, training=TrainingSettings(**training), codec=CodecSettings(downlink_bits=32)
+    )
+    return Federation(settings, definition=LARGE_DEFINITION)
+
+
+@pytest.mark.parametrize("pace", ["fixed", "continuous"])
+def test_the_default_update_fills_its_size_at_any_pace(pace):
+    update_size, step_size = measure_sizes(pace=pace)
+    assert update_size == pytest.approx(UPDATE_SIZE, rel=0.03)
+    assert step_size < update_size
+
+
+@pytest.mark.parametrize("changes", [{}, {"uplink_bits": 2.0, "downlink_bits": 1.0}])
+def test_explicit_rates_are_honoured_even_if_they_equal_the_defaults_of_the_first_release(changes):
+    codec = decode(encode(FIRST_RELEASE_CODEC | changes), CodecSettings)
+    expected = [bits * PARAMETER_COUNT / 8 for bits in (codec.uplink_bits, codec.downlink_bits)]
+    assert measure_sizes(codec=codec) == pytest.approx(expected, abs=8000)
+
+
+@pytest.mark.parametrize("changes", [{}, {"downlink_bits": 2.0}])
+def test_the_stored_defaults_of_the_first_release_select_the_automatic_sizes(changes):
+    stored = {
+        "codec": decode(encode(FIRST_RELEASE_CODEC | changes), CodecSettings),
+        "aggregation": AggregationSettings(annealing_version=60),
+    }
+    assert measure_sizes(**stored) == measure_sizes(codec=CodecSettings(**changes))
+
+
+@pytest.mark.parametrize("growth_factor", [0.3, 1.4])
+def test_the_range_follows_the_sums(growth_factor):
+    federation = create_large_federation()
+    initial_rms = federation.plan_round().code.expected_rms[0]
+    assert max(commit_delta(federation, initial_rms * growth_factor**index) for index in range(6)) < 0.4
+
+
+@pytest.mark.parametrize("training", [{}, {"learning_rate": 0.2}, {"step_count": 500}])
+def test_an_overflow_refuses_the_round_and_the_next_one_commits(training):
+    """The sites' steps grow with these settings, which change after the range has adapted to small sums."""
+    federation = create_large_federation()
+    for rms in (0.03, 0.01):
+        commit_delta(federation, rms)
+    federation.settings = create_large_federation(**training).settings
+    rms = 6 * federation.settings.training.learning_rate * federation.settings.training.step_count
+    with pytest.raises(RoundRefusedError, match="overflowed") as error:
+        commit_delta(federation, rms)
+    assert (error.value.reason, federation.manifest.version) == (RefusalReason.IMPLAUSIBLE_SUM, 2)
+    assert commit_delta(federation, rms, previous_refusal=error.value.reason) < 0.2
+    assert commit_delta(federation, rms) < 0.2
+
+
+def test_a_task_sum_that_is_out_of_range_refuses_the_round():
+    federation = Federation()
+    plan = federation.plan_round()
+    results = {site_id: federation.create_result(plan, site_id) for site_id in SITE_IDS}
+    flatten_terms(results[SITE_IDS[0]].tasks["rare"])[-1] = 1e12
+    with pytest.raises(RoundRefusedError, match="task rare") as error:
+        federation.commit_results(plan, results)
+    assert error.value.reason == RefusalReason.IMPLAUSIBLE_SUM

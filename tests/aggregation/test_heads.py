@@ -1,0 +1,148 @@
+"""Heads that are fitted from the sums of the sites' terms, on fixed embeddings."""
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+from scipy.special import expit, logit
+from sklearn.linear_model import LogisticRegression, Ridge
+from sklearn.metrics import roc_auc_score
+
+from mtfed.aggregation.planning import create_assignment
+from mtfed.aggregation.terms import create_terms, flatten_terms
+from mtfed.aggregation.updates import TrainingResult
+from mtfed.codec import get_head, get_training_head
+from mtfed.model.head_terms import HeadRows, compute_head_terms
+from mtfed.protocol.learning import TaskSettings, TrainingSettings
+from mtfed.protocol.settings import Settings
+from tests.aggregation.federation import DEFINITION, LAYOUT, STEP_SCALE, Federation
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch", "endless_cycle")
+
+SIZE = 32
+HEAD_DEFINITION = replace(DEFINITION, layout=replace(LAYOUT, head_size=SIZE + 1))
+BINARY, REGRESSION = TaskSettings(type="binary"), TaskSettings(type="regression")
+WEIGHTS = 1.3 * np.random.default_rng(0).normal(size=(2, SIZE))
+"""Two unrelated risks."""
+
+
+def draw_rows(task, row_count, *, seed, weights=WEIGHTS[0]):
+    """Return embeddings of norm 1 with unequal variances and a nonzero mean, and their labels."""
+    generator = np.random.default_rng(seed)
+    embeddings = generator.normal(0.3, 1, (row_count, SIZE)) * np.geomspace(1, 0.3, SIZE)
+    embeddings /= np.linalg.norm(embeddings, axis=1, keepdims=True)
+    outputs, noise = embeddings @ weights, generator.logistic(size=row_count)
+    return embeddings, np.float64(noise < outputs - 1.5) if task.type == "binary" else (outputs + noise) / 2
+
+
+def split_rows(rows, site_count, order=None):
+    indexes = np.arange(len(rows[0])) if order is None else order
+    return [tuple(values[part] for values in rows) for part in np.array_split(indexes, site_count)]
+
+
+def create_site_terms(federation, directive, name, embeddings, labels):
+    """The training head is the best constant for the site, as after a round in which it learns no weight."""
+    layout, is_binary = federation.layout, directive.tasks[name].type == "binary"
+    terms, head = create_terms(layout.head_size), get_head(layout, federation.model, name)
+    rows = HeadRows(
+        embeddings=torch.tensor(embeddings).float(),
+        targets=torch.tensor(labels).float(),
+        weights=torch.ones(len(labels)),
+        subject_indexes=np.arange(len(labels)),
+    )
+    flatten_terms(terms["head"])[:] = compute_head_terms(name, head, directive, rows)
+    outputs = embeddings @ head[:-1] + head[-1]
+    terms["subject_count"] = terms["row_count"] = len(labels)
+    terms["squared_error_sum"] = np.square(labels - (expit(outputs) if is_binary else outputs)).sum()
+    bias = logit((labels.sum() + 0.5) / (len(labels) + 1)) if is_binary else labels.mean()
+    terms["training_delta"][-1] = len(labels) * (bias - get_training_head(layout, federation.model, name)[-1])
+    return terms
+
+
+def fit_heads(tasks, rows_by_task, *, round_count=20, **training):
+    """Return the heads after rounds at the full rate. Site i has the i-th rows of every task."""
+    sites = [dict(zip(tasks, rows, strict=True)) for rows in zip(*rows_by_task, strict=True)]
+    label_counts = {
+        str(index): {name: len(labels) for name, (_, labels) in site.items()}
+        for index, site in enumerate(sites)
+    }
+    settings = Settings(tasks=tasks, training=TrainingSettings(**training))
+    federation = Federation(settings, label_counts, HEAD_DEFINITION)
+    for _ in range(round_count):
+        plan, results = replace(federation.plan_round(), rate=1.0), {}
+        for site_id, site in zip(label_counts, sites, strict=True):
+            directive = create_assignment(plan, site_id, seconds_remaining=1).directive
+            results[site_id] = TrainingResult(
+                tasks={name: create_site_terms(federation, directive, name, *site[name]) for name in tasks},
+                coefficients=np.zeros(LAYOUT.parameter_count, np.float32),
+                step_scales=(STEP_SCALE,) * len(LAYOUT.tensors),
+            )
+        federation.commit_results(plan, results)
+    return federation.model.heads
+
+
+@pytest.mark.parametrize("task", [BINARY, REGRESSION], ids=["logistic", "ridge"])
+def test_a_head_converges_to_the_pooled_solution_in_any_split(task):
+    embeddings, labels = rows = draw_rows(task, 12_000, seed=1)
+    estimator = (LogisticRegression(C=0.3, tol=1e-6) if task == BINARY else Ridge(alpha=3)).fit(*rows)
+    expected = embeddings @ estimator.coef_.ravel() + estimator.intercept_
+    noise = np.random.default_rng(0).normal(size=len(labels))
+    splits = [split_rows(rows, 2), split_rows(rows, 40, np.argsort(labels + 0.3 * noise))]
+    splits.append(split_rows(rows, 12, np.argsort(expected)))
+    heads = [fit_heads({"task": task}, [split])["task"] for split in splits]
+    outputs = np.array([embeddings @ head[:-1] + head[-1] for head in heads])
+    assert np.ptp([site_labels.mean() for _, site_labels in splits[1]]) > 0.9
+    assert np.abs(outputs - outputs[0]).max() < 0.02 * expected.std()
+    assert np.sqrt(np.mean(np.square(outputs - expected))) < 0.05 * expected.std()
+
+
+def fit_with_lender(rows, *, related=None, **training):
+    """Return the heads of the task of `rows`, and of a task with many labels whose risk is `WEIGHTS[0]`."""
+    tasks = {"lender": BINARY, "scarce": replace(BINARY, related={"lender": related} if related else {})}
+    lender_rows = draw_rows(BINARY, 4000, seed=1)
+    return fit_heads(tasks, [split_rows(lender_rows, 2), split_rows(rows, 2)], round_count=12, **training)
+
+
+def score_scarce_head(weights, *, seeds=range(5, 9), **options):
+    embeddings, labels = draw_rows(BINARY, 5000, seed=2, weights=weights)
+    heads = [fit_with_lender(draw_rows(BINARY, 80, seed=seed, weights=weights), **options) for seed in seeds]
+    return np.mean([roc_auc_score(labels, embeddings @ item["scarce"][:-1]) for item in heads])
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_task_with_few_labels_gains_from_a_declared_relation(sign):
+    weights = sign * (0.9 * WEIGHTS[0] + 0.4 * WEIGHTS[1])
+    assert (
+        score_scarce_head(weights, related=0.9 * sign)
+        > score_scarce_head(weights, lending_strength=0) + 0.015
+    )
+
+
+def test_an_unrelated_task_loses_nothing_to_lending():
+    assert score_scarce_head(WEIGHTS[1]) > score_scarce_head(WEIGHTS[1], lending_strength=0) - 0.003
+
+
+def test_lending_changes_no_bit_of_the_lender_and_none_at_a_strength_of_zero():
+    rows = draw_rows(BINARY, 80, seed=5)
+    expected = fit_with_lender(rows, lending_strength=0)
+    np.testing.assert_equal(fit_with_lender(rows, related=0.9, lending_strength=0), expected)
+    heads = fit_with_lender(rows, related=0.9)
+    assert [name for name in heads if not np.array_equal(heads[name], expected[name])] == ["scarce"]
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_declared_relation_ranks_a_task_that_has_no_positive_yet(sign):
+    head = fit_with_lender((draw_rows(BINARY, 20, seed=5)[0], np.zeros(20)), related=0.9 * sign)["scarce"]
+    embeddings, labels = draw_rows(BINARY, 5000, seed=2, weights=sign * WEIGHTS[0])
+    assert roc_auc_score(labels, embeddings @ head[:-1]) > 0.7
+
+
+def test_lending_fades_as_the_label_count_grows():
+    def measure_influence(label_count):
+        rows = draw_rows(BINARY, label_count, seed=5, weights=0.7 * WEIGHTS.sum(0))
+        alone, lent = (
+            fit_with_lender(rows, related=0.7, lending_strength=value)["scarce"] for value in (0, 1)
+        )
+        return np.linalg.norm(lent - alone) / np.linalg.norm(alone)
+
+    assert measure_influence(1500) < measure_influence(60) / 3
