@@ -1,5 +1,9 @@
 """A cohort directory, loaded for experiments."""
 
+from typing import Literal
+import numpy as np
+from mtfed.model.definition import create_definition
+from mtfed.protocol.definition import DEFINITION_VERSION
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -7,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from benchmarks.quality.pooling import PooledRows, pool_datasets
-from benchmarks.quality.scoring import TaskResult, measure_outputs
+from benchmarks.quality.scoring import Outputs, TaskResult, measure_outputs
 from mtfed.codec import Model
 from mtfed.data.cache import read_cache, write_cache
 from mtfed.data.dataset import Dataset, SiteDataset, compute_fingerprint, load_dataset
@@ -40,28 +44,30 @@ class Cohort:
             pool_datasets([site.validation for site in self.sites.values()], self.settings.tasks),
         )
 
-    def measure_model(self, model: Model, *, device: str = "cpu") -> dict[str, TaskResult]:
-        """Return the test score and risk ratio of each task that `model` has a head for."""
+    def compute_outputs(self, model: Model, *, device: str = "cpu") -> Outputs:
+        """Return the test outputs of each task that `model` has a head for."""
         names = [name for name in self.settings.tasks if name in model.heads]
-        outputs = compute_outputs(
-            load_encoder(self.definition, device=device), model, names, self.test.features
-        )
-        return measure_outputs(
-            dict(zip(names, outputs.T, strict=True)), self.test.labels, self.settings.tasks
-        )
+        encoder = load_encoder(self.definition, device=device)
+        return dict(zip(names, compute_outputs(encoder, model, names, self.test.features).T, strict=True))
+
+    def measure_outputs(self, outputs: Outputs) -> dict[str, TaskResult]:
+        return measure_outputs(outputs, self.test.labels, self.settings.tasks)
+
+    def measure_model(self, model: Model, *, device: str = "cpu") -> dict[str, TaskResult]:
+        return self.measure_outputs(self.compute_outputs(model, device=device))
 
     def score_model(self, model: Model, *, device: str = "cpu") -> Scores:
         return {name: result.score for name, result in self.measure_model(model, device=device).items()}
 
 
-def load_cohort(directory: Path, *, encoder: str | None = None, seed: int | None = None) -> Cohort:
+def load_cohort(directory: Path, *, encoder: str | None = None, seed: int | None = None, format_version: Literal[1, 2, 3] = DEFINITION_VERSION) -> Cohort:
     """Load federation.toml, sites/ and test/. Features are cached in `directory`/cache."""
     configuration = read_toml(directory / "federation.toml", FederationConfiguration)
     if encoder is not None:
         configuration = replace(configuration, model=ModelConfiguration(encoder=encoder))
     if seed is not None:
         configuration = replace(configuration, seed=seed)
-    definition, initial_model = define_federation(configuration)
+    definition, initial_model = create_definition(configuration, federation_id="benchmark", public_key=bytes(32), format_version=format_version)
     settings, cache_directory = configuration.get_settings(), directory / "cache"
     sites = load_sites(
         directory / SITES_DIRECTORY, definition, settings, cache_directory=cache_directory / SITES_DIRECTORY

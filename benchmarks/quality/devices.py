@@ -1,5 +1,6 @@
 """`python -m benchmarks.quality.devices COHORT`: a site's round on a device, compared with the CPU."""
 
+from mtfed.aggregation.terms import flatten_terms
 import statistics
 import time
 from pathlib import Path
@@ -43,7 +44,7 @@ def _compare_site(
     federation: BenchmarkFederation, plan: RoundPlan, site_id: str, thread_count: int
 ) -> dict[str, object]:
     definition, policy = federation.definition, Policy(permitted_encoder=federation.run.encoder)
-    data = apply_policy(policy, federation.cohort.sites[site_id], secret_seed=bytes(32))
+    data = apply_policy(policy, federation.cohort.sites[site_id], plan.settings.tasks, secret_seed=bytes(32))
 
     def time_round(device: str, dropout_rate: float) -> tuple[TrainingResult, float]:
         resources = ResourceSettings(device=device, thread_count=thread_count)
@@ -51,7 +52,7 @@ def _compare_site(
         trainer = SiteTrainer(configuration, definition, data)
         settings = replace(plan.settings, training=replace(plan.settings.training, dropout_rate=dropout_rate))
         assignment = create_assignment(
-            definition, replace(plan, settings=settings), site_id, seconds_remaining=0
+            replace(plan, settings=settings), site_id, seconds_remaining=0
         )
         start_time = time.perf_counter()
         return trainer.run_round(federation.model, assignment), round(time.perf_counter() - start_time, 3)
@@ -65,17 +66,17 @@ def _compare_site(
     return {
         "training_row_count": data.dataset.training.row_count,
         "validation_row_count": data.dataset.validation.row_count,
-        "encoder_relative_error": _measure_error(actual.encoder_delta, expected.encoder_delta),
+        "encoder_relative_error": _measure_error(actual.coefficients, expected.coefficients),
         "head_relative_error": max(
-            _measure_error(actual.heads[task].delta, head.delta) for task, head in expected.heads.items()
+            _measure_error(flatten_terms(actual.tasks[task]["head"]), flatten_terms(terms["head"])) for task, terms in expected.tasks.items()
         ),
-        "is_repeatable": len({result.encoder_delta.tobytes() for result, _ in repeats}) == 1,
+        "is_repeatable": len({result.coefficients.tobytes() for result, _ in repeats}) == 1,
         "cpu_seconds": cpu_seconds,
         "device_seconds": statistics.median(seconds for _, seconds in repeats),
     }
 
 
-def _measure_error(actual: Vector, expected: Vector) -> float:
+def _measure_error(actual: np.ndarray, expected: np.ndarray) -> float:
     return float(np.linalg.norm(actual - expected) / np.linalg.norm(expected))
 
 

@@ -1,6 +1,7 @@
 """The federated baseline: sample-weighted, task-masked, uncompressed FedAvg with server momentum.
 
-Its sites run the product's round, which includes the heads' Newton steps, so the local work is equal.
+Its sites run the product's round, and its heads are the product's, so the local work is equal. Its
+residues have 16 bits and no subspace.
 """
 
 from collections.abc import Sequence
@@ -23,10 +24,10 @@ class FedAvg(Struct, frozen=True, kw_only=True):
     """The round at which the rate and the decay have annealed to half of their initial values."""
 
     def convert_settings(self, settings: Settings) -> Settings:
-        """Turn off compression, count caps, clipping, lending and stale protection."""
+        """Turn off compression, count caps, lending and stale protection."""
         return replace(
             settings,
-            aggregation=replace(settings.aggregation, count_cap_factor=1e9, clip_factor=1e9),
+            aggregation=replace(settings.aggregation, count_cap_factor=1e9),
             training=replace(settings.training, lending_strength=0, anchor_strength=0),
             codec=CodecSettings(uplink_bits=32, downlink_bits=32),
         )

@@ -1,5 +1,9 @@
 """The description of a run, and the in-process federation that implements it."""
 
+from benchmarks.quality.scoring import Outputs
+from mtfed.aggregation.affinity import update_affinity
+from mtfed.codec import Model
+from mtfed.protocol.manifest import Manifest
 import dataclasses
 import functools
 import pickle
@@ -23,11 +27,11 @@ from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 from mtfed.storage.files import write_atomically
 
-SLOW_SITE_FRACTION = 0.6
-SLOW_KILOBITS = 1000
-FAST_KILOBITS = 100_000
-
-_CHECKPOINT_ATTRIBUTES = ("model", "manifest", "anchors", "_round_number", "_anchor_versions")
+_CHECKPOINT_ATTRIBUTES = (
+    "model", "manifest", "anchors", "baselines", "retraining_count", "_round_number", "_anchor_versions"
+)
+_FROZEN_STEP_FACTOR = 1e-12
+"""A step scale must be positive. Such a step is below the resolution of float32."""
 
 
 class Fault(Struct, frozen=True, kw_only=True):
@@ -51,18 +55,28 @@ class Run(Struct, frozen=True, kw_only=True):
     fedavg: FedAvg | None = None
     """It replaces the product's aggregation."""
     data: DataVariation = DataVariation()
+    absent_fraction: float = 0.0
+    """This fraction of the sites, drawn anew in each round, delivers no update."""
     absent_task: str | None = None
     """The sites that label this task deliver no update, and the encoder quorum is 1."""
     fault: Fault | None = None
     shuffles_affinity: bool = False
-    """The sites get a matrix in which each task has the row and the column of another task."""
+    """The heads' priors use a matrix in which each task has the row and the column of another task."""
+    requests_retraining: bool = False
+    """The run starts with `mtfed admin retrain`."""
+    frozen_tensors: tuple[str, ...] = ()
+    """No site trains these tensors of the encoder."""
+    reset_tensors: tuple[str, ...] = ()
+    """Each version is scored with the initial values of these tensors."""
+    first_scored_version: int = 1
+    """Earlier versions are not scored, except the last of the run."""
     process_count: int = 1
-    """The number of processes that train the sites. It changes no result."""
+    """The number of processes that train the sites on the CPU. It changes no result."""
     device: str = "cpu"
 
 
 class BenchmarkFederation(InProcessFederation):
-    """The federation of `run`, with its smallest sites on slow links."""
+    """The federation of `run`."""
 
     def __init__(self, run: Run, cohort_directory: Path) -> None:
         cohort = vary_cohort(load_cohort(cohort_directory, encoder=run.encoder, seed=run.seed), run.data)
@@ -80,9 +94,10 @@ class BenchmarkFederation(InProcessFederation):
         )
         self.run, self.cohort = run, cohort
         self._site_ids = sorted(cohort.sites, key=lambda site_id: cohort.sites[site_id].training.row_count)
-        for index, site_id in enumerate(self._site_ids):
-            is_slow = index < SLOW_SITE_FRACTION * len(self._site_ids)
-            self.link_kilobits_per_second[site_id] = SLOW_KILOBITS if is_slow else FAST_KILOBITS
+        for trainer in self._trainers.values() if run.frozen_tensors else ():
+            encoder = trainer._trainer._encoder
+            for name in run.frozen_tensors:
+                encoder.step_scales[list(encoder.parameters).index(name)] *= _FROZEN_STEP_FACTOR
         self._result_transforms = {}
         if fault := run.fault:
             counts = {site: row[fault.task] for site, row in self.label_counts.items() if fault.task in row}
@@ -92,24 +107,48 @@ class BenchmarkFederation(InProcessFederation):
             self._result_transforms[site_id] = functools.partial(_scale_deltas, fault.delta_factor)
 
     def open_round(self) -> RoundPlan:
-        plan = super().open_round()
-        return self.run.fedavg.convert_plan(plan) if self.run.fedavg else plan
+        if self.run.fedavg is None:
+            return super().open_round()
+        self.retraining_count += 1  # FedAvg has its own schedule, which the end of a cycle must not cut off.
+        return self.run.fedavg.convert_plan(super().open_round())
 
     def list_present_sites(self, plan: RoundPlan) -> list[str]:
         """Return the members that deliver an update, from the smallest to the largest."""
+        order = np.random.default_rng([self.run.seed, plan.round_number]).permutation(self._site_ids)
+        absent_sites = set(order[: round(self.run.absent_fraction * len(order))])
         return [
             site_id
             for site_id in self._site_ids
-            if site_id in plan.members and self.run.absent_task not in plan.members[site_id].label_counts
+            if site_id in plan.members
+            and site_id not in absent_sites
+            and self.run.absent_task not in plan.members[site_id].label_counts
         ]
 
     def create_payloads(self, plan: RoundPlan, site_ids: Iterable[str]) -> dict[str, bytes]:
-        if self.run.shuffles_affinity:
-            plan = _shuffle_affinity(plan, self.run.seed)
         return {
             site_id: self.create_payload(plan, site_id, transform_result=self._result_transforms.get(site_id))
             for site_id in site_ids
         }
+
+    def commit_round(
+        self, plan: RoundPlan, payloads: Mapping[str, bytes], *, thread_count: int = 1
+    ) -> Manifest:
+        if not self.run.shuffles_affinity:
+            return super().commit_round(plan, payloads, thread_count=thread_count)
+        manifest = super().commit_round(_shuffle_affinity(plan, self.run.seed), payloads, thread_count=thread_count)
+        # The state keeps the true matrix, or else the permutations would compound.
+        fresh_tasks = [task for task, head in manifest.heads.items() if head.changed_version == manifest.version]
+        affinity = update_affinity(plan, {task: self.model.heads[task] for task in fresh_tasks})
+        self.manifest = replace(manifest, learning_state=replace(manifest.learning_state, affinity=affinity))
+        return self.manifest
+
+    def compute_test_outputs(self) -> Outputs:
+        """Return the outputs of the latest version, with the initial values of the run's `reset_tensors`."""
+        encoder = self.model.encoder.copy()
+        slices = {tensor.name: indexes for tensor, indexes in self.definition.layout.iterate_slices()}
+        for name in self.run.reset_tensors:
+            encoder[slices[name]] = self.cohort.initial_model.encoder[slices[name]]
+        return self.cohort.compute_outputs(Model(encoder, self.model.heads), device=self.run.device)
 
     def save_checkpoint(self, path: Path) -> None:
         state = {name: getattr(self, name) for name in _CHECKPOINT_ATTRIBUTES}
@@ -145,10 +184,7 @@ def _shuffle_affinity(plan: RoundPlan, seed: int) -> RoundPlan:
 
 
 def _scale_deltas(factor: float, _site_id: str, result: TrainingResult) -> TrainingResult:
-    heads = {
-        task: dataclasses.replace(
-            head, delta=factor * head.delta, training_delta=factor * head.training_delta
-        )
-        for task, head in result.heads.items()
-    }
-    return dataclasses.replace(result, encoder_delta=factor * result.encoder_delta, heads=heads)
+    for terms in result.tasks.values() if result.coefficients.size else ():
+        terms["head"]["gradient"] *= factor
+        terms["training_delta"] *= factor
+    return dataclasses.replace(result, coefficients=factor * result.coefficients)

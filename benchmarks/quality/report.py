@@ -1,5 +1,6 @@
 """The Markdown tables of docs/quality.md. A list in a cell has one value per seed."""
 
+from benchmarks.quality.gaps import FEW_POSITIVE_COUNT, compute_gap_errors
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from statistics import fmean
 
@@ -9,7 +10,7 @@ from benchmarks.quality.runs import Evaluation
 from benchmarks.quality.suite import Table
 from benchmarks.quality.targets import average_results
 
-TARGET_VERSION = 10
+TARGET_VERSION = 12
 MAXIMUM_DRAWDOWN = 0.005
 _EARLY_ROUND_COUNTS = (1, 3, 10)
 
@@ -20,7 +21,7 @@ def format_report(groups: Sequence[Group]) -> str:
     tables: list[tuple[Table, str, Callable[[Group], Iterator[Row]]]] = [
         (
             "split",
-            f"Independence of the split: the worst values from round {TARGET_VERSION} on",
+            f"Real data: the worst values from round {TARGET_VERSION} on",
             _list_split_rows,
         ),
         ("speed", "Rounds to target", _list_speed_rows),
@@ -50,14 +51,16 @@ def _list_split_rows(group: Group) -> Iterator[Row]:
         for evaluation in (item for item in curve if item.version >= TARGET_VERSION):
             margins.append(target.compute_margins(evaluation))
             for task, result in evaluation.tasks.items():
-                if result.risk_ratio is not None and (pooled_ratio := target.pooled[task].risk_ratio):
-                    ratios.append(result.risk_ratio / pooled_ratio)
+                ratio, pooled_ratio = result.predicted_over_observed, target.pooled[task].predicted_over_observed
+                if ratio is not None and pooled_ratio:
+                    ratios.append(ratio / pooled_ratio)
     if margins:
         yield {
             "Rounds to target": _format_target_rounds(group),
             "Rounds run": _format_round_counts(group),
             "Smallest margin": _format_minimum(margins),
             "Predicted/observed over pooled": f"{min(ratios):.2f} to {max(ratios):.2f}",
+            f"Paired standard error, under {FEW_POSITIVE_COUNT} test positives": _format_gap_errors(group),
         }
 
 
@@ -88,6 +91,9 @@ def _list_stability_rows(group: Group) -> Iterator[Row]:
     ]
     yield {
         "Rounds run": _format_round_counts(group),
+        "Last training round": ", ".join(
+            str(max((item.version for item in result.curve if item.rate), default="")) for result in group.results
+        ),
         "Largest": _format_minimum(scores for run in runs for scores in run.values()),
         f"From round {TARGET_VERSION}": _format_minimum(scores for run in late_runs for scores in run),
         f"Tasks over {MAXIMUM_DRAWDOWN} from round {TARGET_VERSION}": ", ".join(map(str, task_counts)),
@@ -137,8 +143,17 @@ def _format_minimum(values: Iterable[Scores]) -> str:
     return "{:+.4f} ({})".format(*min(items)) if items else ""
 
 
+def _format_gap_errors(group: Group) -> str:
+    """Use the first seed, because the error is that of the test set."""
+    errors = compute_gap_errors(group.results[0].curve_path, group.results[0].target_path)
+    return ", ".join(f"{error:.3f} ({task})" for task, error in errors.items())
+
+
 def _format_round_counts(group: Group) -> str:
-    return ", ".join(str(result.curve[-1].version - group.start_version) for result in group.results)
+    return ", ".join(
+        f"{last.version - group.start_version}" + f" and {last.refused_round_count} refused" * bool(last.refused_round_count)
+        for last in (result.curve[-1] for result in group.results)
+    )
 
 
 def _format_target_rounds(group: Group) -> str:

@@ -19,6 +19,8 @@ class Result:
     curve: list[Evaluation]
     reference_curve: list[Evaluation]
     target: Target | None
+    curve_path: Path
+    target_path: Path
 
 
 @dataclass(frozen=True)
@@ -38,7 +40,8 @@ def read_groups(suite: Mapping[str, Experiment], directory: Path) -> list[Group]
     groups: dict[tuple[str, str], Group] = {}
     for name, experiment in suite.items():
         for cohort, seed in product(experiment.cohorts, experiment.seeds):
-            if not (curve := read_curve(get_curve_path(directory, name, cohort, seed))):
+            curve_path = get_curve_path(directory, name, cohort, seed)
+            if not (curve := read_curve(curve_path)):
                 continue
             path, reference = get_target_path(directory, experiment, cohort), experiment.reference
             target = msgspec.json.decode(path.read_bytes(), type=Target) if path.exists() else None
@@ -50,7 +53,7 @@ def read_groups(suite: Mapping[str, Experiment], directory: Path) -> list[Group]
             group = groups.setdefault(
                 (name, label), Group(experiment, label, get_start_version(suite, name), [])
             )
-            group.results.append(Result(curve, reference_curve, target))
+            group.results.append(Result(curve, reference_curve, target, curve_path, path))
     return list(groups.values())
 
 

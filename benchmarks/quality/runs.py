@@ -1,13 +1,21 @@
 """Executing one run on one cohort, and its result file."""
 
+import logging
+from benchmarks.quality.gaps import write_outputs
+from mtfed.protocol.errors import RoundRefusedError
+from mtfed.protocol.rounds import RoundPlan
 from pathlib import Path
 
 import msgspec
 
 from benchmarks.quality.federation import BenchmarkFederation, Run
 from benchmarks.quality.scoring import TaskResult
-from benchmarks.quality.workers import open_site_pool
+from benchmarks.quality.workers import create_payloads
 from mtfed.protocol.base import Struct
+
+_MAXIMUM_ATTEMPT_COUNT = 10
+
+_logger = logging.getLogger(__name__)
 
 
 class Evaluation(Struct, frozen=True, kw_only=True):
@@ -15,7 +23,9 @@ class Evaluation(Struct, frozen=True, kw_only=True):
 
     version: int
     rate: float | None = None
-    """The fraction of the full learning rate in the round that made the version."""
+    """The fraction of the full learning rate in the round that made the version. It is 0 after a cycle."""
+    refused_round_count: int = 0
+    """The number of refused rounds up to this version."""
     tasks: dict[str, TaskResult]
 
 
@@ -31,22 +41,40 @@ def record_run(
     federation = BenchmarkFederation(run, cohort_directory)
     if initial_checkpoint:
         federation.load_checkpoint(initial_checkpoint)
+    federation.retraining_count += run.requests_retraining
     path.parent.mkdir(parents=True, exist_ok=True)
-    with (
-        open_site_pool(federation, cohort_directory) as create_payloads,
-        path.open("wb", buffering=0) as file,
-    ):
+    with path.open("wb", buffering=0) as file:
         for index in range(1, run.round_count + 1):
-            plan = federation.open_round()
-            payloads = create_payloads(plan, federation.list_present_sites(plan))
-            manifest = federation.commit_round(plan, payloads, thread_count=run.process_count)
-            is_last = index == run.round_count
-            if is_last and final_checkpoint:
-                federation.save_checkpoint(final_checkpoint)
-            if is_last or index % (1 if index <= 40 else 5 if index <= 200 else 20) == 0:
-                tasks = federation.cohort.measure_model(federation.model, device=run.device)
-                evaluation = Evaluation(version=manifest.version, rate=plan.rate, tasks=tasks)
-                file.write(msgspec.json.encode(evaluation) + b"\n")
+            plan, version = _commit_version(federation), federation.manifest.version
+            is_last, interval = index == run.round_count, 1 if index <= 40 else 5 if index <= 200 else 20
+            if not is_last and (version < run.first_scored_version or index % interval):
+                continue
+            outputs = federation.compute_test_outputs()
+            if is_last:
+                write_outputs(path, outputs)
+                if final_checkpoint:
+                    federation.save_checkpoint(final_checkpoint)
+            evaluation = Evaluation(
+                version=version,
+                rate=plan.rate,
+                refused_round_count=plan.round_number - version,
+                tasks=federation.cohort.measure_outputs(outputs),
+            )
+            file.write(msgspec.json.encode(evaluation) + b"\n")
+
+
+def _commit_version(federation: BenchmarkFederation) -> RoundPlan:
+    """Run rounds until one commits, and return its plan."""
+    for _ in range(_MAXIMUM_ATTEMPT_COUNT):
+        plan = federation.open_round()
+        payloads = create_payloads(federation, plan, federation.list_present_sites(plan))
+        try:
+            federation.commit_round(plan, payloads, thread_count=federation.run.process_count)
+        except RoundRefusedError as error:
+            _logger.warning("round %d is refused: %s", plan.round_number, error)
+        else:
+            return plan
+    raise RuntimeError(f"{_MAXIMUM_ATTEMPT_COUNT} consecutive rounds were refused")
 
 
 def read_curve(path: Path) -> list[Evaluation]:

@@ -9,12 +9,21 @@ from sklearn.metrics import r2_score, roc_auc_score
 from mtfed.protocol.base import Struct
 from mtfed.protocol.learning import TaskSettings
 
+Outputs = dict[str, np.ndarray]
+"""The logits or standardized predictions of the test rows, by task."""
 
-class TaskResult(Struct, frozen=True, kw_only=True):
+
+class TaskResult(Struct, frozen=True, kw_only=True, omit_defaults=True):
     score: float
     """The AUROC of a binary task, or the R² of a regression task."""
     risk_ratio: float | None
     """The mean predicted risk over the observed rate. It is None for a regression task."""
+    mean_ratio: float | None = None
+    """The mean prediction over the mean label of a regression task, unless a label is negative."""
+
+    @property
+    def predicted_over_observed(self) -> float | None:
+        return self.mean_ratio if self.risk_ratio is None else self.risk_ratio
 
 
 def measure_outputs(
@@ -28,12 +37,15 @@ def measure_outputs(
         values = outputs[name][is_labelled].astype(np.float64)
         if len(np.unique(targets)) < 2:
             continue
-        if tasks[name].type == "binary":
+        task, observed, risk_ratio, mean_ratio = tasks[name], labels[name][is_labelled], None, None
+        if task.type == "binary":
             score = roc_auc_score(targets, values)
-            risk_ratio = round(float(expit(values).mean() / targets.mean()), 4)
+            risk_ratio = round(float(expit(values).mean() / observed.mean()), 4)
         else:
-            score, risk_ratio = r2_score(targets, values), None
-        results[name] = TaskResult(score=round(float(score), 5), risk_ratio=risk_ratio)
+            score = r2_score(targets, values)
+            if observed.min() >= 0:
+                mean_ratio = round(float((task.mean + task.std * values.mean()) / observed.mean()), 4)
+        results[name] = TaskResult(score=round(float(score), 5), risk_ratio=risk_ratio, mean_ratio=mean_ratio)
     return results
 
 

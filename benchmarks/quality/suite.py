@@ -17,9 +17,9 @@ from mtfed.protocol.errors import ConfigurationError
 
 SUITE_PATH = Path(__file__).with_name("suite.toml")
 
-_PHYSIONET_NAME = re.compile(r"(?P<variant>p19h?)-(?P<site_count>\d+)")
+_PHYSIONET_NAME = re.compile(r"(?P<variant>p19h?|natural|tiny)-(?P<site_count>\d+)")
 _SYNTHETIC_NAME = re.compile(r"(?P<variant>[a-z-]+)(?P<site_count>\d*)-(?P<seed>\d+)")
-_UNINHERITED_KEYS = ("tables", "reference", "task")
+_UNINHERITED_KEYS = ("tables", "reference", "task", "requests_retraining")
 
 Table = Literal["split", "speed", "stability", "events", "affinity", "robustness", "tuning"]
 
@@ -44,7 +44,11 @@ class Experiment(Run, frozen=True, kw_only=True):
 
 @dataclass(frozen=True)
 class CohortName:
-    """`<variant>[<site count>]-<seed>`, or `p19[h]-<site count>` for PhysioNet. "h" adds the hourly task."""
+    """`<variant>[<site count>]-<seed>` for a synthetic cohort, or `<variant>-<site count>` for PhysioNet.
+
+    The variants "p19" and "p19h", which adds the hourly task, are dealt at random. "natural" and "tiny" are
+    split by hospital system and ICU type, and their directories must exist.
+    """
 
     variant: str
     site_count: int
@@ -57,11 +61,15 @@ class CohortName:
             return cls(match["variant"], int(match["site_count"]), None)
         if match := _SYNTHETIC_NAME.fullmatch(name):
             return cls(match["variant"], int(match["site_count"] or 240), int(match["seed"]))
-        raise ConfigurationError(f"cohort {name!r} is not named like default-1, default24-1 or p19h-6")
+        raise ConfigurationError(f"cohort {name!r} is not named like default-1, default24-1, p19h-6 or natural-12")
 
     @property
     def is_physionet(self) -> bool:
         return self.seed is None
+
+    @property
+    def is_random_partition(self) -> bool:
+        return self.variant in ("p19", "p19h")
 
 
 def read_suite(path: Path) -> dict[str, Experiment]:
@@ -84,9 +92,9 @@ def get_curve_path(results_directory: Path, experiment_name: str, cohort: str, s
 
 
 def get_target_cohort(cohort: str) -> str:
-    """Return the cohort that defines the target. All partitions of PhysioNet pool to the same rows."""
+    """Return the cohort that defines the target. All random partitions of PhysioNet pool to the same rows."""
     name = CohortName.parse(cohort)
-    return f"{name.variant}-6" if name.is_physionet else cohort
+    return f"{name.variant}-6" if name.is_random_partition else cohort
 
 
 def get_target_path(results_directory: Path, experiment: Experiment, cohort: str) -> Path:
@@ -102,6 +110,8 @@ def prepare_cohort(directory: Path, physionet_directory: Path | None) -> None:
     if not directory.exists():
         if name.seed is not None:
             synthesize_cohort(directory, variant=name.variant, seed=name.seed, site_count=name.site_count)
+        elif not name.is_random_partition:
+            raise ConfigurationError(f"{directory} is missing; a cohort of natural sites must already exist")
         elif physionet_directory is None:
             raise ConfigurationError(f"{directory} is missing; pass --physionet-directory to create it")
         else:

@@ -10,7 +10,7 @@ from sklearn.linear_model import LogisticRegression, Ridge
 from sklearn.preprocessing import StandardScaler
 
 from benchmarks.quality.cohort import Cohort
-from benchmarks.quality.scoring import TaskResult, compute_loss, measure_outputs
+from benchmarks.quality.scoring import Outputs, TaskResult, compute_loss, measure_outputs
 from mtfed.data.features import LAST, LOG_COUNT
 from mtfed.protocol.learning import TaskSettings
 
@@ -34,21 +34,25 @@ Predictor = Callable[[np.ndarray], np.ndarray]
 """A function from inputs to logits or standardized predictions."""
 
 
-def measure_linear_baseline(cohort: Cohort) -> dict[str, TaskResult]:
-    """Score logistic or ridge regression, with the best L2 penalty and column scaling."""
-    return _measure_baseline(
+def compute_linear_outputs(cohort: Cohort) -> Outputs:
+    """Fit logistic or ridge regression, with the best L2 penalty and column scaling."""
+    return _compute_outputs(
         cohort, lambda problem: [_fit_linear_models(problem, is_scaled=value) for value in (False, True)]
     )
 
 
+def measure_linear_baseline(cohort: Cohort) -> dict[str, TaskResult]:
+    return cohort.measure_outputs(compute_linear_outputs(cohort))
+
+
 def measure_boosting_baseline(cohort: Cohort) -> dict[str, TaskResult]:
     """Score gradient boosting, with the best tree size and tree count."""
-    return _measure_baseline(cohort, lambda problem: [_fit_boosting_models(problem)])
+    return cohort.measure_outputs(_compute_outputs(cohort, lambda problem: [_fit_boosting_models(problem)]))
 
 
-def _measure_baseline(
+def _compute_outputs(
     cohort: Cohort, list_paths: Callable[[Problem], list[Iterator[Predictor]]]
-) -> dict[str, TaskResult]:
+) -> Outputs:
     """Omit a task that has no validation label or only one distinct training label."""
     training, validation = cohort.pool_sites()
     columns = _select_columns(training.features)
@@ -76,7 +80,7 @@ def _measure_baseline(
             (_search_path(path, problem) for path in list_paths(problem)), key=lambda pair: pair[0]
         )
         outputs[name] = predict(test_inputs)
-    return measure_outputs(outputs, cohort.test.labels, cohort.settings.tasks)
+    return outputs
 
 
 def _select_columns(features: np.ndarray) -> np.ndarray:

@@ -1,5 +1,7 @@
 """The score that each task has to reach, derived from the pooled baselines."""
 
+from typing import Final
+from benchmarks.quality.gaps import write_reference_rows
 import dataclasses
 import math
 from collections.abc import Mapping, Sequence
@@ -7,13 +9,13 @@ from pathlib import Path
 from statistics import fmean
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from benchmarks.quality.central import train_on_rows
 from benchmarks.quality.cohort import Cohort, Scores, load_cohort
 from benchmarks.quality.runs import Evaluation
-from benchmarks.quality.scoring import TaskResult
-from benchmarks.quality.tabular import measure_linear_baseline
+from benchmarks.quality.scoring import Outputs, TaskResult
+from benchmarks.quality.tabular import compute_linear_outputs
 from benchmarks.quality.tuning import tune_pooled_model
 from benchmarks.quality.variations import DataVariation, vary_cohort
 from mtfed.codec import create_initial_model
@@ -22,6 +24,8 @@ from mtfed.storage.files import write_atomically
 
 TOLERANCES = {"binary": 0.02, "regression": 0.03}
 _SHORT_TRAINING_STEP_COUNT = 1000
+_REFERENCE_DEFINITION_VERSION: Final = 2
+"""The reference stays the "small" of release 0.2.0, whatever new federations get."""
 
 
 class Target(Struct, frozen=True, kw_only=True):
@@ -51,41 +55,47 @@ class Target(Struct, frozen=True, kw_only=True):
 def record_target(
     cohort_directory: Path, variation: DataVariation, path: Path, *, includes_linear: bool
 ) -> None:
-    cohort = vary_cohort(load_cohort(cohort_directory, encoder="small", seed=0), variation)
-    pooled = _measure_pooled_models(cohort)
-    linear = measure_linear_baseline(cohort) if includes_linear else {}
+    cohort = load_cohort(cohort_directory, encoder="small", seed=0, format_version=_REFERENCE_DEFINITION_VERSION)
+    cohort = vary_cohort(cohort, variation)
+    pooled_outputs = _compute_pooled_outputs(cohort)
+    linear_outputs = compute_linear_outputs(cohort) if includes_linear else {}
+    pooled = average_results([cohort.measure_outputs(outputs) for outputs in pooled_outputs])
+    linear = cohort.measure_outputs(linear_outputs)
     scores = {
         task: max(result.score, linear.get(task, result).score) - TOLERANCES[cohort.settings.tasks[task].type]
         for task, result in pooled.items()
     }
     path.parent.mkdir(parents=True, exist_ok=True)
+    reference = {
+        task: (linear_outputs if linear.get(task, result).score > result.score else pooled_outputs[0])[task]
+        for task, result in pooled.items()
+    }
+    write_reference_rows(path, cohort, reference)
     write_atomically(
         path, msgspec.json.encode(Target(scores=scores, pooled=pooled, linear=linear)), mode=0o644
     )
 
 
-def _measure_pooled_models(cohort: Cohort) -> dict[str, TaskResult]:
-    """Tune with seed 0, and average the results of 3 seeds, or of 5 if the training is short."""
+def _compute_pooled_outputs(cohort: Cohort) -> list[Outputs]:
+    """Tune with seed 0, and return the outputs of 3 seeds, or of 5 if the training is short."""
     trial = tune_pooled_model(cohort)
     training_rows, _ = cohort.pool_sites()
-    results = [cohort.measure_model(trial.model)]
+    results = [cohort.compute_outputs(trial.model)]
     for seed in range(1, 5 if trial.settings.step_count <= _SHORT_TRAINING_STEP_COUNT else 3):
         reseeded = dataclasses.replace(
             cohort,
             definition=replace(cohort.definition, seed=seed),
             initial_model=create_initial_model(cohort.definition.layout, seed),
         )
-        results.append(cohort.measure_model(train_on_rows(reseeded, training_rows, trial.settings)))
-    return average_results(results)
+        results.append(cohort.compute_outputs(train_on_rows(reseeded, training_rows, trial.settings)))
+    return results
 
 
 def average_results(results: Sequence[Mapping[str, TaskResult]]) -> dict[str, TaskResult]:
     """Return the mean result of each task that all of `results` have."""
     means = {}
     for task in sorted(set.intersection(*map(set, results))):
-        ratios = [ratio for result in results if (ratio := result[task].risk_ratio) is not None]
-        means[task] = TaskResult(
-            score=fmean(result[task].score for result in results),
-            risk_ratio=fmean(ratios) if ratios else None,
-        )
+        columns = zip(*(astuple(result[task]) for result in results), strict=True)
+        values = [None if None in column else fmean(column) for column in columns]
+        means[task] = msgspec.convert(dict(zip(TaskResult.__struct_fields__, values, strict=True)), TaskResult)
     return means

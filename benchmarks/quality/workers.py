@@ -1,52 +1,40 @@
-"""Training a federation's sites in several processes, each of which loads the cohort itself."""
+"""Training a round's sites in forked processes, which share the cohort and the model without a copy."""
 
-import contextlib
 import multiprocessing
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
-from pathlib import Path
 
-from benchmarks.quality.federation import BenchmarkFederation, Run
-from mtfed.codec import Model
+from benchmarks.quality.federation import BenchmarkFederation
+from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.rounds import RoundPlan
+from mtfed.protocol.validation import Baseline
 
-_worker_federation: BenchmarkFederation
-
-
-@contextlib.contextmanager
-def open_site_pool(
-    federation: BenchmarkFederation, cohort_directory: Path
-) -> Iterator[Callable[[RoundPlan, Sequence[str]], dict[str, bytes]]]:
-    """Yield an equivalent of `federation.create_payloads` that uses the run's `process_count`."""
-    process_count = federation.run.process_count
-    if process_count == 1:
-        yield federation.create_payloads
-        return
-
-    def create_payloads(plan: RoundPlan, site_ids: Sequence[str]) -> dict[str, bytes]:
-        futures = [
-            executor.submit(
-                _train_sites, federation.model, federation.anchors, plan, site_ids[index::process_count]
-            )
-            for index in range(process_count)
-        ]
-        payloads = {site_id: payload for future in futures for site_id, payload in future.result().items()}
-        return {site_id: payloads[site_id] for site_id in site_ids}
-
-    context = multiprocessing.get_context("spawn")  # CUDA cannot be used after a fork.
-    with ProcessPoolExecutor(
-        process_count, context, _load_federation, (federation.run, cohort_directory)
-    ) as executor:
-        yield create_payloads
+_worker_round: tuple[BenchmarkFederation, RoundPlan]
 
 
-def _load_federation(run: Run, cohort_directory: Path) -> None:
-    global _worker_federation
-    _worker_federation = BenchmarkFederation(run, cohort_directory)
-
-
-def _train_sites(
-    model: Model, anchors: dict[str, Model], plan: RoundPlan, site_ids: Sequence[str]
+def create_payloads(
+    federation: BenchmarkFederation, plan: RoundPlan, site_ids: Sequence[str]
 ) -> dict[str, bytes]:
-    _worker_federation.model, _worker_federation.anchors = model, anchors
-    return _worker_federation.create_payloads(plan, site_ids)
+    """Like `federation.create_payloads`, with the run's `process_count`. The smallest site comes first."""
+    run = federation.run
+    if run.process_count == 1:
+        return federation.create_payloads(plan, site_ids)
+    if run.device != "cpu" or run.policy.privacy_budget:
+        raise ConfigurationError('process_count above 1 needs device = "cpu" and no privacy_budget')
+    # The first site loads the kernels and computes the training encoder, which the workers then inherit.
+    payloads, remaining_sites = federation.create_payloads(plan, site_ids[:1]), site_ids[:0:-1]
+    context = multiprocessing.get_context("fork")
+    with ProcessPoolExecutor(run.process_count, context, _set_round, (federation, plan)) as executor:
+        for site_id, result in zip(remaining_sites, executor.map(_train_site, remaining_sites), strict=True):
+            payloads[site_id], federation.baselines[site_id] = result
+    return payloads
+
+
+def _set_round(federation: BenchmarkFederation, plan: RoundPlan) -> None:
+    global _worker_round
+    _worker_round = federation, plan
+
+
+def _train_site(site_id: str) -> tuple[bytes, dict[str, Baseline]]:
+    federation, plan = _worker_round
+    return federation.create_payloads(plan, [site_id])[site_id], federation.baselines[site_id]

@@ -39,7 +39,7 @@ def test_affinity_converges_to_the_cosine_of_the_heads():
 
 def test_a_correlation_from_few_labels_selects_no_lender():
     plan = Federation().plan_round()
-    counts = plan.total_label_counts | {"rare": 100, "common": 10_000}
+    counts = plan.total_label_counts | {"rare": 20, "common": 10_000}
     heads = create_heads(rare=1, common=0.7)
     affinity = converge_affinity(replace(plan, total_label_counts=counts), heads)
     assert affinity["rare"]["common"] > 0

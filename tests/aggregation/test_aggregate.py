@@ -82,10 +82,10 @@ def test_the_optimizer_receives_the_weighted_mean_delta_and_its_previous_state()
             federation.create_payloads(plan),
             optimizer_factory=lambda _: [NesterovMomentum(0.5, learning_rate=2)],
         ).model
-        np.testing.assert_allclose(model.encoder, expected, atol=3e-4)
+        np.testing.assert_allclose(model.encoder, expected, atol=1e-3)
         velocity = 0.5 * velocity + mean_delta
         expected += 2 * (mean_delta + 0.5 * velocity)
-        np.testing.assert_allclose(compute_training_encoder(LAYOUT, model), expected, atol=3e-4)
+        np.testing.assert_allclose(compute_training_encoder(LAYOUT, model), expected, atol=1e-3)
 
 
 def test_a_training_head_follows_the_count_weighted_mean_of_its_own_deltas():

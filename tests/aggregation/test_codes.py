@@ -76,11 +76,11 @@ def test_the_stored_defaults_of_the_first_release_select_the_automatic_sizes(cha
     assert measure_sizes(**stored) == measure_sizes(codec=CodecSettings(**changes))
 
 
-@pytest.mark.parametrize("growth_factor", [0.3, 1.4])
+@pytest.mark.parametrize("growth_factor", [0.5, 1.4])
 def test_the_range_follows_the_sums(growth_factor):
     federation = create_large_federation()
     initial_rms = federation.plan_round().code.expected_rms[0]
-    assert max(commit_delta(federation, initial_rms * growth_factor**index) for index in range(6)) < 0.4
+    assert max(commit_delta(federation, initial_rms * growth_factor**index) for index in range(6)) < 0.3
 
 
 @pytest.mark.parametrize("training", [{}, {"learning_rate": 0.2}, {"step_count": 500}])

@@ -51,7 +51,7 @@ def test_results_are_computed_from_the_labelled_rows():
     labels = {"mortality": np.array([1, 0, 1, np.nan]), "length_of_stay": np.array([2, 4, 6, np.nan])}
     assert measure_outputs(outputs, labels, TASKS) == {
         "mortality": TaskResult(score=0.5, risk_ratio=0.4),
-        "length_of_stay": TaskResult(score=0.5, risk_ratio=None),
+        "length_of_stay": TaskResult(score=0.5, risk_ratio=None, mean_ratio=0.8333),
     }
     assert measure_outputs(outputs, {"mortality": np.zeros(4)}, TASKS) == {}
 
@@ -97,5 +97,6 @@ def test_the_command_keeps_the_other_baselines_in_its_file(cohort_directory):
     document = json.loads(path.read_text())
     assert document["pooled"] == {}
     assert {task: set(result) for task, result in document["linear"].items()} == {
-        task: {"score", "risk_ratio"} for task in TASKS
+        "mortality": {"score", "risk_ratio"},
+        "length_of_stay": {"score", "risk_ratio", "mean_ratio"},
     }

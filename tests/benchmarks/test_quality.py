@@ -1,3 +1,7 @@
+from benchmarks.quality.gaps import compute_gap_errors, write_outputs, write_reference_rows
+from benchmarks.quality.workers import create_payloads
+from mtfed.protocol.errors import ConfigurationError
+import dataclasses
 import shutil
 from statistics import fmean
 
@@ -13,7 +17,7 @@ from benchmarks.quality.report import format_report
 from benchmarks.quality.results import compute_drawdowns, read_groups
 from benchmarks.quality.runs import Evaluation, read_curve, record_run
 from benchmarks.quality.scoring import TaskResult
-from benchmarks.quality.suite import SUITE_PATH, Experiment, read_suite
+from benchmarks.quality.suite import SUITE_PATH, CohortName, Experiment, get_target_cohort, prepare_cohort, read_suite
 from benchmarks.quality.targets import Target
 from benchmarks.quality.variations import DataVariation, vary_cohort
 
@@ -44,7 +48,7 @@ def test_each_method_learns(fedavg, cohort_directory, tmp_path):
 def test_checkpoints_and_workers_change_no_result(cohort_directory, tmp_path):
     first, second, path = tmp_path / "first", tmp_path / "second", tmp_path / "curve"
     record_run(Run(round_count=1), cohort_directory, path, final_checkpoint=first)
-    run = Run(round_count=3, absent_task=RARE_TASK)
+    run = Run(round_count=3, absent_task=RARE_TASK, absent_fraction=0.1, shuffles_affinity=True)
     record_run(run, cohort_directory, path, initial_checkpoint=first)
     expected = read_curve(path)
     record_run(
@@ -94,6 +98,7 @@ def test_the_suite_names_only_settings_and_references_that_exist(cohort_director
     for experiment in suite.values():
         assert (override_settings(settings, experiment.settings) != settings) == bool(experiment.settings)
         assert experiment.reference in (None, *suite)
+        assert all(map(CohortName.parse, experiment.cohorts))
 
 
 def test_a_version_reaches_the_target_only_if_all_later_versions_do():
@@ -106,3 +111,47 @@ def test_a_version_reaches_the_target_only_if_all_later_versions_do():
 def test_a_drawdown_is_relative_to_the_best_earlier_score():
     drawdowns = compute_drawdowns(create_curve(0.5, 0.75, 0.625, 0.875))
     assert [scores["mortality"] for scores in drawdowns.values()] == [0, 0, -0.125, 0]
+
+
+def test_workers_keep_the_baselines_of_the_sites(cohort_directory):
+    federations = [BenchmarkFederation(Run(process_count=count), cohort_directory) for count in (1, 2)]
+    for federation in federations:
+        plan = federation.open_round()
+        create_payloads(federation, plan, federation.list_present_sites(plan))
+    assert all(federations[0].baselines.values()) and federations[1].baselines == federations[0].baselines
+
+
+def test_other_sites_are_absent_in_each_round(cohort_directory):
+    federation = BenchmarkFederation(Run(absent_fraction=0.2), cohort_directory)
+    plans = [federation.open_round() for _ in range(5)]
+    absences = {frozenset(plan.members.keys() - federation.list_present_sites(plan)) for plan in plans}
+    assert len(absences) > 3 and max(map(len, absences)) == 2
+
+
+def test_versions_are_scored_from_the_first_scored_version(cohort_directory, tmp_path):
+    record_run(Run(round_count=3, first_scored_version=2), cohort_directory, tmp_path / "curve")
+    assert [evaluation.version for evaluation in read_curve(tmp_path / "curve")] == [2, 3]
+
+
+def test_a_natural_cohort_has_its_own_target_and_is_never_synthesized(tmp_path):
+    assert CohortName.parse("natural-120") == CohortName("natural", 120, None)
+    assert [get_target_cohort(name) for name in ("tiny-180", "p19h-120")] == ["tiny-180", "p19h-6"]
+    with pytest.raises(ConfigurationError, match="must already exist"):
+        prepare_cohort(tmp_path / "natural-12", tmp_path)
+
+
+def test_the_standard_error_of_a_gap_is_paired_and_counts_subjects(cohort_directory, tmp_path):
+    cohort, generator = load_cohort(cohort_directory), np.random.default_rng(0)
+    labels = np.float32(np.arange(150) < 20)
+    outputs, noise = np.float32(labels + generator.normal(size=150)), generator.standard_normal(150, np.float32)
+
+    def compute_errors(noise_scale, rows_per_subject):
+        rows = np.arange(150).repeat(rows_per_subject)
+        test = dataclasses.replace(cohort.test.select_rows(rows), labels={"mortality": labels[rows]}, subject_ids=rows)
+        write_reference_rows(tmp_path / "target", dataclasses.replace(cohort, test=test), {"mortality": outputs[rows]})
+        write_outputs(tmp_path / "curve", {"mortality": (outputs + noise_scale * noise)[rows]})
+        return compute_gap_errors(tmp_path / "curve", tmp_path / "target")
+
+    assert compute_errors(0, 1) == {"mortality": 0}
+    assert 0.02 < compute_errors(1, 1)["mortality"] == pytest.approx(compute_errors(1, 4)["mortality"])
+    assert compute_errors(1, 5) == {}

@@ -65,10 +65,10 @@ def test_small_matrix_gets_high_precision_whatever_its_energy(scale, maximum_err
     assert compute_relative_error(decoded[:8192], delta[:8192]) < maximum_error
 
 
-@pytest.mark.parametrize("size", [10_000, 425_000, 1_000_000])
-def test_selected_rate_fills_a_byte_budget(size):
-    payload = encode_delta(LARGE_LAYOUT, create_delta(LARGE_LAYOUT), codec.select_bits(LARGE_LAYOUT, size))
-    assert size - 2100 < len(payload) <= size
+@pytest.mark.parametrize("bits", [0.08, 3, 7])
+def test_a_delta_has_the_size_of_its_rate(bits):
+    size = len(encode_delta(LARGE_LAYOUT, create_delta(LARGE_LAYOUT), bits))
+    assert size == pytest.approx(bits * LARGE_LAYOUT.parameter_count / 8, rel=0.01, abs=2000)
 
 
 @pytest.mark.parametrize(("bits", "maximum_size", "maximum_error"), [(0.1, 6000, 0.07), (4, 13_000, 3e-4)])
@@ -130,7 +130,7 @@ def test_delta_that_rotates_to_a_flat_vector_is_kept_within_the_size_bound(bits)
     delta = (np.random.default_rng(0).integers(-1, 2, layout.parameter_count)).astype(np.float32)
     kernels.invert_rotation(delta, generate_sign_bits(SIGN_SEED, slice(0, 40)))
     payload = encode_delta(layout, delta, bits)
-    assert len(payload) <= codec.get_maximum_delta_size(layout, bits)
+    assert len(payload) <= bits * layout.parameter_count / 8 + 50
     assert compute_projection(decode_delta(layout, payload), delta) == pytest.approx(1, abs=1 / 64)
 
 
@@ -161,9 +161,6 @@ def test_any_layout_and_rate_round_trips(sizes, bits):
     mask = reference.get_quantized_mask(layout)
     assert np.allclose(decoded[~mask], delta[~mask], atol=np.abs(delta).max() / 6.9)
     assert compute_projection(decoded[mask], delta[mask]) == pytest.approx(1, abs=1 / 64)
-    assert (
-        len(payload) <= codec.get_maximum_delta_size(layout, bits) <= codec.get_maximum_delta_size(layout, 32)
-    )
 
 
 def test_layout_without_quantized_tensors_is_exact():

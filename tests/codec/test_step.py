@@ -26,7 +26,7 @@ from tests.codec.samples import (
 )
 from tests.support.records import create_version_record
 
-GOLDEN_MODEL_HASH = "GOLD"
+GOLDEN_MODEL_HASH = "004fb061ab7098f5eee88d2d7142100f0da04169cf6772eab65b765b4df78108"
 VERSION_2_MODEL_HASH = "daa71cdcfb905f1ac1f7e2da22731b7d64daaff73e3fee7b450a2a5bca46aa7d"
 """If either changes, stored steps no longer rebuild their versions: raise the format version instead."""
 
@@ -39,7 +39,9 @@ def build_golden_model():
         shapes = {"tensor2": (999 - 200 * index, 800 - 90 * index)}
         reduced_layout = reduce_layout(LARGE_LAYOUT, Subspace(shapes=shapes))
         step = encode_step(LARGE_LAYOUT, create_uneven_delta(reduced_layout, index), bits=bits, shapes=shapes)
-        fields = {name: value for name, value in vars(model).items() if name != "specification"}
+        fields = {
+            name: getattr(model, name) for name in ("encoder", "heads", "training_heads", "pending_change")
+        }
         expected = codec.Model(*reference.apply_step(LARGE_LAYOUT, step, **fields))
         model = codec.apply_step(LARGE_LAYOUT, model, step, thread_count=index + 1)
         assert codec.serialize_model(model) == codec.serialize_model(expected)

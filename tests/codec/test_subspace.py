@@ -42,7 +42,9 @@ def test_a_pending_change_in_a_subspace_survives_a_migration():
     runs["tensor0"] = ((IndexRun(0, 9, 301),), (IndexRun(0, 0, 50),))
     migration = Migration(
         base_specification_version=0,
-        specification=ModelSpecification(encoder="small", features=DEFINITION.features, layout=wider),
+        specification=ModelSpecification(
+            format_version=3, is_pretrained=False, constants_hash=None, constants=b"", encoder="small", features=DEFINITION.features, layout=wider
+        ),
         mapping=TensorMapping(source_layout=LAYOUT, runs=runs),
         fills={},
         seed=0,

@@ -8,8 +8,11 @@ from mtfed.protocol.configuration import FederationConfiguration, ModelConfigura
 from mtfed.protocol.learning import TaskSettings
 
 
-@pytest.mark.parametrize("format_version", [1, 2])
-def test_an_export_of_a_builtin_encoder_initializes_the_same_architecture(tmp_path, format_version):
+@pytest.mark.parametrize(("format_version", "expected_version"), [(1, 1), (2, 3), (3, 3)])
+def test_an_export_of_a_builtin_encoder_initializes_the_same_architecture(
+    tmp_path, format_version, expected_version
+):
+    """The "small" encoders of versions 2 and 3 differ only in their initialization."""
     (tmp_path / "features.csv").write_text("code,mean,std\nLACTATE,2,1\n")
 
     def define_federation(initial_weights, **options):
@@ -29,5 +32,5 @@ def test_an_export_of_a_builtin_encoder_initializes_the_same_architecture(tmp_pa
     export_model(tmp_path / "model", definition=definition, manifest=manifest, model=model)
 
     new_definition, new_model, _ = define_federation(tmp_path / "model" / "model.safetensors")
-    assert (new_definition.format_version, new_definition.layout) == (format_version, definition.layout)
+    assert (new_definition.format_version, new_definition.layout) == (expected_version, definition.layout)
     np.testing.assert_array_equal(new_model.encoder, model.encoder)

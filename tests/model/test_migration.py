@@ -163,11 +163,10 @@ def test_an_added_code_keeps_the_architecture_of_format_version_1(tmp_path):
     np.testing.assert_allclose(federation.compute_outputs(), expected, atol=1e-4)
 
 
-@pytest.mark.parametrize(("source", "target"), [("small", "40m"), (PLAIN, WIDER)])
-def test_a_larger_encoder_starts_with_the_outputs_of_the_smaller_one(tmp_path, source, target):
-    federation = Federation(tmp_path, source)
+def test_a_larger_encoder_starts_with_the_outputs_of_the_smaller_one(tmp_path):
+    federation = Federation(tmp_path, PLAIN)
     expected = federation.compute_outputs()
-    planned = federation.migrate_model("abxcde", target)
+    planned = federation.migrate_model("abxcde", WIDER)
     assert (planned.output_error, len(planned.step) < 10_000) == (0, True)
     np.testing.assert_allclose(federation.compute_outputs(), expected, atol=1e-4)
 

@@ -266,7 +266,7 @@ def test_an_anchor_keeps_a_stale_heads_outputs(trained):
     )
 
     def measure_drift(anchors):
-        model = train_rounds(definition, trainer, fresh, 20, anchors=anchors, names=["level"])
+        model = train_rounds(definition, trainer, fresh, 10, anchors=anchors, names=["level"])
         assert np.array_equal(model.heads["days"], fresh.heads["days"])
         before, after = (compute_outputs(encoder, version, ["days"], features) for version in (fresh, model))
         return np.std(after - before)

@@ -12,6 +12,7 @@ from mtfed.model.definition import create_definition
 from mtfed.model.training import LocalRound, LocalTrainer
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import FeatureSpec, Subspace
+from mtfed.protocol.errors import RoundRefusedError
 from mtfed.protocol.learning import TaskSettings, TrainingDirective, TrainingSettings
 from mtfed.protocol.settings import Settings
 from tests.aggregation.federation import Federation
@@ -96,8 +97,9 @@ def train_rounds(definition, trainer, model, round_count, *, names=tuple(TASKS),
     tasks = {name: replace(task, quorum=1) for name, task in TASKS.items()}
     label_counts = {"site": dict.fromkeys(names, REGISTERED_LABEL_COUNT)}
     federation = Federation(Settings(tasks=tasks), label_counts, definition, model)
-    for _ in range(round_count):
-        plan = federation.plan_round()
+    refusal = None
+    while federation.manifest.version < round_count:
+        plan = federation.plan_round(previous_refusal=refusal)
         inputs = create_round(
             federation.model,
             create_assignment(plan, "site", seconds_remaining=1).directive,
@@ -105,5 +107,10 @@ def train_rounds(definition, trainer, model, round_count, *, names=tuple(TASKS),
             subspace=plan.code.subspace,
             anchors=anchors or {},
         )
-        federation.commit_results(plan, {"site": trainer.train_round(inputs)})
+        try:
+            federation.commit_results(plan, {"site": trainer.train_round(inputs)})
+            refusal = None
+        except RoundRefusedError as error:
+            assert refusal is None, "the round after an overflow must commit"
+            refusal = error.reason
     return federation.model

@@ -1,6 +1,7 @@
 """A round's additive code and the rate of its step. Every site sends the same size, at any pace."""
 
-from mtfed.codec import derive_sign_seed, select_bits
+from mtfed.codec import derive_sign_seed
+from mtfed.codec.sizes import MAXIMUM_QUANTIZED_BITS
 from mtfed.codec.subspace import reduce_layout, select_shapes
 from mtfed.protocol.definition import Definition, Subspace
 from mtfed.protocol.learning import LearningState
@@ -47,5 +48,5 @@ def select_downlink_bits(definition: Definition, settings: Settings, code: Uplin
     bits = settings.get_codec().downlink_bits
     if bits is None or bits == 32:
         return bits or STEP_BITS
-    size = bits * definition.layout.parameter_count / 8
-    return select_bits(reduce_layout(definition.layout, code.subspace), size)
+    value_count = reduce_layout(definition.layout, code.subspace).parameter_count
+    return min(bits * definition.layout.parameter_count / value_count, MAXIMUM_QUANTIZED_BITS)

@@ -81,6 +81,7 @@ def compute_encoder_step(
         parent_factors=[1.0] * len(layout.tensors),
         thread_count=thread_count,
     )
+    _clear_untrained_rows(step, sums.rounding_errors)
     previous = {
         name: tensor
         for name, tensor in parse_state(optimizer_state).items()
@@ -94,6 +95,16 @@ def compute_encoder_step(
     for transform in transforms:
         transform.transform_step(step, state)
     return step, serialize_state(state)
+
+
+def _clear_untrained_rows(step: EncoderStep, rounding_errors: Sequence[float]) -> None:
+    """Keep a zero row, such as an embedding's padding row, zero while its delta is only rounding error."""
+    for (tensor, indexes), error in zip(step.layout.iterate_slices(), rounding_errors, strict=True):
+        if tensor.is_quantized and tensor.name in step.parents:
+            rows = step.delta[indexes].reshape(tensor.shape[0], -1)
+            for index in np.flatnonzero(~step.parents[tensor.name].reshape(rows.shape).any(axis=1)):
+                if math.sqrt(sum_squares(rows[index]) / rows.shape[1]) < 2 * error:
+                    rows[index] = 0
 
 
 @dataclass(frozen=True)

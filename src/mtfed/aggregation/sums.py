@@ -49,6 +49,8 @@ class RoundSums:
     step_scales: tuple[float, ...]
     expected_rms: tuple[float, ...]
     """The `UplinkCode.expected_rms` of the next round."""
+    rounding_errors: tuple[float, ...] = ()
+    """For each tensor, a bound on the standard deviation of the rounding error in `mean_delta`."""
 
 
 class UpdateSum:
@@ -98,7 +100,11 @@ class UpdateSum:
             RANGE_FACTOR[code.bits] * _compute_rms(values[part]) / weight
             for _, part in reduced.iterate_slices()
         ]
+        error = RANGE_FACTOR[code.bits] * math.sqrt(len(self._receipts)) / 2**code.bits / weight
         return RoundSums(
+            rounding_errors=tuple(
+                error * rms * scale for rms, scale in zip(code.expected_rms, step_scales, strict=True)
+            ),
             tasks=task_sums,
             mean_delta=values * compute_ranges(layout, code, step_scales) / np.float32(weight),
             step_scales=step_scales,

@@ -3,7 +3,6 @@
 from mtfed.codec.delta import decode_delta, encode_delta
 from mtfed.codec.geometry import Vector
 from mtfed.codec.hash_stream import derive_sign_seed
-from mtfed.codec.sizes import get_maximum_delta_size, select_bits
 from mtfed.codec.snapshot import (
     Model,
     create_initial_model,
@@ -40,12 +39,10 @@ __all__ = [
     "encode_delta",
     "encode_step",
     "get_head",
-    "get_maximum_delta_size",
     "get_training_head",
     "hash_model",
     "iterate_snapshot_parts",
     "measure_snapshot_size",
     "parse_model",
-    "select_bits",
     "serialize_model",
 ]

@@ -1,4 +1,4 @@
-"""The conversion between a rate, in bits per quantized parameter, and the size of a delta."""
+"""The division of a rate, in bits per quantized parameter, among the parts of a delta."""
 
 import bisect
 
@@ -14,13 +14,9 @@ MAXIMUM_QUANTIZED_BITS = 8.125
 """The highest level of every block, and masks of rows of 9 or more values, fit in this rate."""
 UNCOMPRESSED_BITS = 32
 
-_PLAIN_HEADER_SIZE = 16
-_ROTATED_HEADER_SIZE = 27
 _SMALL_TENSOR_FRACTION = 0.04
 _NEGLIGIBLE_SIZE = 1024
 """The bytes that the small tensors may take at any rate."""
-_RATE_RESOLUTION = 10_000
-"""`select_bits` returns a multiple of the reciprocal of this number."""
 
 
 def get_block_budget(geometry: Geometry, bits: float) -> int:
@@ -38,28 +34,10 @@ def select_value_width(geometry: Geometry, bits: float) -> int:
     return max(widths, default=VALUE_WIDTHS[0])
 
 
-def get_maximum_delta_size(layout: Layout, bits: float) -> int:
-    """Return a size that `encode_delta` never exceeds at `bits` or a lower rate.
-
-    Up to 8 bits, a delta without zero blocks is at most 2 kB smaller.
-    """
-    return _get_maximum_size(get_geometry(layout), bits)
 
 
-def select_bits(layout: Layout, size: float) -> float:
-    """Return the highest quantized rate whose deltas fit in `size` bytes, or else `MINIMUM_BITS`."""
-    geometry = get_geometry(layout)
-    rates = range(round(MINIMUM_BITS * _RATE_RESOLUTION), int(MAXIMUM_QUANTIZED_BITS * _RATE_RESOLUTION) + 1)
-    count = bisect.bisect(rates, size, key=lambda rate: _get_maximum_size(geometry, rate / _RATE_RESOLUTION))
-    return rates[max(count - 1, 0)] / _RATE_RESOLUTION
 
 
-def _get_maximum_size(geometry: Geometry, bits: float) -> int:
-    size = (
-        _ROTATED_HEADER_SIZE
-        + get_small_tensors_size(geometry, select_value_width(geometry, bits))
-        + get_bitmap_size(len(geometry.matrices))
-        + get_bitmap_size(geometry.block_count)
-        + get_block_budget(geometry, bits)
-    )
-    return max(size, _PLAIN_HEADER_SIZE + 4 * geometry.parameter_count) if bits == UNCOMPRESSED_BITS else size
+
+
+

@@ -25,7 +25,7 @@ def find_misscaled_tasks(dataset: Dataset, tasks: Mapping[str, TaskSettings]) ->
     """Return a message for each task whose labels have another unit, or would mostly be clipped."""
     return {
         name: message
-        for name in dataset.labels
+        for name in filter(tasks.__contains__, dataset.labels)
         if tasks[name].type == "regression" and (message := _describe_mismatch(dataset, name, tasks[name]))
     }
 

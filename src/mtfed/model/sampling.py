@@ -150,15 +150,17 @@ class RowSampler:
             row_ratio = row_ratio or self.get_row_ratio(task)
             probabilities = np.zeros(self.dataset.row_count)
             row_budget = HEAD_ROWS_PER_SUBJECT * self.subject_counts[task] / len(self.classes[task])
-            is_required = np.zeros(self.dataset.row_count, bool)
+            inclusions, is_added = np.zeros_like(probabilities), np.zeros(self.dataset.row_count, bool)
             for label_class in self.classes[task]:
-                probabilities[label_class.rows] = min(row_budget / len(label_class.rows), 1)
-                count = min(max(minimum_subject_count, 1), label_class.subject_count)
-                is_drawn = is_included & (row_draws < probabilities)
-                if label_class.reduce_rows(np.logical_or, is_drawn).sum() < count:
-                    is_required[label_class.draw_subjects(count, generator)[0]] = True
-            rows = np.flatnonzero(is_required | is_included & (row_draws < probabilities))
-            selections.append((rows, 1 / (row_ratio * probabilities[rows])))
+                probabilities[label_class.rows] = probability = min(row_budget / len(label_class.rows), 1)
+                inclusions[label_class.rows] = inclusion = self.head_subject_fraction * probability
+                if inclusion < 1:  # The additions do not depend on the other draws, so they leave no bias.
+                    count = min(max(minimum_subject_count, 1), label_class.subject_count)
+                    added_rows, added_probabilities = label_class.draw_subjects(count, generator)
+                    is_added[added_rows] = True
+                    inclusions[label_class.rows] += (1 - inclusion) * added_probabilities
+            rows = np.flatnonzero(is_added | is_included & (row_draws < probabilities))
+            selections.append((rows, self.head_subject_fraction / (row_ratio * inclusions[rows])))
         all_rows = np.unique(np.concatenate([rows for rows, _ in selections]))
         sample = Sample(all_rows, np.zeros((len(all_rows), len(tasks)), np.float32))
         for index, (rows, weights) in enumerate(selections):

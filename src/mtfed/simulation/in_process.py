@@ -116,7 +116,10 @@ class InProcessFederation:
 
     def apply_settings(self, settings: Settings) -> None:
         """Change the settings from the next round on, as `mtfed admin apply` does."""
+        has_new_tasks = not settings.tasks.keys() <= self._settings.tasks.keys()
         self._settings, self._quorums = settings, None
+        for site_id, trainer in self._trainers.items() if has_new_tasks else ():
+            self.set_dataset(site_id, trainer.data.dataset, trainer.configuration.policy)
 
     def open_round(self) -> RoundPlan:
         self._round_number += 1
