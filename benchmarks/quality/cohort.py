@@ -1,12 +1,9 @@
 """A cohort directory, loaded for experiments."""
 
-from typing import Literal
-import numpy as np
-from mtfed.model.definition import create_definition
-from mtfed.protocol.definition import DEFINITION_VERSION
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -17,13 +14,14 @@ from mtfed.data.cache import read_cache, write_cache
 from mtfed.data.dataset import Dataset, SiteDataset, compute_fingerprint, load_dataset
 from mtfed.data.features import FEATURE_FORMAT_VERSION
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
+from mtfed.model.definition import create_definition
 from mtfed.model.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, read_toml
-from mtfed.protocol.definition import Definition
+from mtfed.protocol.definition import DEFINITION_VERSION, Definition
 from mtfed.protocol.settings import Settings
-from mtfed.simulation.in_process import define_federation, load_sites
+from mtfed.simulation.in_process import load_sites
 
 Scores = dict[str, float]
 """AUROC or R² by task."""
@@ -60,14 +58,22 @@ class Cohort:
         return {name: result.score for name, result in self.measure_model(model, device=device).items()}
 
 
-def load_cohort(directory: Path, *, encoder: str | None = None, seed: int | None = None, format_version: Literal[1, 2, 3] = DEFINITION_VERSION) -> Cohort:
+def load_cohort(
+    directory: Path,
+    *,
+    encoder: str | None = None,
+    seed: int | None = None,
+    format_version: Literal[1, 2, 3] = DEFINITION_VERSION,
+) -> Cohort:
     """Load federation.toml, sites/ and test/. Features are cached in `directory`/cache."""
     configuration = read_toml(directory / "federation.toml", FederationConfiguration)
     if encoder is not None:
         configuration = replace(configuration, model=ModelConfiguration(encoder=encoder))
     if seed is not None:
         configuration = replace(configuration, seed=seed)
-    definition, initial_model = create_definition(configuration, federation_id="benchmark", public_key=bytes(32), format_version=format_version)
+    definition, initial_model = create_definition(
+        configuration, federation_id="benchmark", public_key=bytes(32), format_version=format_version
+    )
     settings, cache_directory = configuration.get_settings(), directory / "cache"
     sites = load_sites(
         directory / SITES_DIRECTORY, definition, settings, cache_directory=cache_directory / SITES_DIRECTORY

@@ -1,6 +1,5 @@
 """`python -m benchmarks.quality.devices COHORT`: a site's round on a device, compared with the CPU."""
 
-from mtfed.aggregation.terms import flatten_terms
 import statistics
 import time
 from pathlib import Path
@@ -12,9 +11,9 @@ from msgspec.structs import replace
 
 from benchmarks.quality.federation import BenchmarkFederation, Run
 from mtfed.aggregation.planning import create_assignment
+from mtfed.aggregation.terms import flatten_terms
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.cli.output import print_json
-from mtfed.codec import Vector
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
 from mtfed.site.training import SiteTrainer, apply_policy
@@ -51,9 +50,7 @@ def _compare_site(
         configuration = SiteConfiguration(data_directory=Path(), policy=policy, resources=resources)
         trainer = SiteTrainer(configuration, definition, data)
         settings = replace(plan.settings, training=replace(plan.settings.training, dropout_rate=dropout_rate))
-        assignment = create_assignment(
-            replace(plan, settings=settings), site_id, seconds_remaining=0
-        )
+        assignment = create_assignment(replace(plan, settings=settings), site_id, seconds_remaining=0)
         start_time = time.perf_counter()
         return trainer.run_round(federation.model, assignment), round(time.perf_counter() - start_time, 3)
 
@@ -68,7 +65,8 @@ def _compare_site(
         "validation_row_count": data.dataset.validation.row_count,
         "encoder_relative_error": _measure_error(actual.coefficients, expected.coefficients),
         "head_relative_error": max(
-            _measure_error(flatten_terms(actual.tasks[task]["head"]), flatten_terms(terms["head"])) for task, terms in expected.tasks.items()
+            _measure_error(flatten_terms(actual.tasks[task]["head"]), flatten_terms(terms["head"]))
+            for task, terms in expected.tasks.items()
         ),
         "is_repeatable": len({result.coefficients.tobytes() for result, _ in repeats}) == 1,
         "cpu_seconds": cpu_seconds,

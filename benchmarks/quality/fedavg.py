@@ -16,7 +16,7 @@ from mtfed.protocol.settings import CodecSettings, Settings
 
 
 class FedAvg(Struct, frozen=True, kw_only=True):
-    learning_rate: float = 3.0
+    learning_rate: float = 0.9
     momentum: float = 0.9
     weight_decay: float = 0.02
     """The fraction of each matrix that a round at the full rate removes."""

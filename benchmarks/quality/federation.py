@@ -1,9 +1,5 @@
 """The description of a run, and the in-process federation that implements it."""
 
-from benchmarks.quality.scoring import Outputs
-from mtfed.aggregation.affinity import update_affinity
-from mtfed.codec import Model
-from mtfed.protocol.manifest import Manifest
 import dataclasses
 import functools
 import pickle
@@ -17,10 +13,14 @@ from msgspec.structs import replace
 
 from benchmarks.quality.cohort import load_cohort
 from benchmarks.quality.fedavg import FedAvg
+from benchmarks.quality.scoring import Outputs
 from benchmarks.quality.variations import DataVariation, vary_cohort
+from mtfed.aggregation.affinity import update_affinity
 from mtfed.aggregation.optimizer import create_optimizer
 from mtfed.aggregation.updates import TrainingResult
+from mtfed.codec import Model
 from mtfed.protocol.base import Struct
+from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.settings import Settings
 from mtfed.simulation.in_process import InProcessFederation
@@ -28,7 +28,13 @@ from mtfed.site.configuration import Policy
 from mtfed.storage.files import write_atomically
 
 _CHECKPOINT_ATTRIBUTES = (
-    "model", "manifest", "anchors", "baselines", "retraining_count", "_round_number", "_anchor_versions"
+    "model",
+    "manifest",
+    "anchors",
+    "baselines",
+    "retraining_count",
+    "_round_number",
+    "_anchor_versions",
 )
 _FROZEN_STEP_FACTOR = 1e-12
 """A step scale must be positive. Such a step is below the resolution of float32."""
@@ -95,7 +101,7 @@ class BenchmarkFederation(InProcessFederation):
         self.run, self.cohort = run, cohort
         self._site_ids = sorted(cohort.sites, key=lambda site_id: cohort.sites[site_id].training.row_count)
         for trainer in self._trainers.values() if run.frozen_tensors else ():
-            encoder = trainer._trainer._encoder
+            encoder = trainer._trainer._encoder  # noqa: SLF001  The product has no such setting.
             for name in run.frozen_tensors:
                 encoder.step_scales[list(encoder.parameters).index(name)] *= _FROZEN_STEP_FACTOR
         self._result_transforms = {}
@@ -135,9 +141,13 @@ class BenchmarkFederation(InProcessFederation):
     ) -> Manifest:
         if not self.run.shuffles_affinity:
             return super().commit_round(plan, payloads, thread_count=thread_count)
-        manifest = super().commit_round(_shuffle_affinity(plan, self.run.seed), payloads, thread_count=thread_count)
+        manifest = super().commit_round(
+            _shuffle_affinity(plan, self.run.seed), payloads, thread_count=thread_count
+        )
         # The state keeps the true matrix, or else the permutations would compound.
-        fresh_tasks = [task for task, head in manifest.heads.items() if head.changed_version == manifest.version]
+        fresh_tasks = [
+            task for task, head in manifest.heads.items() if head.changed_version == manifest.version
+        ]
         affinity = update_affinity(plan, {task: self.model.heads[task] for task in fresh_tasks})
         self.manifest = replace(manifest, learning_state=replace(manifest.learning_state, affinity=affinity))
         return self.manifest

@@ -1,10 +1,10 @@
 """The Markdown tables of docs/quality.md. A list in a cell has one value per seed."""
 
-from benchmarks.quality.gaps import FEW_POSITIVE_COUNT, compute_gap_errors
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from statistics import fmean
 
 from benchmarks.quality.cohort import Scores
+from benchmarks.quality.gaps import FEW_POSITIVE_COUNT, compute_gap_errors
 from benchmarks.quality.results import Group, compute_drawdowns
 from benchmarks.quality.runs import Evaluation
 from benchmarks.quality.suite import Table
@@ -51,7 +51,10 @@ def _list_split_rows(group: Group) -> Iterator[Row]:
         for evaluation in (item for item in curve if item.version >= TARGET_VERSION):
             margins.append(target.compute_margins(evaluation))
             for task, result in evaluation.tasks.items():
-                ratio, pooled_ratio = result.predicted_over_observed, target.pooled[task].predicted_over_observed
+                ratio, pooled_ratio = (
+                    result.predicted_over_observed,
+                    target.pooled[task].predicted_over_observed,
+                )
                 if ratio is not None and pooled_ratio:
                     ratios.append(ratio / pooled_ratio)
     if margins:
@@ -92,7 +95,8 @@ def _list_stability_rows(group: Group) -> Iterator[Row]:
     yield {
         "Rounds run": _format_round_counts(group),
         "Last training round": ", ".join(
-            str(max((item.version for item in result.curve if item.rate), default="")) for result in group.results
+            str(max((item.version for item in result.curve if item.rate), default=""))
+            for result in group.results
         ),
         "Largest": _format_minimum(scores for run in runs for scores in run.values()),
         f"From round {TARGET_VERSION}": _format_minimum(scores for run in late_runs for scores in run),
@@ -151,7 +155,8 @@ def _format_gap_errors(group: Group) -> str:
 
 def _format_round_counts(group: Group) -> str:
     return ", ".join(
-        f"{last.version - group.start_version}" + f" and {last.refused_round_count} refused" * bool(last.refused_round_count)
+        f"{last.version - group.start_version}"
+        + f" and {last.refused_round_count} refused" * bool(last.refused_round_count)
         for last in (result.curve[-1] for result in group.results)
     )
 

@@ -1,17 +1,17 @@
 """Executing one run on one cohort, and its result file."""
 
 import logging
-from benchmarks.quality.gaps import write_outputs
-from mtfed.protocol.errors import RoundRefusedError
-from mtfed.protocol.rounds import RoundPlan
 from pathlib import Path
 
 import msgspec
 
 from benchmarks.quality.federation import BenchmarkFederation, Run
+from benchmarks.quality.gaps import write_outputs
 from benchmarks.quality.scoring import TaskResult
 from benchmarks.quality.workers import create_payloads
 from mtfed.protocol.base import Struct
+from mtfed.protocol.errors import RoundRefusedError
+from mtfed.protocol.rounds import RoundPlan
 
 _MAXIMUM_ATTEMPT_COUNT = 10
 

@@ -61,7 +61,9 @@ class CohortName:
             return cls(match["variant"], int(match["site_count"]), None)
         if match := _SYNTHETIC_NAME.fullmatch(name):
             return cls(match["variant"], int(match["site_count"] or 240), int(match["seed"]))
-        raise ConfigurationError(f"cohort {name!r} is not named like default-1, default24-1, p19h-6 or natural-12")
+        raise ConfigurationError(
+            f"cohort {name!r} is not named like default-1, default24-1, p19h-6 or natural-12"
+        )
 
     @property
     def is_physionet(self) -> bool:

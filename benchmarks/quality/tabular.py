@@ -10,7 +10,7 @@ from sklearn.linear_model import LogisticRegression, Ridge
 from sklearn.preprocessing import StandardScaler
 
 from benchmarks.quality.cohort import Cohort
-from benchmarks.quality.scoring import Outputs, TaskResult, compute_loss, measure_outputs
+from benchmarks.quality.scoring import Outputs, TaskResult, compute_loss
 from mtfed.data.features import LAST, LOG_COUNT
 from mtfed.protocol.learning import TaskSettings
 
@@ -50,9 +50,7 @@ def measure_boosting_baseline(cohort: Cohort) -> dict[str, TaskResult]:
     return cohort.measure_outputs(_compute_outputs(cohort, lambda problem: [_fit_boosting_models(problem)]))
 
 
-def _compute_outputs(
-    cohort: Cohort, list_paths: Callable[[Problem], list[Iterator[Predictor]]]
-) -> Outputs:
+def _compute_outputs(cohort: Cohort, list_paths: Callable[[Problem], list[Iterator[Predictor]]]) -> Outputs:
     """Omit a task that has no validation label or only one distinct training label."""
     training, validation = cohort.pool_sites()
     columns = _select_columns(training.features)

@@ -1,18 +1,18 @@
 """The score that each task has to reach, derived from the pooled baselines."""
 
-from typing import Final
-from benchmarks.quality.gaps import write_reference_rows
 import dataclasses
 import math
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from statistics import fmean
+from typing import Final
 
 import msgspec
 from msgspec.structs import astuple, replace
 
 from benchmarks.quality.central import train_on_rows
 from benchmarks.quality.cohort import Cohort, Scores, load_cohort
+from benchmarks.quality.gaps import write_reference_rows
 from benchmarks.quality.runs import Evaluation
 from benchmarks.quality.scoring import Outputs, TaskResult
 from benchmarks.quality.tabular import compute_linear_outputs
@@ -55,7 +55,9 @@ class Target(Struct, frozen=True, kw_only=True):
 def record_target(
     cohort_directory: Path, variation: DataVariation, path: Path, *, includes_linear: bool
 ) -> None:
-    cohort = load_cohort(cohort_directory, encoder="small", seed=0, format_version=_REFERENCE_DEFINITION_VERSION)
+    cohort = load_cohort(
+        cohort_directory, encoder="small", seed=0, format_version=_REFERENCE_DEFINITION_VERSION
+    )
     cohort = vary_cohort(cohort, variation)
     pooled_outputs = _compute_pooled_outputs(cohort)
     linear_outputs = compute_linear_outputs(cohort) if includes_linear else {}
@@ -97,5 +99,7 @@ def average_results(results: Sequence[Mapping[str, TaskResult]]) -> dict[str, Ta
     for task in sorted(set.intersection(*map(set, results))):
         columns = zip(*(astuple(result[task]) for result in results), strict=True)
         values = [None if None in column else fmean(column) for column in columns]
-        means[task] = msgspec.convert(dict(zip(TaskResult.__struct_fields__, values, strict=True)), TaskResult)
+        means[task] = msgspec.convert(
+            dict(zip(TaskResult.__struct_fields__, values, strict=True)), TaskResult
+        )
     return means

@@ -51,7 +51,7 @@ def create_site_terms(federation, directive, name, embeddings, labels):
         weights=torch.ones(len(labels)),
         subject_indexes=np.arange(len(labels)),
     )
-    flatten_terms(terms["head"])[:] = compute_head_terms(name, head, directive, rows)
+    flatten_terms(terms["head"])[:] = compute_head_terms(name, federation.model, directive, rows)
     outputs = embeddings @ head[:-1] + head[-1]
     terms["subject_count"] = terms["row_count"] = len(labels)
     terms["squared_error_sum"] = np.square(labels - (expit(outputs) if is_binary else outputs)).sum()
@@ -94,7 +94,7 @@ def test_a_head_converges_to_the_pooled_solution_in_any_split(task):
     noise = np.random.default_rng(0).normal(size=len(labels))
     splits = [split_rows(rows, 2), split_rows(rows, 40, np.argsort(labels + 0.3 * noise))]
     splits.append(split_rows(rows, 12, np.argsort(expected)))
-    heads = [fit_heads({"task": task}, [split])["task"] for split in splits]
+    heads = [fit_heads({"task": task}, [split], round_count=30)["task"] for split in splits]
     outputs = np.array([embeddings @ head[:-1] + head[-1] for head in heads])
     assert np.ptp([site_labels.mean() for _, site_labels in splits[1]]) > 0.9
     assert np.abs(outputs - outputs[0]).max() < 0.02 * expected.std()

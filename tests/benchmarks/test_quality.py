@@ -1,6 +1,3 @@
-from benchmarks.quality.gaps import compute_gap_errors, write_outputs, write_reference_rows
-from benchmarks.quality.workers import create_payloads
-from mtfed.protocol.errors import ConfigurationError
 import dataclasses
 import shutil
 from statistics import fmean
@@ -12,14 +9,24 @@ from msgspec.structs import replace
 from benchmarks.quality.cohort import load_cohort
 from benchmarks.quality.fedavg import FedAvg
 from benchmarks.quality.federation import BenchmarkFederation, Fault, Run, override_settings
+from benchmarks.quality.gaps import compute_gap_errors, write_outputs, write_reference_rows
 from benchmarks.quality.jobs import plan_jobs
 from benchmarks.quality.report import format_report
 from benchmarks.quality.results import compute_drawdowns, read_groups
 from benchmarks.quality.runs import Evaluation, read_curve, record_run
 from benchmarks.quality.scoring import TaskResult
-from benchmarks.quality.suite import SUITE_PATH, CohortName, Experiment, get_target_cohort, prepare_cohort, read_suite
+from benchmarks.quality.suite import (
+    SUITE_PATH,
+    CohortName,
+    Experiment,
+    get_target_cohort,
+    prepare_cohort,
+    read_suite,
+)
 from benchmarks.quality.targets import Target
 from benchmarks.quality.variations import DataVariation, vary_cohort
+from benchmarks.quality.workers import create_payloads
+from mtfed.protocol.errors import ConfigurationError
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
@@ -143,12 +150,19 @@ def test_a_natural_cohort_has_its_own_target_and_is_never_synthesized(tmp_path):
 def test_the_standard_error_of_a_gap_is_paired_and_counts_subjects(cohort_directory, tmp_path):
     cohort, generator = load_cohort(cohort_directory), np.random.default_rng(0)
     labels = np.float32(np.arange(150) < 20)
-    outputs, noise = np.float32(labels + generator.normal(size=150)), generator.standard_normal(150, np.float32)
+    outputs, noise = (
+        np.float32(labels + generator.normal(size=150)),
+        generator.standard_normal(150, np.float32),
+    )
 
     def compute_errors(noise_scale, rows_per_subject):
         rows = np.arange(150).repeat(rows_per_subject)
-        test = dataclasses.replace(cohort.test.select_rows(rows), labels={"mortality": labels[rows]}, subject_ids=rows)
-        write_reference_rows(tmp_path / "target", dataclasses.replace(cohort, test=test), {"mortality": outputs[rows]})
+        test = dataclasses.replace(
+            cohort.test.select_rows(rows), labels={"mortality": labels[rows]}, subject_ids=rows
+        )
+        write_reference_rows(
+            tmp_path / "target", dataclasses.replace(cohort, test=test), {"mortality": outputs[rows]}
+        )
         write_outputs(tmp_path / "curve", {"mortality": (outputs + noise_scale * noise)[rows]})
         return compute_gap_errors(tmp_path / "curve", tmp_path / "target")
 

@@ -19,7 +19,7 @@ def create_layout(*shapes):
             name=f"tensor{index}",
             shape=shape if isinstance(shape, tuple) else (shape,),
             is_quantized=index % 2 == 0,
-            initial_mean=index % 2,
+            initial_mean=float(index % 2),
             initial_bound=0.1,
         )
         for index, shape in enumerate(shapes)

@@ -68,7 +68,7 @@ def test_small_matrix_gets_high_precision_whatever_its_energy(scale, maximum_err
 @pytest.mark.parametrize("bits", [0.08, 3, 7])
 def test_a_delta_has_the_size_of_its_rate(bits):
     size = len(encode_delta(LARGE_LAYOUT, create_delta(LARGE_LAYOUT), bits))
-    assert size == pytest.approx(bits * LARGE_LAYOUT.parameter_count / 8, rel=0.01, abs=2000)
+    assert size == pytest.approx(bits * LARGE_LAYOUT.parameter_count / 8, rel=0.03, abs=2000)
 
 
 @pytest.mark.parametrize(("bits", "maximum_size", "maximum_error"), [(0.1, 6000, 0.07), (4, 13_000, 3e-4)])

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from mtfed import codec
 from mtfed.codec.migration import IndexRun, Migration, TensorMapping, encode_migration
 from mtfed.codec.subspace import reduce_layout, select_shapes
-from mtfed.protocol.definition import ModelSpecification, Subspace
+from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import FormatError
 from tests.aggregation.federation import DEFINITION
 from tests.codec.samples import create_delta, create_layout, encode_step
@@ -37,14 +37,12 @@ def test_the_expansion_is_an_isometry(shapes):
 
 def test_a_pending_change_in_a_subspace_survives_a_migration():
     _, model = apply_coefficients(SHAPES, 0)
-    wider = replace(LAYOUT, tensors=(replace(LAYOUT.tensors[0], shape=(310, 50)), *LAYOUT.tensors[1:]))
+    wider = create_layout((310, 50), *(tensor.shape for tensor in LAYOUT.tensors[1:]))
     runs = {tensor.name: tuple((IndexRun(0, 0, size),) for size in tensor.shape) for tensor in LAYOUT.tensors}
     runs["tensor0"] = ((IndexRun(0, 9, 301),), (IndexRun(0, 0, 50),))
     migration = Migration(
         base_specification_version=0,
-        specification=ModelSpecification(
-            format_version=3, is_pretrained=False, constants_hash=None, constants=b"", encoder="small", features=DEFINITION.features, layout=wider
-        ),
+        specification=replace(DEFINITION, layout=wider).get_specification(),
         mapping=TensorMapping(source_layout=LAYOUT, runs=runs),
         fills={},
         seed=0,

@@ -1,11 +1,7 @@
 """The division of a rate, in bits per quantized parameter, among the parts of a delta."""
 
-import bisect
-
-from mtfed.codec.framing import get_bitmap_size
-from mtfed.codec.geometry import BLOCK_SIZE, Geometry, get_geometry
+from mtfed.codec.geometry import BLOCK_SIZE, Geometry
 from mtfed.codec.small_tensors import VALUE_WIDTHS, get_small_tensors_size
-from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import ConfigurationError
 
 MINIMUM_BITS = 0.012
@@ -32,12 +28,3 @@ def select_value_width(geometry: Geometry, bits: float) -> int:
     size += 2 * bits * geometry.unquantized.value_count / 8
     widths = [width for width in VALUE_WIDTHS if get_small_tensors_size(geometry, width) <= size]
     return max(widths, default=VALUE_WIDTHS[0])
-
-
-
-
-
-
-
-
-
