@@ -30,7 +30,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "GOLD"
+GOLDEN_MODEL_HASH = "ac1908774bea73df6a27dd49b11f05e3458064487e42ff6d7080986653fffd15"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

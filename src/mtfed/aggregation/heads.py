@@ -76,7 +76,7 @@ def get_units(task: TaskSettings, squared_error: float | None, row_ratio: float)
     return ERROR_LIMIT * math.sqrt(squared_error or 1) * factor, 4 * factor
 
 
-def create_probes(head: Vector, training_head: Vector, state: TaskState) -> Doubles:
+def create_probes(head: Vector | Doubles, training_head: Vector, state: TaskState) -> Doubles:
     """Return `PROBE_COUNT` rows, each of which is orthonormal or zero."""
     size = len(head) - 1
     steps = [np.frombuffer(step, np.int8).astype(np.float64) for step in state.steps if len(step) == size]
@@ -130,7 +130,8 @@ def _update_head(
     state = plan.learning_state.get_task(task)
     if task not in parent.heads:
         state = TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
-    head, prior = get_head(layout, parent, task), create_prior(layout, plan, parent, task)
+    head: Vector | Doubles = get_head(layout, parent, task)
+    prior = create_prior(layout, plan, parent, task)
     squared_error_sum = max(float(terms["squared_error_sum"]), NOISE_SCALE)
     if state.warmup_round_count:
         # The training head of a task with few events is mostly noise, which the steps would remove slowly.
@@ -160,7 +161,7 @@ def _update_head(
 def _compute_step(
     plan: RoundPlan,
     task: str,
-    head: Vector,
+    head: Vector | Doubles,
     training_head: Vector,
     terms: Terms,
     prior: Prior,
