@@ -21,7 +21,7 @@ def train_encoder(encoder, values, subspace):
     """Return each tensor's coefficients, and the change of the embeddings."""
     probe = create_features(20)
     with encoder.bind_subspace(values, subspace):
-        optimizer = LocalOptimizer(encoder, subspace, probe, learning_rate=0.01)
+        optimizer = LocalOptimizer(encoder, subspace, probe, learning_rate=0.01, subject_count=1000)
         before = encoder.embed(probe).detach()
         for row_count in (1, 32, 45):
             outputs = encoder.embed(create_features(row_count))

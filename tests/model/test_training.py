@@ -114,8 +114,8 @@ def test_a_heads_terms_are_those_of_the_encoder_of_the_version_that_it_joins(tra
         flatten_terms(train_round(trainer, base).tasks["days"]["head"])
         for base in (
             model,
-            Model(compute_training_encoder(definition.layout, model), model.heads),
-            Model(model.encoder, model.heads),
+            Model(compute_training_encoder(definition.layout, model), model.heads, model.training_heads),
+            Model(model.encoder, model.heads, model.training_heads),
         )
     )
     assert np.linalg.norm(actual - expected) < 0.01 * np.linalg.norm(actual - unexpected)
