@@ -33,6 +33,10 @@ class _Part:
     highest_size: float
     """That of a correct site."""
 
+    @property
+    def ratio(self) -> float:
+        return self.size / self.usual_size
+
 
 def bound_result(
     layout: Layout, assignment: Assignment, result: TrainingResult, subject_counts: Mapping[str, float]
@@ -76,14 +80,19 @@ def bound_result(
     for task, terms in tasks.items():
         for part in iterate_counted_parts(terms, counts[task]):
             if part.size > assignment.clip_factor * part.highest_size:
-                factors.append(part.size / part.usual_size)
+                factors.append(part.ratio)
                 part.values[:] /= factors[-1]
         if not 0 <= terms["validation"]["site_count"] <= 10 * assignment.clip_factor:
             raise FormatError(f"the terms of task {task} are corrupt")
-    deltas = [part for part in iterate_deltas() if part.size > assignment.clip_factor * part.highest_size]
-    factors = factors or [part.size / part.usual_size for part in deltas]
+    deltas = list(iterate_deltas())
+    factors = factors or [
+        part.ratio for part in deltas if part.size > assignment.clip_factor * part.highest_size
+    ]
     if not factors:
         return result
+    factor = geometric_mean(factors)
     for part in deltas:
-        part.values[:] /= max(geometric_mean(factors), part.size / part.highest_size)
+        # A small part can have the fault and stay in range. It is then nearer to the factor than to 1.
+        if part.ratio > math.sqrt(factor) or part.size > assignment.clip_factor * part.highest_size:
+            part.values[:] /= max(factor, part.size / part.highest_size)
     return replace(result, tasks=tasks, coefficients=coefficients.astype(np.float32), is_scaled_down=True)
