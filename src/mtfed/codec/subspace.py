@@ -14,6 +14,7 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 from msgspec.structs import replace
 
+from mtfed.codec.buffers import allocate_vector
 from mtfed.codec.geometry import CHUNK_SIZE, Vector, check_shape
 from mtfed.codec.hash_stream import read_hash_stream
 from mtfed.codec.kernels import get_read_only_view
@@ -145,7 +146,7 @@ def add_coefficients(
     reduced_layout = reduce_layout(layout, subspace)
     check_shape(coefficients, reduced_layout.parameter_count, "the coefficients")
     check_shape(parent, layout.parameter_count, "the parent")
-    result, parent, tasks = np.empty(parent.size, np.float32), get_read_only_view(parent), []
+    result, parent, tasks = allocate_vector(parent.size), get_read_only_view(parent), []
     parts = zip(layout.iterate_slices(), reduced_layout.iterate_slices(), parent_factors, strict=True)
     for (tensor, indexes), (_, reduced_indexes), factor in parts:
         rows, columns = create_hashes(tensor, subspace)

@@ -13,6 +13,7 @@ from torch import Tensor, nn
 from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Vector
+from mtfed.codec.buffers import allocate_vector
 from mtfed.data.features import CHANNEL_COUNT, VALUE_LIMIT
 from mtfed.model.architectures import BUILTIN_FACTORIES, EMBEDDING_SIZE, BuiltinEncoder, EncoderControls
 from mtfed.model.device import cast_operands, select_device
@@ -115,7 +116,7 @@ class Encoder:
         `nn.Embedding(max_norm=...)` does.
         """
         if gradients is None and not self.controls.preserves_parameters:
-            values = _copy_tensor(values, values.device)
+            values = _copy_vector(values, values.device)
         with self._bind_views(self.split_vector(values), is_training=gradients is not None):
             if gradients is not None:
                 for parameter, view in zip(
@@ -127,11 +128,11 @@ class Encoder:
     @contextlib.contextmanager
     def bind_subspace(self, values: Vector, subspace: Subspace) -> Iterator[None]:
         """Train the module from `values`, which stay unchanged, through `trained_tensors`."""
-        adapted_names = self.controls.adapted_names
-        views = [
-            view.to(self.device) if name in adapted_names else _copy_tensor(view, self.device)
-            for name, view in zip(self.parameters, self.split_vector(from_dlpack(values)), strict=True)
-        ]
+        if adapted_names := self.controls.adapted_names:
+            parts = zip(self.parameters, self.split_vector(from_dlpack(values)), strict=True)
+            views = [view.to(self.device, copy=name not in adapted_names) for name, view in parts]
+        else:
+            views = self.split_vector(_copy_vector(from_dlpack(values), self.device))
         with self._bind_views(views, is_training=True):
             for spec, parameter in zip(self.layout.tensors, self.parameters.values(), strict=True):
                 if spec.name in adapted_names:
@@ -279,9 +280,10 @@ def seed_generators(seed: int, device: torch.device) -> Iterator[None]:
         yield
 
 
-def _copy_tensor(tensor: Tensor, device: torch.device) -> Tensor:
-    """NumPy asks for huge pages, so its copy has few page faults."""
-    return torch.from_numpy(tensor.numpy().copy()) if device == _CPU else tensor.to(device, copy=True)
+def _copy_vector(values: Tensor, device: torch.device) -> Tensor:
+    if device != _CPU:
+        return values.to(device, copy=True)
+    return torch.from_numpy(allocate_vector(len(values))).copy_(values)
 
 
 def _create_module(name: str, code_count: int, definition_version: int) -> nn.Module:
