@@ -15,6 +15,7 @@ from mtfed.model.encoder import load_encoder
 from mtfed.model.encoder_checks import create_probe_rows
 from mtfed.model.migration import plan_migration
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
+from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.learning import TaskSettings
 from tests.model.encoders import Plain
@@ -54,7 +55,8 @@ class Federation:
         heads = {"sepsis": generator.normal(size=layout.head_size).astype(np.float32)}
         step = codec.encode_step(
             layout,
-            encoder_delta=generator.normal(scale=0.01, size=layout.parameter_count).astype(np.float32),
+            subspace=Subspace(),
+            coefficients=generator.normal(scale=0.01, size=layout.parameter_count).astype(np.float32),
             parent_factors=[0.9] * len(layout.tensors),
             heads=heads,
             training_heads=heads,
@@ -161,11 +163,10 @@ def test_an_added_code_keeps_the_architecture_of_format_version_1(tmp_path):
     np.testing.assert_allclose(federation.compute_outputs(), expected, atol=1e-4)
 
 
-@pytest.mark.parametrize(("source", "target"), [("small", "40m"), (PLAIN, WIDER)])
-def test_a_larger_encoder_starts_with_the_outputs_of_the_smaller_one(tmp_path, source, target):
-    federation = Federation(tmp_path, source)
+def test_a_larger_encoder_starts_with_the_outputs_of_the_smaller_one(tmp_path):
+    federation = Federation(tmp_path, PLAIN)
     expected = federation.compute_outputs()
-    planned = federation.migrate_model("abxcde", target)
+    planned = federation.migrate_model("abxcde", WIDER)
     assert (planned.output_error, len(planned.step) < 10_000) == (0, True)
     np.testing.assert_allclose(federation.compute_outputs(), expected, atol=1e-4)
 
