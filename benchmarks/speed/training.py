@@ -12,7 +12,6 @@ import statistics
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from dataclasses import replace
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -93,7 +92,7 @@ def measure_site(cohort: Cohort, site_id: str, repeat_count: int) -> list[str]:
     )
     plan = federation.open_round()
     step, seconds = create_step(cohort, plan), defaultdict[str, list[float]](list)
-    federation.model = codec.apply_step(layout, replace(cohort.initial_model), step)
+    federation.model = codec.apply_step(layout, cohort.initial_model, step)
     with time_phases(seconds):
         for _ in range(1 + repeat_count):
             Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
