@@ -48,7 +48,7 @@ A row costs 79 MFLOP forward and 143 backward, with recomputation. A pass takes 
    `torch.mm` of that shape reaches 65.
 2. **A fused bfloat16 kernel** (`model/gated_kernels.py`), in Numba, for AVX-512 BF16. It converts the weights of 32 units into the
    L1 cache and runs all rows over them, so no bfloat16 copy exists. Forward and backward take 15 + 20 ms in place of 77 + 141 at
-   32 rows, and 107 + 204 ms in place of 377 + 682 at 256. Coefficients stay within 1% of float32 autograd, which a test checks.
+   32 rows, and 107 + 204 ms in place of 377 + 682 at 256. Coefficients stay within 1% of float32 autograd, which a test checks at 3,072 gates.
    Only a site's round uses it: `predict` and `evaluate` compute in float32.
 3. **Prefetching the buckets** inside the product loop: 67 + 126 ms in place of 107 + 204 at 256 rows, where the bucket arrays
    (6 MB) exceed the L2 cache. That is 69% of the product loop's rate. At 32 rows the forward pass is bound by memory.
