@@ -6,13 +6,14 @@ import numpy as np
 import polars as pl
 import pytest
 
+from mtfed.data.dataset import load_unlabelled_dataset
 from mtfed.data.derivation import derive_features
 from mtfed.data.features import LOG_COUNT
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.meds import MedsReader
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataWarning
+from mtfed.protocol.errors import DataMismatchError, DataWarning
 from tests.data.samples import NOW, create_labels, load_features, subtract_hours, write_meds, write_parquet
 
 SUBJECTS = range(60)
@@ -73,6 +74,7 @@ def import_texts(directory, events=None, labels=None, **options):
         ("2024-06-01 00:00+08:00", "2024-06-01 09:00+08:00", "start", False),
         ("2024-06-01 08:00+08:00", "2024-06-01 09:00+08:00", "start", True),
         ("2024-06-01 00:00", "2024-06-01 00:00", "start", True),
+        ("2024-01-01 00:00", "2024-01-01 06:00", "start", False),
         ("2000-01-01 00:00", "2000-01-01 06:00", "start", True),
     ],
 )
@@ -91,6 +93,37 @@ def test_midnight_in_a_meds_directory_is_a_date_if_it_is_systematic(tmp_path):
     assert list_known_subjects(
         tmp_path, [*events, *((subject, NOW, "X", None) for subject in (0, 1, 2))]
     ) == [*range(5)]
+
+
+@pytest.mark.parametrize(("step_minutes", "date_count", "is_known"), [(7, 9, 0), (60, 40, 0), (60, 9, 1)])
+def test_dates_are_found_among_many_times_of_day(tmp_path, step_minutes, date_count, is_known):
+    events = [(subject, subtract_hours(12), "X", None) for subject in range(date_count)]
+    events += [(59, subtract_hours(-step * step_minutes / 60), "X", None) for step in range(1, 240)]
+    assert list_known_subjects(tmp_path, events) == list(range(date_count * is_known))
+
+
+def test_the_times_of_an_index_make_midnight_a_date(tmp_path):
+    events = [(subject, subtract_hours(hours), "X", None) for subject in range(9) for hours in (12, 36)]
+    write_meds(tmp_path, events, {})
+    write_parquet(tmp_path / "index.parquet", create_labels([(1, NOW, True)]))
+    features = [FeatureSpec(code="X")]
+    dataset = load_unlabelled_dataset(tmp_path, features=features, index_path=tmp_path / "index.parquet")
+    assert dataset.features[0][0, LOG_COUNT] == pytest.approx(np.log(2) / 2)
+
+
+def test_labels_that_precede_all_events_of_their_date_name_the_option(tmp_path):
+    events = ["subject_id,time,code", "1,2024-06-01,X"]
+    import_texts(tmp_path, events, ["subject_id,prediction_time,label", "1,2024-06-01,1"])
+    with pytest.raises(DataMismatchError, match="--prediction-date end"):
+        load_features(tmp_path / "meds", [FeatureSpec(code="X")])
+
+
+@pytest.mark.parametrize("time", ["1904-01-01", "1901-01-01 00:00", "0000-00-00 00:00:00"])
+def test_an_imported_placeholder_date_is_ignored(tmp_path, time):
+    events = ["subject_id,time,code", f"1,{time},X", "1,2024-06-01 06:00,Y"]
+    import_texts(tmp_path, events, ["subject_id,prediction_time,label", "1,2024-06-01 08:00,1"])
+    with pytest.warns(DataWarning, match="placeholder date"):
+        assert not load_features(tmp_path / "meds", [FeatureSpec(code=code) for code in "XY"])[:, 0].any()
 
 
 @pytest.mark.parametrize("source", ["csv", "parquet"])
@@ -115,6 +148,14 @@ def test_the_label_column_of_a_wide_table_is_no_feature(tmp_path, column, words,
     *_, summary = (import_texts(tmp_path, **step) for step in steps[:: -1 if are_labels_first else 1])
     assert [spec.code for spec in derive_features(tmp_path / "meds")] == ["K", "Y"]
     assert f"code '{column}' holds the labels of task death" in summary.warnings[0]
+
+
+def test_a_code_that_is_mapped_to_its_task_is_no_feature(tmp_path):
+    (tmp_path / "mapping.csv").write_text("local_code,code\ndied,death")
+    events = ["subject_id,time,K,died", *(f"{s},2024-06-01 08:00,4,{s % 2}" for s in range(9))]
+    labels = ["subject_id,prediction_time,label", *(f"{s},2024-06-01 08:00,{s % 2}" for s in range(9))]
+    import_texts(tmp_path, events, labels, is_wide=True, mapping_path=tmp_path / "mapping.csv")
+    assert [spec.code for spec in derive_features(tmp_path / "meds")] == ["K"]
 
 
 def test_an_earlier_measurement_may_have_the_name_of_its_task(tmp_path):

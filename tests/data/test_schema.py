@@ -93,3 +93,14 @@ def test_schema_keeps_the_commonest_codes_and_ignores_held_out_subjects(tmp_path
         FeatureSpec(code="HR", mean=85, std=5),
         FeatureSpec(code="VENT"),
     )
+
+
+@pytest.mark.parametrize("line", ["Total,11,3", "Grand total:,,", "合计,11,3", "```", "---,,"])
+def test_a_footer_is_not_a_code(tmp_path, line):
+    path = tmp_path / "features.csv"
+    path.write_text(f"code,mean,std\nA,5,1\nTotal protein,6,2\n{line}\n", encoding="utf-8")
+    with pytest.raises(DataError, match=r"line 4: .* is not a code"):
+        read_features(path)
+    features = (FeatureSpec(code=line.split(",")[0]),)
+    write_features(path, features)
+    assert read_features(path) == features

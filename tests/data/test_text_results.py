@@ -8,6 +8,7 @@ from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.meds import MedsReader
 from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import DataError
 from tests.data.samples import load_features
 
 
@@ -71,3 +72,17 @@ def test_different_results_give_different_features(tmp_path, cells):
 )
 def test_text_gives_codes_that_can_be_mapped(tmp_path, cells, mapping, expected):
     assert read_results(import_results(tmp_path, cells, mapping)) == expected
+
+
+def test_a_text_value_column_completes_the_numbers(tmp_path):
+    path = tmp_path / "events.csv"
+    path.write_text("subject_id,time,code,numeric_value,text_value\n1,,X,,yes\n2,,X,,no\n3,,K,4,high")
+    import_csv([path], tmp_path / "meds")
+    assert read_results(tmp_path / "meds") == [(1, "X", 1), (2, "X", 0), (3, "K", 4)]
+
+
+def test_text_results_under_another_column_name_are_refused(tmp_path):
+    path = tmp_path / "events.csv"
+    path.write_text("subject_id,time,code,ward,Test Result\n1,,X,east,\n2,,X,west,positive")
+    with pytest.raises(DataError, match=r"line 3 .* --rename 'Test Result=numeric_value'"):
+        import_csv([path], tmp_path / "meds")

@@ -49,6 +49,10 @@ EQUAL_UNITS = [
     ["mcg/kg/hour"],
     ["kg", "kilograms"],
     ["%", "percent"],
+    ["kg/m2", "kg/m^2", "kg/m²"],
+    ["L/min", "LPM"],
+    ["fL", "µm³"],
+    ["mOsm/kg", "mOsm/Kg H2O"],
     ["", None, " ", "UNK", "N/A"],
 ]
 
@@ -106,6 +110,9 @@ VALID_SITES = {
     "maternity": (FeatureSpec(code="A", mean=66, std=15), draw_values(28, 6), "years"),
     "children": (FeatureSpec(code="CREATININE", mean=1.35, std=0.75), draw_values(0.4, 0.2), "mg/dL"),
     "young": (FeatureSpec(code="Age", mean=62, std=16), draw_values(24, 5), None),
+    "geriatric": (FeatureSpec(code="AGE", mean=45, std=12), draw_values(88, 4), None),
+    "adults": (FeatureSpec(code="A", mean=6, std=4), draw_values(62, 16), "years"),
+    "neonatal_pulse": (FeatureSpec(code="HR", mean=84, std=17), draw_values(150, 15), "bpm"),
     "normal_urea": (UREA, draw_values(10, 4), None),
     "low_troponin": (TROPONIN, LOW_TROPONINS, None),
 }
@@ -118,6 +125,7 @@ INVALID_SITES = {
     "molar_urea": (UREA, 0.357 * draw_values(24, 19), "mmol/L", "add the unit 'mmol/L'"),
     "molar_schema": (FeatureSpec(code="C", mean=119, std=66), draw_values(1.35, 0.75), "mg/dL", "around"),
     "age_in_days": (FeatureSpec(code="AGE", mean=23000, std=6000), draw_values(62, 16), "years", "around"),
+    "age_in_months": (FeatureSpec(code="AGE", mean=6, std=4), draw_values(72, 48), None, "around"),
     "troponin": (FeatureSpec(code="TROPONIN", mean=7000, std=16000), LOW_TROPONINS, None, "around"),
 }
 

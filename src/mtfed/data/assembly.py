@@ -66,8 +66,9 @@ def assemble_dataset(
 def assemble_unlabelled_dataset(
     directory: Path, features: Sequence[FeatureSpec], index_path: Path | None, split: str | None
 ) -> Dataset:
-    reader = MedsReader(directory)
-    if index_path is None:
+    paths = [] if index_path is None else list_parquet_files(index_path) or [index_path]
+    reader = MedsReader(directory, paths)
+    if not paths:
         tables = (
             events.group_by("subject_id").agg(prediction_time=pl.col("time").max())
             for events in reader.iterate_events()
@@ -76,7 +77,6 @@ def assemble_unlabelled_dataset(
         last_time = pl.col("prediction_time").max().fill_null(pl.lit(0).cast(TIME_TYPE))
         rows = pl.concat([ROW_SCHEMA.to_frame(), *tables]).group_by("subject_id").agg(last_time)
     else:
-        paths = list_parquet_files(index_path) or [index_path]
         rows = reader.read_label_rows(paths).select(ROW_KEY)
     rows = rows.sort(ROW_KEY).filter(~IS_REPEATED_ROW)
     return _load_scored_rows(reader, _select_split(reader, rows, split), features)

@@ -11,9 +11,10 @@ from mtfed.data.features import BIRTH_CODE
 END_OF_DAY = timedelta(days=1, microseconds=-1)
 """The time of day that stands for a date."""
 
-_MICROSECONDS_PER_DAY = 86_400_000_000
-_MINIMUM_DATE_FRACTION = 0.75
-_MINIMUM_MIDNIGHT_COUNT = 5
+_MICROSECONDS_PER_HOUR = 3_600_000_000
+_MIDNIGHT_RATIO = 3
+"""A code's 00:00 is a date if it is over this many times as common as any other whole hour."""
+_MINIMUM_DATE_COUNT = 5
 """Fewer distinct pairs of a subject and a time may be at 00:00 by chance."""
 
 
@@ -30,7 +31,7 @@ def is_birth(column: str) -> pl.Expr:
 
 
 def is_midnight(local_time: pl.Expr) -> pl.Expr:
-    return local_time.dt.epoch("us") % _MICROSECONDS_PER_DAY == 0
+    return local_time.dt.epoch("us") % (24 * _MICROSECONDS_PER_HOUR) == 0
 
 
 def is_date(local_time: pl.Expr) -> pl.Expr:
@@ -39,31 +40,31 @@ def is_date(local_time: pl.Expr) -> pl.Expr:
 
 def survey_times(batches: Iterable[pl.DataFrame]) -> TimeSurvey:
     """Summarize events that have `subject_id`, `code` and `local_time`."""
-    time, midnights = pl.col("local_time"), pl.col("midnights")
+    time, hour, count = pl.col("local_time"), pl.col("hour"), pl.col("count")
+    # Relative times start at a midnight such as that of 2000-01-01.
+    is_origin = (time.dt.ordinal_day() == 1) & (time.dt.year() % 10 == 0)
+    whole_hour = pl.when(time.dt.epoch("us") % _MICROSECONDS_PER_HOUR == 0).then(time.dt.hour())
     tables = []
     for batch in batches:
-        # Relative times start on 1 January, so an event at that midnight may be at the offset 0.
-        dates = batch.filter(is_date(time)).filter(time.dt.ordinal_day() > 1, ~is_birth("code"))
+        dates = batch.filter(is_date(time)).filter(~is_origin, ~is_birth("code"))
         tables += [
-            batch.with_columns(has_clock=~is_date(time))
-            .group_by("code")
-            .agg(clock_count=pl.sum("has_clock")),
+            batch.group_by("code", hour=whole_hour).agg(count=(~is_date(time)).sum()),
             dates.group_by("code").agg(
-                date_count=pl.len(),
-                midnights=pl.struct("subject_id", time).hash().unique().head(_MINIMUM_MIDNIGHT_COUNT),
+                midnight_count=is_midnight(time).sum(),
+                dates=pl.struct("subject_id", time).hash().unique().head(_MINIMUM_DATE_COUNT),
             ),
         ]
     if not tables:
         return TimeSurvey([], [], has_time_of_day=False)
     counts = pl.concat(tables, how="diagonal")
-    date_count = pl.sum("date_count")
-    is_date_code = date_count > _MINIMUM_DATE_FRACTION * (date_count + pl.sum("clock_count"))
-    dated = counts.filter(is_date_code.over("code"))
-    is_systematic = (
-        dated.select(midnights.explode().drop_nulls().n_unique()).item() >= _MINIMUM_MIDNIGHT_COUNT
-    )
+    # The events between whole hours count as spread over the minutes of a day.
+    hour_count = (count.sum().over("code", hour) / pl.when(hour.is_null()).then(24 * 59).otherwise(1)).ceil()
+    counts = counts.with_columns(hour_count=hour_count)
+    excess = pl.sum("midnight_count") - _MIDNIGHT_RATIO * pl.max("hour_count")
+    dated = counts.filter(((excess > 0) | (count.sum() == 0)).over("code")).drop_nulls("dates")
+    is_systematic = dated["dates"].explode().n_unique() >= _MINIMUM_DATE_COUNT
     return TimeSurvey(
         codes=counts["code"].drop_nulls().unique().to_list(),
         date_codes=dated["code"].drop_nulls().unique().to_list() if is_systematic else [],
-        has_time_of_day=counts["clock_count"].sum() > 0,
+        has_time_of_day=counts["count"].sum() > 0,
     )

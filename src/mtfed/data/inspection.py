@@ -6,6 +6,7 @@ from pathlib import Path
 import polars as pl
 
 from mtfed.data.code_inspection import inspect_codes
+from mtfed.data.dates import is_midnight
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.findings import MINIMUM_DEFECT_COUNT, Finding
 from mtfed.data.parquet import BATCH_ROW_COUNT
@@ -87,6 +88,11 @@ def _inspect_rows(profile: Profile) -> Iterator[Finding]:
     )
     early_count, empty_count, untested_count = counts.sum().row(0)
     row_count, advice = profile.rows.height, "check the codes, subject IDs and times"
+    if profile.rows.select(is_midnight(prediction_time).all()).item():
+        advice += (
+            ". An event that has only a date is unknown until that day ends; to use the events of a label's "
+            "own date, import the labels with --prediction-date end"
+        )
     suffix = f"with a code of the schema at or before their prediction_time; {advice}"
     if (count := empty_count + untested_count) > _EMPTY_FRACTION_LIMIT * row_count:
         is_refused = empty_count > _EMPTY_FRACTION_LIMIT * row_count or count == row_count

@@ -15,7 +15,7 @@ from mtfed.data.csv_input.table import normalize_column_name
 from mtfed.data.dates import END_OF_DAY, TimeSurvey, is_birth, is_date, is_midnight, survey_times
 from mtfed.data.import_records import LabelColumnRecord, ZoneRecord, read_record
 from mtfed.data.label_codes import repeats_labels
-from mtfed.data.mapping import read_directory_mapping
+from mtfed.data.mapping import normalize_code, read_directory_mapping
 from mtfed.data.parquet import ParquetReader, read_table, translate_errors
 from mtfed.data.text_results import derive_text_events
 from mtfed.protocol.errors import DataError
@@ -65,8 +65,9 @@ class TimeZoneCheck:
 class MedsReader:
     """Reads one MEDS directory. Times with a time zone are converted to UTC."""
 
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
+    def __init__(self, directory: Path, index_paths: Sequence[Path] = ()) -> None:
+        """`index_paths` are files with prediction times besides those of the labels."""
+        self.directory, self._index_paths = directory, index_paths
         self._zone_check = TimeZoneCheck()
 
     def count_events(self) -> int:
@@ -170,7 +171,7 @@ class MedsReader:
         """If no event or label has a time of day, 00:00 has the same meaning in both, so no event moves."""
         if self._survey.has_time_of_day:
             return self._survey.date_codes
-        for file in map(ParquetReader, layout.list_all_label_files(self.directory)):
+        for file in map(ParquetReader, [*self._index_paths, *layout.list_all_label_files(self.directory)]):
             for batch in file.iterate_batches(["prediction_time"]):
                 times = self._convert_times(file, batch["prediction_time"])
                 if not pl.select(is_date(pl.lit(self._localize_times(file, times))).all()).item():
@@ -226,12 +227,16 @@ class MedsReader:
 def list_label_candidates(directory: Path, codes: Sequence[str]) -> list[tuple[str, str]]:
     """Pair each of `codes` with the tasks whose label column may have had that name."""
     record = read_record(directory / layout.LABEL_COLUMNS_FILE, LabelColumnRecord)
-    columns, keys = record.columns if record else {}, {code: normalize_column_name(code) for code in codes}
+    columns, mapped_codes = record.columns if record else {}, read_directory_mapping(directory).renamed_codes
+    keys = {
+        code: set(map(normalize_column_name, [code, mapped_codes.get(normalize_code(code), code)]))
+        for code in codes
+    }
     names = {
         task: set(map(normalize_column_name, [task, "label", *columns.get(task, [])]))
         for task in layout.list_tasks(directory)
     }
-    return [(code, task) for task in names for code, key in keys.items() if key in names[task]]
+    return [(code, task) for task in names for code in codes if keys[code] & names[task]]
 
 
 def _list_value_columns(file: ParquetReader) -> list[str]:

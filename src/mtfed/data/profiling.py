@@ -163,7 +163,7 @@ class EventProfiler:
             pl.col("time"),
             self._rows.select(pl.col("prediction_time").min().dt.year()).item() or 0,
         )
-        is_minimum_date = (time < datetime(1900, 1, 2)) & (first_year > 1920)
+        is_minimum_date = (time < datetime(1904, 1, 2)) & (first_year > 1920)
         is_exempt = self._is_birth | pl.col("code_index").is_in(self._verified_indexes)
         return (is_minimum_date | (_IS_EPOCH & (first_year > 1990))) & ~is_exempt
 

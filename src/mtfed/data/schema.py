@@ -25,6 +25,8 @@ MAXIMUM_CODE_COUNT = 4096
 
 # A spreadsheet evaluates a cell that starts with one of these, unless an apostrophe precedes it.
 _ESCAPED_PREFIXES = ("=", "+", "-", "@", "'")
+# A footer of a table, such as a Markdown fence or a total row. An apostrophe makes it a code.
+_FOOTER = re.compile(r"[\W_]*(?:(?:grand )?totals?|sum|[合总]计)?[\W_]*", re.IGNORECASE)
 _SPREADSHEET_ERROR = re.compile(r"#(N/A|NV|[A-Z/0]+[!?])", re.IGNORECASE)
 
 
@@ -68,8 +70,8 @@ def read_rows(table: CsvTable, columns: Sequence[str]) -> Iterator[tuple[int, di
 
 
 def unescape_code(cell: str) -> str:
-    """Remove the apostrophe that stops a spreadsheet from evaluating `cell`."""
-    return cell[1:] if cell.startswith("'") and cell[1:].startswith(_ESCAPED_PREFIXES) else cell
+    """Remove the apostrophe that `_escape_code` adds to `cell`."""
+    return cell[1:] if _escape_code(cell[1:]) == cell else cell
 
 
 def read_features(path: Path) -> tuple[FeatureSpec, ...]:
@@ -83,6 +85,8 @@ def read_features(path: Path) -> tuple[FeatureSpec, ...]:
             code, location = unescape_code(row["code"]), f"{path}, line {line_number}"
             if not code:
                 raise DataError(f"{location}: the code is empty")
+            if code == row["code"] and _FOOTER.fullmatch(code):
+                raise DataError(f"{location}: {code!r} is not a code; delete the line, or write '{code}")
             if has_control_character(code):
                 raise DataError(f"{location}: code {code!r} has a control character")
             if code in line_numbers:
@@ -126,13 +130,17 @@ def format_features(features: Sequence[FeatureSpec]) -> str:
     writer.writerow((*COLUMNS, "unit")[:column_count])
     for spec in features:
         writer.writerow(
-            (_escape_cell(spec.code), spec.mean, spec.std, _escape_cell(spec.unit or ""))[:column_count]
+            (_escape_code(spec.code), spec.mean, spec.std, _escape_cell(spec.unit or ""))[:column_count]
         )
     return text.getvalue()
 
 
 def _escape_cell(text: str) -> str:
     return "'" * text.startswith(_ESCAPED_PREFIXES) + text
+
+
+def _escape_code(code: str) -> str:
+    return f"'{code}" if _FOOTER.fullmatch(code) else _escape_cell(code)
 
 
 def write_features(path: Path, features: Sequence[FeatureSpec]) -> None:

@@ -24,10 +24,12 @@ _STANDARD_ERROR_LIMIT = 4.0
 _MINIMUM_SUBJECT_COUNT = 5
 _CATEGORY_COUNT_LIMIT = 10
 _UNAMBIGUOUS_RATIOS = {
-    normalize_unit(unit): ratio
-    for unit, ratio in {"years": math.inf, "mg/dL": 5, "g/dL": 5, "cm": 5, "mmHg": 5, "/min": 5}.items()
+    normalize_unit("years"): (0, math.inf),
+    **dict.fromkeys(map(normalize_unit, ["mg/dL", "g/dL", "cm"]), (0.2, 1)),
+    **dict.fromkeys(map(normalize_unit, ["mmHg", "/min"]), (0.2, 5)),
 }
-"""No other unit of the same quantity gives numbers that are larger by up to this ratio."""
+"""The range of the ratio of a site's mean to the schema's that no other unit of the same quantity gives."""
+_AGE_RATIOS = (0.1, 4)
 _AGE_CODE = re.compile(r"(?<![a-z])age(?![a-z])|年龄", re.IGNORECASE)
 _MAXIMUM_AGE_YEARS = 120
 _QUARTILE_SCORE = 0.6745
@@ -36,7 +38,7 @@ _QUARTILE_SCORE = 0.6745
 class Deviation(enum.IntEnum):
     NONE = 0
     CASE_MIX = 1
-    """The values are far below the schema's, in a way that a selection of patients explains."""
+    """The values are far from the schema's, in a way that a selection of patients explains."""
     OTHER_UNIT = 2
     IMPOSSIBLE = 3
     """No patients have such values, whatever unit the events state."""
@@ -69,10 +71,11 @@ def classify_range(
 
 
 def is_unambiguous_unit(code: str, unit: str | None, site_mean: float, mean: float) -> bool:
-    """Decide whether no conversion of `unit` can explain a `site_mean` that is below the schema's `mean`."""
-    ratio = _UNAMBIGUOUS_RATIOS.get(normalize_unit(unit), 10 if not unit and _AGE_CODE.search(code) else 1)
-    is_age_in_days = ratio > 5 and mean > _MAXIMUM_AGE_YEARS
-    return mean / ratio < site_mean < mean and not is_age_in_days
+    """Decide whether no conversion of `unit` can explain the ratio of `site_mean` to the schema's `mean`."""
+    is_age = normalize_unit(unit) == normalize_unit("years") if unit else bool(_AGE_CODE.search(code))
+    low, high = _UNAMBIGUOUS_RATIOS.get(normalize_unit(unit), _AGE_RATIOS if is_age else (1, 1))
+    is_age_in_days = is_age and max(mean, site_mean) > _MAXIMUM_AGE_YEARS
+    return low * mean < site_mean < high * mean and not is_age_in_days
 
 
 def keeps_lower_quartile(quartile: float, mean: float, std: float) -> bool:

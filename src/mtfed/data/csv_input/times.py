@@ -51,6 +51,8 @@ class TimeCell(NamedTuple):
 
 def parse_time(text: str, *, has_date_order: bool) -> TimeCell:
     """Read `text`, or raise `ValueError` with the reason."""
+    if text.startswith("0000-00-00"):  # MySQL's unknown date becomes a placeholder date.
+        text = "0001-01-01"
     if _ISO_TIME.fullmatch(text):
         with contextlib.suppress(ValueError):
             time = datetime.fromisoformat(text)

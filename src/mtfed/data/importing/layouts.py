@@ -12,6 +12,7 @@ from mtfed.data.importing.records import ImportOptions
 from mtfed.protocol.errors import DataError
 
 LABEL_VALUE_COLUMNS = ("boolean_value", "float_value", "integer_value", "label", "value")
+_RESULT_NAMES = ("result", "value", "结果")
 
 _Row = tuple[int, list[str]]
 
@@ -19,7 +20,8 @@ _Row = tuple[int, list[str]]
 @dataclass(frozen=True)
 class RowSource:
     fields: list[str]
-    """`identifier`, `time`, `name` (a code or task), and some of `date`, `value`, `unit`, `value_column`."""
+    """`identifier`, `time`, `name` (a code or task), and any of `date`, `value`, `text`, `unit` and
+    `value_column`."""
     rows: Iterator[_Row]
     """Each row's line number, and its cells in the order of `fields`."""
     label_columns: Sequence[str] = ()
@@ -58,6 +60,7 @@ def read_event_rows(table: CsvTable) -> RowSource:
     if "name" not in columns:
         keys = {field: columns[field] for field in ("identifier", "time", "date") if field in columns}
         return RowSource([*keys, "name", "value"], _iterate_wide_rows(table, list(keys.values())))
+    columns |= _find_columns(table, text="text_value")
     for spelling in ("units", "uom", "valueuom", "value_unit", "result_unit", "unit_of_measure", "单位"):
         columns = _find_columns(table, unit=spelling) | columns
     indexes = list(columns.values())
@@ -115,7 +118,7 @@ def _iterate_wide_rows(table: CsvTable, key_indexes: Sequence[int]) -> Iterator[
 
 
 def _iterate_valueless_rows(table: CsvTable, indexes: Sequence[int]) -> Iterator[_Row]:
-    """Refuse numbers in another column, which may be the results under another name."""
+    """Refuse another column that has numbers or is named as a result, because it may hold the results."""
     others = {
         index: name
         for index, name in _list_other_columns(table, indexes).items()
@@ -123,7 +126,8 @@ def _iterate_valueless_rows(table: CsvTable, indexes: Sequence[int]) -> Iterator
     }
     for line_number, cells in table.iterate_cells([*indexes, *others]):
         for name, cell in zip(others.values(), cells[len(indexes) :], strict=True):
-            if parse_number(split_result(cell).number) != (None, None):
+            is_result = name.lower().endswith(_RESULT_NAMES) and cell.lower() not in MISSING_MARKERS
+            if is_result or parse_number(split_result(cell).number) != (None, None):
                 raise DataError(
                     f"{table.path} has no column numeric_value, but line {line_number} has "
                     f"{cell!r} in column {name!r}. Pass --rename '{name}=numeric_value' if that column holds "

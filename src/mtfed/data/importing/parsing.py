@@ -57,7 +57,7 @@ _VALUE_SCHEMA = {
 def is_placeholder(*time_columns: str) -> pl.Expr:
     """Select the rows whose first non-null time is a date that software writes for an unknown time."""
     day = pl.coalesce(time_columns).cast(TIME_TYPE).dt.date()
-    return (day <= date(1900, 1, 1)) | (day == date(1970, 1, 1)) | (day >= date(9999, 1, 1))
+    return (day <= date(1904, 1, 1)) | (day == date(1970, 1, 1)) | (day >= date(9999, 1, 1))
 
 
 def is_missing(field: str) -> pl.Expr:
@@ -137,6 +137,8 @@ class FileParser:
             clock = pl.when(~is_missing("time")).then("time")
             joined = pl.concat_str("date", clock, separator=" ", ignore_nulls=True)
             batch = batch.with_columns(pl.when(has_date | is_missing("date")).then("time").otherwise(joined))
+        if "text" in batch:
+            batch = batch.with_columns(value=pl.when(is_missing("value")).then("text").otherwise("value"))
         conditions = {
             "identifier": pl.col("identifier").str.to_lowercase().is_in(_MISSING_IDENTIFIERS),
             "name": pl.col("name").is_in(["", "NULL", "\\N"]),
