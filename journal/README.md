@@ -68,5 +68,6 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [history-checker](history-checker.md) | Judging the promises from the clients' side |
 | Reviews | [independent-fault-check](independent-fault-check.md) | The promises under real faults |
 | | [conformance-check](conformance-check.md) | The code against the documentation of etcd, HTTP, MEDS and its libraries |
+| | [input-check](input-check.md) | New files of each kind that was misread or refused |
 | | [new-user-check](new-user-check.md) | Setting up a federation from the manual alone |
 | | [design-review](design-review.md) | Layout, names, duplicated logic and stored formats |

@@ -51,6 +51,7 @@ EQUAL_UNITS = [
     ["%", "percent"],
     ["kg/m2", "kg/m^2", "kg/m²"],
     ["L/min", "LPM"],
+    ["log10 copies/mL", "log10 cop/mL"],
     ["fL", "µm³"],
     ["mOsm/kg", "mOsm/Kg H2O"],
     ["", None, " ", "UNK", "N/A"],

@@ -34,6 +34,7 @@ _SPELLINGS = {
     "10^3": "k thou thous thousand 1000",
     "10^6": "mil mill million",
     "copies": "cop copy",
+    "log10copies": "log10cop logcopies",
 }
 _SYMBOLS = {spelling: symbol for symbol, spellings in _SPELLINGS.items() for spelling in spellings.split()}
 _REPLACEMENTS = (
