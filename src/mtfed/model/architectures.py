@@ -9,8 +9,8 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from mtfed.data.features import BIN_VALUES, CHANNEL_COUNT, LAST, LOG_COUNT, MAXIMUM, MEAN, MINIMUM, RECENCY
-from mtfed.model.gated_block import GatedBlock
-from mtfed.model.gated_kernels import CHUNK_GATE_COUNT, INPUT_SIZE, OUTPUT_SIZE
+from mtfed.model.gated_block import GatedBlock, has_kernel
+from mtfed.model.gated_kernels import CHUNK_GATE_COUNT, INPUT_SIZE, OUTPUT_SIZE, run_block
 from mtfed.model.trained_tensors import RowAdapter
 from mtfed.protocol.definition import TensorSpec
 
@@ -72,6 +72,9 @@ class EncoderControls:
     """`[row_count, code_count]`. Where it is true, the row adds no gradient to the code's weights."""
     allows_bfloat16 = False
     adapters: tuple[RowAdapter, ...] = ()
+
+    def compile_kernels(self, device: torch.device) -> None:
+        """Compile or load the kernels of training now, so that no round waits for the compiler."""
 
 
 class BuiltinEncoder(nn.Module, EncoderControls):
@@ -208,6 +211,10 @@ class WideEncoder(BuiltinEncoder):
             gain=gain,
             rate_factor=_PROJECTION_RATE_FACTOR / 0.6,
         )
+
+    def compile_kernels(self, device: torch.device) -> None:
+        if has_kernel(device):
+            run_block(0, 0, *[torch.empty(0).numpy()] * 11)
 
     def forward(self, features: Tensor) -> Tensor:
         hidden = self._embed_codes(features)

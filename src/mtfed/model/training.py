@@ -102,6 +102,7 @@ class LocalTrainer:
         device: str = "auto",
     ) -> None:
         self._encoder = load_encoder(definition, device=device)
+        self._encoder.controls.compile_kernels(self._encoder.device)
         self._dataset = dataset
         self._sampler = RowSampler(dataset.training)
         self._features = TrainingFeatures(self._encoder, dataset.training, minimum_subject_count)
