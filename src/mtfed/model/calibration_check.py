@@ -52,12 +52,11 @@ def compare_means(
     labels = np.concatenate([part.labels[name][rows] for part, rows in labelled], dtype=np.float64)
     subject_ids = np.concatenate([part.subject_ids[rows] for part, rows in labelled])
     targets = task_type.scale_labels(torch.from_numpy(labels)).numpy()
-    outputs = [
-        compute_outputs(
-            encoder, model, [name], part.features, rows=rows, report_progress=lambda *_: report_progress()
-        )[:, 0]
-        for part, rows in select_labelled_rows(dataset, name, row_count=_SCORED_ROW_COUNT)
-    ]
+    with encoder.use_fast_kernels(), encoder.report_batches(report_progress):  # A round can be waiting.
+        outputs = [
+            compute_outputs(encoder, model, [name], part.features, rows=rows)[:, 0]
+            for part, rows in select_labelled_rows(dataset, name, row_count=_SCORED_ROW_COUNT)
+        ]
     means = task_type.compute_means(torch.from_numpy(np.concatenate(outputs)).double()).numpy()
     predicted, observed = float(means.mean()), float(targets.mean())
     if isinstance(task_type, BinaryTask):
