@@ -136,7 +136,7 @@ class Federation:
         ]
 
     def aggregate_payloads(self, plan, payloads, **options):
-        unread_payloads = dict(payloads)
+        read_once = payloads.get if plan.inspects_updates else dict(payloads).pop
         return aggregate_round(
             definition=self.definition,
             plan=plan,
@@ -145,7 +145,7 @@ class Federation:
             parent=self.model,
             optimizer_state=self.optimizer_state,
             receipts=self.create_receipts(plan, payloads),
-            read_payload=lambda receipt: unread_payloads.pop(receipt.site_id),
+            read_payload=lambda receipt: read_once(receipt.site_id),
             **options,
         )
 

@@ -8,11 +8,14 @@ import random
 import sys
 
 import numpy as np
+from msgspec.structs import replace
 
-from mtfed.aggregation.updates import validate_update
+from mtfed.aggregation.updates import parse_segments, validate_update
+from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import FormatError, RequestError, RoundRefusedError
 from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.rounds import Update
 from tests.aggregation.federation import LAYOUT, SITE_IDS, Federation, is_model_finite
 from tests.support.system import limit_memory_growth
 
@@ -39,6 +42,19 @@ def mutate_bytes(data, generator):
     return bytes(mutant)
 
 
+def repair_checksums(plan, payload):
+    """Let mutated residues reach the aggregation."""
+    try:
+        update = decode(payload, Update)
+        segments = parse_segments(LAYOUT, plan, update)
+    except FormatError:
+        return payload
+    repaired = {
+        name: append_checksum(values[:-CHECKSUM_LENGTH]).tobytes() for name, values in segments.items()
+    }
+    return encode(replace(update, segments=repaired))
+
+
 def run_fuzzer(parser, case_count):
     federation = Federation()
     federation.label_counts = {site_id: federation.label_counts[site_id] for site_id in SITE_IDS[:2]}
@@ -54,6 +70,7 @@ def run_fuzzer(parser, case_count):
         mutant = mutate_bytes(original, generator)
         try:
             if parser == "update":
+                mutant = repair_checksums(plan, mutant)
                 validate_update(LAYOUT, plan, site_id=SITE_IDS[0], payload=mutant)
             else:
                 manifest = decode(mutant, Manifest)
