@@ -106,7 +106,10 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             budget_spending=request.budget_spending or site.budget_spending,
         )
         puts = {SITE_PREFIX + site_id: encode(record)}
-        if (site.label_counts.keys() - counts.keys()) & reasons.keys():
+        newly_masked_tasks = (site.label_counts.keys() - site.masked_only_tasks) & set(
+            record.masked_only_tasks
+        )
+        if newly_masked_tasks or (site.label_counts.keys() - counts.keys()) & reasons.keys():
             puts[SETTINGS_KEY] = encode(replace(settings, generation=settings.generation + 1))
         if await view.commit_transaction(conditions=view.get_conditions(*puts), puts=puts):
             return
