@@ -25,6 +25,25 @@ class MlpEncoder(nn.Sequential):
         )
 
 
+class LargeMlpEncoder(nn.Module):
+    """Eight residual blocks, each after a LayerNorm. With 32 codes it has 40M parameters."""
+
+    def __init__(self, code_count: int, channel_count: int) -> None:
+        super().__init__()
+        self.input = nn.Linear(code_count * channel_count, 768)
+        self.blocks = nn.ModuleList(
+            nn.Sequential(nn.LayerNorm(768), nn.Linear(768, 3200), nn.GELU(), nn.Linear(3200, 768))
+            for _ in range(8)
+        )
+        self.output = nn.Sequential(nn.LayerNorm(768), nn.Linear(768, 64))
+
+    def forward(self, features: Tensor) -> Tensor:
+        hidden = self.input(features.flatten(1))
+        for block in self.blocks:
+            hidden = hidden + block(hidden)
+        return self.output(hidden)
+
+
 class TransformerEncoder(nn.Module):
     """One transformer layer over a token for the codes' summaries and a token for each time bin."""
 

@@ -92,7 +92,7 @@ def plan_jobs(
             initial_checkpoint=parent_path and parent_path.with_suffix(".pickle"),
             final_checkpoint=checkpoint,
         )
-        round_cost *= _LARGE_ENCODER_COST_FACTOR if experiment.encoder == "40m" else 1
+        round_cost *= _LARGE_ENCODER_COST_FACTOR if name.startswith("40m") else 1
         jobs[path] = Job(
             function,
             experiment.round_count * round_cost,

@@ -133,6 +133,7 @@ def _list_difference_rows(group: Group) -> Iterator[Row]:
         "Task": experiment.task or "",
         **{f"Round {count}": format_difference(count) for count in _EARLY_ROUND_COUNTS},
         "Last round": f"{format_difference(last_count)} ({last_count})",
+        "Mean then": f"{fmean(differences[last_count].values()):+.4f}",
         "Worst task then": _format_minimum([differences[last_count]]),
     }
 

@@ -1,4 +1,5 @@
 import dataclasses
+import re
 import shutil
 from statistics import fmean
 
@@ -6,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.quality.central import CentralSettings
 from benchmarks.quality.cohort import load_cohort
 from benchmarks.quality.fedavg import FedAvg
 from benchmarks.quality.federation import BenchmarkFederation, Fault, Run, override_settings
@@ -169,3 +171,33 @@ def test_the_standard_error_of_a_gap_is_paired_and_counts_subjects(cohort_direct
     assert compute_errors(0, 1) == {"mortality": 0}
     assert 0.02 < compute_errors(1, 1)["mortality"] == pytest.approx(compute_errors(1, 4)["mortality"])
     assert compute_errors(1, 5) == {}
+
+
+def test_a_frozen_tensor_stays_and_a_reset_tensor_changes_only_the_scored_outputs(cohort_directory):
+    run = Run(frozen_tensors=("gated_expansion",), reset_tensors=("gated_projection",))
+    federation = BenchmarkFederation(run, cohort_directory)
+    for _ in range(3):
+        federation.run_round()
+    changes = np.abs(federation.model.encoder - federation.cohort.initial_model.encoder)
+    changes = {
+        tensor.name: changes[part].max() for tensor, part in federation.definition.layout.iterate_slices()
+    }
+    assert changes["gated_expansion"] < 1e-6 < 1e-3 < changes["gated_projection"]
+    outputs = federation.cohort.compute_outputs(federation.model)["mortality"]
+    assert not np.allclose(federation.compute_test_outputs()["mortality"], outputs, atol=0.01)
+
+
+def test_the_report_has_the_standard_errors_of_a_run_with_a_target(cohort_directory, tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        "benchmarks.quality.tuning._derive_initial_settings", lambda _: CentralSettings(step_count=3)
+    )
+    monkeypatch.setattr("benchmarks.quality.report.TARGET_VERSION", 1)
+    monkeypatch.setattr("mtfed.model.bootstrap.RESAMPLE_COUNT", 20)
+    tables = ("split", "speed", "stability")
+    suite = {"run": Experiment(name="run", cohorts=(cohort_directory.name,), round_count=2, tables=tables)}
+    jobs = plan_jobs(suite, ["run"], cohorts_directory=cohort_directory.parent, output_directory=tmp_path)
+    for job in jobs.values():
+        job.function()
+    report = format_report(read_groups(suite, tmp_path))
+    assert report.count("| run | default, 10 sites |") == len(tables)
+    assert re.search(r" to \d+\.\d\d \| 0\.\d{3} \(", report)
