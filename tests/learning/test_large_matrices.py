@@ -35,4 +35,6 @@ def test_the_wide_encoder_is_worse_with_its_large_matrices_reset_or_frozen(tmp_p
     federation = train_federation(tmp_path, reset_tensors=LARGE_MATRICES)
     trained_score = fmean(federation.cohort.score_model(federation.model).values())
     assert trained_score - compute_mean_score(federation) >= 0.02
-    assert trained_score - compute_mean_score(train_federation(tmp_path, frozen_tensors=LARGE_MATRICES)) >= 0.02
+    assert (
+        trained_score - compute_mean_score(train_federation(tmp_path, frozen_tensors=LARGE_MATRICES)) >= 0.02
+    )
