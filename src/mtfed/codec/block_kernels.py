@@ -1,4 +1,4 @@
-"""The Numba kernels that encode, decode and add blocks. The rules of `kernels` apply.
+"""The Numba kernels that encode and decode blocks. The rules of `kernels` apply.
 
 A level's code has a fixed size and every bit pattern is valid, so untrusted `codes` are safe once their
 size is the sum of the sizes of `levels`. `site_signs` has one entry of 1 or -1 per value of a block.
@@ -36,8 +36,6 @@ _BLOCK_BITS = BLOCK_SIZE.bit_length() - 1
 _SPARSE_LEVEL_COUNT = MAXIMUM_SECTION_BITS - MAXIMUM_GROUP_BITS + 1
 """The levels below this have one nonzero group of `MAXIMUM_GROUP_SIZE` symbols per section."""
 _SHORT_GROUP_SIZE = 16
-_SYMBOL_BUFFER_SIZE = BLOCK_SIZE + MAXIMUM_GROUP_SIZE
-"""Symbols are decoded with fixed-size copies, the last of which can end after the block."""
 
 
 @compile_kernel

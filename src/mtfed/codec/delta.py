@@ -1,9 +1,7 @@
-"""The encoding, the validation and the decoding of an encoder delta."""
+"""The encoding and the decoding of an encoder delta."""
 
 import math
 import struct
-from collections.abc import Callable
-from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,10 +10,10 @@ from mtfed.codec import block_kernels, delta_version_2, kernels
 from mtfed.codec.framing import Reader, encode_bitmap, get_bitmap_size
 from mtfed.codec.geometry import BLOCK_SIZE, Chunk, Geometry, Vector, check_finite, check_shape, get_geometry
 from mtfed.codec.hash_stream import generate_dither, generate_sign_bits, generate_site_signs, read_hash_stream
-from mtfed.codec.kernels import Bytes, Symbols
+from mtfed.codec.kernels import Bytes
 from mtfed.codec.levels import CODE_TABLES, LEVEL_SIZES, ZERO_LEVEL, allocate_levels
 from mtfed.codec.parallel import run_tasks
-from mtfed.codec.row_masks import RowMasks, clear_masked_rows, encode_row_masks, read_row_masks
+from mtfed.codec.row_masks import clear_masked_rows, encode_row_masks, read_row_masks
 from mtfed.codec.sizes import UNCOMPRESSED_BITS, get_block_budget, select_value_width
 from mtfed.codec.small_tensors import encode_small_tensors, read_small_tensors
 from mtfed.protocol.base import Buffer
@@ -33,20 +31,6 @@ _SCALE_FIELD_MASK = 2**_SCALE_FIELD_BITS - 1
 _SCALE_SHIFT = 17
 """The low bits of a float32 scale that are zero. Six bits of the mantissa remain."""
 _INFINITE_SCALE = 0x7F800000 >> _SCALE_SHIFT
-
-
-@dataclass(frozen=True)
-class RotatedDelta:
-    """A validated delta, whose `codes` refer to its payload."""
-
-    unquantized: Vector
-    row_masks: RowMasks
-    site_signs: Symbols
-    levels: Bytes
-    scales: Vector
-    code_offsets: NDArray[np.int64]
-    """The start of each block in `codes`."""
-    codes: Bytes
 
 
 def encode_delta(
@@ -70,16 +54,14 @@ def encode_delta(
             return _encode_header(geometry, _ZERO_MODE)
         return b"".join([_encode_header(geometry, _PLAIN_MODE), delta.data])
     budget, width = get_block_budget(geometry, bits), select_value_width(geometry, bits)
-    energies, unquantized = (
-        measure_energies(geometry, delta, thread_count),
-        geometry.unquantized.gather(delta),
-    )
+    energies = _measure_energies(geometry, delta, thread_count)
+    unquantized = geometry.unquantized.gather(delta)
     if not math.isfinite(total_energy := energies.sum() + kernels.sum_squares(unquantized)):
         raise FormatError("the encoder delta has a non-finite value")
     if total_energy == 0:
         return _encode_header(geometry, _ZERO_MODE)
 
-    weights = weigh_tensors(sum_by_tensor(geometry, energies))[geometry.block_matrices]
+    weights = _weigh_blocks(geometry, energies)
     row_masks = encode_row_masks(geometry, delta, budget=budget)
     budget -= len(row_masks) - get_bitmap_size(len(geometry.matrices))
     is_nonzero = energies > 0
@@ -117,75 +99,26 @@ def encode_delta(
 
 def decode_delta(layout: Layout, payload: Buffer, *, sign_seed: bytes, thread_count: int = 1) -> Vector:
     """Return the values of a delta of format 2 or 3, bit for bit on any CPU, or raise `FormatError`."""
-    is_version_2 = memoryview(payload)[: len(_PREAMBLE)] == delta_version_2.PREAMBLE
-    decode = delta_version_2.decode_delta if is_version_2 else decode_current_delta
-    return decode(layout, payload, sign_seed=sign_seed, thread_count=thread_count)
-
-
-def decode_current_delta(
-    layout: Layout, payload: Buffer, *, sign_seed: bytes, thread_count: int = 1
-) -> Vector:
-    geometry = get_geometry(layout)
-    delta = parse_delta(geometry, payload)
-    if not isinstance(delta, RotatedDelta):
-        return np.zeros(geometry.parameter_count, np.float32) if delta is None else delta.copy()
-
-    def dequantize_blocks(blocks: slice, rotated: Vector) -> None:
-        codes = delta.codes[delta.code_offsets[blocks.start] :]
-        block_kernels.dequantize_blocks(
-            codes, delta.levels[blocks], delta.scales[blocks], delta.site_signs, CODE_TABLES, rotated
-        )
-
-    values = assemble_delta(
-        geometry, delta.unquantized, dequantize_blocks, sign_seed=sign_seed, thread_count=thread_count
-    )
-    clear_masked_rows(geometry, delta.row_masks, values)
-    return values
-
-
-def assemble_delta(
-    geometry: Geometry,
-    unquantized: Vector,
-    fill_blocks: Callable[[slice, Vector], None],
-    *,
-    sign_seed: bytes,
-    thread_count: int,
-) -> Vector:
-    """Return the vector of `unquantized` and of the rotated blocks that `fill_blocks(blocks, out)` stores."""
-    delta = np.empty(geometry.parameter_count, np.float32)
-    geometry.unquantized.scatter(unquantized, delta)
-
-    def invert_chunk(chunk: Chunk) -> None:
-        is_padded = chunk.value_count % BLOCK_SIZE != 0
-        values = np.empty(chunk.block_count * BLOCK_SIZE, np.float32) if is_padded else delta[chunk.values]
-        fill_blocks(chunk.blocks, values)
-        kernels.invert_rotation(values, generate_sign_bits(sign_seed, chunk.blocks))
-        if is_padded:
-            chunk.scatter(values, delta)
-
-    run_tasks(invert_chunk, geometry.chunks, thread_count=thread_count)
-    return delta
-
-
-def parse_delta(geometry: Geometry, payload: Buffer) -> RotatedDelta | Vector | None:
-    """Validate `payload`. The result is a vector for a plain delta, and None for an all-zero delta."""
-    reader = Reader(payload, "delta")
+    if memoryview(payload)[: len(_PREAMBLE)] == delta_version_2.PREAMBLE:
+        return delta_version_2.decode_delta(layout, payload, sign_seed=sign_seed, thread_count=thread_count)
+    geometry, reader = get_geometry(layout), Reader(payload, "delta")
     reader.read_preamble(_PREAMBLE)
     mode, parameter_count = reader.read_fields(_HEADER_FORMAT)
     if parameter_count != geometry.parameter_count:
         raise FormatError(f"the delta has {parameter_count} parameters, expected {geometry.parameter_count}")
-    delta: RotatedDelta | Vector | None = None
     if mode == _ROTATED_MODE:
-        delta = _read_rotated_delta(reader, geometry)
+        delta = _decode_rotated_delta(reader, geometry, sign_seed, thread_count)
     elif mode == _PLAIN_MODE:
-        delta = reader.read_floats(parameter_count)
-    elif mode != _ZERO_MODE:
+        delta = reader.read_floats(parameter_count).copy()
+    elif mode == _ZERO_MODE:
+        delta = np.zeros(parameter_count, np.float32)
+    else:
         raise FormatError(f"the delta has mode {mode}, expected at most {_ZERO_MODE}")
     reader.check_end()
     return delta
 
 
-def _read_rotated_delta(reader: Reader, geometry: Geometry) -> RotatedDelta:
+def _decode_rotated_delta(reader: Reader, geometry: Geometry, sign_seed: bytes, thread_count: int) -> Vector:
     site_seed, width, scale_offset = reader.read_fields(_ROTATED_HEADER_FORMAT)
     unquantized = read_small_tensors(reader, geometry, width)
     row_masks = read_row_masks(reader, geometry)
@@ -199,17 +132,30 @@ def _read_rotated_delta(reader: Reader, geometry: Geometry) -> RotatedDelta:
     scales[is_nonzero] = (patterns << _SCALE_SHIFT).view(np.float32)
     offsets = _compute_code_offsets(levels)
     codes = np.frombuffer(reader.read_bytes(offsets[-1]), np.uint8)
-    return RotatedDelta(
-        unquantized, row_masks, generate_site_signs(site_seed), levels, scales, offsets, codes
-    )
+    site_signs, delta = generate_site_signs(site_seed), np.empty(geometry.parameter_count, np.float32)
+    geometry.unquantized.scatter(unquantized, delta)
+
+    def decode_chunk(chunk: Chunk) -> None:
+        blocks, is_padded = chunk.blocks, chunk.value_count % BLOCK_SIZE != 0
+        values = np.empty(chunk.block_count * BLOCK_SIZE, np.float32) if is_padded else delta[chunk.values]
+        block_kernels.dequantize_blocks(
+            codes[offsets[blocks.start] :], levels[blocks], scales[blocks], site_signs, CODE_TABLES, values
+        )
+        kernels.invert_rotation(values, generate_sign_bits(sign_seed, blocks))
+        if is_padded:
+            chunk.scatter(values, delta)
+
+    run_tasks(decode_chunk, geometry.chunks, thread_count=thread_count)
+    clear_masked_rows(geometry, row_masks, delta)
+    return delta
 
 
 def _encode_header(geometry: Geometry, mode: int) -> bytes:
     return _PREAMBLE + struct.pack(_HEADER_FORMAT, mode, geometry.parameter_count)
 
 
-def measure_energies(geometry: Geometry, delta: Vector, thread_count: int) -> NDArray[np.float64]:
-    energies, delta = np.empty(geometry.block_count), kernels.get_read_only_view(delta)
+def _measure_energies(geometry: Geometry, delta: Vector, thread_count: int) -> NDArray[np.float64]:
+    energies = np.empty(geometry.block_count)
     run_tasks(
         lambda chunk: block_kernels.measure_block_energies(delta[chunk.values], energies[chunk.blocks]),
         geometry.chunks,
@@ -218,17 +164,15 @@ def measure_energies(geometry: Geometry, delta: Vector, thread_count: int) -> ND
     return energies
 
 
-def sum_by_tensor(geometry: Geometry, energies: NDArray[np.float64]) -> NDArray[np.float64]:
-    return np.bincount(geometry.block_matrices, energies).astype(np.float64)
-
-
-def weigh_tensors(energies: NDArray[np.float64]) -> NDArray[np.float64]:
+def _weigh_blocks(geometry: Geometry, block_energies: NDArray[np.float64]) -> NDArray[np.float64]:
     """Return the weights that give the delta's relative squared error plus the mean of its tensors'.
 
     The second term protects a tensor whose values are small only because of its parameterization.
     """
-    energies = np.maximum(energies, 1e-100)  # Below the square of any nonzero float32.
-    return 1 / (math.fsum(energies) or 1) + np.reciprocal(energies.size * energies)
+    # The floor is below the square of any nonzero float32.
+    energies = np.maximum(np.bincount(geometry.block_matrices, block_energies), 1e-100)
+    weights: NDArray[np.float64] = 1 / (math.fsum(energies) or 1) + np.reciprocal(energies.size * energies)
+    return weights[geometry.block_matrices]
 
 
 def _compute_code_offsets(levels: Bytes) -> NDArray[np.int64]:

@@ -59,7 +59,6 @@ class CodeTables(NamedTuple):
     cell_digits: NDArray[np.uint8]
     """The index in the alphabet of the symbol that is nearest to each cell."""
     word_symbols: NDArray[np.int8]
-    word_energies: NDArray[np.int32]
     hadamard_rows: NDArray[np.int8]
     """Each row of the Hadamard matrix of `MAXIMUM_GROUP_SIZE`, followed by its negation."""
 
@@ -73,7 +72,6 @@ def _build_code_tables() -> CodeTables:
         alphabet_sizes=np.zeros(ZERO_LEVEL, np.int64),
         cell_digits=np.zeros((ZERO_LEVEL, CELL_COUNT), np.uint8),
         word_symbols=np.zeros((ZERO_LEVEL, 256, MAXIMUM_WORD_LENGTH), np.int8),
-        word_energies=np.zeros((ZERO_LEVEL, 256), np.int32),
         hadamard_rows=np.stack([hadamard, -hadamard], axis=1),
     )
     centers = (np.arange(CELL_COUNT) - (CELL_COUNT - 1) / 2) / CELLS_PER_DEVIATION
@@ -83,7 +81,6 @@ def _build_code_tables() -> CodeTables:
         tables.word_lengths[level], tables.alphabet_sizes[level] = word_length, alphabet.size
         tables.cell_digits[level] = np.abs(centers[:, None] - step * alphabet).argmin(axis=1)
         tables.word_symbols[level, :, :word_length] = symbols
-        tables.word_energies[level] = np.square(symbols).sum(axis=1)
     return tables
 
 
