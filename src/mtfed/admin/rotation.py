@@ -4,12 +4,13 @@ Each rotation first stores its new secret beside the current one, and replaces t
 the cluster has published the change. A rotation that was interrupted is therefore finished by repeating it.
 """
 
+import asyncio
 import contextlib
 import secrets
+import time
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
-import tenacity
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
@@ -17,7 +18,7 @@ from mtfed.admin.certificates import CertificateAuthority
 from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import AdminDirectory, create_token, get_pending_path
 from mtfed.protocol import trust
-from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.base import Digest, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, Service
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, UnavailableError
@@ -88,19 +89,19 @@ def _prepare_secret(path: Path, create_secret: Callable[[], bytes]) -> bytes:
     return pending_path.read_bytes()
 
 
-def _is_concurrent_commit(error: BaseException) -> bool:
-    return isinstance(error, RequestError) and error.code is ErrorCode.LATE
-
-
-@tenacity.retry(retry=tenacity.retry_if_exception(_is_concurrent_commit))
 async def _publish_signing_key(rotation: "_Rotation", public_key: bytes) -> None:
-    current, latest = rotation.current, await rotation.client.get_version()
-    retired_key = trust.RetiredKey(
-        public_key=current.public_key, last_epoch=latest.epoch, last_version=latest.version
-    )
-    await rotation.publish_record(
-        replace(current, public_key=public_key, retired_keys=(*current.retired_keys, retired_key))
-    )
+    while True:
+        current, latest = rotation.current, await rotation.client.get_version()
+        retired_key = trust.RetiredKey(
+            public_key=current.public_key, last_epoch=latest.epoch, last_version=latest.version
+        )
+        try:
+            return await rotation.publish_record(
+                replace(current, public_key=public_key, retired_keys=(*current.retired_keys, retired_key))
+            )
+        except RequestError as error:
+            if error.code is not ErrorCode.LATE:  # `LATE` means that a commit has followed `latest`.
+                raise
 
 
 @contextlib.asynccontextmanager
@@ -177,22 +178,23 @@ class _Rotation:
         self, contents: bytes, description: str, report_progress: ProgressCallback
     ) -> None:
         """Replace each replica's ca.pem, and wait until it has restarted before going on to the next."""
-
-        @tenacity.retry(
-            retry=tenacity.retry_if_exception_type(UnavailableError),
-            wait=tenacity.wait_fixed(_POLL_SECONDS),
-            stop=tenacity.stop_after_delay(_RESTART_TIMEOUT_SECONDS),
-            reraise=True,
-        )
-        async def wait_for_restart(address: ReplicaAddress) -> None:
-            if (await self._fetch_status(address)).ca_file_hash != hash_bytes(contents):
-                raise UnavailableError(f"{address.name} has not loaded its new ca.pem; see its alerts")
-
         for index, address in enumerate(self.addresses):
             report_progress(description, index, len(self.addresses))
             await self.require_all_replicas()  # Otherwise a restart could cost the quorum.
             await self.install_file(address, "ca_certificate", contents)
-            await wait_for_restart(address)
+            await self._wait_for_restart(address, hash_bytes(contents))
+
+    async def _wait_for_restart(self, address: ReplicaAddress, ca_file_hash: Digest) -> None:
+        deadline = time.monotonic() + _RESTART_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            try:
+                if (await self._fetch_status(address)).ca_file_hash == ca_file_hash:
+                    return
+                message = f"{address.name} has not loaded its new ca.pem; see its alerts"
+            except UnavailableError as error:
+                message = str(error)
+            await asyncio.sleep(_POLL_SECONDS)
+        raise UnavailableError(message)
 
     def _find_authority(self, record: TrustRecord) -> CertificateAuthority:
         for authority in self.admin.list_authorities():

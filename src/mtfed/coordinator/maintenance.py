@@ -7,8 +7,6 @@ import ssl
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
-import tenacity
-
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.listings import Listings
@@ -144,18 +142,13 @@ async def monitor_supervisor(alerts: Alerts, supervisor: EtcdSupervisor) -> NoRe
         await asyncio.sleep(HOST_CHECK_SECONDS)
 
 
-def _log_failure(state: tenacity.RetryCallState) -> None:
-    assert state.outcome is not None
-    _logger.warning("%s failed: %s", state.args[0].__name__.strip("_"), state.outcome.exception())
-
-
-@tenacity.retry(
-    retry=tenacity.retry_if_exception_type(UnavailableError),
-    wait=tenacity.wait_fixed(_RETRY_SECONDS),
-    before_sleep=_log_failure,
-)
 async def _retry_job(job: Callable[[], Awaitable[None]]) -> None:
-    await job()
+    while True:
+        try:
+            return await job()
+        except UnavailableError as error:
+            _logger.warning("%s failed: %s", job.__name__.strip("_"), error)
+        await asyncio.sleep(_RETRY_SECONDS)
 
 
 async def _repeat_job(job: Callable[[], Awaitable[None]], interval_seconds: float) -> NoReturn:

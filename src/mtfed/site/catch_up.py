@@ -8,10 +8,8 @@ import shutil
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Protocol
 
 from mtfed.codec import UNCHANGED_STEP_HASH, Model, apply_step, parse_model
-from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, VerificationError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
@@ -19,8 +17,7 @@ from mtfed.runtime.concurrency import map_concurrently
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
-from mtfed.site.records import Source
-from mtfed.site.versions import DivergedHistoryError, LoadedModel
+from mtfed.site.versions import DivergedHistoryError, ModelStore
 from mtfed.storage.files import translate_write_errors
 from mtfed.storage.rebuilding import derive_initial_model, derive_next_model
 
@@ -32,18 +29,6 @@ _INSTALLATION_INTERVAL_SECONDS = 3.0
 """Hashing and storing a model takes longer than a small step, so a long replay installs only this often."""
 
 _logger = logging.getLogger(__name__)
-
-
-class ModelStore(Protocol):
-    """The destination of a catch-up. `VersionStore` documents the methods."""
-
-    definition: Definition
-    loaded: LoadedModel | None
-
-    def has_version(self, record: VersionRecord) -> bool: ...
-    async def install_version(self, record: VersionRecord, model: Model, source: Source) -> None: ...
-    async def discard_model(self) -> None: ...
-    async def wait_until_saved(self) -> None: ...
 
 
 def choose_snapshot(

@@ -2,24 +2,21 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import time
 from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
 
-import tenacity
-
 from mtfed.codec import Model, iterate_snapshot_parts
 from mtfed.protocol.base import T, encode
-from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import MtfedError, StorageError
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.site.catch_up import CatchUp
 from mtfed.site.client import SiteClient
-from mtfed.site.records import Source
 from mtfed.site.retained import AnnouncedTags, RetainedFiles, RetainedVersion, RetainedVersions
 from mtfed.site.state import SiteState
-from mtfed.site.versions import InstalledVersion, LoadedModel, VersionStore, create_model_key
+from mtfed.site.versions import InstalledVersion, LoadedModel, ModelStore, VersionStore, create_model_key
 from mtfed.storage.blobs import get_blob_path
 from mtfed.storage.files import remove_path, write_atomically
 
@@ -122,7 +119,7 @@ class VersionRetainer:
         _remove_other_versions(self._files.tagged, targets.values())
 
     async def _rebuild_model(self, epoch: int, record: VersionRecord, target: RetainedVersion) -> Model:
-        store = _MemoryStore(self._store.definition, await asyncio.to_thread(self._find_base, epoch, record))
+        store = ModelStore(self._store.definition, await asyncio.to_thread(self._find_base, epoch, record))
         catch_up = CatchUp(self._idle_client, store, target.directory / "downloads", thread_count=1)
         while store.loaded is None or not store.has_version(record):
             await catch_up.advance_version(record)
@@ -168,38 +165,15 @@ class _BackgroundClient(SiteClient):
         return await super().retry_operation(operation)
 
 
-class _MemoryStore:
-    """A `ModelStore` that writes nothing, and leaves the site's installed version as it is."""
-
-    def __init__(self, definition: Definition, loaded: LoadedModel | None) -> None:
-        self.definition = definition
-        self.loaded = loaded
-
-    def has_version(self, record: VersionRecord) -> bool:
-        return self.loaded is not None and self.loaded.model_hash == record.model_hash
-
-    async def install_version(self, record: VersionRecord, model: Model, source: Source) -> None:
-        self.loaded = LoadedModel(record.version, record.model_hash, model)
-
-    async def discard_model(self) -> None:
-        self.loaded = None
-
-    async def wait_until_saved(self) -> None:
-        pass
-
-
-def _log_failure(state: tenacity.RetryCallState) -> None:
-    if state.outcome and state.attempt_number > 1 and state.attempt_number.bit_count() == 1:
-        _logger.warning("cannot retain a version for `mtfed site export`: %s", state.outcome.exception())
-
-
-@tenacity.retry(
-    retry=tenacity.retry_if_exception_type((MtfedError, OSError)),
-    wait=lambda state: min(_MAXIMUM_BACKOFF_SECONDS, state.attempt_number**2 / 4),
-    before_sleep=_log_failure,
-)
 async def _retry_operation(operation: Callable[[], Awaitable[None]]) -> None:
-    await operation()
+    for attempt_number in itertools.count(1):
+        try:
+            await operation()
+            return
+        except (MtfedError, OSError) as error:
+            if attempt_number > 1 and attempt_number.bit_count() == 1:
+                _logger.warning("cannot retain a version for `mtfed site export`: %s", error)
+        await asyncio.sleep(min(_MAXIMUM_BACKOFF_SECONDS, attempt_number**2 / 4))
 
 
 def _reset_directory(target: RetainedVersion) -> None:

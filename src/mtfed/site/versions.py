@@ -69,16 +69,37 @@ def create_model_key(version: int, model_hash: Digest) -> BlobKey:
     return BlobKey(kind=BlobKind.SNAPSHOT, round_number=version, digest=model_hash)
 
 
-class VersionStore:
-    """Needs the state directory's lock.
+class ModelStore:
+    """The destination of a catch-up. It holds one model in memory."""
+
+    def __init__(self, definition: Definition, loaded: LoadedModel | None = None) -> None:
+        self.definition = definition
+        self.loaded = loaded
+
+    def has_version(self, record: VersionRecord) -> bool:
+        return self.loaded is not None and self.loaded.model_hash == record.model_hash
+
+    async def install_version(self, record: VersionRecord, model: Model, source: Source) -> None:
+        """Switch to `model`, whose hash the caller has compared with the verified `record`."""
+        self.loaded = LoadedModel(record.version, record.model_hash, model)
+
+    async def discard_model(self) -> None:
+        """Drop a model that turned out not to be the version that it was taken for."""
+        self.loaded = None
+
+    async def wait_until_saved(self) -> None:
+        pass
+
+
+class VersionStore(ModelStore):
+    """Also keeps the model on disk, and records the installed version. Needs the state directory's lock.
 
     A model can be fetched again, so it is written in the background. After a crash `loaded` may thus be
     older than `installed`; it is then only the start of a catch-up, and is not trained on.
     """
 
     def __init__(self, state: SiteState, definition: Definition, egress: Egress) -> None:
-        self.definition = definition
-        self.loaded: LoadedModel | None = None
+        super().__init__(definition)
         self.installed: InstalledVersion | None = None
         self._state = state
         self._egress = egress
@@ -114,7 +135,6 @@ class VersionStore:
             )
 
     async def install_version(self, record: VersionRecord, model: Model, source: Source) -> None:
-        """Switch to `model`, whose hash the caller has compared with the verified `record`."""
         is_recovering = self.installed is not None and record.version < self.installed.record.version
         if not is_recovering:
             installed = InstalledVersion(
@@ -132,7 +152,6 @@ class VersionStore:
         reach_failpoint(Failpoint.SITE_VERSION_STORED, record.round_number)
 
     async def discard_model(self) -> None:
-        """Drop a model that turned out not to be the version that it was taken for."""
         await self.wait_until_saved()
         if self.loaded is not None:
             self._blobs.delete_blob(create_model_key(self.loaded.version, self.loaded.model_hash))

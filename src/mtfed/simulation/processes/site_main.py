@@ -7,14 +7,14 @@ import sys
 import time
 from pathlib import Path
 
-import tenacity
 import torch
 from msgspec.structs import replace
 
 from mtfed import codec
 from mtfed.data.channels import compile_channel_kernel
 from mtfed.protocol.base import decode, encode
-from mtfed.protocol.errors import MtfedError, UnavailableError
+from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.failover import Failover
 from mtfed.protocol.site_api import Invitation
 from mtfed.runtime.logs import configure_logging
 from mtfed.simulation.history.traffic_recorder import TrafficRecorder
@@ -89,13 +89,8 @@ def _enroll_site(
     markers = insert_markers(Path(site.data_directory), marked_directory, seed=control.name)
     recorder.control, recorder.markers, recorder.allowed_ports = control, markers, site.allowed_ports
 
-    @tenacity.retry(
-        retry=tenacity.retry_if_exception_type(UnavailableError),  # A replica fault may be in progress.
-        stop=tenacity.stop_after_delay(_ENROLLMENT_TIMEOUT_SECONDS),
-        reraise=True,
-    )
-    def attempt_enrollment() -> PermittedData:
-        enrollment = enroll_site(
+    async def attempt_enrollment(_url: str) -> PermittedData:
+        await enroll_site(
             invitation,
             state_directory=site.state_directory,
             data_directory=marked_directory,
@@ -103,10 +98,11 @@ def _enroll_site(
             network=NetworkSettings(proxy=site.proxy_url),
             resources=ResourceSettings(device="cpu"),
         )
-        asyncio.run(enrollment)
-        return asyncio.run(register_tasks(site.state_directory))
+        return await register_tasks(site.state_directory)
 
-    data = attempt_enrollment()
+    # A replica fault may be in progress. Each attempt tries all replicas itself.
+    failover = Failover(invitation.urls[:1], retry_seconds=_ENROLLMENT_TIMEOUT_SECONDS)
+    data = asyncio.run(failover.retry_operation(attempt_enrollment))
     seed = SecretSeed(seed=derive_site_seed(arguments.federation_seed, control.name))
     write_atomically(SiteState(site.state_directory).secret_seed_path, encode(seed))
     control.markers_path.write_bytes(encode(markers + sample_feature_markers(data.dataset.training)))
