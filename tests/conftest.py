@@ -8,10 +8,10 @@ import pytest
 import torch
 
 from mtfed.aggregation import schedule
-from mtfed.data.synthetic import synthesize_cohort
 from mtfed.protocol.configuration import FederationConfiguration, format_toml, read_toml
 from mtfed.runtime.concurrency import count_usable_cpus
 from mtfed.simulation.cluster import run_cluster
+from mtfed.simulation.synthetic import synthesize_cohort
 
 
 def pytest_xdist_auto_num_workers():

@@ -14,11 +14,11 @@ from typing import Any
 import msgspec
 import psutil
 
-from mtfed.data.synthetic import synthesize_cohort
 from mtfed.protocol.cluster import PORT_COUNT
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, format_toml, read_toml
 from mtfed.simulation.cluster import ClusterOptions, LocalCluster, run_cluster
 from mtfed.simulation.members import Replica
+from mtfed.simulation.synthetic import synthesize_cohort
 
 _NAMESPACE_VARIABLE = "MTFED_BENCHMARK_NAMESPACE"
 _SAMPLE_INTERVAL_SECONDS = 0.05

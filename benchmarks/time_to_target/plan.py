@@ -3,11 +3,11 @@
 import random
 from dataclasses import dataclass
 
-from mtfed.data.synthetic.cohort import SyntheticCohort, compute_default_subject_count
 from mtfed.protocol.cluster import PORT_COUNT, ReplicaAddress
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.load_generator.workload import Workload
 from mtfed.simulation.network.link import Link
+from mtfed.simulation.synthetic.cohort import SyntheticCohort, compute_default_subject_count
 from mtfed.site.configuration import Policy
 
 CrashPoint = tuple[Failpoint, int]

@@ -18,8 +18,8 @@ from mtfed.admin.client import AdminClient
 from mtfed.cli.output import print_line, print_table
 from mtfed.codec import Model
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
-from mtfed.data.synthetic import synthesize_cohort
 from mtfed.runtime.concurrency import count_usable_cpus
+from mtfed.simulation.synthetic import synthesize_cohort
 
 CONFIRMING_VERSION_COUNT = 10
 

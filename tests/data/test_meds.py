@@ -15,9 +15,9 @@ from mtfed.data.derivation import derive_features
 from mtfed.data.features import BIRTH_CODE, LAST
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import LabelSource
-from mtfed.data.synthetic import synthesize_cohort
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
+from mtfed.simulation.synthetic import synthesize_cohort
 from tests.data.samples import (
     FEATURES,
     NOW,

@@ -9,15 +9,15 @@ import pytest
 
 from mtfed.data.dataset import list_tasks, load_dataset
 from mtfed.data.schema import read_features
-from mtfed.data.site_sizes import draw_site_sizes
-from mtfed.data.synthetic import synthesize_cohort
-from mtfed.data.synthetic.allocation import allocate_labels
-from mtfed.data.synthetic.catalog import TASKS, VARIANTS
-from mtfed.data.synthetic.cohort import SyntheticCohort
-from mtfed.data.synthetic.outcomes import OutcomeModel
-from mtfed.data.synthetic.population import Population
 from mtfed.protocol.configuration import FederationConfiguration, read_toml
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.simulation.site_sizes import draw_site_sizes
+from mtfed.simulation.synthetic import synthesize_cohort
+from mtfed.simulation.synthetic.allocation import allocate_labels
+from mtfed.simulation.synthetic.catalog import TASKS, VARIANTS
+from mtfed.simulation.synthetic.cohort import SyntheticCohort
+from mtfed.simulation.synthetic.outcomes import OutcomeModel
+from mtfed.simulation.synthetic.population import Population
 
 GROUPS = np.array([task.group for task in TASKS])
 

@@ -7,10 +7,10 @@ import numpy as np
 import polars as pl
 import pytest
 
-from mtfed.data.synthetic import synthesize_cohort
-from mtfed.data.synthetic.catalog import VARIANTS
-from mtfed.data.synthetic.outcomes import OutcomeModel
-from mtfed.data.synthetic.population import Population
+from mtfed.simulation.synthetic import synthesize_cohort
+from mtfed.simulation.synthetic.catalog import VARIANTS
+from mtfed.simulation.synthetic.outcomes import OutcomeModel
+from mtfed.simulation.synthetic.population import Population
 
 pytestmark = pytest.mark.parametrize("variant_name", ["hospital", "hospital-holdout"])
 

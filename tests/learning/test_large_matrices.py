@@ -6,9 +6,9 @@ from statistics import fmean
 import pytest
 
 from benchmarks.quality.federation import BenchmarkFederation, Run
-from mtfed.data.synthetic import synthesize_cohort
 from mtfed.model.architectures import BUILTIN_FACTORIES, WideEncoder
 from mtfed.protocol.definition import DEFINITION_VERSION
+from mtfed.simulation.synthetic import synthesize_cohort
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 

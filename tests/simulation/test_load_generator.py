@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.admin.audit import audit_federation
-from mtfed.data.synthetic import synthesize_cohort
 from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.manifest import RoundResult
@@ -18,6 +17,7 @@ from mtfed.simulation.load_generator.generator import generate_load
 from mtfed.simulation.load_generator.records import Event, FinishedRound, LoadRun
 from mtfed.simulation.load_generator.report import summarize_runs
 from mtfed.simulation.load_generator.workload import Workload
+from mtfed.simulation.synthetic import synthesize_cohort
 
 
 async def run_load_command(*arguments):

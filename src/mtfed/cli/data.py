@@ -52,7 +52,7 @@ def synthesize_data(
     ] = None,
 ) -> None:
     """Write a synthetic 14-task cohort, with the files that simulate it."""
-    from mtfed.data.synthetic import synthesize_cohort
+    from mtfed.simulation.synthetic import synthesize_cohort
 
     with show_progress() as report_progress:
         synthesize_cohort(
@@ -80,7 +80,7 @@ def partition_data(
     as_json: JsonOption = False,
 ) -> None:
     """Split a labelled dataset into sites and a test set, with the files that simulate them."""
-    from mtfed.data.partition import partition_dataset
+    from mtfed.simulation.partition import partition_dataset
 
     with show_progress() as report_progress:
         summary = partition_dataset(

@@ -2,11 +2,11 @@
 
 import msgspec
 
-from mtfed.data.synthetic.catalog import TASKS
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.faults.specification import Fault, FaultKind
 from mtfed.simulation.scenario import Scenario
+from mtfed.simulation.synthetic.catalog import TASKS
 from mtfed.site.configuration import Policy
 
 RARE_TASK = next(task.name for task in TASKS if task.group == "rare")

@@ -84,7 +84,7 @@ def open_workspace(output_directory: Path, scenario: Scenario) -> Iterator[Works
 def prepare_cohort(scenario: Scenario, directory: Path, report_progress: ProgressCallback) -> Cohort:
     """Synthesize the data if the scenario names none, and write the effective federation.toml."""
     if scenario.federation is None or scenario.data is None:
-        from mtfed.data.synthetic import synthesize_cohort  # Imports Polars.
+        from mtfed.simulation.synthetic import synthesize_cohort  # Imports Polars.
 
         root = directory / "cohort"
         site_count = scenario.site_count or DEFAULT_SITE_COUNT

@@ -21,10 +21,10 @@ from mtfed.data.output import (
     write_federation_files,
 )
 from mtfed.data.schema import DEFAULT_CODE_COUNT
-from mtfed.data.site_sizes import draw_site_sizes
 from mtfed.protocol.errors import ConfigurationError, DataError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.simulation.site_sizes import draw_site_sizes
 
 _TEST_FRACTION = 0.2
 _TEST_INDEX = -1

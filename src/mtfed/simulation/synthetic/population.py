@@ -12,8 +12,8 @@ import polars as pl
 from numpy.typing import NDArray
 
 from mtfed.data.meds import TIME_TYPE
-from mtfed.data.synthetic.catalog import CODES, Variant
-from mtfed.data.synthetic.diagnoses import DiagnosisModel
+from mtfed.simulation.synthetic.catalog import CODES, Variant
+from mtfed.simulation.synthetic.diagnoses import DiagnosisModel
 
 Matrix = NDArray[np.float64]
 

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from mtfed.data.synthetic.catalog import TASKS, Variant
+from mtfed.simulation.synthetic.catalog import TASKS, Variant
 
 MAXIMUM_SITE_TASK_COUNT = 6
 RARE_SITE_COUNT = 7

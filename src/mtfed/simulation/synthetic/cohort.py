@@ -18,16 +18,16 @@ from mtfed.data.output import (
     stage_output,
     write_federation_files,
 )
-from mtfed.data.site_sizes import draw_site_sizes
-from mtfed.data.synthetic.allocation import allocate_labels
-from mtfed.data.synthetic.catalog import VARIANTS
-from mtfed.data.synthetic.hourly import expand_hourly_labels
-from mtfed.data.synthetic.outcomes import OutcomeModel
-from mtfed.data.synthetic.population import Population, Subjects
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.simulation.site_sizes import draw_site_sizes
+from mtfed.simulation.synthetic.allocation import allocate_labels
+from mtfed.simulation.synthetic.catalog import VARIANTS
+from mtfed.simulation.synthetic.hourly import expand_hourly_labels
+from mtfed.simulation.synthetic.outcomes import OutcomeModel
+from mtfed.simulation.synthetic.population import Population, Subjects
 
 COHORT_FORMAT_VERSION = 1
 MAXIMUM_SITE_COUNT = 1000

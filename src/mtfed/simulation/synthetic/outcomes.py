@@ -8,8 +8,8 @@ diagnoses, each factor also has a part that depends on them, and the rare task h
 
 import numpy as np
 
-from mtfed.data.synthetic.catalog import SHARED_FACTORS, TASKS, Variant
-from mtfed.data.synthetic.population import (
+from mtfed.simulation.synthetic.catalog import SHARED_FACTORS, TASKS, Variant
+from mtfed.simulation.synthetic.population import (
     LATENT_COUNT,
     LEVEL_COUNT,
     TREND_COUNT,

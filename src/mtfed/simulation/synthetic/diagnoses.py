@@ -9,7 +9,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from mtfed.data.meds import TIME_TYPE
-from mtfed.data.synthetic.catalog import SHARED_FACTORS, TASKS, Diagnoses
+from mtfed.simulation.synthetic.catalog import SHARED_FACTORS, TASKS, Diagnoses
 
 _MAXIMUM_FREQUENCY = 0.25
 _ZIPF_OFFSET = 2

@@ -3,7 +3,7 @@
 import numpy as np
 import polars as pl
 
-from mtfed.data.synthetic.catalog import Variant
+from mtfed.simulation.synthetic.catalog import Variant
 
 _MAXIMUM_ROW_COUNT = 40
 
