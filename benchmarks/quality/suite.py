@@ -12,7 +12,7 @@ from msgspec.structs import asdict
 from benchmarks.quality.cohort import load_cohort
 from benchmarks.quality.federation import Run, merge_tables
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.simulation.partition import partition_dataset
+from mtfed.simulation.dataset_partition import partition_dataset
 from mtfed.simulation.synthetic import synthesize_cohort
 
 SUITE_PATH = Path(__file__).with_name("suite.toml")

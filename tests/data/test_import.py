@@ -45,8 +45,10 @@ def read_rows(tmp_path, directory="data"):
     return pl.read_parquet(tmp_path / "meds" / directory).sort("subject_id", maintain_order=True).rows()
 
 
-def get_remark_counts(summary):
-    return {description: remark.row_count for description, remark in summary.files[-1].remarks.items()}
+def get_diagnostic_counts(summary):
+    return {
+        description: diagnostic.row_count for description, diagnostic in summary.files[-1].diagnostics.items()
+    }
 
 
 @pytest.mark.parametrize(
@@ -114,7 +116,7 @@ def test_bounds_and_text_results_are_counted_and_never_zero(run_import, tmp_path
         *zip([10, 89, 0.5, -2, 3, None, None], cells, strict=False),
         (None, None),
     ]
-    assert get_remark_counts(summary) == {
+    assert get_diagnostic_counts(summary) == {
         "value read as its bound": 5,
         "value is not a number, kept only as text_value": 2,
     }
@@ -123,7 +125,9 @@ def test_bounds_and_text_results_are_counted_and_never_zero(run_import, tmp_path
 def test_summary_accounts_for_every_row(run_import):
     summary = run_import(EVENTS + "\n,2024-01-01,HR,1\n3,2024-01-01,,1\n3,2024-01-01,HR,1\n")
     assert (summary.files[0].imported_row_count, summary.files[0].empty_row_count) == (4, 1)
-    assert {description: remark.first_line for description, remark in summary.files[0].remarks.items()} == {
+    assert {
+        description: diagnostic.first_line for description, diagnostic in summary.files[0].diagnostics.items()
+    } == {
         "no time, imported as static": 2,
         "skipped: no subject_id": 6,
         "skipped: no code": 7,
@@ -336,7 +340,7 @@ def test_flagged_results_keep_their_number(run_import, tmp_path):
     cells = ["6.5↑", "6.5 L", "6.5(H)", "*6.5", "H 6.5", "6.5 HH", "6.5 偏高", "6.5 mmol/L H", "6.5 L mmol/L"]
     summary = run_import(HEADER + "".join(f"1,,K,{cell}\n" for cell in [*cells, "2+", "L4", "1/2"]))
     assert [row[3] for row in read_rows(tmp_path)] == [6.5] * len(cells) + [None] * 3
-    assert get_remark_counts(summary)["value read without its flag"] == len(cells)
+    assert get_diagnostic_counts(summary)["value read without its flag"] == len(cells)
 
 
 def test_a_two_digit_birth_year_precedes_the_other_events(run_import, tmp_path):
@@ -350,7 +354,7 @@ def test_placeholder_dates_are_counted(run_import):
         HEADER + "1,1899-12-30 09:00,A,1\n1,1970-01-01 00:00,A,1\n1,1970-01-01 00:00,MEDS_BIRTH,",
         LABEL_HEADER + "1,2024-01-01,1\n1,9999-12-31,0",
     )
-    assert get_remark_counts(summary) == {"placeholder date, which stands for an unknown time": 2}
+    assert get_diagnostic_counts(summary) == {"placeholder date, which stands for an unknown time": 2}
     assert summary.tasks["death"].label_count == 1
 
 

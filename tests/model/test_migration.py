@@ -12,8 +12,8 @@ from mtfed import codec
 from mtfed.codec.migration import IndexRun, encode_migration
 from mtfed.model.definition import create_definition
 from mtfed.model.encoder import load_encoder
-from mtfed.model.encoder_checks import create_probe_rows
 from mtfed.model.migration import plan_migration
+from mtfed.model.random_rows import create_random_rows
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import FormatError
@@ -65,7 +65,7 @@ class Federation:
         )
         self.model = codec.apply_step(layout, model, step)
         torch.manual_seed(1)
-        self._rows = create_probe_rows(len(ALL_CODES))
+        self._rows = create_random_rows(len(ALL_CODES))
 
     def get_definition(self):
         return self.initial_definition.apply_specification(self.model.specification)

@@ -80,7 +80,7 @@ def partition_data(
     as_json: JsonOption = False,
 ) -> None:
     """Split a labelled dataset into sites and a test set, with the files that simulate them."""
-    from mtfed.simulation.partition import partition_dataset
+    from mtfed.simulation.dataset_partition import partition_dataset
 
     with show_progress() as report_progress:
         summary = partition_dataset(

@@ -127,9 +127,9 @@ def _parse_label_source(entry: str) -> LabelSource:
 def _print_import_summary(summary: ImportSummary) -> None:
     for file in summary.files:
         print_line(f"{file.path}: {file.imported_row_count:,} rows imported, {file.empty_row_count:,} empty")
-        for description, remark in file.remarks.items():
-            example = f"first on line {remark.first_line}: {remark.example[:60]!r}"
-            print_line(f"  {description}: {remark.row_count:,} ({example})")
+        for description, diagnostic in file.diagnostics.items():
+            example = f"first on line {diagnostic.first_line}: {diagnostic.example[:60]!r}"
+            print_line(f"  {description}: {diagnostic.row_count:,} ({example})")
     if summary.tasks:
         rows = (
             (name, task.type, task.label_count, task.label_count_without_events)

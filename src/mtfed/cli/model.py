@@ -115,8 +115,8 @@ def write_predictions(
             }
         )
         return
-    remark = f", recalibrated for {', '.join(predictor.recalibrations)}" if predictor.recalibrations else ""
-    print_line(f"Wrote {predictions.height:,} predictions of version {predictor.version}{remark}:")
+    suffix = f", recalibrated for {', '.join(predictor.recalibrations)}" if predictor.recalibrations else ""
+    print_line(f"Wrote {predictions.height:,} predictions of version {predictor.version}{suffix}:")
     for path in paths:
         print_line(f"  {path}")
 

@@ -50,7 +50,7 @@ def _inspect_absent_codes(profile: Profile, *, has_value: bool) -> Iterator[Find
 
     is_cohort = profile.subjects.height >= COHORT_SUBJECT_COUNT
     code_count = sum(map(len, families.values()))
-    is_suspect = bool(absent_prefixes) and len(replacing_codes + foreign_codes) >= _SUFFICIENT_CODE_COUNT
+    is_mismatched = bool(absent_prefixes) and len(replacing_codes + foreign_codes) >= _SUFFICIENT_CODE_COUNT
     is_refused = is_cohort and bool(
         _select_families(families, similar_codes, _RENAMED_FRACTION_LIMIT, MINIMUM_DEFECT_COUNT)
     )
@@ -69,8 +69,8 @@ def _inspect_absent_codes(profile: Profile, *, has_value: bool) -> Iterator[Find
             )
         )
         local_fraction = max(local_fraction, len(local_codes) / code_count / 2)
-        is_suspect |= min(absent_fraction, local_fraction) >= _WARNING_FRACTION
-    if is_refused or similar_codes or (is_cohort and is_suspect):
+        is_mismatched |= min(absent_fraction, local_fraction) >= _WARNING_FRACTION
+    if is_refused or similar_codes or (is_cohort and is_mismatched):
         yield Finding(
             f"{len(absent_codes)} of the schema's {code_count} codes {'with' if has_value else 'without'} a "
             f"value have no event: {format_codes(absent_codes, _LISTED_COUNT)}"

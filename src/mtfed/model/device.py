@@ -14,23 +14,23 @@ _logger = logging.getLogger(__name__)
 def select_device(name: str) -> torch.device:
     """Return the device `name`, or raise `ConfigurationError`. "auto" is a working GPU, or else the CPU."""
     if name != "auto":
-        return _probe_device(name)
+        return _check_device(name)
     if reason := get_cpu_fallback_reason():
         _logger.warning("using the CPU, because %s", reason)
-    return _probe_device("cuda" if torch.cuda.is_available() and not reason else "cpu")
+    return _check_device("cuda" if torch.cuda.is_available() and not reason else "cpu")
 
 
 def get_cpu_fallback_reason() -> str | None:
     """Return why "auto" selects the CPU although the machine has a GPU, if it does."""
     if torch.cuda.is_available():
         try:
-            _probe_device("cuda")
+            _check_device("cuda")
         except ConfigurationError as error:
             return str(error)
     return None
 
 
-def _probe_device(name: str) -> torch.device:
+def _check_device(name: str) -> torch.device:
     """Run kernels, because an allocation succeeds even on a GPU that the PyTorch build does not support."""
     try:
         matrix = torch.ones(2, 2, device=name)

@@ -14,10 +14,11 @@ from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Vector
 from mtfed.codec.buffers import allocate_vector
-from mtfed.data.features import CHANNEL_COUNT, VALUE_LIMIT
+from mtfed.data.features import CHANNEL_COUNT
 from mtfed.model.architectures import BUILTIN_FACTORIES, EMBEDDING_SIZE, BuiltinEncoder, EncoderControls
 from mtfed.model.device import cast_operands, select_device
 from mtfed.model.linear_layers import replace_linear_passes
+from mtfed.model.random_rows import create_random_rows
 from mtfed.model.trained_tensors import HashedMatrix, RowAdapter, TrainedTensor
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.definition import (
@@ -31,7 +32,7 @@ from mtfed.protocol.definition import (
 from mtfed.protocol.errors import ConfigurationError
 
 _CPU = torch.device("cpu")
-_PROBE_ROW_COUNT = 5
+_TEST_ROW_COUNT = 5
 _CUSTOM_RATE_FACTOR = 0.7
 _GAIN_EXPONENT = 0.25
 
@@ -73,7 +74,7 @@ class Encoder:
                 for key, value in self.parameters.items()
             )
             with seed_generators(seed, _CPU):
-                embedding_size = self._probe_module(name, code_count)
+                embedding_size = self._check_module(name, code_count)
             self.step_scales = _compute_step_scales(list(self.parameters.values()))
         self.layout = Layout(tensors=tensors, head_size=embedding_size + 1)
 
@@ -203,14 +204,15 @@ class Encoder:
             if parameter.data_ptr() != view.data_ptr():
                 parameter.data = view.copy_(parameter.data)
 
-    def _probe_module(self, name: str, code_count: int) -> int:
+    def _check_module(self, name: str, code_count: int) -> int:
         """Run one training batch, refuse constants that it changes, and return the embedding size."""
-        shape = (_PROBE_ROW_COUNT, code_count, CHANNEL_COUNT)
+        rows = create_random_rows(code_count)[:_TEST_ROW_COUNT]
+        shape = tuple(rows.shape)
         before = {key: value.clone() for key, value in self.get_constants().items()}
         self.module.train()
         try:
             with torch.no_grad():
-                output = self.embed(VALUE_LIMIT * torch.rand(shape))
+                output = self.embed(rows)
         except Exception as error:
             raise ConfigurationError(f"encoder {name!r} fails on a float32 input {shape}: {error}") from error
         known_ids = {id(value) for value in self.parameters.values()}
@@ -234,10 +236,10 @@ class Encoder:
                 f"encoder {name!r} derives {', '.join(changed_names)} from patient data, and such buffers "
                 "must not leave a site; use LayerNorm or GroupNorm instead of BatchNorm"
             )
-        if not isinstance(output, Tensor) or output.ndim != 2 or len(output) != _PROBE_ROW_COUNT:
+        if not isinstance(output, Tensor) or output.ndim != 2 or len(output) != _TEST_ROW_COUNT:
             actual = tuple(output.shape) if isinstance(output, Tensor) else type(output).__name__
             raise ConfigurationError(
-                f"encoder {name!r} must map an input {shape} to ({_PROBE_ROW_COUNT}, embedding_size), "
+                f"encoder {name!r} must map an input {shape} to ({_TEST_ROW_COUNT}, embedding_size), "
                 f"but returns {actual}"
             )
         return output.shape[1]

@@ -4,23 +4,11 @@ import torch
 from torch import Tensor
 
 from mtfed.codec import Vector
-from mtfed.data.features import (
-    BIN_MASKS,
-    BIN_VALUES,
-    CHANNEL_COUNT,
-    LOG_COUNT,
-    MAXIMUM,
-    MEAN,
-    MINIMUM,
-    RECENCY,
-    VALUE_LIMIT,
-)
 from mtfed.model.encoder import Encoder, load_encoder, seed_generators
+from mtfed.model.random_rows import create_random_rows
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
 
-_CODE_FRACTIONS = (1.0, 0.5, 0.5, 0.25, 0.25, 0.05, 0.0)
-"""The fraction of the codes that have events in each probe row. Only the last row has none."""
 _PERTURBATION_STD = 0.02
 _FLOAT32_TOLERANCE = 2e-4
 _BFLOAT16_TOLERANCE = 4e-2
@@ -33,7 +21,7 @@ def check_initial_encoder(definition: Definition, values: Vector) -> None:
         return
     encoder = load_encoder(definition, device="cpu")
     with seed_generators(0, encoder.device):
-        rows, weights = create_probe_rows(len(definition.features)), torch.tensor(values)
+        rows, weights = create_random_rows(len(definition.features)), torch.tensor(values)
         _check_finite_outputs(encoder, definition.encoder, weights, rows)
         # A layer that starts at zero would hide what precedes it until it is trained.
         for candidate in (weights, weights + _PERTURBATION_STD * torch.randn_like(weights)):
@@ -46,27 +34,13 @@ def check_trained_encoder(definition: Definition, values: Vector) -> None:
         return
     encoder = load_encoder(definition, device="cpu")
     with seed_generators(0, encoder.device):
-        rows = create_probe_rows(len(definition.features))[:-1]  # The data may have no row without events.
+        rows = create_random_rows(len(definition.features))[:-1]  # The data may have no row without events.
         _check_row_independence(encoder, definition.encoder, torch.tensor(values), rows)
 
 
 def get_tolerance(encoder: Encoder) -> float:
     """Return the relative difference of two outputs that rounding can explain."""
     return _BFLOAT16_TOLERANCE if encoder.uses_bfloat16 else _FLOAT32_TOLERANCE
-
-
-def create_probe_rows(code_count: int) -> Tensor:
-    """Return random rows that satisfy the invariants of `mtfed.data.features`."""
-    rows = (2 * torch.randn(len(_CODE_FRACTIONS), code_count, CHANNEL_COUNT)).clamp(-VALUE_LIMIT, VALUE_LIMIT)
-    rows[..., MINIMUM], rows[..., MAXIMUM] = rows[..., : MEAN + 1].aminmax(dim=-1)
-    rows[..., LOG_COUNT] = torch.randint(1, 50, rows.shape[:2]).log1p() / 2
-    rows[..., RECENCY].uniform_(0.2, 1)
-    rows[..., BIN_MASKS].bernoulli_(0.5)
-    rows[..., BIN_MASKS.stop - 1] = 1
-    rows[..., BIN_VALUES] *= rows[..., BIN_MASKS]
-    for row, fraction in zip(rows, _CODE_FRACTIONS, strict=True):
-        row[torch.randperm(code_count) >= fraction * code_count] = 0
-    return rows
 
 
 def _check_finite_outputs(encoder: Encoder, name: str, weights: Tensor, rows: Tensor) -> None:

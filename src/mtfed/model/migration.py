@@ -21,15 +21,16 @@ from mtfed.codec.migration import (
 )
 from mtfed.model.definition import create_definition
 from mtfed.model.encoder import Encoder, load_encoder, seed_generators
-from mtfed.model.encoder_checks import create_probe_rows, get_tolerance
+from mtfed.model.encoder_checks import get_tolerance
+from mtfed.model.random_rows import create_random_rows
 from mtfed.model.tensor_mappings import CodePairs, pair_codes
-from mtfed.model.weight_transfer import EMBEDDING, Probe, TensorChoice, WeightTransfer, list_shapes
+from mtfed.model.weight_transfer import EMBEDDING, ReferenceBatch, TensorChoice, WeightTransfer, list_shapes
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition
 from mtfed.protocol.errors import ConfigurationError
 
-_PROBE_BATCH_COUNT = 4
+_REFERENCE_BATCH_COUNT = 4
 _PERTURBATION_FRACTION = 0.1
 _MINIMUM_PERTURBATION_STD = 1e-3
 _MAXIMUM_HEAD_ERROR = 0.5
@@ -55,7 +56,7 @@ def plan_migration(
     codes = pair_codes(source.features, target.features)
     encoder = load_encoder(target, device="cpu")
     with seed_generators(0, encoder.device):
-        sources, probe = _probe_source(source, model, codes)
+        sources, reference = _evaluate_source(source, model, codes)
         if not target.constants:  # The factory must reproduce constants that the specification lacks.
             sources = {key: sources[key] for key in sources.keys() - encoder.get_constants().keys()}
         if target.is_pretrained and target.encoder != source.encoder:
@@ -67,7 +68,7 @@ def plan_migration(
             codes=codes,
             sizes_per_code=_measure_sizes_per_code(target, encoder),
         )
-        error = None if probe is None else transfer.minimize_error(probe)
+        error = None if reference is None else transfer.minimize_error(reference)
     if target.constants:
         constants = encoder.serialize_constants()
         target = replace(target, constants=constants, constants_hash=hash_bytes(constants))
@@ -115,9 +116,9 @@ def _create_target(configuration: FederationConfiguration, source: Definition) -
     return replace(target, features=tuple(features), is_pretrained=is_pretrained), initial_model.encoder
 
 
-def _probe_source(
+def _evaluate_source(
     source: Definition, model: Model, codes: CodePairs
-) -> tuple[dict[str, Tensor], Probe | None]:
+) -> tuple[dict[str, Tensor], ReferenceBatch | None]:
     """Return the old tensors, and their outputs if the old encoder is installed.
 
     The weights are perturbed, because the migration applies to a later version in which none may be zero.
@@ -132,11 +133,11 @@ def _probe_source(
         encoder = load_encoder(source, device="cpu")
     except ConfigurationError:
         return tensors, None
-    rows = torch.cat([create_probe_rows(codes.target_count) for _ in range(_PROBE_BATCH_COUNT)])
+    rows = torch.cat([create_random_rows(codes.target_count) for _ in range(_REFERENCE_BATCH_COUNT)])
     source_rows = rows.new_zeros(len(rows), codes.source_count, rows.shape[2])
     source_rows[:, list(codes.target_indexes)] = rows[:, list(codes.target_indexes.values())]
     with encoder.bind(torch.from_numpy(values)):
-        return tensors | encoder.get_constants(), Probe(rows, encoder.embed(source_rows))
+        return tensors | encoder.get_constants(), ReferenceBatch(rows, encoder.embed(source_rows))
 
 
 def _measure_sizes_per_code(target: Definition, encoder: Encoder) -> dict[str, Sequence[int]]:

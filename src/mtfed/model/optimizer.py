@@ -17,7 +17,7 @@ from mtfed.model.linear_layers import is_transform_active
 from mtfed.model.trained_tensors import TrainedTensor
 from mtfed.protocol.definition import Subspace
 
-PROBE_ROW_COUNT = 64
+PRECONDITIONER_ROW_COUNT = 64
 """The number of rows from which each preconditioner is estimated."""
 
 _RELATIVE_RATE_FACTOR = 6.0
@@ -34,21 +34,21 @@ _SAMPLING_DAMPING = 1.5
 class LocalOptimizer:
     """Trains `encoder` within `Encoder.bind_subspace`.
 
-    It reads the layers' inputs for `probe_features`.
+    It reads the layers' inputs for `sample_features`.
     """
 
     def __init__(
         self,
         encoder: Encoder,
         subspace: Subspace,
-        probe_features: Tensor,
+        sample_features: Tensor,
         *,
         learning_rate: float,
         subject_count: int,
     ) -> None:
         damping = max(_WHITENING_DAMPING, _SAMPLING_DAMPING / subject_count)
         with torch.no_grad(), _InputRecorder() as recorder:
-            encoder.embed(probe_features)
+            encoder.embed(sample_features)
         self._tensors = [
             _TensorOptimizer(
                 tensor,
@@ -112,7 +112,7 @@ class _Preconditioner:
         self._scales = scales[:, None] if frequencies.min() < 1 / 2 else None
         if self._scales is not None:
             inputs = inputs * scales
-        inputs = inputs[torch.randperm(len(inputs))[:PROBE_ROW_COUNT]]
+        inputs = inputs[torch.randperm(len(inputs))[:PRECONDITIONER_ROW_COUNT]]
         gram = inputs @ inputs.T
         gram.diagonal().add_(damping * gram.trace() + 1e-12)
         self._basis = torch.linalg.solve_triangular(torch.linalg.cholesky(gram), inputs, upper=False)

@@ -18,7 +18,7 @@ from mtfed.model.encoder import load_encoder
 from mtfed.model.encoder_checks import check_trained_encoder
 from mtfed.model.evaluation import compute_outputs, score_outputs
 from mtfed.model.export import Export, Recalibration, shift_head, write_export
-from mtfed.model.recalibration import MINIMUM_SUBJECT_COUNT, count_minority_subjects, fit_offset
+from mtfed.model.recalibration import RECALIBRATION_SUBJECT_COUNT, count_minority_subjects, fit_offset
 from mtfed.model.task_types import BinaryTask, create_task_type
 from mtfed.protocol.errors import ConfigurationError, DataError, StaleHeadWarning
 from mtfed.protocol.learning import TaskSettings
@@ -125,7 +125,7 @@ class Predictor:
             task_type, rows = create_task_type(selected[name]), is_usable & ~np.isnan(dataset.labels[name])
             outputs, labels = all_outputs[rows], dataset.labels[name][rows]
             subject_count = count_minority_subjects(task_type, labels, dataset.subject_ids[rows])
-            if subject_count < MINIMUM_SUBJECT_COUNT:
+            if subject_count < RECALIBRATION_SUBJECT_COUNT:
                 message = f"task {name} is not recalibrated: a class has only {subject_count} subjects"
                 warnings.warn(message, stacklevel=2)
                 continue
@@ -141,7 +141,7 @@ class Predictor:
         if not fitted_names:
             raise DataError(
                 f"in split {split or 'train or tuning'} of {directory}, no trained task "
-                f"({', '.join(selected)}) has labels of {MINIMUM_SUBJECT_COUNT} subjects in each class"
+                f"({', '.join(selected)}) has labels of {RECALIBRATION_SUBJECT_COUNT} subjects in each class"
             )
         with stage_output(Path(output_directory)) as staging_directory:
             write_export(staging_directory, export)

@@ -9,7 +9,7 @@ from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.model.metrics import Values
 from mtfed.model.task_types import BinaryTask, TaskType
 
-MINIMUM_SUBJECT_COUNT = 5
+RECALIBRATION_SUBJECT_COUNT = 5
 """In each class. The standard error of a logit offset is about one over the count's square root."""
 
 _OUTPUT_LIMIT = 40.0

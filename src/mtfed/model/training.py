@@ -21,7 +21,7 @@ from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddi
 from mtfed.model.head_terms import HeadRows, compute_head_terms
 from mtfed.model.heads import LocalTask, TrainingHeads
 from mtfed.model.noise import derive_key, draw_normal_vector
-from mtfed.model.optimizer import PROBE_ROW_COUNT, LocalOptimizer
+from mtfed.model.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
 from mtfed.model.rare_codes import TrainingFeatures
 from mtfed.model.sampling import Rows, RowSampler, SiteScale, compute_site_scale
 from mtfed.model.targets import compute_targets, scale_labels
@@ -262,12 +262,12 @@ class LocalTrainer:
         )
         encoder.controls.dropout_rate = settings.dropout_rate
         with encoder.bind_subspace(cache.training_encoder, subspace):
-            probe_features = gather_features(features, rows[:PROBE_ROW_COUNT], encoder.device)
-            with features.freeze_rare_codes(rows[:PROBE_ROW_COUNT]):
+            sample_features = gather_features(features, rows[:PRECONDITIONER_ROW_COUNT], encoder.device)
+            with features.freeze_rare_codes(rows[:PRECONDITIONER_ROW_COUNT]):
                 optimizer = LocalOptimizer(
                     encoder,
                     subspace,
-                    probe_features,
+                    sample_features,
                     learning_rate=scale.local_fraction * settings.learning_rate,
                     subject_count=scale.subject_count,
                 )

@@ -33,7 +33,7 @@ class TensorChoice:
 
 
 @dataclass(frozen=True)
-class Probe:
+class ReferenceBatch:
     rows: Tensor
     """They have the new schema, with events of the added codes."""
     expected_outputs: Tensor
@@ -88,23 +88,25 @@ class WeightTransfer:
         self.choices: dict[str, TensorChoice] = {}
         self._set_choices(self._create_choices(0, copies_constants=False, zeroes_new_layers=False))
 
-    def minimize_error(self, probe: Probe) -> float:
+    def minimize_error(self, reference: ReferenceBatch) -> float:
         """Update `choices`, and return the error of the outputs relative to their standard deviation."""
         tolerance = get_tolerance(self._encoder)
         # New layers start at zero only if that reproduces the outputs, as for a new residual branch.
-        if self._search_arrangements(probe, tolerance, zeroes_new_layers=True) > tolerance:
-            self._search_arrangements(probe, tolerance, zeroes_new_layers=False)
-        error = self._measure_error(probe)
+        if self._search_arrangements(reference, tolerance, zeroes_new_layers=True) > tolerance:
+            self._search_arrangements(reference, tolerance, zeroes_new_layers=False)
+        error = self._measure_error(reference)
         # Two consecutive layers of zeros would give each other no gradient.
         for key in self._list_zeroed_tensors():
             choice = self.choices[key]
             self._set_choices({key: replace(choice, initial_scale=1.0)})
-            if self._measure_error(probe) > error + _ERROR_MARGIN:
+            if self._measure_error(reference) > error + _ERROR_MARGIN:
                 self._set_choices({key: choice})
-        self._activate_tensors(probe)
-        return self._measure_error(probe)
+        self._activate_tensors(reference)
+        return self._measure_error(reference)
 
-    def _search_arrangements(self, probe: Probe, tolerance: float, *, zeroes_new_layers: bool) -> float:
+    def _search_arrangements(
+        self, reference: ReferenceBatch, tolerance: float, *, zeroes_new_layers: bool
+    ) -> float:
         """Try each arrangement on all tensors at once, and then on single tensors."""
         first, *alternatives = (
             self._create_choices(index, copies_constants=copies, zeroes_new_layers=zeroes_new_layers)
@@ -116,12 +118,12 @@ class WeightTransfer:
             for choice in dict.fromkeys(choices[key] for choices in (first, *alternatives))
         ]
         self._set_choices(first)
-        best_error = self._measure_error(probe)
+        best_error = self._measure_error(reference)
         for choices in alternatives:
             previous = {key: self.choices[key] for key in choices}
             if best_error > tolerance and choices != previous:
                 self._set_choices(choices)
-                if (error := self._measure_error(probe)) < _MINIMUM_IMPROVEMENT_FACTOR * best_error:
+                if (error := self._measure_error(reference)) < _MINIMUM_IMPROVEMENT_FACTOR * best_error:
                     best_error = error
                 else:
                     self._set_choices(previous)
@@ -140,11 +142,11 @@ class WeightTransfer:
                 choices[key] = TensorChoice(runs if copies_constants or key == EMBEDDING else None, 1.0)
         return choices
 
-    def _activate_tensors(self, probe: Probe) -> None:
+    def _activate_tensors(self, reference: ReferenceBatch) -> None:
         """Give tiny values to the zeros that have no gradient, such as those before a ReLU."""
         gradients = torch.zeros_like(self._values)
         with self._encoder.bind(self._values.clone(), gradients):
-            outputs = self._encoder.embed(probe.rows.clone())
+            outputs = self._encoder.embed(reference.rows.clone())
             torch.autograd.backward((outputs * torch.randn_like(outputs)).sum())
         named_gradients = name_tensors(self._encoder, gradients)
         for key in self._list_zeroed_tensors():
@@ -170,15 +172,15 @@ class WeightTransfer:
                     target[expand_runs(choice.runs, "target_start", target.shape)] = entries
             self.choices[key] = choice
 
-    def _measure_error(self, probe: Probe) -> float:
+    def _measure_error(self, reference: ReferenceBatch) -> float:
         if (runs := self.choices[EMBEDDING].runs) is None:
             return math.inf
         try:
             with self._encoder.bind(self._values):
-                actual = self._encoder.embed(probe.rows.clone()).T
+                actual = self._encoder.embed(reference.rows.clone()).T
         except (IndexError, RuntimeError):  # A copied constant may hold indexes of the old schema.
             return math.inf
-        expected = probe.expected_outputs.T
+        expected = reference.expected_outputs.T
         expected = expected[expand_runs(runs, "source_start", expected.shape[:1])]
         actual = actual[expand_runs(runs, "target_start", actual.shape[:1])]
         error = (actual - expected).square().sum() / (

@@ -11,7 +11,7 @@ from mtfed.data.directory import HELD_OUT_SPLIT, TUNING_SPLIT
 from mtfed.data.meds import MedsReader
 from mtfed.model.adaptation import adapt_export
 from mtfed.model.baseline import LocalBaseline
-from mtfed.model.bootstrap import TaskComparison, compare_outputs
+from mtfed.model.confidence_intervals import TaskComparison, compare_outputs
 from mtfed.model.prediction import Predictor
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.base import Struct

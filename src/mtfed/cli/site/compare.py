@@ -13,7 +13,7 @@ from mtfed.cli.site.options import (
 )
 
 if TYPE_CHECKING:
-    from mtfed.model.bootstrap import Estimate
+    from mtfed.model.confidence_intervals import Estimate
 
 _VERDICT_TEXTS = {
     "better": "the federation's model is better",

@@ -94,7 +94,9 @@ class EventImporter:
                 self._batches.append((parser, batch_path))
                 if file.seekable():
                     self._report_progress(f"Reading {path.name}", file.tell(), path.stat().st_size)
-        if not parser.summary.imported_row_count and (parser.summary.remarks or not self._options.is_append):
+        if not parser.summary.imported_row_count and (
+            parser.summary.diagnostics or not self._options.is_append
+        ):
             raise DataError(f"{path} has no row with a subject_id and a code")
         return parser.summary
 
@@ -148,7 +150,7 @@ class EventImporter:
             ).write_parquet(path, compression="lz4", row_group_size=_ROW_GROUP_SIZE)
 
     def _correct_births(self, rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:
-        """Remark on births after most of the subject's events, and move those with a two-digit year."""
+        """Report births after most of the subject's events, and move those with a two-digit year."""
         births = rows.with_row_index().filter(is_birth("code"))
         if not births.height:
             return rows

@@ -19,7 +19,7 @@ from mtfed.data.csv_input.times import parse_offset, parse_time
 from mtfed.data.dates import END_OF_DAY
 from mtfed.data.identifiers import map_identifier
 from mtfed.data.importing.layouts import RowSource
-from mtfed.data.importing.records import FileSummary, ImportOptions, Remark
+from mtfed.data.importing.records import FileSummary, ImportOptions, RowDiagnostic
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.meds import TIME_TYPE
 from mtfed.protocol.errors import DataError
@@ -67,10 +67,10 @@ def is_missing(field: str) -> pl.Expr:
 def record_remark(summary: FileSummary, description: str, rows: pl.DataFrame, example_field: str) -> None:
     if rows.height:
         first_line, example = rows.select("line", example_field).row(rows["line"].arg_min())
-        remark = summary.remarks.setdefault(description, Remark(0, first_line, example))
-        remark.row_count += rows.height
-        if first_line < remark.first_line:
-            remark.first_line, remark.example = first_line, example
+        diagnostic = summary.diagnostics.setdefault(description, RowDiagnostic(0, first_line, example))
+        diagnostic.row_count += rows.height
+        if first_line < diagnostic.first_line:
+            diagnostic.first_line, diagnostic.example = first_line, example
 
 
 class FileParser:

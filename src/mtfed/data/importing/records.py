@@ -39,7 +39,7 @@ class LabelSource:
 
 
 @dataclass
-class Remark:
+class RowDiagnostic:
     """Rows of one file that were skipped or not read literally."""
 
     row_count: int
@@ -52,7 +52,7 @@ class FileSummary:
     path: Path
     imported_row_count: int = 0
     empty_row_count: int = 0
-    remarks: dict[str, Remark] = field(default_factory=dict)
+    diagnostics: dict[str, RowDiagnostic] = field(default_factory=dict)
     """Keyed by description."""
 
 

@@ -23,14 +23,14 @@ class Status(Message, frozen=True, kw_only=True, rename="camel"):
     errors: list[str] = []
 
 
-class Progress(Message, frozen=True, kw_only=True):
+class MemberProgress(Message, frozen=True, kw_only=True):
     match: int
     """The highest log index that the member has acknowledged to this leader in this term."""
 
 
 class LeaderState(Message, frozen=True, kw_only=True):
     term: int
-    progress: dict[str, Progress]
+    progress: dict[str, MemberProgress]
     """By member ID in hexadecimal. Empty on a member that does not lead."""
 
 

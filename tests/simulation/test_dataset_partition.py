@@ -11,7 +11,7 @@ from mtfed.data.identifiers import read_original_identifiers
 from mtfed.data.schema import read_features
 from mtfed.protocol.configuration import FederationConfiguration, read_toml
 from mtfed.protocol.errors import ConfigurationError, DataError
-from mtfed.simulation.partition import partition_dataset
+from mtfed.simulation.dataset_partition import partition_dataset
 from mtfed.simulation.scenario import Scenario
 from tests.data.samples import NOW, assert_rows_equal, create_labels, write_meds
 from tests.support.commands import invoke_successfully

@@ -12,7 +12,7 @@ from mtfed.protocol.base import Struct
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 RESAMPLE_COUNT = 1000
-MINIMUM_SUBJECT_COUNT = 10
+_VERDICT_SUBJECT_COUNT = 10
 """With fewer subjects in a class, the intervals are too narrow for a verdict."""
 
 _QUANTILES = (0.025, 0.975)
@@ -80,7 +80,7 @@ def compare_outputs(
             metrics[name] = MetricComparison(*map(Estimate, values.tolist(), lower, upper))
     verdict: Verdict = "too_few_subjects"
     primary = metrics.get("auroc") or metrics.get("r2")
-    if primary and count_minority_subjects(task_type, labels, subject_ids) >= MINIMUM_SUBJECT_COUNT:
+    if primary and count_minority_subjects(task_type, labels, subject_ids) >= _VERDICT_SUBJECT_COUNT:
         difference = primary.difference
         verdict = "better" if difference.lower > 0 else "worse" if difference.upper < 0 else "inconclusive"
     return TaskComparison(
