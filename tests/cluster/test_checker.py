@@ -40,7 +40,6 @@ def assert_reported(violations, promise, *fragments):
     ("module", "promise", "fragments"),
     [
         ("losing_versions", "P1", ["blob step/1/", "do not rebuild", "was served, then replaced"]),
-        ("dropping_a_receipt", "P2", ["was acknowledged, but its finished round does not list it"]),
         ("serving_old_data", "P3", ["as the latest version after", "was served with other bytes"]),
     ],
 )
@@ -61,10 +60,16 @@ async def test_a_head_that_changes_below_its_quorum_is_caught(module, fragment, 
     assert_reported(violations, "P4", fragment)
 
 
-async def test_an_update_that_is_applied_twice_is_caught(tmp_path):
-    """In a masked round its mask would remain, and the round would be refused."""
-    violations = await list_violations(tmp_path, replica_module="applying_an_update_twice", site_count=4)
-    assert_reported(violations, "P2", "round 4")
+@pytest.mark.parametrize(
+    ("module", "fragment"),
+    [
+        ("dropping_a_receipt", "was acknowledged, but its finished round does not list it"),
+        ("applying_an_update_twice", "round 4"),
+    ],
+)
+async def test_an_update_that_is_dropped_or_applied_twice_is_caught(module, fragment, tmp_path):
+    """A masked round would be refused, because the answers would not fit its sum."""
+    assert_reported(await list_violations(tmp_path, replica_module=module, site_count=4), "P2", fragment)
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,7 @@ from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.coordinator.rounds.key_holders import (
     KeyHolderHistory,
     can_answer,
+    compute_answer_timeout,
     needs_answers,
     select_key_holders,
 )
@@ -173,16 +174,14 @@ class RoundDriver:
         with contextlib.suppress(OutdatedPlanError):
             plan = await self._history.get_plan(record)
             self._holder_history.last_terms = plan.masking
-            timeout_seconds = max(
-                plan.settings.deadline_seconds, self._configuration.minimum_extension_seconds
-            )
+            waited_seconds = time.monotonic() - max(view.round_changed_at, view.outage_ended_at)
             if (
                 plan.masking is not None
                 and needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers))
                 and can_answer(
                     plan.masking.key_holders, view.answers, self._monitor.table, self._monitor.get_context()
                 )
-                and time.monotonic() < max(view.round_changed_at, view.outage_ended_at) + timeout_seconds
+                and waited_seconds < compute_answer_timeout(plan.masking)
             ):
                 return
         await self._committer.finish_round(record, conditions, receipts, answers)

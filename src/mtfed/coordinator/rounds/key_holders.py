@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterator, Mapping
 
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
 from mtfed.masking.envelopes import verify_key_holder
+from mtfed.masking.shares import get_share_size
 from mtfed.protocol.errors import RefusalReason, VerificationError
 from mtfed.protocol.masking import (
     KEY_HOLDER_COUNT,
@@ -19,6 +20,8 @@ from mtfed.protocol.site_api import Phase
 
 _FAST_KILOBITS_PER_SECOND = 20_000
 """An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
+_FAILOVER_SECONDS = 30.0
+_SLOWEST_BYTES_PER_SECOND = 12_500
 _AVOIDED_ROUND_COUNTS = {RefusalReason.KEY_HOLDERS_LOST: 1, RefusalReason.IMPLAUSIBLE_SUM: 1000}
 """A wrong answer makes the sum implausible, and nothing shows which of the two it was."""
 
@@ -89,6 +92,11 @@ def needs_answers(plan: RoundPlan, *, receipt_count: int, answer_count: int) -> 
     """Whether the sealed round of `plan` could be committed with more answers."""
     has_quorum = receipt_count >= plan.quorums.encoder
     return plan.masking is not None and has_quorum and answer_count < REQUIRED_ANSWER_COUNT
+
+
+def compute_answer_timeout(terms: MaskingTerms) -> float:
+    """Return how long a sealed round waits for key holders that run: for a failover, and a very slow link."""
+    return _FAILOVER_SECONDS + sum(map(get_share_size, terms.segments.values())) / _SLOWEST_BYTES_PER_SECOND
 
 
 def can_answer(
