@@ -9,7 +9,7 @@ FIREFOX := $(or $(MTFED_FIREFOX),$(shell command -v firefox))
 MARKERS := $(if $(CHROMIUM),$(if $(FIREFOX),,not firefox),not browser)
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
-.PHONY: demo test lint setup
+.PHONY: demo test coverage lint setup
 
 demo: setup
 	$(BIN)/mtfed demo $(DEMO_OPTIONS)
@@ -18,6 +18,9 @@ test: setup
 	$(if $(CHROMIUM),,@echo "No chromium on PATH or at MTFED_CHROMIUM: the dashboard's browser tests do not run.")
 	$(if $(FIREFOX),,@echo "No firefox on PATH or at MTFED_FIREFOX: the dashboard's Firefox tests do not run.")
 	$(BIN)/pytest --numprocesses=auto --maxprocesses=10 --dist=worksteal -m "$(MARKERS)" $(PYTEST_OPTIONS)
+
+coverage: override PYTEST_OPTIONS += --cov --cov-report=term --cov-report=html
+coverage: test
 
 lint: .venv/installed
 	$(BIN)/ruff check .
