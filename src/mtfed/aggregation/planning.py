@@ -214,6 +214,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         code=plan.code,
         task_shares=shares,
         clip_factor=plan.settings.aggregation.clip_factor,
+        is_continuous=plan.settings.pace == "continuous",
         masking=plan.masking,
         directive=TrainingDirective(
             training=plan.settings.training,

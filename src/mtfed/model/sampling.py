@@ -19,6 +19,8 @@ EPOCH_COUNT = 2.0
 """A round's steps cover the site's rows this many times, within the limits of the batch size."""
 MAXIMUM_BATCH_FACTOR = 8
 """The largest batch is this multiple of `batch_size`."""
+REDUCED_BATCH_FACTOR = 2
+"""It replaces `MAXIMUM_BATCH_FACTOR` at a site that would delay the round. See journal/time-to-target.md."""
 MAXIMUM_HEAD_SUBJECT_COUNT = 4096
 """A site with more subjects draws about this many for the heads' terms."""
 HEAD_ROWS_PER_SUBJECT = 4
@@ -64,9 +66,10 @@ class SiteScale:
     """The site's subjects, over those of the smallest batch. It scales the training heads' rate."""
 
 
-def compute_site_scale(subject_count: int, settings: TrainingSettings) -> SiteScale:
+def compute_site_scale(subject_count: int, settings: TrainingSettings, *, batch_factor: int) -> SiteScale:
+    """A site whose batches are limited to `batch_factor` is scaled like one that just fills those."""
     full_count = MAXIMUM_BATCH_FACTOR * settings.batch_size * max(settings.step_count, 1) / EPOCH_COUNT
-    local_fraction = min(subject_count / full_count, 1)
+    local_fraction = min(subject_count / full_count, batch_factor / MAXIMUM_BATCH_FACTOR)
     return SiteScale(
         subject_count=subject_count,
         local_fraction=local_fraction,
@@ -174,6 +177,7 @@ class RowSampler:
         step_count: int,
         minimum_batch_size: int,
         minimum_subject_count: int,
+        batch_factor: int = MAXIMUM_BATCH_FACTOR,
     ) -> Batches:
         """Draw the rows of all steps, in proportion to their weight in the loss."""
         total_weight = math.fsum(loss_weights.values()) or 1.0
@@ -183,7 +187,7 @@ class RowSampler:
         probabilities /= probabilities.sum()
         effective_row_count = 1 / float(probabilities @ probabilities)
         batch_size = max(round(EPOCH_COUNT * effective_row_count / step_count), minimum_batch_size)
-        batch_size = min(batch_size, MAXIMUM_BATCH_FACTOR * minimum_batch_size)
+        batch_size = min(batch_size, batch_factor * minimum_batch_size)
         requirements = [
             (label_class, min(minimum_subject_count, label_class.subject_count))
             for task in (loss_weights if minimum_subject_count else ())

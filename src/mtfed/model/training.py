@@ -23,7 +23,7 @@ from mtfed.model.heads import LocalTask, TrainingHeads
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
 from mtfed.model.rare_codes import TrainingFeatures
-from mtfed.model.sampling import Rows, RowSampler, SiteScale, compute_site_scale
+from mtfed.model.sampling import MAXIMUM_BATCH_FACTOR, Rows, RowSampler, SiteScale, compute_site_scale
 from mtfed.model.targets import compute_targets, scale_labels
 from mtfed.model.task_types import create_task_type
 from mtfed.model.validation import add_validation_terms, validate_model
@@ -52,6 +52,8 @@ class LocalRound:
     """For each stale task, the version whose outputs the site keeps."""
     baselines: MutableMapping[str, Baseline] = field(default_factory=dict)
     """The site's only state between rounds. The trainer updates it."""
+    batch_factor: int = MAXIMUM_BATCH_FACTOR
+    """The largest batch is this multiple of the directive's `batch_size`."""
     deadline: float = math.inf
     """After this `time.monotonic`, no step starts unless the subject minimum needs it."""
     report_progress: Callable[[], None] = lambda: None
@@ -132,7 +134,9 @@ class LocalTrainer:
             samples = self._draw_head_rows(inputs, generator, cache)
             local_tasks = [self._create_task(inputs, name, rows) for name, rows in samples.items()]
             scale = compute_site_scale(
-                max(self._sampler.subject_counts[name] for name in tasks), inputs.directive.training
+                max(self._sampler.subject_counts[name] for name in tasks),
+                inputs.directive.training,
+                batch_factor=inputs.batch_factor,
             )
             heads = TrainingHeads(
                 local_tasks,
@@ -251,6 +255,7 @@ class LocalTrainer:
             step_count=settings.step_count,
             minimum_batch_size=settings.batch_size,
             minimum_subject_count=minimum,
+            batch_factor=inputs.batch_factor,
         )
         rows, weights = batches.sample.rows, torch.from_numpy(batches.sample.weights)
         targets = (

@@ -10,6 +10,8 @@ _LONG_PIECE_SECONDS = 5.0
 _SAMPLE_DECAY = 0.6
 _ASSUMED_BYTES_PER_SECOND = 125_000.0
 _SAFETY_FACTOR = 1.25
+_SLOW_UPLOAD_SECONDS = 2.0
+"""About the time that smaller batches save a large site with the "40m" encoder."""
 
 
 class LinkEstimator:
@@ -53,6 +55,10 @@ class LinkEstimator:
 
     def get_transfer_seconds(self, size: float) -> float:
         return size / self.bytes_per_second
+
+    def is_slow(self, update_size: int) -> bool:
+        """False until the link is measured."""
+        return self._seconds > 0 and self.get_transfer_seconds(update_size) > _SLOW_UPLOAD_SECONDS
 
     def get_minimum_seconds(self, size: int) -> float:
         """The time that `size` bytes must take under the operator's bandwidth cap."""

@@ -15,6 +15,7 @@ from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
 from mtfed.data.label_scale import find_misscaled_tasks
 from mtfed.masking.envelopes import list_protected_tasks
+from mtfed.model.sampling import MAXIMUM_BATCH_FACTOR, REDUCED_BATCH_FACTOR
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError, VerificationError
@@ -170,9 +171,13 @@ class SiteTrainer:
         anchors: Mapping[str, Model] = {},
         baselines: MutableMapping[str, Baseline] | None = None,
         time_limit_seconds: float = math.inf,
+        has_slow_link: bool = False,
         report_progress: Callable[[], None] = lambda: None,
     ) -> TrainingResult:
-        """Train those tasks of `assignment` that the policy admits."""
+        """Train those tasks of `assignment` that the policy admits.
+
+        At continuous pace, a site that `has_slow_link` limits its batches, because the round waits for it.
+        """
         import torch
 
         from mtfed.model.training import LocalRound
@@ -195,6 +200,9 @@ class SiteTrainer:
             baselines={} if baselines is None else baselines,
             directive=msgspec.structs.replace(assignment.directive, loss_weights=loss_weights),
             anchors=anchors,
+            batch_factor=REDUCED_BATCH_FACTOR
+            if has_slow_link and assignment.is_continuous
+            else MAXIMUM_BATCH_FACTOR,
             deadline=time.monotonic() + time_limit_seconds,
             report_progress=report_progress,
         )
