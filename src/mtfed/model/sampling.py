@@ -19,7 +19,7 @@ EPOCH_COUNT = 2.0
 """A round's steps cover the site's rows this many times, within the limits of the batch size."""
 MAXIMUM_BATCH_FACTOR = 8
 """The largest batch is this multiple of `batch_size`."""
-REDUCED_BATCH_FACTOR = 2
+REDUCED_BATCH_FACTOR = 3
 """It replaces `MAXIMUM_BATCH_FACTOR` at a site that would delay the round. See journal/time-to-target.md."""
 MAXIMUM_HEAD_SUBJECT_COUNT = 4096
 """A site with more subjects draws about this many for the heads' terms."""
@@ -66,10 +66,9 @@ class SiteScale:
     """The site's subjects, over those of the smallest batch. It scales the training heads' rate."""
 
 
-def compute_site_scale(subject_count: int, settings: TrainingSettings, *, batch_factor: int) -> SiteScale:
-    """A site whose batches are limited to `batch_factor` is scaled like one that just fills those."""
+def compute_site_scale(subject_count: int, settings: TrainingSettings) -> SiteScale:
     full_count = MAXIMUM_BATCH_FACTOR * settings.batch_size * max(settings.step_count, 1) / EPOCH_COUNT
-    local_fraction = min(subject_count / full_count, batch_factor / MAXIMUM_BATCH_FACTOR)
+    local_fraction = min(subject_count / full_count, 1)
     return SiteScale(
         subject_count=subject_count,
         local_fraction=local_fraction,

@@ -134,9 +134,7 @@ class LocalTrainer:
             samples = self._draw_head_rows(inputs, generator, cache)
             local_tasks = [self._create_task(inputs, name, rows) for name, rows in samples.items()]
             scale = compute_site_scale(
-                max(self._sampler.subject_counts[name] for name in tasks),
-                inputs.directive.training,
-                batch_factor=inputs.batch_factor,
+                max(self._sampler.subject_counts[name] for name in tasks), inputs.directive.training
             )
             heads = TrainingHeads(
                 local_tasks,
