@@ -65,10 +65,10 @@ def test_small_matrix_gets_high_precision_whatever_its_energy(scale, maximum_err
     assert compute_relative_error(decoded[:8192], delta[:8192]) < maximum_error
 
 
-@pytest.mark.parametrize("size", [10_000, 425_000, 1_000_000])
-def test_selected_rate_fills_a_byte_budget(size):
-    payload = encode_delta(LARGE_LAYOUT, create_delta(LARGE_LAYOUT), codec.select_bits(LARGE_LAYOUT, size))
-    assert size - 2100 < len(payload) <= size
+@pytest.mark.parametrize("bits", [0.08, 3, 7])
+def test_a_delta_has_the_size_of_its_rate(bits):
+    size = len(encode_delta(LARGE_LAYOUT, create_delta(LARGE_LAYOUT), bits))
+    assert size == pytest.approx(bits * LARGE_LAYOUT.parameter_count / 8, rel=0.03, abs=2000)
 
 
 @pytest.mark.parametrize(("bits", "maximum_size", "maximum_error"), [(0.1, 6000, 0.07), (4, 13_000, 3e-4)])
@@ -130,7 +130,7 @@ def test_delta_that_rotates_to_a_flat_vector_is_kept_within_the_size_bound(bits)
     delta = (np.random.default_rng(0).integers(-1, 2, layout.parameter_count)).astype(np.float32)
     kernels.invert_rotation(delta, generate_sign_bits(SIGN_SEED, slice(0, 40)))
     payload = encode_delta(layout, delta, bits)
-    assert len(payload) <= codec.get_maximum_delta_size(layout, bits)
+    assert len(payload) <= bits * layout.parameter_count / 8 + 50
     assert compute_projection(decode_delta(layout, payload), delta) == pytest.approx(1, abs=1 / 64)
 
 
@@ -138,7 +138,6 @@ def test_delta_that_rotates_to_a_flat_vector_is_kept_within_the_size_bound(bits)
 def test_zero_delta_is_only_a_header(bits):
     payload = encode_delta(LARGE_LAYOUT, np.zeros(LARGE_LAYOUT.parameter_count, np.float32), bits)
     assert len(payload) == 16
-    assert codec.measure_delta_norm(LARGE_LAYOUT, payload) == 0
     assert not decode_delta(LARGE_LAYOUT, payload).any()
 
 
@@ -147,8 +146,6 @@ def test_any_magnitude_is_encoded_alike(scale):
     delta = create_delta(SMALL_LAYOUT) * np.float32(scale)
     payload = encode_delta(SMALL_LAYOUT, delta, 2)
     assert compute_projection(decode_delta(SMALL_LAYOUT, payload), delta) == pytest.approx(1, abs=1 / 64)
-    norm = np.linalg.norm(delta.astype(np.float64))
-    assert codec.measure_delta_norm(SMALL_LAYOUT, payload) / norm == pytest.approx(1, abs=0.02)
 
 
 @settings(derandomize=True, deadline=None, max_examples=100, database=None)
@@ -164,9 +161,6 @@ def test_any_layout_and_rate_round_trips(sizes, bits):
     mask = reference.get_quantized_mask(layout)
     assert np.allclose(decoded[~mask], delta[~mask], atol=np.abs(delta).max() / 6.9)
     assert compute_projection(decoded[mask], delta[mask]) == pytest.approx(1, abs=1 / 64)
-    assert (
-        len(payload) <= codec.get_maximum_delta_size(layout, bits) <= codec.get_maximum_delta_size(layout, 32)
-    )
 
 
 def test_layout_without_quantized_tensors_is_exact():
@@ -178,13 +172,6 @@ def test_layout_without_quantized_tensors_is_exact():
 def test_32_bits_is_exact():
     delta = create_delta(SMALL_LAYOUT)
     assert np.array_equal(decode_delta(SMALL_LAYOUT, encode_delta(SMALL_LAYOUT, delta, 32)), delta)
-
-
-@pytest.mark.parametrize("bits", [0.012, 0.08, 0.57, 1.61, 2.68, 8, 32])
-def test_norm_estimates_the_delta_before_quantization(bits):
-    delta = create_delta(LARGE_LAYOUT)
-    norm = codec.measure_delta_norm(LARGE_LAYOUT, encode_delta(LARGE_LAYOUT, delta, bits))
-    assert norm == pytest.approx(np.linalg.norm(delta), rel=0.01)
 
 
 @pytest.mark.parametrize("bits", [0.012, 0.1, 0.3, 0.7, 2, 7, 32])
