@@ -52,7 +52,6 @@ class Transform(Protocol):
 def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
     settings = plan.settings.aggregation
     return [
-        Damp(),
         NesterovMomentum(settings.momentum, learning_rate=settings.learning_rate * plan.rate),
         Whitening(settings.whitening_gain, fraction=plan.rate * plan.rate, damping=plan.whitening_damping),
         WeightDecay(plan.weight_decay),
@@ -106,28 +105,6 @@ def _clear_untrained_rows(step: EncoderStep, rounding_errors: Sequence[float]) -
             for index in np.flatnonzero(~step.parents[tensor.name].reshape(rows.shape).any(axis=1)):
                 if math.sqrt(sum_squares(rows[index]) / rows.shape[1]) < 2 * error:
                     rows[index] = 0
-
-
-MODE = 2
-K = 2
-T = .2
-SHOW = 0
-class Damp(Transform):
-    state_names = ("previous", "loss")
-    def transform_step(self, step, state):
-        cosines = []
-        for tensor, part in step.layout.iterate_slices():
-            if tensor.name in step.parents:
-                d, p = step.delta[part], state["previous"][part].copy()
-                state["previous"][part] = d
-                if p.any() and d.any():
-                    c = float(d @ p) / float(p @ p); cos = float(d @ p) / math.sqrt(float(p @ p) * float(d @ d))
-                    if tensor.is_quantized: cosines.append(cos)
-                    if MODE & 1 and c < 0: d -= np.float32(c - c / (1 - c)) * p
-        if SHOW: print("cos", np.round(cosines[:4], 2))
-        gain = 1 - state["loss"][0]
-        if MODE & 2 and cosines:
-            gain = min(gain * min(max(1 + K * (np.mean(cosines) + T), .5), 1.25), 1); state["loss"][0] = 1 - gain; step.delta *= np.float32(gain)
 
 
 @dataclass(frozen=True)

@@ -11,7 +11,7 @@ from torch.nn import functional
 from mtfed.data.features import BIN_VALUES, CHANNEL_COUNT, LAST, LOG_COUNT, MAXIMUM, MEAN, MINIMUM, RECENCY
 from mtfed.model.gated_block import GatedBlock
 from mtfed.model.gated_kernels import CHUNK_GATE_COUNT, INPUT_SIZE, OUTPUT_SIZE
-from mtfed.model.trained_tensors import RowAdapter, declare_linear
+from mtfed.model.trained_tensors import RowAdapter
 from mtfed.protocol.definition import TensorSpec
 
 EMBEDDING_SIZE = OUTPUT_SIZE
@@ -21,8 +21,6 @@ _GATE_COUNT = 448
 _ACTIVE_CODE_COUNT = 32
 """The input layer's fan-in counts at most this many codes, because a row has events of few of them."""
 _WIDE_WIDTH = INPUT_SIZE
-WIN = 1
-WEX = 1
 _WIDE_GATE_COUNT = 121 * CHUNK_GATE_COUNT
 _BRANCH_WIDTH = 512
 _BRANCH_HIDDEN_WIDTH = 4864
@@ -195,12 +193,11 @@ class WideEncoder(BuiltinEncoder):
         super().__init__(
             code_count, width=_WIDE_WIDTH, filters=_FILTERS, active_code_count=_ACTIVE_CODE_COUNT
         )
-        self.step_scales['input_weight'] *= WIN
         self.gated_expansion = self._add_tensor(
             "gated_expansion",
             (2 * gate_count, _WIDE_WIDTH),  # For each chunk: the rows of the gates, then those of the values.
             bound=2.4 / math.sqrt(_WIDE_WIDTH),
-            step_scale=WEX * 2.25 * math.sqrt(EMBEDDING_SIZE / 3) / _WIDE_WIDTH,
+            step_scale=2.25 * math.sqrt(EMBEDDING_SIZE / 3) / _WIDE_WIDTH,
             is_quantized=True,
         )
         gain = 0.6 * math.sqrt(_GATE_COUNT / gate_count)
@@ -216,7 +213,6 @@ class WideEncoder(BuiltinEncoder):
         hidden = self._embed_codes(features)
         biases = torch.linspace(-_GATE_BIAS_BOUND, _GATE_BIAS_BOUND, CHUNK_GATE_COUNT, device=hidden.device)
         output = hidden.view(len(hidden), -1, EMBEDDING_SIZE).mean(1)
-        declare_linear(hidden, self.gated_expansion)
         if self.adapters or not torch.is_grad_enabled():
             block = GatedBlock(
                 self.gated_expansion, self.gated_projection, biases / 2, self.adapters, self.allows_bfloat16

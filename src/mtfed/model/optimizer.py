@@ -144,13 +144,13 @@ class _InputRecorder(TorchFunctionMode):
         keywords: Mapping[str, Any] | None = None,
     ) -> Any:
         match name := getattr(function, "__name__", ""), arguments:
-            case ("linear" | "declare_linear" | "matmul", [inputs, matrix, *_]) | ("addmm", [_, inputs, matrix]) if (
+            case ("linear" | "matmul", [inputs, matrix, *_]) | ("addmm", [_, inputs, matrix]) if (
                 not is_transform_active()
             ):
                 if isinstance(matrix, torch.nn.Parameter) and matrix.ndim == 2 and inputs.numel():
                     # `inputs` can be a parameter, whose views require a gradient even under `no_grad`.
                     rows = inputs.detach().to_dense().reshape(-1, inputs.shape[-1]).float()
-                    self.inputs[id(matrix)] = rows, int(name.endswith("linear"))
+                    self.inputs[id(matrix)] = rows, int(name == "linear")
         return function(*arguments, **(keywords or {}))
 
 

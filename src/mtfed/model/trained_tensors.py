@@ -84,11 +84,6 @@ class RowAdapter(HashedMatrix):
         self.buckets.data += buckets
 
 
-@torch.overrides.wrap_torch_function(lambda inputs, matrix: (inputs, matrix))  # type: ignore[untyped-decorator]
-def declare_linear(inputs: Tensor, matrix: Tensor) -> None:
-    """Tell the optimizer of a `functional.linear(inputs, matrix)` that the caller computes in another way."""
-
-
 def add_projection(axis: AxisHash[Tensor], rows: Tensor, buckets: Tensor, first_row: int = 0) -> None:
     """Add `rows`, which start at the axis's index `first_row`, to their `buckets`."""
     for row_part, bucket_part, weights in axis.iterate_runs(first_row, len(rows)):
