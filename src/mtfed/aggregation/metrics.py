@@ -23,16 +23,14 @@ def summarize_validation(task: TaskSettings, terms: Terms, *, coverage: float) -
     summary = ValidationSummary(
         site_count=counts["site_count"], subject_count=counts["subject_count"], coverage=coverage
     )
-    add_metrics = {"binary": _add_binary_metrics, "regression": _add_regression_metrics}[task.type]
     means = {name: float(sums[name]) / summary.subject_count for name in SUM_NAMES}
-    return add_metrics(summary, task, means, counts)
+    if task.type == "binary":
+        return _add_binary_metrics(summary, means, counts)
+    return _add_regression_metrics(summary, task, means, counts)
 
 
 def _add_binary_metrics(
-    summary: ValidationSummary,
-    task: TaskSettings,
-    means: Mapping[str, float],
-    counts: Mapping[str, int],
+    summary: ValidationSummary, means: Mapping[str, float], counts: Mapping[str, int]
 ) -> ValidationSummary:
     observed, predicted, count = means["label_sum"], means["prediction_sum"], summary.subject_count
 
@@ -76,10 +74,7 @@ def _estimate_fraction(measurement: float, noise_scale: float) -> float:
 
 
 def _add_regression_metrics(
-    summary: ValidationSummary,
-    task: TaskSettings,
-    means: Mapping[str, float],
-    counts: Mapping[str, int],
+    summary: ValidationSummary, task: TaskSettings, means: Mapping[str, float], counts: Mapping[str, int]
 ) -> ValidationSummary:
     observed, predicted, count = means["label_sum"], means["prediction_sum"], summary.subject_count
     loss = max(means["loss_sum"], _MINIMUM_DENOMINATOR)

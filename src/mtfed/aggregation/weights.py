@@ -14,7 +14,7 @@ MAXIMUM_LABEL_COUNT = 10**8
 HALF_WEIGHT_EVENT_COUNT = 100
 """A task with this many events gets half of the weight that its label count implies."""
 
-_DEFAULT_SQUARED_ERROR = 0.1
+DEFAULT_SQUARED_ERROR = 0.1
 """The assumed squared error of a binary task until its sites have reported one."""
 _BALANCED_SQUARED_ERROR = 0.25
 """The variance of a binary label with prevalence 1/2."""
@@ -63,7 +63,7 @@ def estimate_event_counts(
     def estimate_event_fraction(task: str) -> float:
         if tasks[task].type == "regression":
             return _BALANCED_SQUARED_ERROR
-        return min(squared_errors.get(task, _DEFAULT_SQUARED_ERROR), _BALANCED_SQUARED_ERROR)
+        return min(squared_errors.get(task, DEFAULT_SQUARED_ERROR), _BALANCED_SQUARED_ERROR)
 
     return {task: count * estimate_event_fraction(task) for task, count in label_counts.items() if count > 0}
 

@@ -12,7 +12,7 @@ from torch import Tensor
 
 from mtfed.aggregation.heads import create_probes, get_units
 from mtfed.aggregation.terms import BIAS_INPUT, NORM_FACTOR, SUBJECT_BOUND, Doubles
-from mtfed.aggregation.weights import compute_row_gain
+from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR, compute_row_gain
 from mtfed.codec import Model
 from mtfed.model.sampling import Rows
 from mtfed.model.task_types import create_task_type
@@ -21,7 +21,6 @@ from mtfed.protocol.learning import TrainingDirective
 _SHARED_CURVATURE_FRACTION = 0.4
 """The share of the federation's mean curvature in each row's. The exact one vanishes where a head is
 confidently wrong, and the step would diverge there."""
-_DEFAULT_SQUARED_ERROR = 0.1
 _MAXIMUM_NORM = 4
 
 
@@ -49,7 +48,7 @@ def compute_subject_terms(task: str, base: Model, directive: TrainingDirective, 
     state = directive.get_task_state(task)
     error_unit, curvature_unit = get_units(directive.tasks[task], squared_error, state.row_ratio)
     outputs = rows.embeddings @ torch.tensor(head[:-1]) + float(head[-1])
-    shared_curvature = task_type.estimate_curvature(squared_error or _DEFAULT_SQUARED_ERROR)
+    shared_curvature = task_type.estimate_curvature(squared_error or DEFAULT_SQUARED_ERROR)
     curvatures = task_type.compute_curvatures(outputs).lerp(
         torch.tensor(shared_curvature), _SHARED_CURVATURE_FRACTION
     )

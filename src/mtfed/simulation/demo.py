@@ -6,10 +6,10 @@ from mtfed.protocol.errors import ConfigurationError
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.faults.specification import Fault, FaultKind
 from mtfed.simulation.scenario import Scenario
+from mtfed.simulation.synthetic.allocation import RARE_SITE_COUNT
 from mtfed.simulation.synthetic.catalog import TASKS
 
 RARE_TASK = next(task.name for task in TASKS if task.group == "rare")
-_RARE_SITE_COUNT = 7
 _CRASHED_SITE_COUNT = 3
 
 
@@ -23,7 +23,7 @@ def create_demo_scenario(*, site_count: int, round_count: int, replica_count: in
             step=Failpoint.SEAL_WRITTEN,
         )
     ]
-    if site_count >= _RARE_SITE_COUNT:
+    if site_count >= RARE_SITE_COUNT:
         crash = Fault(
             kind=FaultKind.KILL,
             task=RARE_TASK,
