@@ -11,23 +11,29 @@ from statistics import median_low
 
 import numpy as np
 
+from mtfed.aggregation.segments import Segments, get_segment_formats
 from mtfed.aggregation.terms import Terms, flatten_terms, parse_terms
 from mtfed.aggregation.updates import (
-    ENCODER_SEGMENT,
     RANGE_FACTOR,
-    Segments,
     compute_ranges,
-    get_segment_formats,
     parse_segments,
 )
 from mtfed.aggregation.weights import compute_site_weight
 from mtfed.codec import Vector
 from mtfed.codec.kernels import sum_squares
-from mtfed.codec.residues import center_residues, decode_fixed_point, decode_rotated
+from mtfed.codec.residues import (
+    CHECKSUM_LENGTH,
+    Residues,
+    center_residues,
+    compute_checksum,
+    decode_fixed_point,
+    decode_rotated,
+)
 from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.base import Buffer, decode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Receipt, RoundPlan, Update
 
 ReadPayload = Callable[[Receipt], Buffer]
@@ -43,7 +49,7 @@ _MINIMUM_RMS = 1e-6
 @dataclass(frozen=True, kw_only=True)
 class RoundSums:
     tasks: Mapping[str, Terms]
-    """The tasks that have their quorum."""
+    """The tasks that have their quorum and their class minimum."""
     mean_delta: Vector
     """The weighted mean of the sites' coefficients. It is empty in a validation round."""
     step_scales: tuple[float, ...]
@@ -82,22 +88,24 @@ class UpdateSum:
             receipt.digest for receipt in receipts
         }
 
-    def decode_sums(self, tasks: Iterable[str]) -> RoundSums:
+    def decode_sums(self, tasks: Collection[str], mask_sums: Segments) -> RoundSums:
         """Return the sums of the encoder and of `tasks`. Raises `RoundRefusedError` if one is implausible."""
         layout, code = self._layout, self.plan.code
-        task_sums = {task: self._decode_terms(task) for task in tasks}
+        segments = self._segments | {name: self._segments[name] - mask for name, mask in mask_sums.items()}
+        segments = {name: self._remove_checksum(name, segments[name]) for name in (ENCODER_SEGMENT, *tasks)}
+        task_sums = {task: self._decode_terms(task, segments[task]) for task in tasks}
         if code is None:
             return RoundSums(
                 tasks=task_sums, mean_delta=np.zeros(0, np.float32), step_scales=(), expected_rms=()
             )
-        residues, reduced = self._segments[ENCODER_SEGMENT], reduce_layout(layout, code.subspace)
-        if _compute_rms(center_residues(residues)) > _SATURATED_RMS:
+        residues, reduced = segments[ENCODER_SEGMENT], reduce_layout(layout, code.subspace)
+        if compute_rms(center_residues(residues)) > _SATURATED_RMS:
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, "the encoder's sum has overflowed")
         values = decode_rotated(residues, sign_seed=code.subspace.seed, value_count=reduced.parameter_count)
         weight = math.fsum(compute_site_weight(self.plan, receipt) for receipt in self._receipts.values())
         step_scales = tuple(median_low(scales) for scales in zip(*self._step_scales, strict=True))
         ratios = [
-            RANGE_FACTOR[code.bits] * _compute_rms(values[part]) / weight
+            RANGE_FACTOR[code.bits] * compute_rms(values[part]) / weight
             for _, part in reduced.iterate_slices()
         ]
         error = RANGE_FACTOR[code.bits] * math.sqrt(len(self._receipts)) / 2**code.bits / weight
@@ -114,12 +122,24 @@ class UpdateSum:
             ),
         )
 
-    def _decode_terms(self, task: str) -> Terms:
+    def _remove_checksum(self, name: str, residues: Residues) -> Residues:
+        """Each update adds 1 to the checksum, so another value shows that masks remain in the sum."""
+        count = sum(name in (ENCODER_SEGMENT, *receipt.summary.tasks) for receipt in self._receipts.values())
+        if np.any(compute_checksum(residues) != np.array(count).astype(residues.dtype)):
+            message = f"the answers do not remove the masks of {name or 'the encoder'}"
+            raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, message)
+        return residues[:-CHECKSUM_LENGTH]
+
+    def _decode_terms(self, task: str, residues: Residues) -> Terms:
         head_size = self._layout.head_size if self.plan.code else None
-        terms = parse_terms(decode_fixed_point(self._segments[task]), head_size)
-        if np.abs(flatten_terms(terms)).max() > _MAXIMUM_TERM * (self.plan.total_label_counts[task] + 100):
+        terms = parse_terms(decode_fixed_point(residues), head_size)
+        if np.abs(flatten_terms(terms)).max() > get_term_limit(self.plan, task):
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
         return terms
+
+
+def get_term_limit(plan: RoundPlan, task: str) -> float:
+    return _MAXIMUM_TERM * (plan.total_label_counts[task] + 100)
 
 
 def list_task_sites(plan: RoundPlan, receipts: Sequence[Receipt]) -> dict[str, list[str]]:
@@ -131,5 +151,5 @@ def list_task_sites(plan: RoundPlan, receipts: Sequence[Receipt]) -> dict[str, l
     return sites
 
 
-def _compute_rms(values: Vector) -> float:
+def compute_rms(values: Vector) -> float:
     return math.sqrt(sum_squares(values) / len(values))

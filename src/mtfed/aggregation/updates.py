@@ -1,38 +1,37 @@
-"""A site's update: residues that add across sites, in one *segment* for the encoder and one per task."""
+"""A site's update: residues that add across sites, under masks if the plan has them."""
 
 import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
+from msgspec import UNSET
 
 from mtfed.aggregation.planning import get_member
-from mtfed.aggregation.terms import Terms, flatten_terms, get_terms_type
+from mtfed.aggregation.segments import Segments, get_segment_formats
+from mtfed.aggregation.terms import Terms, flatten_terms
 from mtfed.codec import Vector
 from mtfed.codec.geometry import check_finite
 from mtfed.codec.residues import (
-    FIXED_POINT_TYPE,
-    Residues,
+    append_checksum,
+    compute_checksum,
     encode_fixed_point,
     encode_rotated,
-    get_rotated_length,
 )
 from mtfed.codec.subspace import reduce_layout
+from mtfed.masking.envelopes import create_masks
 from mtfed.protocol.base import Buffer, decode, encode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
+from mtfed.protocol.masking import ENCODER_SEGMENT, KEY_HOLDER_COUNT, ClassCounts
 from mtfed.protocol.rounds import Assignment, RoundPlan, Update, UpdateSummary, UplinkCode
 
-ENCODER_SEGMENT = ""
-"""The name of the encoder's segment. Every other segment has the name of its task."""
 RANGE_FACTOR = {8: 6.0, 16: 96.0}
 """By bit count: the modulus spans plus or minus this multiple of the expected RMS of the sum."""
 
-_ENVELOPE_SIZE = 1024
-"""A bound on the names, keys and scalars of an update, and of each of its tasks."""
-
-Segments = dict[str, Residues]
+_OVERHEAD_SIZE = 2048
+"""A bound on the names, keys, scalars and envelopes of an update, and of each of its tasks."""
+_NO_CLASS_MINIMUM = ClassCounts()
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -44,37 +43,7 @@ class TrainingResult:
     """The encoder's delta in the round's subspace."""
     step_scales: tuple[float, ...]
     """The magnitude of each tensor's local step. It depends only on the encoder's code."""
-
-
-@dataclass(frozen=True)
-class SegmentFormat:
-    dtype: np.dtype[Any]
-    length: int
-
-    @property
-    def size(self) -> int:
-        return self.length * self.dtype.itemsize
-
-    def parse_residues(self, data: Buffer, name: str) -> Residues:
-        if len(data) != self.size:
-            raise FormatError(
-                f"the segment of {name or 'the encoder'} has {len(data)} bytes, expected {self.size}"
-            )
-        return np.frombuffer(data, self.dtype)
-
-
-def get_segment_formats(
-    layout: Layout, code: UplinkCode | None, tasks: Iterable[str]
-) -> dict[str, SegmentFormat]:
-    """Return the segments of an update that has `tasks`. Without a `code`, the encoder's is empty."""
-    encoder_format = SegmentFormat(np.dtype("<u1"), 0)
-    if code is not None:
-        value_count = reduce_layout(layout, code.subspace).parameter_count
-        encoder_format = SegmentFormat(np.dtype(f"<u{code.bits // 8}"), get_rotated_length(value_count))
-    term_count = get_terms_type(None if code is None else layout.head_size).itemsize // 8
-    return {ENCODER_SEGMENT: encoder_format} | dict.fromkeys(
-        tasks, SegmentFormat(FIXED_POINT_TYPE, term_count)
-    )
+    is_scaled_down: bool = False
 
 
 def compute_ranges(layout: Layout, code: UplinkCode, step_scales: Iterable[float]) -> Vector:
@@ -104,7 +73,7 @@ def encode_segments(
         if not np.isfinite(flatten_terms(terms)).all():
             raise FormatError(f"the terms of task {task} have a non-finite value")
         segments[task] = encode_fixed_point(flatten_terms(terms))
-    return segments
+    return {name: append_checksum(residues) for name, residues in segments.items()}
 
 
 def encode_update(
@@ -114,16 +83,46 @@ def encode_update(
     *,
     site_id: str,
     generator: np.random.Generator,
+    classes: ClassCounts = _NO_CLASS_MINIMUM,
 ) -> bytes:
     """Encode the result of local training. `generator` draws the rounding."""
     segments = encode_segments(layout, assignment, result, generator)
+    return pack_update(
+        assignment,
+        segments,
+        step_scales=result.step_scales,
+        site_id=site_id,
+        classes=classes,
+        is_scaled_down=result.is_scaled_down,
+    )
+
+
+def pack_update(
+    assignment: Assignment,
+    segments: Segments,
+    *,
+    step_scales: tuple[float, ...],
+    site_id: str,
+    classes: ClassCounts = _NO_CLASS_MINIMUM,
+    is_scaled_down: bool = False,
+) -> bytes:
+    """Return the update that has `segments`, under masks if the round has them."""
+    envelopes: tuple[bytes, ...] = ()
+    mask_checksums = {}
+    if assignment.masking is not None:
+        masks, envelopes = create_masks(assignment.masking, segments, site_id=site_id, classes=classes)
+        segments = {name: residues + masks[name] for name, residues in segments.items()}
+        mask_checksums = {name: compute_checksum(mask).tobytes() for name, mask in masks.items()}
     return encode(
         Update(
             site_id=site_id,
             round_number=assignment.round_number,
             base_model_hash=assignment.base_model_hash,
-            step_scales=result.step_scales,
+            step_scales=step_scales,
             segments={name: residues.data.cast("B") for name, residues in segments.items()},
+            envelopes=envelopes,
+            mask_checksums=mask_checksums,
+            is_scaled_down=is_scaled_down,
         )
     )
 
@@ -139,11 +138,11 @@ def parse_segments(layout: Layout, plan: RoundPlan, update: Update) -> Segments:
 def get_update_size(layout: Layout, code: UplinkCode | None, tasks: Iterable[str]) -> int:
     """Return a size that an update with `tasks` never exceeds."""
     formats = get_segment_formats(layout, code, tasks).values()
-    return sum(value.size + _ENVELOPE_SIZE for value in formats) + 9 * len(layout.tensors)
+    return sum(value.size + _OVERHEAD_SIZE for value in formats) + 9 * len(layout.tensors)
 
 
 def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: Buffer) -> UpdateSummary:
-    """Check the form of `payload`. Any residues are valid: `check_sums` judges their sum.
+    """Check the form and the checksums of `payload`. Only the sum shows whether the residues are plausible.
 
     Raises `RequestError`: `LATE` for another round or base version, otherwise `INVALID_UPDATE`.
     """
@@ -162,7 +161,14 @@ def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: B
             raise FormatError(f"the tasks must be a non-empty subset of {sorted(member.label_counts)}")
         if len(update.step_scales) != (expected_count := len(layout.tensors) if plan.code else 0):
             raise FormatError(f"step_scales has {len(update.step_scales)} values, expected {expected_count}")
-        parse_segments(layout, plan, update)
+        if len(update.envelopes) != (expected_count := KEY_HOLDER_COUNT if plan.masking else 0):
+            raise FormatError(f"the update has {len(update.envelopes)} envelopes, expected {expected_count}")
+        for name, residues in parse_segments(layout, plan, update).items():
+            offset = compute_checksum(residues) - 1
+            if offset.tobytes() != (
+                update.mask_checksums.get(name) if plan.masking else bytes(offset.nbytes)
+            ):
+                raise FormatError(f"the segment of {name or 'the encoder'} has changed since its encoding")
     except FormatError as error:
         raise RequestError(ErrorCode.INVALID_UPDATE, str(error)) from error
-    return UpdateSummary(tasks=update.tasks)
+    return UpdateSummary(tasks=update.tasks, is_scaled_down=update.is_scaled_down or UNSET)

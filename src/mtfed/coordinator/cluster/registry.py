@@ -37,6 +37,7 @@ async def enroll_site(view: ClusterView, site_id: str, request: EnrollRequest) -
                 site,
                 public_key=request.public_key,
                 is_revoked=False,
+                is_suspended=False,
                 revoked_at=None,
                 unused_token_hash=None,
                 used_token_hash=token_hash,
@@ -100,11 +101,15 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             excluded_tasks=reasons,
             withdrawal_times={task: times[task] for task in times if task not in counts},
             miscalibrated_tasks=flags,
+            masked_only_tasks=tuple(sorted(counts.keys() & request.masked_only_tasks)),
             has_registered=True,
             budget_spending=request.budget_spending or site.budget_spending,
         )
         puts = {SITE_PREFIX + site_id: encode(record)}
-        if (site.label_counts.keys() - counts.keys()) & reasons.keys():
+        newly_masked_tasks = (site.label_counts.keys() - site.masked_only_tasks) & set(
+            record.masked_only_tasks
+        )
+        if newly_masked_tasks or (site.label_counts.keys() - counts.keys()) & reasons.keys():
             puts[SETTINGS_KEY] = encode(replace(settings, generation=settings.generation + 1))
         if await view.commit_transaction(conditions=view.get_conditions(*puts), puts=puts):
             return
