@@ -3,6 +3,7 @@
 import base64
 import re
 import sys
+from collections import Counter
 from pathlib import Path
 
 import msgspec
@@ -221,7 +222,12 @@ async def test_the_log_has_every_request_and_the_audit_finds_an_unlogged_update(
 
     requests = [record for record in read_records(site.directory) if isinstance(record, RequestRecord)]
     sent = [(exchange.path, len(exchange.body)) for exchange in federation.proxy.exchanges]
-    assert [(record.path, record.body_size) for record in requests][: len(sent)] == sent
+    logged = [(record.path, record.body_size) for record in requests]
+    # Concurrent requests arrive in any order, and the stop may cancel one between the log and the proxy.
+    responses = [record for record in read_records(site.directory) if isinstance(record, ResponseRecord)]
+    answered_ids = {record.request_id for record in responses if record.outcome != "unavailable"}
+    answered = [(record.path, record.body_size) for record in requests if record.request_id in answered_ids]
+    assert answered and Counter(answered) <= Counter(sent) <= Counter(logged)
     token = decode(federation.proxy.exchanges[0].body, site_api.EnrollRequest).token
     assert requests[0].message["token"] == {"digest": hash_bytes(token), "size": 32}
     report = await audit_site(site.directory)

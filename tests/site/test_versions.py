@@ -166,7 +166,8 @@ async def test_a_site_that_is_far_behind_follows_the_steps_if_no_snapshot_is_ser
     await wait_for_installation(late, 36)
     installations = list_installations(late)
     assert [record.source for record in installations] == ["seed"] + ["step"] * (len(installations) - 1)
-    assert [record.version for record in installations[-16:]] == list(range(21, 37))
+    versions = [record.version for record in installations]
+    assert versions == sorted(set(versions)) and versions[-16:] == list(range(21, 37))
     steps = [exchange.path for exchange in federation.proxy.exchanges if exchange.path.endswith("/step")]
     assert sorted(steps) == sorted(f"/v1/site/versions/{version}/step" for version in range(1, 37))
 
