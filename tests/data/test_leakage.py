@@ -79,7 +79,8 @@ def import_texts(directory, events=None, labels=None, **options):
     ],
 )
 def test_a_date_is_unknown_until_it_ends(tmp_path, event_time, prediction_time, prediction_date, is_known):
-    events = ["subject_id,time,code", *(f"{s},{event_time},X\n{s},1999-01-05,Y" for s in range(9))]
+    earlier_date = f"{int(event_time[:4]) - 1}-01-05"
+    events = ["subject_id,time,code", *(f"{s},{event_time},X\n{s},{earlier_date},Y" for s in range(9))]
     labels = ["subject_id,prediction_time,label", *(f"{subject},{prediction_time},1" for subject in range(9))]
     import_texts(tmp_path, events, labels, prediction_date=prediction_date)
     features = load_features(tmp_path / "meds", [FeatureSpec(code=code) for code in "XY"])
@@ -95,11 +96,35 @@ def test_midnight_in_a_meds_directory_is_a_date_if_it_is_systematic(tmp_path):
     ) == [*range(5)]
 
 
-@pytest.mark.parametrize(("step_minutes", "date_count", "is_known"), [(7, 9, 0), (60, 40, 0), (60, 9, 1)])
+@pytest.mark.parametrize(
+    ("step_minutes", "date_count", "is_known"), [(7, 9, 0), (60, 40, 0), (60, 9, 0), (60, 2, 1)]
+)
 def test_dates_are_found_among_many_times_of_day(tmp_path, step_minutes, date_count, is_known):
     events = [(subject, subtract_hours(12), "X", None) for subject in range(date_count)]
     events += [(59, subtract_hours(-step * step_minutes / 60), "X", None) for step in range(1, 240)]
     assert list_known_subjects(tmp_path, events) == list(range(date_count * is_known))
+
+
+@pytest.mark.parametrize("date_count", [0, 40])
+def test_dates_are_found_if_every_subject_has_hourly_events(tmp_path, date_count):
+    events = [(s, subtract_hours(-hours), "X", None) for s in SUBJECTS for hours in range(1, 25)]
+    events += [(subject, subtract_hours(12), "X", None) for subject in range(date_count)]
+    assert list_known_subjects(tmp_path, events) == []
+    hours = MedsReader(tmp_path).read_events()["time"].dt.hour()
+    assert (hours == 0).sum() == (0 if date_count else 60)
+
+
+@pytest.mark.parametrize("time", [datetime(1950, 1, 1), datetime(2000, 1, 1), datetime(2011, 11, 11, 11)])
+@pytest.mark.parametrize("dated_count", [0, 12])
+def test_a_shared_time_long_before_all_others_is_refused(tmp_path, time, dated_count):
+    events = [(s, subtract_hours(-200) if s < dated_count else time, "X", None) for s in range(24)]
+    with pytest.raises(DataMismatchError, match=f"'X' has one time on {time.date()} .* placeholder"):
+        list_known_subjects(tmp_path, events)
+
+
+def test_old_diagnoses_that_have_only_a_year_are_kept(tmp_path):
+    events = [(subject, datetime(1996 + subject // 4, 1, 1), "X", None) for subject in range(24)]
+    assert list_known_subjects(tmp_path, events) == list(range(24))
 
 
 def test_the_times_of_an_index_make_midnight_a_date(tmp_path):
@@ -118,7 +143,7 @@ def test_labels_that_precede_all_events_of_their_date_name_the_option(tmp_path):
         load_features(tmp_path / "meds", [FeatureSpec(code="X")])
 
 
-@pytest.mark.parametrize("time", ["1904-01-01", "1901-01-01 00:00", "0000-00-00 00:00:00"])
+@pytest.mark.parametrize("time", ["1904-01-01", "1901-01-01 00:00", "1960-01-01", "0000-00-00 00:00:00"])
 def test_an_imported_placeholder_date_is_ignored(tmp_path, time):
     events = ["subject_id,time,code", f"1,{time},X", "1,2024-06-01 06:00,Y"]
     import_texts(tmp_path, events, ["subject_id,prediction_time,label", "1,2024-06-01 08:00,1"])

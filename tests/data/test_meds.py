@@ -14,7 +14,7 @@ from mtfed.data.dataset import compute_fingerprint, list_tasks, load_dataset, lo
 from mtfed.data.derivation import derive_features
 from mtfed.data.features import BIRTH_CODE, LAST
 from mtfed.data.importing.importer import import_csv
-from mtfed.data.importing.records import LabelSource
+from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.synthetic import synthesize_cohort
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
@@ -160,3 +160,32 @@ def test_text_columns_may_have_another_type(tmp_path, data_type):
     expected, column = load_features(write_meds(tmp_path, EVENTS)), pl.lit("1").cast(data_type)
     write_meds(tmp_path, EVENTS.with_columns(unit=column, text_value=column))
     np.testing.assert_array_equal(load_features(tmp_path), expected)
+
+
+def write_delta_commit(table_directory, version, *actions):
+    (table_directory / "_delta_log").mkdir(exist_ok=True)
+    lines = map(json.dumps, [{"commitInfo": {"operation": "WRITE"}}, *actions])
+    (table_directory / f"_delta_log/{version:020}.json").write_text("\n".join(lines) + "\n")
+
+
+def test_only_the_current_files_of_a_delta_lake_table_are_read(tmp_path):
+    expected, table_directory = load_features(write_meds(tmp_path, EVENTS)), tmp_path / "data"
+    (table_directory / "0.parquet").rename(table_directory / "new 1.parquet")
+    for name in ("superseded", "uncommitted"):
+        EVENTS.with_columns(numeric_value=99.0).write_parquet(table_directory / f"{name}.parquet")
+    old_file, new_file = {"path": "superseded.parquet"}, {"path": "new%201.parquet"}
+    write_delta_commit(table_directory, 0, {"add": old_file})
+    write_delta_commit(table_directory, 1, {"add": new_file}, {"remove": old_file})
+    np.testing.assert_array_equal(load_features(tmp_path), expected)
+
+    (tmp_path / "events.csv").write_text("subject_id,time,code\n9,,AGE")
+    with pytest.raises(DataError, match="is a Delta Lake table"):
+        import_csv([tmp_path / "events.csv"], tmp_path, options=ImportOptions(is_append=True))
+
+    deletion = {"add": {**new_file, "deletionVector": {"cardinality": 1}}}
+    write_delta_commit(table_directory, 2, deletion, {"remove": new_file})
+    with pytest.raises(DataError, match=r"deletion vector; export .* as plain Parquet"):
+        load_features(tmp_path)
+    (table_directory / f"_delta_log/{0:020}.json").unlink()
+    with pytest.raises(DataError, match=r"version 0 .* as plain Parquet"):
+        load_features(tmp_path)

@@ -5,7 +5,12 @@ import pytest
 
 from mtfed.data.derivation import derive_features
 from mtfed.data.scaling import estimate_scaling
-from mtfed.data.schema import MAXIMUM_CODE_COUNT, read_features, read_new_features, write_features
+from mtfed.data.schema import (
+    MAXIMUM_CODE_COUNT,
+    read_features,
+    read_new_features,
+    write_features,
+)
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 from tests.data.samples import NOW, write_meds
@@ -104,3 +109,26 @@ def test_a_footer_is_not_a_code(tmp_path, line):
     features = (FeatureSpec(code=line.split(",")[0]),)
     write_features(path, features)
     assert read_features(path) == features
+
+
+@pytest.mark.parametrize(
+    "line",
+    ["Prepared by the data team,,", "Exported 2024-03-01", "Source: LIS", "(2 rows)", "Page 1 of 1", "共2条"],
+)
+def test_a_last_line_of_free_text_is_not_a_code(tmp_path, line):
+    path = tmp_path / "features.csv"
+    path.write_text(f"code,mean,std\nTotal protein,6,2\nVENT,,\n\n{line}\n", encoding="utf-8")
+    with pytest.raises(DataError, match=r"line 5: .* is not a code"):
+        read_new_features(path)
+    features = read_features(path)  # An existing model may have that code.
+    write_features(path, features)
+    assert read_new_features(path) == features
+
+
+@pytest.mark.parametrize(
+    "lines",
+    ["Mechanical ventilation,,", "TO//Intensive Care Unit,,", "Mean blood pressure,8,1\nOn a ventilator,,"],
+)
+def test_a_last_code_may_have_several_words(tmp_path, lines):
+    (tmp_path / "features.csv").write_text(f"code,mean,std\nA,5,1\n{lines}\n")
+    assert len(read_new_features(tmp_path / "features.csv")) == 2 + lines.count("\n")

@@ -1,5 +1,6 @@
 """Results that are written as text."""
 
+import polars as pl
 import pytest
 
 from mtfed.data.derivation import derive_features
@@ -8,8 +9,8 @@ from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.meds import MedsReader
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataError
-from tests.data.samples import load_features
+from mtfed.protocol.errors import DataError, DataMismatchError
+from tests.data.samples import NOW, create_events, create_labels, load_features, subtract_hours, write_meds
 
 
 def import_results(tmp_path, cells, mapping=None):
@@ -34,7 +35,16 @@ def read_results(directory):
 
 
 @pytest.mark.parametrize(
-    "cells", [("yes", "no"), ("Y", "N"), ("t", "f"), ("是", "否"), ("Positive", "NEG"), ("1", "0")]
+    "cells",
+    [
+        ("yes", "no"),
+        ("Y", "N"),
+        ("t", "f"),
+        ("是", "否"),
+        ("Positive", "NEG"),
+        ("present", "none"),
+        ("1", "0"),
+    ],
 )
 def test_a_negative_result_is_zero_and_no_occurrence(tmp_path, cells):
     directory = import_results(tmp_path, cells)
@@ -48,6 +58,7 @@ def test_a_negative_result_is_zero_and_no_occurrence(tmp_path, cells):
         ("78/41", "126/82"),
         ("120/60", "120/95"),
         ("48 kg", "95 kg"),
+        ("97.1 F", "103 F"),
         ("F", "M"),
         ("1+", "3+"),
         ("Normal <3 s", "Abnormal >3 s"),
@@ -65,6 +76,9 @@ def test_different_results_give_different_features(tmp_path, cells):
         (["F", "m"], "", [(0, "X", None), (1, "X", None), (0, "X//F", None), (1, "X//M", None)]),
         (["positive", "250"], "", [(0, "X", None), (1, "X", 250), (0, "X//POSITIVE", None)]),
         (["A-20240001", "a note that is longer than any category"], "", [(0, "X", None), (1, "X", None)]),
+        (["yes", "no", "None"], "", [(0, "X", 1), (1, "X", 0), (2, "X", None)]),
+        (["97.5 F", "104F", "99 deg F"], "", [(0, "X", 97.5), (1, "X", 104), (2, "X", 99)]),
+        (["4C", "12F"], "X,\nX//4C,BED", [(0, "BED", None)]),
         (["16/10"], "X,BP,7.5", [(0, "BP", 120), (0, "BP//SECOND_VALUE", 75)]),
         (["120/80"], "X,SBP\nX//SECOND_VALUE,DBP", [(0, "SBP", 120), (0, "DBP", 80)]),
         (["female", "male"], "X,\nX//female,SEX//F", [(0, "SEX//F", None)]),
@@ -72,6 +86,45 @@ def test_different_results_give_different_features(tmp_path, cells):
 )
 def test_text_gives_codes_that_can_be_mapped(tmp_path, cells, mapping, expected):
     assert read_results(import_results(tmp_path, cells, mapping)) == expected
+
+
+def write_texts(directory, texts, mapping=""):
+    """Write a MEDS directory as another tool would, with `texts` only in `text_value`."""
+    events = create_events([(subject, subtract_hours(2), "X", None) for subject in range(len(texts))])
+    labels = create_labels([(subject, NOW, False) for subject in range(len(texts))])
+    write_meds(
+        directory, events.with_columns(text_value=pl.Series(texts, dtype=pl.String)), {"death": labels}
+    )
+    (directory / "metadata").mkdir()
+    (directory / "metadata/code_mapping.csv").write_text("local_code,code,factor,verified\n" + mapping)
+    return directory
+
+
+@pytest.mark.parametrize("texts", [("Yes", "no "), ("POSITIVE", "NEGATIVE"), ("present", "none")])
+def test_a_new_schema_reads_stored_words_as_numbers(tmp_path, texts):
+    directory = write_texts(tmp_path / "parquet", texts)
+    features = derive_features(directory)
+    assert features == (FeatureSpec(code="X", mean=0.5, std=0.5, unit="yes/no"),)
+    imported = load_features(import_results(tmp_path, texts), features)
+    assert load_features(directory, features)[:, 0, 0].tolist() == imported[:, 0, 0].tolist() == [1, -1]
+
+
+@pytest.mark.parametrize("spec", [FeatureSpec(code="X"), FeatureSpec(code="X", mean=0.4, std=0.5)])
+def test_another_schema_needs_a_mapping_line_for_stored_words(tmp_path, spec):
+    def load_texts(name, texts, mapping=""):
+        return load_features(write_texts(tmp_path / name, texts, mapping), [spec])
+
+    with pytest.raises(DataMismatchError, match=r"'no' only in text_value.* factor 1 .* verified"):
+        load_texts("refused", ["yes", "no"])
+    imported = load_features(import_results(tmp_path, ["yes", "no"]), [spec])
+    assert (load_texts("numbers", ["yes", "no"], "X,X,1,") == imported).all()
+    assert (load_texts("events", ["yes", "no"], "X,X,,yes") == load_texts("without_text", [None, None])).all()
+
+
+def test_stored_words_of_a_quantity_stay_categories(tmp_path):
+    features = [FeatureSpec(code="X", mean=30, std=20), FeatureSpec(code="X//NEG")]
+    channels = load_features(write_texts(tmp_path, ["NEG"]), features)[0]
+    assert channels[0, 0] == 0 and channels[1, LOG_COUNT] > 0
 
 
 def test_a_text_value_column_completes_the_numbers(tmp_path):

@@ -145,6 +145,17 @@ def test_other_unit_is_refused(tmp_path, spec, values, unit, message):
     assert error.value.reason == "wrong_unit"
 
 
+@pytest.mark.parametrize(("unit", "schema_unit"), [(None, UNSET), ("mg/dL", UNSET), (None, "mg/dL")])
+def test_a_refused_case_mix_names_both_remedies(tmp_path, unit, schema_unit):
+    spec, values = FeatureSpec(code="C", mean=1.35, std=0.75, unit=schema_unit), draw_values(8, 2.5)
+    with pytest.raises(DataMismatchError, match="mark it as verified") as error:
+        load_site(write_results(tmp_path, "C", values, unit), [spec])
+    assert ("to features.csv" in str(error.value)) == (not schema_unit)
+    assert ("the events' unit column" in str(error.value)) == (not unit)
+    mapping = "local_code,code,verified\nC,C,yes"
+    assert load_site(write_results(tmp_path, "C", values, unit, mapping), [spec]).warnings == ()
+
+
 def test_only_a_factor_replaces_the_stated_unit(tmp_path):
     def load_mapped_site(mean, unit, factor):
         mapping = f"local_code,unit,code,factor\nHB,{unit},HEMOGLOBIN,{factor}"

@@ -13,7 +13,8 @@ END_OF_DAY = timedelta(days=1, microseconds=-1)
 
 _MICROSECONDS_PER_HOUR = 3_600_000_000
 _MIDNIGHT_RATIO = 3
-"""A code's 00:00 is a date if it is over this many times as common as any other whole hour."""
+_STANDARD_ERROR_LIMIT = 4
+"""A code's 00:00 is a date if it exceeds every other whole hour by that ratio or these standard errors."""
 _MINIMUM_DATE_COUNT = 5
 """Fewer distinct pairs of a subject and a time may be at 00:00 by chance."""
 
@@ -38,9 +39,18 @@ def is_date(local_time: pl.Expr) -> pl.Expr:
     return is_midnight(local_time) | is_midnight(local_time - END_OF_DAY)
 
 
+def _has_midnight_peak(column: str) -> pl.Expr:
+    """Compare `midnight_<column>` with the largest sum of `column` at another whole hour of the same code."""
+    # The events between whole hours count as spread over the minutes of a day.
+    minute_count = pl.when(pl.col("hour").is_null()).then(24 * 59).otherwise(1)
+    peak = (pl.sum(column).over("code", "hour") / minute_count).ceil().max().over("code")
+    limit = pl.min_horizontal(_MIDNIGHT_RATIO * peak, peak + _STANDARD_ERROR_LIMIT * peak.sqrt())
+    return pl.sum(f"midnight_{column}").over("code") > limit
+
+
 def survey_times(batches: Iterable[pl.DataFrame]) -> TimeSurvey:
     """Summarize events that have `subject_id`, `code` and `local_time`."""
-    time, hour, count = pl.col("local_time"), pl.col("hour"), pl.col("count")
+    time, subject_id, count = map(pl.col, ("local_time", "subject_id", "count"))
     # Relative times start at a midnight such as that of 2000-01-01.
     is_origin = (time.dt.ordinal_day() == 1) & (time.dt.year() % 10 == 0)
     whole_hour = pl.when(time.dt.epoch("us") % _MICROSECONDS_PER_HOUR == 0).then(time.dt.hour())
@@ -48,20 +58,21 @@ def survey_times(batches: Iterable[pl.DataFrame]) -> TimeSurvey:
     for batch in batches:
         dates = batch.filter(is_date(time)).filter(~is_origin, ~is_birth("code"))
         tables += [
-            batch.group_by("code", hour=whole_hour).agg(count=(~is_date(time)).sum()),
+            batch.group_by("code", hour=whole_hour).agg(
+                count=(~is_date(time)).sum(), subject_count=subject_id.filter(~is_date(time)).n_unique()
+            ),
             dates.group_by("code").agg(
                 midnight_count=is_midnight(time).sum(),
+                midnight_subject_count=subject_id.filter(is_midnight(time)).n_unique(),
                 dates=pl.struct("subject_id", time).hash().unique().head(_MINIMUM_DATE_COUNT),
             ),
         ]
     if not tables:
         return TimeSurvey([], [], has_time_of_day=False)
     counts = pl.concat(tables, how="diagonal")
-    # The events between whole hours count as spread over the minutes of a day.
-    hour_count = (count.sum().over("code", hour) / pl.when(hour.is_null()).then(24 * 59).otherwise(1)).ceil()
-    counts = counts.with_columns(hour_count=hour_count)
-    excess = pl.sum("midnight_count") - _MIDNIGHT_RATIO * pl.max("hour_count")
-    dated = counts.filter(((excess > 0) | (count.sum() == 0)).over("code")).drop_nulls("dates")
+    # Counting subjects finds a few dates beside the long hourly series of other subjects.
+    has_peak = _has_midnight_peak("count") | _has_midnight_peak("subject_count")
+    dated = counts.filter(has_peak | (count.sum() == 0).over("code")).drop_nulls("dates")
     is_systematic = dated["dates"].explode().n_unique() >= _MINIMUM_DATE_COUNT
     return TimeSurvey(
         codes=counts["code"].drop_nulls().unique().to_list(),

@@ -4,6 +4,7 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
+from mtfed.data.delta_log import LOG_DIRECTORY, list_current_files
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import DataError
 
@@ -34,11 +35,15 @@ _SPLIT_DIRECTORY_NAMES = {
 
 
 def list_parquet_files(directory: Path) -> list[Path]:
-    """List the Parquet files under `directory`, except those that Spark, Hive and Arrow skip."""
+    """List the Parquet files under `directory`, except those that Spark, Hive, Arrow or Delta Lake skip."""
     paths: list[Path] = []
     for parent, directory_names, file_names in os.walk(
         directory, onerror=_raise_if_present, followlinks=True
     ):
+        if LOG_DIRECTORY in directory_names:
+            paths += list_current_files(Path(parent))
+            directory_names.clear()
+            continue
         directory_names[:] = [name for name in directory_names if not _is_hidden(name)]
         paths += [
             Path(parent, name)

@@ -19,7 +19,7 @@ from numpy.typing import DTypeLike, NDArray
 from mtfed.data.channels import STATIC_TIME, EventArrays, compute_checkpoints
 from mtfed.data.event_table import EventTable
 from mtfed.data.features import BIRTH_CODE
-from mtfed.data.text_results import is_quantity
+from mtfed.data.result_words import is_quantity
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.storage.files import translate_write_errors
 

@@ -106,8 +106,7 @@ def _inspect_rows(profile: Profile) -> Iterator[Finding]:
 def _inspect_times(profile: Profile) -> Iterator[Finding]:
     """Find results that would count as known before they were measured."""
     consequence = "so later results would count as known at every prediction time; add their times"
-    defects = profile.count_subjects().filter(pl.col("untimed") + pl.col("placeholder") > 0)
-    for counts in defects.iter_rows(named=True):
+    for counts in profile.count_subjects().iter_rows(named=True):
         spec = profile.features[counts["code_index"]]
         code, total = spec.code, counts["total"]
         limit, untimed_count = DEFECT_FRACTION_LIMIT * total, counts["untimed"]
@@ -120,6 +119,12 @@ def _inspect_times(profile: Profile) -> Iterator[Finding]:
                 yield Finding(f"{message}, {consequence}", "implausible_time")
             else:
                 yield Finding(f"{message}; those events are ignored")
+        if counts["outlier"] >= MINIMUM_DEFECT_COUNT:
+            yield Finding(
+                f"code {code!r} has one time on {counts['outlier_date']} in {counts['outlier']} {subjects}, "
+                f"years before its other events; that looks like a placeholder, {consequence}",
+                "implausible_time",
+            )
         if counts["repeated"] >= limit:
             message = f"code {code!r} has different results without a time in {counts['repeated']} {subjects}"
             yield Finding(f"{message}, {consequence}", "implausible_time")

@@ -10,13 +10,20 @@ import pyarrow as pa
 from pyarrow import compute
 
 from mtfed.data import directory as layout
-from mtfed.data.codes import apply_mapping
+from mtfed.data.codes import CodeMatcher, apply_mapping
 from mtfed.data.csv_input.table import normalize_column_name
 from mtfed.data.dates import END_OF_DAY, TimeSurvey, is_birth, is_date, is_midnight, survey_times
 from mtfed.data.import_records import LabelColumnRecord, ZoneRecord, read_record
 from mtfed.data.label_codes import repeats_labels
 from mtfed.data.mapping import normalize_code, read_directory_mapping
 from mtfed.data.parquet import ParquetReader, read_table, translate_errors
+from mtfed.data.result_words import (
+    BOOLEAN_UNIT,
+    ResultWords,
+    is_read_as_number,
+    is_result_word,
+    select_word_number,
+)
 from mtfed.data.text_results import derive_text_events
 from mtfed.protocol.errors import DataError
 
@@ -73,8 +80,11 @@ class MedsReader:
     def count_events(self) -> int:
         return sum(ParquetReader(path).row_count for path in layout.list_event_files(self.directory))
 
-    def iterate_events(self) -> Iterator[pl.DataFrame]:
-        """Yield the events that may be features in batches of `EVENT_SCHEMA`, after the code mapping."""
+    def iterate_events(self, matcher: CodeMatcher | None = None) -> Iterator[pl.DataFrame]:
+        """Yield the events that may be features in batches of `EVENT_SCHEMA`, after the code mapping.
+
+        `matcher` has the schema, if there is one already.
+        """
         mapping, code = read_directory_mapping(self.directory), pl.col("code")
         date_codes = [
             name for name in self._date_codes if not ((rule := mapping.find_rule(name)) and rule.is_verified)
@@ -83,6 +93,7 @@ class MedsReader:
         time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY).otherwise("time")
         for events in self._iterate_stored_events(has_values=True):
             events = events.remove(code.is_in(list(self.label_codes))).with_columns(time=time)
+            events = self._convert_words(events, matcher)
             yield apply_mapping(events.select(EVENT_SCHEMA.names()), mapping)
             if events["text_value"].count():
                 yield derive_text_events(events, mapping).select(EVENT_SCHEMA.names())
@@ -161,6 +172,32 @@ class MedsReader:
             for batch in ParquetReader(shard_path).iterate_batches(["subject_id"])
         )
         return pl.concat([splits, *unlisted]).unique("subject_id", keep="first", maintain_order=True)
+
+    def _convert_words(self, events: pl.DataFrame, matcher: CodeMatcher | None) -> pl.DataFrame:
+        """Give a number to the results such as "yes" that another tool stored only as `text_value`."""
+        value, text = pl.col("numeric_value"), pl.col("text_value")
+        if not (codes := events.filter(value.is_null(), is_result_word(text))["code"].unique().to_list()):
+            return events
+        mapping = read_directory_mapping(self.directory)
+        numbers = {
+            code: self._word_numbers[code]
+            for code in sorted(self._word_numbers.keys() & codes)
+            if is_read_as_number(code, self._word_numbers[code], mapping, matcher)
+        }
+        number = pl.when(value.is_null()).then(select_word_number(numbers, "code", text))
+        return events.with_columns(
+            numeric_value=pl.coalesce(number, "numeric_value"),
+            unit=pl.when(number.is_null()).then("unit").otherwise(pl.lit(BOOLEAN_UNIT)),
+        )
+
+    @functools.cached_property
+    def _word_numbers(self) -> dict[str, dict[str, float]]:
+        words = ResultWords()
+        for events in self._iterate_stored_events(has_values=True):
+            words.observe_results(
+                events, "code", pl.col("numeric_value").fill_nan(None), pl.col("text_value")
+            )
+        return words.list_numbers()
 
     @functools.cached_property
     def _survey(self) -> TimeSurvey:

@@ -8,7 +8,7 @@ from datetime import datetime, timedelta
 import polars as pl
 
 from mtfed.data.codes import CodeMatcher
-from mtfed.data.dates import END_OF_DAY
+from mtfed.data.dates import END_OF_DAY, is_birth
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import EVENT_SCHEMA, ROW_KEY
@@ -22,8 +22,13 @@ _MERGE_ROW_COUNT = 300_000
 _SAMPLE_KEY = ("code_index", "unit")
 _SERIES_KEY = (*_SAMPLE_KEY, "subject_id")
 _SUBJECT_HASH = pl.col("subject_id").hash()
-_IS_EPOCH = pl.col("time").is_between(datetime(1969, 12, 31, 10), datetime(1970, 1, 2, 12))
-"""1970-01-01 in any time zone."""
+EPOCH_YEARS = (1960, 1970)
+_IS_EPOCH = pl.any_horizontal(
+    pl.col("time").is_between(datetime(year - 1, 12, 31, 10), datetime(year, 1, 2, 12))
+    for year in EPOCH_YEARS
+)
+"""Day 0 of SAS and Stata, or of Unix, in any time zone."""
+_OUTLIER_GAP = timedelta(days=5 * 365)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -56,10 +61,14 @@ class Profile:
 
         `has_lost_times` marks a code whose events without a time are not static: its other events are as
         common, or follow a prediction time. A baseline result beside a subject's timed series is static.
+        `outlier` counts the subjects that share the code's first time, years before its others and all rows.
         """
         is_timed, is_untimed = pl.col("minimum_time").is_not_null(), pl.col("untimed_count") > 0
         has_baseline = is_timed & pl.col("minimum_untimed_value").is_not_null()
         has_late_event = (pl.col("maximum_time") > pl.col("prediction_time")).any()
+        time, first_time = pl.col("minimum_time"), pl.lit(self.rows["prediction_time"].min())
+        next_time = pl.min_horizontal(time.filter(time > time.min()).min(), first_time)
+        is_outlier = (time == time.min()) & (time + _OUTLIER_GAP < next_time) & (pl.col("birth_count") == 0)
         first_rows = self.rows.group_by("subject_id").agg(pl.min("prediction_time"))
         return (
             self.series.filter(~pl.col("code_index").is_in(self.verified_indexes))
@@ -74,6 +83,8 @@ class Profile:
                 repeated=(pl.col("maximum_untimed_value") > pl.col("minimum_untimed_value")).sum(),
                 placeholder=pl.col("minimum_placeholder_time").count(),
                 placeholder_date=pl.col("minimum_placeholder_time").min().dt.date().cast(pl.String),
+                outlier=is_outlier.sum(),
+                outlier_date=time.min().dt.date().cast(pl.String),
             )
             .sort("code_index")
         )
@@ -114,6 +125,7 @@ class EventProfiler:
     def add_events(self, events: pl.DataFrame) -> pl.DataFrame:
         """Record `events`, and return those that have a `code_index` and no placeholder date."""
         value, time = pl.col("numeric_value"), pl.col("time")
+        events = _mark_events_at_birth(events)
         unmatched = events.filter(pl.col("code_index").is_null())
         for code, event_count, value_count in (
             unmatched.group_by("code").agg(pl.len(), value.is_finite().sum()).iter_rows()
@@ -123,7 +135,8 @@ class EventProfiler:
         is_sentinel = value.is_in(pl.Series(SENTINELS, dtype=pl.Float32).implode()) & (
             (value - self._mean).abs() > self._std
         )
-        is_placeholder = self._is_placeholder & ~self._select_events_at_birth(events)
+        # A code without a value, such as the sex, is often dated at the birth, even on 1970-01-01.
+        is_placeholder = self._is_placeholder & ~(_IS_EPOCH & self._mean.is_null() & pl.col("is_at_birth"))
         matched = (
             events.drop("code")
             .drop_nulls("code_index")
@@ -137,7 +150,7 @@ class EventProfiler:
         limited = matched.join(self._hash_limits, on=_SAMPLE_KEY, how="left", nulls_equal=True)
         self._series.append(_summarize_series(limited.remove(pl.col("hash_limit") < _SUBJECT_HASH)))
         matched = matched.filter(is_placeholder=False)
-        self._subjects += [_summarize_subjects(matched), _summarize_unmatched_events(events)]
+        self._subjects += [_summarize_subjects(matched), _summarize_unmatched_events(unmatched)]
         if sum(table.height for table in (*self._series[1:], *self._subjects[1:])) > _MERGE_ROW_COUNT:
             self._merge_tables()
         return matched
@@ -167,11 +180,6 @@ class EventProfiler:
         is_exempt = self._is_birth | pl.col("code_index").is_in(self._verified_indexes)
         return (is_minimum_date | (_IS_EPOCH & (first_year > 1990))) & ~is_exempt
 
-    def _select_events_at_birth(self, events: pl.DataFrame) -> pl.Expr:
-        """A code without a value, such as the sex, is often dated at the birth, even on 1970-01-01."""
-        births = events.filter(_IS_EPOCH).filter(pl.col("code").str.contains(f"(?i)^{BIRTH_CODE}"))
-        return _IS_EPOCH & self._mean.is_null() & pl.col("subject_id").is_in(births["subject_id"].implode())
-
     def _merge_tables(self) -> None:
         """Merge the batches' statistics. The sample is the subjects with the lowest hashes."""
         rank = _SUBJECT_HASH.rank("ordinal").over(_SAMPLE_KEY)
@@ -200,6 +208,7 @@ def _summarize_series(events: pl.DataFrame) -> pl.DataFrame:
             maximum_value=value.max(),
             minimum_time=time.min(),
             maximum_time=time.max(),
+            birth_count=pl.sum("is_at_birth"),
             untimed_count=pl.col("time").null_count(),
             minimum_untimed_value=untimed_value.min(),
             maximum_untimed_value=untimed_value.max(),
@@ -217,15 +226,15 @@ def _summarize_subjects(events: pl.DataFrame) -> pl.DataFrame:
 
 def _summarize_unmatched_events(events: pl.DataFrame) -> pl.DataFrame:
     """The events at a birth, such as the sex, count as static."""
-    births = events.filter(pl.col("code").str.starts_with(BIRTH_CODE))
-    birth_times = births.group_by("subject_id").agg(birth_time=pl.min("time"))
+    time = pl.when(~pl.col("is_at_birth")).then("time")
+    return events.with_columns(time=time).group_by("subject_id").agg(minimum_unmatched_time=pl.min("time"))
+
+
+def _mark_events_at_birth(events: pl.DataFrame) -> pl.DataFrame:
+    birth_times = events.filter(is_birth("code")).group_by("subject_id").agg(birth_time=pl.min("time"))
     is_at_birth = (pl.col("time") - pl.col("birth_time")).is_in([timedelta(0), END_OF_DAY])
-    return (
-        events.filter(pl.col("code_index").is_null())
-        .join(birth_times, on="subject_id", how="left")
-        .select("subject_id", pl.when(~is_at_birth.fill_null(False)).then("time"))
-        .group_by("subject_id")
-        .agg(minimum_unmatched_time=pl.min("time"))
+    return events.join(birth_times, on="subject_id", how="left", maintain_order="left").select(
+        *events.columns, is_at_birth=is_at_birth.fill_null(False)
     )
 
 

@@ -27,6 +27,10 @@ MAXIMUM_CODE_COUNT = 4096
 _ESCAPED_PREFIXES = ("=", "+", "-", "@", "'")
 # A footer of a table, such as a Markdown fence or a total row. An apostrophe makes it a code.
 _FOOTER = re.compile(r"[\W_]*(?:(?:grand )?totals?|sum|[合总]计)?[\W_]*", re.IGNORECASE)
+# Text with three words, a date, a caption or a row count, and without the separator of MEDS codes.
+_FREE_TEXT = re.compile(
+    r"(?!.*//).*?(?:\s\S+\s|\d[-/.年]\d\d?[-/.月]\d{1,4}|:\s|\uff1a|\d\s?(?:rows?|codes|条|行)\b)"
+)
 _SPREADSHEET_ERROR = re.compile(r"#(N/A|NV|[A-Z/0]+[!?])", re.IGNORECASE)
 
 
@@ -71,10 +75,10 @@ def read_rows(table: CsvTable, columns: Sequence[str]) -> Iterator[tuple[int, di
 
 def unescape_code(cell: str) -> str:
     """Remove the apostrophe that `_escape_code` adds to `cell`."""
-    return cell[1:] if _escape_code(cell[1:]) == cell else cell
+    return cell[1:] if _escape_code(cell[1:], is_footer=bool(_FREE_TEXT.match(cell[1:]))) == cell else cell
 
 
-def read_features(path: Path) -> tuple[FeatureSpec, ...]:
+def read_features(path: Path, *, refuses_free_text: bool = False) -> tuple[FeatureSpec, ...]:
     """Read features.csv, or raise `DataError`. The row order is the model's feature order."""
     line_numbers: dict[str, int] = {}
     units: dict[str, str] = {}
@@ -109,12 +113,20 @@ def read_features(path: Path) -> tuple[FeatureSpec, ...]:
             )
         unit = units[code] if mean is not None and normalize_unit(units[code]) else UNSET
         features.append(FeatureSpec(code=code, mean=mean, std=std, unit=unit))
+    if refuses_free_text and code == row["code"] and _ends_with_free_text(features):
+        raise DataError(f"{location}: {code!r} is not a code; delete the line, or write '{code}")
     return tuple(features)
+
+
+def _ends_with_free_text(features: Sequence[FeatureSpec]) -> bool:
+    """Recognize a last line such as `Exported on 2024-03-01`, unless a code with values is free text too."""
+    texts = [spec for spec in features if _FREE_TEXT.match(spec.code)]
+    return features[-1] in texts and all(spec.mean is None for spec in texts)
 
 
 def read_new_features(path: Path) -> tuple[FeatureSpec, ...]:
     """Read the features.csv of a new model, in which a birth code must give the age."""
-    features = read_features(path)
+    features = read_features(path, refuses_free_text=True)
     for spec in features:
         if spec.code != BIRTH_CODE and spec.code.upper().startswith(BIRTH_CODE):
             raise DataError(
@@ -129,9 +141,8 @@ def format_features(features: Sequence[FeatureSpec]) -> str:
     column_count = len(COLUMNS) + any(spec.unit for spec in features)
     writer.writerow((*COLUMNS, "unit")[:column_count])
     for spec in features:
-        writer.writerow(
-            (_escape_code(spec.code), spec.mean, spec.std, _escape_cell(spec.unit or ""))[:column_count]
-        )
+        code = _escape_code(spec.code, is_footer=spec is features[-1] and _ends_with_free_text(features))
+        writer.writerow((code, spec.mean, spec.std, _escape_cell(spec.unit or ""))[:column_count])
     return text.getvalue()
 
 
@@ -139,8 +150,8 @@ def _escape_cell(text: str) -> str:
     return "'" * text.startswith(_ESCAPED_PREFIXES) + text
 
 
-def _escape_code(code: str) -> str:
-    return f"'{code}" if _FOOTER.fullmatch(code) else _escape_cell(code)
+def _escape_code(code: str, *, is_footer: bool) -> str:
+    return f"'{code}" if is_footer or _FOOTER.fullmatch(code) else _escape_cell(code)
 
 
 def write_features(path: Path, features: Sequence[FeatureSpec]) -> None:

@@ -10,11 +10,6 @@ SECOND_VALUE_SUFFIX = "//SECOND_VALUE"
 _MAXIMUM_CATEGORY_LENGTH = 32
 
 
-def is_quantity(number: pl.Expr) -> pl.Expr:
-    """Select the numbers that cannot stand for "no" or "yes"."""
-    return ~number.cast(pl.Float64).fill_nan(None).is_in([0.0, 1.0])
-
-
 def derive_text_events(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
     """Return `SEX//F` for a `SEX` of `F`, and the second number of a pair such as 120/80, after `mapping`.
 

@@ -86,8 +86,12 @@ def _inspect_unit(
         f"{spec.mean:g} and std {spec.std:g}{schema_unit}"
     )
     advice = f"convert the unit in {MAPPING_FILE}"
-    if stated_unit and not spec.unit:
-        advice += f", or have the administrator add the unit {stated_unit!r} to features.csv"
+    if deviation == Deviation.OTHER_UNIT and not conversion:
+        # `inspect_profile` adds the other remedy for a case mix, `verified`.
+        name = f"{stated_unit!r} " if stated_unit else ""
+        steps = [f"have the administrator add the unit {name}to features.csv"] * (not spec.unit)
+        steps += ["state it in the events' unit column"] * (not stated_unit)
+        advice = f"if the units differ, {advice}. If they are the same, {' and '.join(steps)}"
     if deviation == Deviation.IMPOSSIBLE or (deviation == Deviation.OTHER_UNIT and not is_same_unit):
         yield Finding(f"{message}; {advice}", "wrong_unit")
     elif deviation == (Deviation.OTHER_UNIT if is_same_unit else Deviation.CASE_MIX):

@@ -16,8 +16,9 @@ _PAIR = re.compile(PAIR_PATTERN, re.IGNORECASE)
 _UNIT = r"""
     [x\u00d7*]\ ?10[\^*e]?\d{1,2}/[a-zμ]{1,2}
     | (?:[a-zμ]{0,7}|次) (?:/(?:[a-zμ]{1,4}\d?|分|1[.,]73\ ?m2)){1,2}
-    | % | °\ ?[cf] | mm\ ?hg | cm\ ?h2o | kpa | bpm | [mμu]?mol | meq | i?u | unit
+    | % | (?:°|deg(?:rees?)?\.?)\ ?[cf] | mm\ ?hg | cm\ ?h2o | kpa | bpm | [mμu]?mol | meq | i?u | unit
     | m?s | sec | second | min | minute | hr | hour | day | week | month | yr | year | 岁 | 天
+    | (?(temperature)[cf]|(?!))
     | [kmμunp]?g | mcg | lb | oz | 公斤 | 千克 | [cm]?m | in | inch | ft | 厘米 | [mdf]l
 """
 _ACCOUNTING_NEGATIVE = re.compile(r"\((.+)\)|(.+)-")
@@ -27,6 +28,7 @@ _RESULT = re.compile(
     (?!(?:ab)?normal\s*[<>])  # A category that states its range.
     (?P<leading_flag>[↑↓▲▼*!]{{1,3}}|{_FLAG}\s)? \s*+
     (?P<bound><=?|>=?|=<|=>|[≤≥≦≧])? \s*+
+    (?P<temperature>(?=\d+[.,]\d|[34]\d\ ?c|(?:9|10)\d\ ?f))?  # 4C and 12 F may be beds.
     (?P<number>[-+\u2212]?[.,]?\d(?:[\d.,'\u2019]|\ (?=\d))*+(?:e[-+]?\d+)?) \s*+
     (?:(?P<inner_flag>{_FLAG}\s)? (?P<unit>{_UNIT}) (?:e?s)?)? \s*+
     (?P<flag>{_FLAG}|\([an]\)|(?<=\s)[an])?

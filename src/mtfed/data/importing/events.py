@@ -11,7 +11,7 @@ from mtfed.data.importing.parsing import FileParser, is_missing, is_placeholder,
 from mtfed.data.importing.records import FileSummary, ImportOptions
 from mtfed.data.importing.shards import ShardSet
 from mtfed.data.importing.zones import ZoneTracker
-from mtfed.data.text_results import is_quantity
+from mtfed.data.result_words import ResultWords, select_word_number
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback
 
@@ -33,7 +33,7 @@ class EventImporter:
         self.subjects = pl.DataFrame(
             schema={"identifier": pl.String, "subject_id": pl.Int64, "row_count": pl.get_index_type()}
         )
-        self._quantitative_codes: set[str] = set()
+        self._words = ResultWords()
         self.codes: set[str] = set()
         self.unit_locations: dict[tuple[str, str], str] = {}
         """Where each code first has a number in each unit. An empty unit stands for none."""
@@ -55,9 +55,9 @@ class EventImporter:
         row_counts = self.subjects.drop("subject_id").join(subjects, on="identifier")
         assignments = shards.assign_shards(row_counts.group_by("subject_id").agg(pl.sum("row_count")))
         for batch in shards.iterate_batches(["code", "numeric_value"]):
-            self._quantitative_codes.update(
-                batch.filter(is_quantity(pl.col("numeric_value")))["code"].unique()
-            )
+            self._words.observe_results(batch, "code", pl.col("numeric_value"), pl.lit(""))
+        for batch in shards.iterate_batches(["code", "text_value"]):
+            self._words.observe_results(batch, "code", pl.lit(None), pl.col("text_value").cast(pl.String))
         self._resolve_batches(subjects.join(assignments, on="subject_id"))
         # A result replaces a stored one of the same time, but one day can have several results.
         # Release 0.2.0 stored a date as 00:00, so both times that stand for a date have one key.
@@ -102,7 +102,7 @@ class EventImporter:
         summary.imported_row_count += batch.height
         self.codes.update(batch["name"].unique())
         number = pl.coalesce("number_0", "number_1")
-        self._quantitative_codes.update(batch.filter(is_quantity(number))["name"].unique())
+        self._words.observe_results(batch, "name", number, pl.col("value"))
         results = batch.select("name", pl.col("unit").fill_null(""), "line", number).drop_nulls()
         for code, unit, line_number, _ in results.unique(
             ["name", "unit"], keep="first", maintain_order=True
@@ -126,9 +126,8 @@ class EventImporter:
             pl.coalesce("number_0", "number_1").is_null(),
             is_text,
         ) & ~is_missing("value")
+        boolean = select_word_number(self._words.list_numbers(), "name", pl.col("value"))
         for batch_index, (parser, path) in enumerate(self._batches):
-            # Beside measurements, "positive" is not the quantity 1.
-            boolean = pl.when(~pl.col("name").is_in(self._quantitative_codes)).then(parser.select_boolean())
             number = pl.coalesce(parser.select_number(), boolean)
             batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=number)
             description = "value is not a number, kept only as text_value"

@@ -22,6 +22,8 @@ from mtfed.data.importing.layouts import RowSource
 from mtfed.data.importing.records import FileSummary, ImportOptions, Remark
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.meds import TIME_TYPE
+from mtfed.data.profiling import EPOCH_YEARS
+from mtfed.data.result_words import BOOLEAN_WORDS
 from mtfed.protocol.errors import DataError
 
 BATCH_ROW_COUNT = 200_000
@@ -30,16 +32,6 @@ _EPOCH = datetime(1970, 1, 1)
 _UTC_EPOCH = _EPOCH.replace(tzinfo=UTC)
 _MICROSECOND = timedelta(microseconds=1)
 _MISSING_IDENTIFIERS = ["", "null", "\\n", "nan", "na", "n/a", "#n/a", "none"]
-_BOOLEANS = {
-    **dict.fromkeys(["true", "t", "yes", "y", "是"], 1.0),
-    **dict.fromkeys(["false", "f", "no", "n", "否"], 0.0),
-}
-_RESULT_WORDS = _BOOLEANS | {
-    **dict.fromkeys(["positive", "pos", "detected", "reactive", "present", "阳性", "有"], 1.0),
-    **dict.fromkeys(
-        ["negative", "neg", "not detected", "nonreactive", "non-reactive", "absent", "阴性", "无"], 0.0
-    ),
-}
 _EVENT_COLUMNS = {"identifier": "subject_id", "time": "time", "name": "code", "value": "numeric_value"}
 _LABEL_COLUMNS = {"identifier": "subject_id", "time": "prediction_time", "name": "task", "value": "label"}
 _FIELDS = ("identifier", "time", "name", "value", "unit", "value_column")
@@ -57,7 +49,8 @@ _VALUE_SCHEMA = {
 def is_placeholder(*time_columns: str) -> pl.Expr:
     """Select the rows whose first non-null time is a date that software writes for an unknown time."""
     day = pl.coalesce(time_columns).cast(TIME_TYPE).dt.date()
-    return (day <= date(1904, 1, 1)) | (day == date(1970, 1, 1)) | (day >= date(9999, 1, 1))
+    is_epoch = day.is_in([date(year, 1, 1) for year in EPOCH_YEARS])
+    return (day <= date(1904, 1, 1)) | is_epoch | (day >= date(9999, 1, 1))
 
 
 def is_missing(field: str) -> pl.Expr:
@@ -82,7 +75,6 @@ class FileParser:
         self._zone_kinds: set[bool] = set()
         self._dates = DateOrderResolver(table.path, options.date_order)
         self._numbers = DecimalMarkResolver(table, options.number_format, "pass --number-format")
-        self._codes_with_t: set[str] = set()
         self.summary = FileSummary(table.path)
 
     def iterate_batches(self, source: RowSource) -> Iterator[pl.DataFrame]:
@@ -119,12 +111,6 @@ class FileParser:
             other_reading = pl.when(pl.col("name").is_in(self._numbers.list_codes(index))).then(other_reading)
         return pl.coalesce(f"number_{index}", other_reading).cast(pl.Float32)
 
-    def select_boolean(self) -> pl.Expr:
-        """Return 1 or 0 for a word such as "yes". Without a "T" for the same code, an "F" may be a sex."""
-        word = pl.col("value").str.to_lowercase()
-        is_boolean = (word != "f") | pl.col("name").is_in(self._codes_with_t)
-        return pl.when(is_boolean).then(word.replace_strict(_RESULT_WORDS, default=None).cast(pl.Float32))
-
     def skip_rows(self, batch: pl.DataFrame, condition: pl.Expr, reason: str, field: str) -> pl.DataFrame:
         record_remark(self.summary, f"skipped: {reason}", batch.filter(condition), field)
         return batch.filter(~condition)
@@ -138,7 +124,8 @@ class FileParser:
             joined = pl.concat_str("date", clock, separator=" ", ignore_nulls=True)
             batch = batch.with_columns(pl.when(has_date | is_missing("date")).then("time").otherwise(joined))
         if "text" in batch:
-            batch = batch.with_columns(value=pl.when(is_missing("value")).then("text").otherwise("value"))
+            has_text = is_missing("value") & (pl.col("text") != "")
+            batch = batch.with_columns(value=pl.when(has_text).then("text").otherwise("value"))
         conditions = {
             "identifier": pl.col("identifier").str.to_lowercase().is_in(_MISSING_IDENTIFIERS),
             "name": pl.col("name").is_in(["", "NULL", "\\N"]),
@@ -163,7 +150,6 @@ class FileParser:
         cells = batch.filter(first.ne_missing(second)).filter(kind.is_first_distinct())
         for line_number, text, code, *readings in cells.select("line", value, "name", first, second).rows():
             self._numbers.observe_cell(line_number, text, (readings[0], readings[1]), code)
-        self._codes_with_t.update(batch.filter(value.is_in(["t", "T"]))["name"].unique())
 
     def _parse_column(
         self,
@@ -214,7 +200,7 @@ def _parse_result(text: str) -> tuple[object, ...]:
 
 
 def _parse_label(text: str) -> tuple[object, ...]:
-    if (value := _BOOLEANS.get(text.casefold())) is not None:
+    if (value := BOOLEAN_WORDS.get(text.casefold())) is not None:
         return value, value, False, False, None
     result = _parse_result(text)
     if result[:2] == (None, None) or result[-1] or "/" in text:

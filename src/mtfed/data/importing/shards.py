@@ -5,10 +5,12 @@ from pathlib import Path
 
 import polars as pl
 
+from mtfed.data.delta_log import LOG_DIRECTORY
 from mtfed.data.directory import list_parquet_files
 from mtfed.data.importing.records import ChangeCounts
 from mtfed.data.meds_writer import write_table
 from mtfed.data.parquet import ParquetReader, translate_errors
+from mtfed.protocol.errors import DataError
 
 SHARD_ROW_COUNT = 2_000_000
 
@@ -25,6 +27,10 @@ class ShardSet:
             staging_directory,
             time_column,
         )
+        if log_directory := next(directory.rglob(LOG_DIRECTORY), None):
+            raise DataError(
+                f"{log_directory.parent} is a Delta Lake table; add the rows with a Delta Lake tool"
+            )
         self.files = [file for file in map(ParquetReader, list_parquet_files(directory)) if file.row_count]
         self._paths = [file.path for file in self.files]
         self.has_zoned_columns = any(time_column in _list_zoned_columns(file) for file in self.files)

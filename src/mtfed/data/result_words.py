@@ -1,0 +1,96 @@
+"""Results such as `yes` and `negative`, which stand for 1 and 0."""
+
+from collections import defaultdict
+
+import polars as pl
+
+from mtfed.data.codes import CodeMatcher
+from mtfed.data.directory import MAPPING_FILE
+from mtfed.data.mapping import CodeMapping, MappingRule
+from mtfed.protocol.errors import DataMismatchError
+
+BOOLEAN_UNIT = "yes/no"
+"""The unit of a number that was read from `text_value`. No schema of release 0.2.0 or earlier has it."""
+BOOLEAN_WORDS = {
+    **dict.fromkeys(["true", "t", "yes", "y", "是"], 1.0),
+    **dict.fromkeys(["false", "f", "no", "n", "否"], 0.0),
+}
+_RESULT_WORDS = BOOLEAN_WORDS | {
+    **dict.fromkeys(["positive", "pos", "detected", "reactive", "present", "阳性", "有"], 1.0),
+    **dict.fromkeys(["negative", "neg", "not detected", "nonreactive", "non-reactive", "阴性"], 0.0),
+    **dict.fromkeys(["absent", "none", "无"], 0.0),
+}
+
+
+def is_quantity(number: pl.Expr) -> pl.Expr:
+    """Select the numbers that cannot stand for "no" or "yes"."""
+    return ~number.cast(pl.Float64).fill_nan(None).is_in([0.0, 1.0])
+
+
+def is_result_word(text: pl.Expr) -> pl.Expr:
+    return _normalize_word(text).is_in(list(_RESULT_WORDS))
+
+
+def _normalize_word(text: pl.Expr) -> pl.Expr:
+    return text.str.strip_chars().str.to_lowercase()
+
+
+class ResultWords:
+    """The words of each code. Beside measurements, "positive" is not the quantity 1."""
+
+    def __init__(self) -> None:
+        self._words: defaultdict[str, set[str]] = defaultdict(set)
+        self._quantitative_codes: set[str] = set()
+
+    def observe_results(self, batch: pl.DataFrame, code: str, number: pl.Expr, text: pl.Expr) -> None:
+        """`code` is the column of `batch` that has the codes."""
+        self._quantitative_codes.update(batch.filter(is_quantity(number))[code].unique())
+        words = batch.filter(is_result_word(text)).select(code, word=_normalize_word(text))
+        for name, word in words.unique().iter_rows():
+            self._words[name].add(word)
+
+    def list_numbers(self) -> dict[str, dict[str, float]]:
+        """Return the number for each code and word that has one."""
+        numbers = {}
+        for code in self._words.keys() - self._quantitative_codes:
+            words = numbers[code] = {word: _RESULT_WORDS[word] for word in self._words[code]}
+            # Otherwise "F" may be a sex, and "None" a missing value.
+            if "t" not in words:
+                words.pop("f", None)
+            if {number for word, number in words.items() if word != "none"} != {1}:
+                words.pop("none", None)
+        return numbers
+
+
+def select_word_number(numbers: dict[str, dict[str, float]], code: str, text: pl.Expr) -> pl.Expr:
+    """Look up the column `code` and `text` in `numbers`, a result of `ResultWords.list_numbers`."""
+    keys = {f"{word}\0{name}": number for name in numbers for word, number in numbers[name].items()}
+    key = pl.concat_str(_normalize_word(text), code, separator="\0")
+    return key.replace_strict(keys, default=None, return_dtype=pl.Float32) if keys else pl.lit(None)
+
+
+def is_read_as_number(
+    code: str, numbers: dict[str, float], mapping: CodeMapping, matcher: CodeMatcher | None
+) -> bool:
+    """Decide whether the stored words of the local `code` become `numbers` under the schema of `matcher`.
+
+    Earlier models counted every word as an event without a number, so the schema or the mapping must opt in.
+    """
+    rule = mapping.find_rule(code, BOOLEAN_UNIT) or MappingRule(code=code)
+    if rule.code is None or matcher is None:
+        return rule.code is not None
+    if (index := matcher.find_index(rule.code)) is None:
+        return False
+    spec = matcher.features[index]
+    if spec.unit == BOOLEAN_UNIT or (rule.is_conversion and (rule.factor, rule.offset) == (1, 0)):
+        return True
+    is_misread = 0 in numbers.values() if spec.mean is None else 0 <= spec.mean <= 1 and not spec.unit
+    if numbers and is_misread and not rule.is_verified:
+        raise DataMismatchError(
+            "wrong_unit",
+            f"code {code!r} has results such as {min(numbers, key=numbers.__getitem__)!r} only in "
+            f"text_value, so positive and negative ones would be the same event of {spec.code!r}. To read "
+            f"them as 1 and 0, add a line for {code!r} with factor 1 to {MAPPING_FILE}. To keep them as "
+            "events without a number, as a model of release 0.2.0 or earlier did, mark it as verified there",
+        )
+    return False
