@@ -6,13 +6,14 @@ import numpy as np
 import polars as pl
 import pytest
 
+from mtfed.data.dataset import load_unlabelled_dataset
 from mtfed.data.derivation import derive_features
 from mtfed.data.features import LOG_COUNT
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.meds import MedsReader
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataWarning
+from mtfed.protocol.errors import DataMismatchError, DataWarning
 from tests.data.samples import NOW, create_labels, load_features, subtract_hours, write_meds, write_parquet
 
 SUBJECTS = range(60)
@@ -73,11 +74,13 @@ def import_texts(directory, events=None, labels=None, **options):
         ("2024-06-01 00:00+08:00", "2024-06-01 09:00+08:00", "start", False),
         ("2024-06-01 08:00+08:00", "2024-06-01 09:00+08:00", "start", True),
         ("2024-06-01 00:00", "2024-06-01 00:00", "start", True),
+        ("2024-01-01 00:00", "2024-01-01 06:00", "start", False),
         ("2000-01-01 00:00", "2000-01-01 06:00", "start", True),
     ],
 )
 def test_a_date_is_unknown_until_it_ends(tmp_path, event_time, prediction_time, prediction_date, is_known):
-    events = ["subject_id,time,code", *(f"{s},{event_time},X\n{s},1999-01-05,Y" for s in range(9))]
+    earlier_date = f"{int(event_time[:4]) - 1}-01-05"
+    events = ["subject_id,time,code", *(f"{s},{event_time},X\n{s},{earlier_date},Y" for s in range(9))]
     labels = ["subject_id,prediction_time,label", *(f"{subject},{prediction_time},1" for subject in range(9))]
     import_texts(tmp_path, events, labels, prediction_date=prediction_date)
     features = load_features(tmp_path / "meds", [FeatureSpec(code=code) for code in "XY"])
@@ -91,6 +94,61 @@ def test_midnight_in_a_meds_directory_is_a_date_if_it_is_systematic(tmp_path):
     assert list_known_subjects(
         tmp_path, [*events, *((subject, NOW, "X", None) for subject in (0, 1, 2))]
     ) == [*range(5)]
+
+
+@pytest.mark.parametrize(
+    ("step_minutes", "date_count", "is_known"), [(7, 9, 0), (60, 40, 0), (60, 9, 0), (60, 2, 1)]
+)
+def test_dates_are_found_among_many_times_of_day(tmp_path, step_minutes, date_count, is_known):
+    events = [(subject, subtract_hours(12), "X", None) for subject in range(date_count)]
+    events += [(59, subtract_hours(-step * step_minutes / 60), "X", None) for step in range(1, 240)]
+    assert list_known_subjects(tmp_path, events) == list(range(date_count * is_known))
+
+
+@pytest.mark.parametrize("date_count", [0, 40])
+def test_dates_are_found_if_every_subject_has_hourly_events(tmp_path, date_count):
+    events = [(s, subtract_hours(-hours), "X", None) for s in SUBJECTS for hours in range(1, 25)]
+    events += [(subject, subtract_hours(12), "X", None) for subject in range(date_count)]
+    assert list_known_subjects(tmp_path, events) == []
+    hours = MedsReader(tmp_path).read_events()["time"].dt.hour()
+    assert (hours == 0).sum() == (0 if date_count else 60)
+
+
+@pytest.mark.parametrize("time", [datetime(1950, 1, 1), datetime(2000, 1, 1), datetime(2011, 11, 11, 11)])
+@pytest.mark.parametrize("dated_count", [0, 12])
+def test_a_shared_time_long_before_all_others_is_refused(tmp_path, time, dated_count):
+    events = [(s, subtract_hours(-200) if s < dated_count else time, "X", None) for s in range(24)]
+    with pytest.raises(DataMismatchError, match=f"'X' has one time on {time.date()} .* placeholder"):
+        list_known_subjects(tmp_path, events)
+
+
+def test_old_diagnoses_that_have_only_a_year_are_kept(tmp_path):
+    events = [(subject, datetime(1996 + subject // 4, 1, 1), "X", None) for subject in range(24)]
+    assert list_known_subjects(tmp_path, events) == list(range(24))
+
+
+def test_the_times_of_an_index_make_midnight_a_date(tmp_path):
+    events = [(subject, subtract_hours(hours), "X", None) for subject in range(9) for hours in (12, 36)]
+    write_meds(tmp_path, events, {})
+    write_parquet(tmp_path / "index.parquet", create_labels([(1, NOW, True)]))
+    features = [FeatureSpec(code="X")]
+    dataset = load_unlabelled_dataset(tmp_path, features=features, index_path=tmp_path / "index.parquet")
+    assert dataset.features[0][0, LOG_COUNT] == pytest.approx(np.log(2) / 2)
+
+
+def test_labels_that_precede_all_events_of_their_date_name_the_option(tmp_path):
+    events = ["subject_id,time,code", "1,2024-06-01,X"]
+    import_texts(tmp_path, events, ["subject_id,prediction_time,label", "1,2024-06-01,1"])
+    with pytest.raises(DataMismatchError, match="--prediction-date end"):
+        load_features(tmp_path / "meds", [FeatureSpec(code="X")])
+
+
+@pytest.mark.parametrize("time", ["1904-01-01", "1901-01-01 00:00", "1960-01-01", "0000-00-00 00:00:00"])
+def test_an_imported_placeholder_date_is_ignored(tmp_path, time):
+    events = ["subject_id,time,code", f"1,{time},X", "1,2024-06-01 06:00,Y"]
+    import_texts(tmp_path, events, ["subject_id,prediction_time,label", "1,2024-06-01 08:00,1"])
+    with pytest.warns(DataWarning, match="placeholder date"):
+        assert not load_features(tmp_path / "meds", [FeatureSpec(code=code) for code in "XY"])[:, 0].any()
 
 
 @pytest.mark.parametrize("source", ["csv", "parquet"])
@@ -115,6 +173,14 @@ def test_the_label_column_of_a_wide_table_is_no_feature(tmp_path, column, words,
     *_, summary = (import_texts(tmp_path, **step) for step in steps[:: -1 if are_labels_first else 1])
     assert [spec.code for spec in derive_features(tmp_path / "meds")] == ["K", "Y"]
     assert f"code '{column}' holds the labels of task death" in summary.warnings[0]
+
+
+def test_a_code_that_is_mapped_to_its_task_is_no_feature(tmp_path):
+    (tmp_path / "mapping.csv").write_text("local_code,code\ndied,death")
+    events = ["subject_id,time,K,died", *(f"{s},2024-06-01 08:00,4,{s % 2}" for s in range(9))]
+    labels = ["subject_id,prediction_time,label", *(f"{s},2024-06-01 08:00,{s % 2}" for s in range(9))]
+    import_texts(tmp_path, events, labels, is_wide=True, mapping_path=tmp_path / "mapping.csv")
+    assert [spec.code for spec in derive_features(tmp_path / "meds")] == ["K"]
 
 
 def test_an_earlier_measurement_may_have_the_name_of_its_task(tmp_path):

@@ -29,13 +29,14 @@ FINE_TUNING_PEAK_RATE = 0.1
 MINIMUM_HEAD_RATE = 0.05
 
 _DATA_FACTOR_RANGE = (0.4, 1.8)
-_MINIMUM_HALF_RATE_AGE = 6
-"""The heads need this many rounds to converge and to average their noise, however few the events are."""
+_HALF_RATE_AGE_RANGE = (6, 12.5)
+"""A cycle lasts 14 to 29 rounds. The heads need the former to converge and to average their noise."""
 _DECAY_GAIN = 13
 """At the full rate and a data factor of 1, a round's decay is this multiple of `weight_decay`."""
 _WHITENING_DAMPING = 0.3
 """The damping at a data factor of 1, relative to the mean eigenvalue."""
-_MAXIMUM_DECAY = 0.5
+_MAXIMUM_DECAY = 0.27
+"""A stronger decay erases the features of a rare task."""
 _WARMUP_ROUND_COUNT = 3
 """A cycle whose peak is at most `RESTART_PEAK_RATE` reaches it linearly in this many rounds."""
 _HEAD_RATE_GAINS = {"binary": 1.0, "regression": 4.0}
@@ -171,7 +172,6 @@ def _compute_data_factor(event_count: float) -> float:
 
 def _compute_annealing(age: int, event_count: float) -> float:
     """Return the fraction of the peak rate that remains `age` rounds into a cycle."""
-    half_rate_age = max(
-        HALF_RATE_AGE * math.pow(_compute_data_factor(event_count), 1.5), _MINIMUM_HALF_RATE_AGE
-    )
+    half_rate_age = HALF_RATE_AGE * math.pow(_compute_data_factor(event_count), 1.5)
+    half_rate_age = min(max(half_rate_age, _HALF_RATE_AGE_RANGE[0]), _HALF_RATE_AGE_RANGE[1])
     return 1 / (1 + (age / half_rate_age) ** 4)

@@ -11,7 +11,7 @@ from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.rounds import Receipt, RoundPlan
 
 MAXIMUM_LABEL_COUNT = 10**8
-HALF_WEIGHT_EVENT_COUNT = 100
+HALF_WEIGHT_EVENT_COUNT = 50
 """A task with this many events gets half of the weight that its label count implies."""
 
 DEFAULT_SQUARED_ERROR = 0.1

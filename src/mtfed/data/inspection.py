@@ -6,6 +6,7 @@ from pathlib import Path
 import polars as pl
 
 from mtfed.data.code_inspection import inspect_codes
+from mtfed.data.dates import is_midnight
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.findings import MINIMUM_DEFECT_COUNT, Finding
 from mtfed.data.parquet import BATCH_ROW_COUNT
@@ -87,6 +88,11 @@ def _inspect_rows(profile: Profile) -> Iterator[Finding]:
     )
     early_count, empty_count, untested_count = counts.sum().row(0)
     row_count, advice = profile.rows.height, "check the codes, subject IDs and times"
+    if profile.rows.select(is_midnight(prediction_time).all()).item():
+        advice += (
+            ". An event that has only a date is unknown until that day ends; to use the events of a label's "
+            "own date, import the labels with --prediction-date end"
+        )
     suffix = f"with a code of the schema at or before their prediction_time; {advice}"
     if (count := empty_count + untested_count) > _EMPTY_FRACTION_LIMIT * row_count:
         is_refused = empty_count > _EMPTY_FRACTION_LIMIT * row_count or count == row_count
@@ -100,8 +106,7 @@ def _inspect_rows(profile: Profile) -> Iterator[Finding]:
 def _inspect_times(profile: Profile) -> Iterator[Finding]:
     """Find results that would count as known before they were measured."""
     consequence = "so later results would count as known at every prediction time; add their times"
-    defects = profile.count_subjects().filter(pl.col("untimed") + pl.col("placeholder") > 0)
-    for counts in defects.iter_rows(named=True):
+    for counts in profile.count_subjects().iter_rows(named=True):
         spec = profile.features[counts["code_index"]]
         code, total = spec.code, counts["total"]
         limit, untimed_count = DEFECT_FRACTION_LIMIT * total, counts["untimed"]
@@ -114,6 +119,12 @@ def _inspect_times(profile: Profile) -> Iterator[Finding]:
                 yield Finding(f"{message}, {consequence}", "implausible_time")
             else:
                 yield Finding(f"{message}; those events are ignored")
+        if counts["outlier"] >= MINIMUM_DEFECT_COUNT:
+            yield Finding(
+                f"code {code!r} has one time on {counts['outlier_date']} in {counts['outlier']} {subjects}, "
+                f"years before its other events; that looks like a placeholder, {consequence}",
+                "implausible_time",
+            )
         if counts["repeated"] >= limit:
             message = f"code {code!r} has different results without a time in {counts['repeated']} {subjects}"
             yield Finding(f"{message}, {consequence}", "implausible_time")

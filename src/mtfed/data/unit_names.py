@@ -29,16 +29,20 @@ _SPELLINGS = {
     "mmhg": "torr",
     "ml": "cc",
     "ul": "mm3 cumm cmm",
+    "fl": "um3 \u03bcm3",
     "": "1 # cell cells count beat beats breath breaths insp 次",
     "10^3": "k thou thous thousand 1000",
     "10^6": "mil mill million",
     "copies": "cop copy",
+    "log10copies": "log10cop logcopies",
 }
 _SYMBOLS = {spelling: symbol for symbol, spellings in _SPELLINGS.items() for spelling in spellings.split()}
 _REPLACEMENTS = (
     (r"\bper\b", "/"),
     (r"[\s\[\]()]|\{.*?\}|\.$", ""),
     (r"^(bpm|rpm)$", "/min"),
+    (r"^lpm$", "l/min"),
+    (r"(?<=m)\^(?=[23])|(?<=^mosm/kg)h2o$", ""),
     (r"^(m?g|gm)%$", r"\1/dl"),
     (r"100ml$", "dl"),
     (r"^[x\u00d7*]?10(?:\*\*|[*^e~])?\+?(3|6|9|12)(?=/)", r"10^\1"),
