@@ -14,12 +14,7 @@ from mtfed.data.dataset import compute_fingerprint, list_tasks, load_dataset, lo
 from mtfed.data.derivation import derive_features
 from mtfed.data.features import BIRTH_CODE, LAST
 from mtfed.data.importing.importer import import_csv
-<<<<<<< HEAD
-from mtfed.data.importing.records import LabelSource
-=======
 from mtfed.data.importing.records import ImportOptions, LabelSource
-from mtfed.data.synthetic import synthesize_cohort
->>>>>>> main
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 from mtfed.simulation.synthetic import synthesize_cohort
