@@ -32,7 +32,6 @@ from mtfed.aggregation.terms import (
     Doubles,
     Terms,
 )
-from mtfed.aggregation.weights import HALF_WEIGHT_EVENT_COUNT
 from mtfed.codec import Model, Vector, get_head, get_training_head
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.learning import TaskSettings, TaskState
@@ -41,6 +40,8 @@ from mtfed.protocol.rounds import RoundPlan
 WARMUP_ROUND_COUNT = 2
 """A new head follows its training head for this many rounds. Newton's method diverges from further away."""
 
+_HALF_KEPT_EVENT_COUNT = 100
+"""With this many events, a new head has half the weights of its training head."""
 _MINIMUM_SQUARED_ERROR = 1e-4
 """The sites divide by a task's squared error, so it must be positive."""
 _DAMPING = 0.03
@@ -135,7 +136,7 @@ def _update_head(
     squared_error_sum = max(float(terms["squared_error_sum"]), NOISE_SCALE)
     if state.warmup_round_count:
         # The training head of a task with few events is mostly noise, which the steps would remove slowly.
-        kept_fraction = squared_error_sum / (squared_error_sum + HALF_WEIGHT_EVENT_COUNT)
+        kept_fraction = squared_error_sum / (squared_error_sum + _HALF_KEPT_EVENT_COUNT)
         mean_output = (plan.learning_state.embedding_norm or 1) * compute_dot(pooled_mean, training_head[:-1])
         head = np.append(
             kept_fraction * training_head[:-1], training_head[-1] + (1 - kept_fraction) * mean_output
