@@ -56,6 +56,11 @@ async def test_a_released_federation_gains_a_code_and_keeps_its_architecture(tmp
             await asyncio.to_thread(
                 invoke_successfully, "admin", "apply", path, "--admin-directory", admin_directory
             )
+
+            async def has_migrated():
+                return (await admin.get_latest()).version == 3
+
+            await wait_until(has_migrated)  # New settings would cancel a pending migration.
             await train_sites(tmp_path, admin, 5)
             expected = await predict_version(admin, 2, tmp_path)
             with pytest.warns(StaleHeadWarning):
