@@ -16,6 +16,9 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [stale-protection](stale-protection.md) | Keeping a stale head accurate while the encoder moves |
 | | [faulty-sites](faulty-sites.md) | Limiting what one faulty site costs |
 | | [training-round](training-round.md) | The training round |
+| | [summed-heads](summed-heads.md) | Heads from summed gradients, their prior, and affinity |
+| | [small-sites](small-sites.md) | Local steps that do not depend on the size of a site |
+| | [training-cycles](training-cycles.md) | Training that ends, and restarts |
 | | [pooled-baselines](pooled-baselines.md) | Pooled baselines that tune themselves |
 | | [best-version](best-version.md) | Naming a best version from noisy scores |
 | | [validation-reports](validation-reports.md) | Validation metrics from sites that have one positive, or none |
@@ -41,6 +44,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [export](export.md) | Export at ten times the size |
 | | [codec-allocation](codec-allocation.md) | A rate per block, and rates without settings |
 | | [codec-low-rank](codec-low-rank.md) | Low-rank updates for custom encoders |
+| | [additive-code](additive-code.md) | Updates that add as integers, in a hashed subspace |
 | | [thousand-sites](thousand-sites.md) | 1,000 sites with 0.4 MB updates |
 | | [time-to-target](time-to-target.md) | Time to target with 240 real sites |
 | | [speed-of-0.1.0](speed-of-0.1.0.md) | The speed figures of release 0.1.0 |

@@ -1,0 +1,61 @@
+# A subject counts alike at any site
+
+**Problem.** On 120 natural sites of about 130 subjects, the mean was .02 below pooled training, where 12 sites with the same labels lose .01.
+A refit of the heads gained little. The embeddings' norm fell from 2.2 to 0.9: the weight decay outran the steps.
+
+A local step is divided by its gradient's RMS, which is mostly sampling noise. So a batch of 32 has a learning rate √8 times lower than a
+batch of 256. And 320 draws from 130 subjects fit those subjects, after which the steps carry no signal. A prototype corrected both with
+`s = Σn² / Σn / 800`, where 800 was fitted to this data set.
+
+**Rule.** It is per site, and uses only existing settings. A site of 1,280 subjects fills the largest batches; `s` is its fraction of that.
+
+1. The site's steps are `s` times as long, and its delta is divided by `s`. A subject then moves the local model equally at any site.
+2. The encoder's gradient passes through training heads that have moved by the same fraction.
+3. The delta is divided by the root of the batch size over the largest, which gives every site one learning rate.
+
+Part 3 raises the mean rate, so the server's rate went from 1.4 to 1.
+
+Scores are the mean and the worst task's gap to the pooled model, ×1,000. Each is one run on seed 0, with a tenth of the sites absent. The worst
+natural task has 49 test positives, and varies by 15 between runs.
+
+| Variant | 120 natural sites, round 12 | `default`, 240 sites, round 8 |
+|---|---|---|
+| None | -22/-36 | -9/-30 |
+| Part 1 with `√s`; with `s` | -25/-54; -22/-34 | |
+| Part 3 alone | -23/-67 | -14/-50 |
+| Parts 1 and 3 | -21/-28 | |
+| Parts 1 and 2 | | -9/-31 |
+| Parts 1 and 2, and the root of part 3 | -15/-28 | -11/-36 |
+| All, at a server rate of 1.4 | -12/-27 | -15/-58 |
+| **All, at 1.05, with the final heads** | -11/-19 | -10/-21 |
+| The same at .85 | -14/-24 | -8/-22 |
+| Part 3 as one factor for the federation, from its mean site size | -15/-31 | -14/-61 |
+| Slower training heads at small sites, with the delta scaled up | -18/-43 to -128/-545 | |
+| The training head moved halfway to the head | -22/-53 to -461/-1534 | |
+
+No part works alone. The natural sites prefer a higher rate than the synthetic ones, and 1 is a compromise.
+
+## Sites smaller than a batch
+
+At 180 sites of 10 subjects the training heads diverged. Their step is divided by the embeddings' variance, which ten subjects
+underestimate, so it has a floor from the federation's embedding norm. Their rate is also scaled by the subjects over the batch size. The
+preconditioner removed each subject's own direction; a damping of `1.5 / n` took the mean from -72 to -55.
+
+That federation still misses by far. A central refit on its encoder gives about -45, so the encoder is the larger cause. No noise, half the decay and a
+longer cycle changed the mean by under 10, and a higher rate diverged.
+
+## Oscillation
+
+Without local saturation, the sharpest directions oscillate: consecutive deltas have cosines of -.2 to -.7. On a generated cohort of 48 sites, a
+rare task then lost .04 to .1. f3ffcb8 has two remedies.
+
+| Remedy | Rare task, 2 seeds | 120 natural sites |
+|---|---|---|
+| None | -41, -84 | -10/-17 |
+| A secant step along the previous delta | -43, -41 | -11/-30 |
+| A rate that falls with a negative cosine | -16, -28 | -21/-34 |
+| The same, only below a cosine of -.2 | -41, -27 | -21/-33 |
+| **A decay of at most .27, and half weight at 50 events, not 100** | -15, -32 | Its decay was already .27 |
+
+The oscillation was not the cause. The decay is limited by the step's norm, so large steps allowed the full decay, which erased the rare task's
+feature. On real data the weak directions make progress while the sharp ones oscillate, and a lower rate costs that progress.

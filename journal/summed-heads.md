@@ -1,0 +1,67 @@
+# Heads from summed gradients
+
+This entry replaces the heads of [training-round](training-round.md), and the estimator of [affinity](affinity.md).
+
+**Problem.** A head was the mean of the sites' Newton steps. Its fixed point is `Σ H_i⁻¹ g_i = 0`, not `Σ g_i = 0`: each site's Hessian explains
+the site's mean error by its own bias, so differences between hospitals were not learned. On natural sites that cost .015 in the mean, and
+a length of stay had R² -.38.
+
+**Design.** A prototype supplied it: a site sends the gradient, the Hessian's bias row, and the Hessian projected on a few probes, with each
+subject's term clipped and noise of twice that bound in the sum. There, a diagonal step diverged at twice its best rate, control variates
+diverged on natural sites, and block BFGS on noisy products diverged at low damping.
+
+The product differs in three ways. The linear algebra has a fixed order, with a Newton-Schulz sign iteration in place of `eigh`. The last
+steps are int8 directions in the manifest, so the snapshot format is unchanged, and a stale head's probes stay with it. And the constants
+below changed.
+
+**Method.** The heads do not affect the encoder. So one run recorded each round's embeddings, and each variant replayed the heads on them in
+seconds, with three draws of the noise. Scores are gaps to the pooled model, ×1,000, on seed 0. -20 is the target.
+
+## Tasks with few events
+
+`septic_shock` has 300 labels, and was the last task at 240 sites. A central refit on the same encoder was within 12, so the head was at fault.
+
+| Change, each on top of the last kept one | Rounds 6, 8, 10 |
+|---|---|
+| The prototype's constants | -55, -54, -32 |
+| No noise (not kept) | -51, -50, -28 |
+| A prior variance of 1, not .3 (not kept) | -62, -65, -48 |
+| A noise damping of 3, not 6, and a step norm of at most 2 | -58, -55, -28 |
+| The first head is the training head times `E / (E + 100)` | -35, -28, -16 |
+| A prior variance of .12, faster affinity, and a damping of 1.5 (2 was kept) | -22, -11, 0 |
+
+The noise was the wrong guess. The head started at a training head that had memorized 60 events, and the damped steps removed that slowly.
+
+## A task's own features
+
+The narrow prior was tuned at 240 sites, and was wrong at 24: the mean was -12, where a central refit gave -2, with or without noise. The
+encoder puts a rare task's own feature along its training head, in a direction of low variance, and the prior suppressed it.
+
+| Prior | `default`, 24 sites, last round | `septic_shock` at 240, round 10 | `sepsis_next_12h`, 120 natural sites |
+|---|---|---|---|
+| Variance .12 | -12/-50 | -1 | -27 |
+| Variance .5 | -3/-18 | | |
+| .12, plus the training head times .5 | 0/-12 | -33 | -59 |
+| The same, times .1 | 0/-12 | -27 | -32 |
+| **The same, times `.16 (E / (E + 35))²`** | -1/-12 | -7 | -33 |
+
+The training head replaced the third step among the probes, which alone changed nothing.
+
+## Hourly tasks
+
+With weights that add up to 1 per subject, an hourly task had terms of a quarter of the bound, and too little weight in the encoder. Counting a
+subject as the cube root of its rows took `sepsis_hourly` from -27 to -16. The full row count gave -14, but `sepsis_next_12h` fell to -40.
+
+An hourly regression is the opposite: a long stay's rows all err in one direction, and clipping biases the head toward short stays. Its unit
+grows with the rows per subject to the power .75. At 180 sites of 10 subjects, predicted over observed is .81, .83 and .83 for the powers .5, .75
+and 1.1, and .87 for 1.1 without noise. A larger unit also enlarges the noise, so R² was best at .75, and still below 0.
+
+There the head diverged (R² below -100) whenever noise or clipping took the measured curvature near zero. A limit on the step's norm removed
+that. A limit of 1 for binary tasks slowed `septic_shock` (-57 against -28). Leaving the mean unshrunk along the probes, and a higher rate for the
+bias, changed nothing.
+
+## Affinity
+
+Sites no longer report correlations, which could not be masked. Affinity is the cosine of two heads. Cosines are lower than output
+correlations, so a lender needs .1 and not .3, and the matrix moves by .3 per round and not .2. With the old values no task lent before round 10.
+With 100 labels, two seeds gained .014 and .017 over shuffled affinity, and .026 and .025 with declared relations.
