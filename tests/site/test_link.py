@@ -27,6 +27,10 @@ def test_a_small_transfer_leaves_the_link_unknown():
     assert link.kilobits_per_second is None
 
 
+def test_only_a_measured_link_is_slow():
+    assert [create_link(megabits).is_slow(UPDATE_SIZE) for megabits in (None, 1, 10)] == [False, True, False]
+
+
 def test_one_slow_piece_outweighs_many_fast_ones():
     link = create_link(100)
     for _ in range(20):

@@ -191,6 +191,7 @@ class SiteTrainer:
                 DeclineReason.POLICY,
                 f"the policy and the data admit none of the assigned tasks {sorted(assigned_weights)}",
             )
+        delays_round = has_slow_link and assignment.is_continuous
         inputs = LocalRound(
             round_number=assignment.round_number,
             base=base,
@@ -200,9 +201,7 @@ class SiteTrainer:
             baselines={} if baselines is None else baselines,
             directive=msgspec.structs.replace(assignment.directive, loss_weights=loss_weights),
             anchors=anchors,
-            batch_factor=REDUCED_BATCH_FACTOR
-            if has_slow_link and assignment.is_continuous
-            else MAXIMUM_BATCH_FACTOR,
+            batch_factor=REDUCED_BATCH_FACTOR if delays_round else MAXIMUM_BATCH_FACTOR,
             deadline=time.monotonic() + time_limit_seconds,
             report_progress=report_progress,
         )
