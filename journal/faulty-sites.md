@@ -33,3 +33,54 @@ through the task weight.
 **Overflow.** Refusing non-finite values is not enough: two values of 3 × 10³⁸ are finite, and their sum would get the round
 refused. With two sites, the usual median lies between them and clips nothing. So validation bounds every norm at 10⁹, and every
 median is the lower one.
+
+## Under masks
+
+The rules above compared the sites' norms, which a masked sum hides. The target stayed: garbage, or a delta scaled by 1,000,
+costs no task more than 0.01, names the site, and stops at most 2 rounds.
+
+| Design | Commit | Rule |
+|---|---|---|
+| Inspection | `f1a0cb1` | After an implausible sum, the key holders open 16 rotated coordinates of each encoder delta, chosen by the update's digest, and two coarse sums of each task. A site far above the others is suspended |
+| Own bound | `69d279f`, on top of it | The site scales down a result that is out of range, and flags it. Its residues end with a linear checksum, which a replica verifies through the masks |
+| Bisection | Not built | It needs 8 rounds at 240 sites (calculated), and each difference of sums exposes a group |
+
+Default cohort at 24 sites, "small", one cycle, one run each, with each design switched off in turn. A cell has the worst task's score minus that without a fault, the
+refused rounds, and whether the site was named. Runs that differ only by a harmless change move single tasks by about 0.005. The faulty site is the
+median one of the rare task, with up to 12% of a task's labels. `tests/masking/faults.py` has the faults.
+
+| Fault | Inspection alone | Own bound alone | Both |
+|---|---|---|---|
+| Deltas × 1,000 before encoding | -.004, 2, named | As both | -.006, 0, named |
+| Encoder residues × 1,000, at 8 bits | **-.235**, 0, **not named** | As both | -.004, 0, named |
+| The same at 16 bits, unmasked | Not run | As both | -.008, 0, named |
+| Task residues × 1,000 | -.004, 0, **not named** | As both | Not scored, 0, named |
+| Random encoder residues with a valid checksum | As both | **Every round refused** | -.004, 2, named; -.003 at 8 bits |
+| Random task residues with a valid checksum | As both | Not run | -.004, 2, named |
+
+"As both" means that the other design never acted. The own bound is the better one: it loses no round and keeps the site's data. Modulo 256, a
+factor of 1,000 is one of -24, which leaves the sum plausible, so no inspection starts. But the own bound trusts the faulty site's
+code, and without the inspection one site that evades it halts training. **Both stay.** A site that scales its residues *and* repairs the checksum
+gets the results of the first column: that is an attack, and neither design stops it.
+
+**Inspecting every round** would catch that too. But random coordinates give more than a norm: they preserve the correlation of a
+delta with a candidate's gradient. Over 30 rounds, 16 exact coordinates would restore much of the membership test that masks
+remove (calculated, not measured). So samples are opened only after an implausible sum, when the range is 4 times wider.
+
+**Scaling down, or leaving out.** The largest site of the rare task has 83% and 91% of another task's labels in two cohorts. Its result is scaled by 1,000.
+
+| Response | Worst task, seeds 0 and 1 |
+|---|---|
+| Leave the site out | -.285, -.341: that task misses its quorum |
+| Scale each part to the median site's size | -.027, -.010 |
+| Scale by the factor that the subject counts show, else each part to a low size (`ae0621a`) | -.030, -.004 |
+| One factor for the parts that are out of range (`c319f4e`) | -.037, -.007 |
+| One factor, also for parts that are nearer to it than to 1 (kept) | -.007, -.004, the worst of four faults each |
+
+The last step mattered most. A converged regression's training delta is so small that 1,000 times it was still in range, and it damaged the
+encoder. Seed 0 was used for these choices. The limits are absolute: a limit that follows the last sum lets a large faulty site raise it in every round.
+Correct sites measured at most 1.5 step scales in the encoder, against a limit of 4.8, on `hospital` at 24 sites and on 120 natural sites.
+A smaller factor than about 10 passes unnoticed.
+
+**Not met.** Garbage has no data to keep. If it comes from that largest site, the task that it dominates is lost (-.31, -.36), and the rare task loses .02, as when
+the site is absent. A key holder whose answer is wrong fails the sum's checksum and is then avoided, but is not named.

@@ -10,11 +10,13 @@ from mtfed.aggregation.planning import create_assignment
 from mtfed.data.dataset import SiteDataset
 from mtfed.protocol.base import decode
 from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.masking import ClassCounts
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.settings import Settings
 from mtfed.simulation.history.masks import list_unmasked_segments
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
+from mtfed.site.privacy_budget import PrivacyBudget
 from tests.learning.cohort import TASKS, Cohort
 from tests.model.training_setup import define_federation
 
@@ -115,3 +117,16 @@ def test_a_site_applies_its_own_minimum_unless_it_can_verify_the_masks(tmp_path)
         update = decode(federation.create_payload(replace(plan, masking=other_terms), "site-0"), Update)
         assert "common" in update.tasks and "rare" not in update.tasks
     assert "rare" in decode(federation.create_payload(plan, "site-0"), Update).tasks
+
+
+@pytest.mark.parametrize("epsilon", [1, 8])
+def test_sites_with_a_privacy_budget_take_part_and_state_no_class_count(epsilon, tmp_path):
+    sites = create_sites([12, 2, 2, 2, 2, 2])
+    budget_policy = Policy(privacy_budget=PrivacyBudget(epsilon=epsilon))
+    federation = create_federation(tmp_path, sites, budget_policy)
+    federation.set_dataset("site-0", sites["site-0"], Policy())
+    assert federation._trainers["site-1"].data.admission.classes == ClassCounts()
+    for _ in range(4):
+        manifest = federation.run_round()
+        assert manifest.answers and not manifest.stale_tasks and len(manifest.updates) >= 5
+        assert not any(receipt.summary.is_scaled_down for receipt in manifest.receipts)
