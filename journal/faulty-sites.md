@@ -73,8 +73,8 @@ remove (calculated, not measured). So samples are opened only after an implausib
 |---|---|
 | Leave the site out | -.285, -.341: that task misses its quorum |
 | Scale each part to the median site's size | -.027, -.010 |
-| Scale by the factor that the subject counts show, else each part to a low size (`ae0621a`) | -.030, -.004 |
-| One factor for the parts that are out of range (`c319f4e`) | -.037, -.007 |
+| Scale by the factor that the subject counts show, else each part to a low size (`ae0621a`) | -.030, -.009 |
+| One factor for the parts that are out of range (`c319f4e`) | -.037, -.011 |
 | One factor, also for parts that are nearer to it than to 1 (kept) | -.007, -.004, the worst of four faults each |
 
 The last step mattered most. A converged regression's training delta is so small that 1,000 times it was still in range, and it damaged the

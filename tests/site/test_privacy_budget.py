@@ -10,7 +10,7 @@ import scipy.stats
 
 from benchmarks.exposure.audit import audit_budget
 from mtfed.aggregation.terms import flatten_terms, parse_terms
-from mtfed.codec.residues import FIXED_POINT_TYPE, decode_fixed_point
+from mtfed.codec.residues import CHECKSUM_LENGTH, FIXED_POINT_TYPE, decode_fixed_point
 from mtfed.model.architectures import EMBEDDING_SIZE
 from mtfed.model.noise import convert_to_normal, draw_normal_vector
 from mtfed.protocol import admin_api
@@ -107,7 +107,10 @@ async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federati
     segments = [
         np.frombuffer(update.segments[task], FIXED_POINT_TYPE) for update in updates for task in TASKS
     ]
-    terms = [parse_terms(decode_fixed_point(segment), EMBEDDING_SIZE + 1) for segment in segments]
+    terms = [
+        parse_terms(decode_fixed_point(segment[:-CHECKSUM_LENGTH]), EMBEDDING_SIZE + 1)
+        for segment in segments
+    ]
     assert [flatten_terms(entry["validation"]).any() for entry in terms] == [False] * 4
     assert not (await get_budget_status(site)).has_uncovered_releases
 
