@@ -180,7 +180,6 @@ async def test_replace_a_replica_at_a_new_address(start_training, tmp_path):
 
 
 async def test_certificates_rotate_in_an_open_round_without_a_restart(start_training):
-    """Field report 14."""
     async with start_training(replica_count=3) as cluster:
         rotate = ("coordinator", "rotate-certificates", "--output-directory", cluster.admin_directory.parent)
         process_ids = [replica.pid for replica in cluster.replicas.values()]

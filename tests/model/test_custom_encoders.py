@@ -1,4 +1,4 @@
-"""Users' encoders and starting weights. Field reports: buffers, bfloat16 and layout mismatches."""
+"""Users' encoders and starting weights, with buffers, bfloat16 and layout mismatches."""
 
 from pathlib import Path
 
