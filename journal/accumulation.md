@@ -1,5 +1,7 @@
 # Adding updates on arrival, or after the seal
 
+**Partly replaced** by [additive-code](additive-code.md): updates now add as integers, and the coordinator clips none. Replicas still add them on arrival.
+
 Adding all updates after the seal took 1.6 of the 2.4 s from seal to commit at 240 sites, where the goal is
 2 s, and 6 to 9 s at 1,000. A version must not depend on the order of the arrivals, and clipping needs the
 median norm of the sealed set. Both seemed to rule out starting earlier.

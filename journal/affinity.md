@@ -1,5 +1,7 @@
 # Estimating task affinity
 
+**Replaced** by [summed-heads](summed-heads.md): affinity is now the cosine of two heads, and sites report no correlations.
+
 **Problem.** The affinity matrix must rank the task pairs as their true correlations do, with a Spearman correlation of 0.8.
 
 | Estimator | Spearman correlation |

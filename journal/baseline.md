@@ -3,7 +3,7 @@
 Commit `e71ee8d` is the first at which the main job ran from start to finish. Later work is measured
 against it. Each figure is from one run of `mtfed simulate` with 3 etcd replicas, on 14 cores of an AMD
 EPYC that were shared with other heavy jobs (load average 150 to 370). The scores and byte counts are
-meaningful; the times are upper bounds. `docs/benchmarks.md` has the comparison on a quiet machine.
+meaningful; the times are upper bounds. [speed-of-0.1.0](speed-of-0.1.0.md) has the comparison on a quiet machine.
 
 ## 240 sites, 50 versions
 

@@ -1,5 +1,7 @@
 # A rate per block, and rates without settings
 
+**Partly replaced** by [additive-code](additive-code.md): updates have one additive code of one size, at any pace and on any link. Steps keep the rate per block.
+
 At 63de519 a 1 Mbps site spent 49 s of a 61 s round on the wire, at 0.57 bit for each of 40M parameters. The goal was 0.45 MB each
 way, and 0.05 CPU-seconds per site at a replica, where the codec alone took 21 to 55 ms. Only lowering the rate gives 13 times the
 signal's energy in noise. An earlier prototype had shown that a rate per block and a section code avoid that on "40m".

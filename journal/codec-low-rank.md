@@ -1,5 +1,7 @@
 # Low-rank updates for custom encoders
 
+**Replaced** by [additive-code](additive-code.md). Low-rank updates cannot be masked, and are removed.
+
 The block code ([codec-allocation.md](codec-allocation.md), design A) adds white noise, and the server's whitening amplifies it. A site's
 delta has most of its energy in a few singular vectors. Design B sends those, in the same bytes. Compression may cost 0.003 on the mean
 score and 0.01 on any task.

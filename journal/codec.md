@@ -1,5 +1,7 @@
 # The codec
 
+**Replaced** by [codec-allocation](codec-allocation.md) for steps, and by [additive-code](additive-code.md) for updates. The rotation remains.
+
 A 1 Mbps site has about 3 MB each way per round, for 40M parameters: 0.57 bit each. A replica has about
 0.1 CPU-seconds per update for everything. Times below are for 40M parameters on one core of a shared
 AMD EPYC, best of several runs, unless they say otherwise.

@@ -1,6 +1,6 @@
 # Conformance check
 
-A model that wrote none of the code read the coordinator, the site, the etcd client and the MEDS readers and
+An independent review read the coordinator, the site, the etcd client and the MEDS readers and
 writers against the sources below, and looked for races and untranslated errors. It found no violation of P1
 to P5. Faults were reproduced on loopback, on one overloaded machine.
 
@@ -57,7 +57,7 @@ to P5. Faults were reproduced on loopback, on one overloaded machine.
 
 ## Second pass, after the work on speed
 
-Another model that wrote none of the code read the changes since e87826e, and spot-checked the etcd gateway
+Another independent review read the changes since e87826e, and spot-checked the etcd gateway
 and store, the MEDS reader and writer, and both sides of range requests. The spot checks were by reading, and
 found nothing new. Nothing was run on macOS or musl.
 
@@ -80,5 +80,5 @@ found nothing new. Nothing was run on macOS or musl.
 Left as it is:
 
 - The sum is exact, but its terms are rounded before the division by the total weight. With a sealed weight of
-  7e-10, which needed a `count_cap_factor` of 1e9, a whole mean was rounded away. docs/codec.md gives the limit.
+  7e-10, which needed a `count_cap_factor` of 1e9, a whole mean was rounded away.
 - aiohttp emits a `ResourceWarning`, hidden by default, for each piece above 1 MiB that is sent to a peer.

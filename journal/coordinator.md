@@ -1,5 +1,7 @@
 # The coordinator's state and leadership
 
+**Partly replaced:** [liveness](liveness.md) has today's rule for site activity.
+
 The options below were weighed on paper unless a figure is given. Figures marked "prototype" come from
 throw-away experiments that preceded the product.
 

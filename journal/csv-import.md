@@ -46,3 +46,9 @@ alternating runs), with 0.69 to 0.73 GB against 0.83 to 0.87. The events are ide
 
 `dateutil.parser` was tried in place of the splitting. Of 8 spellings it refused 4, among them `2024年3月4日` and SAS's
 `04MAR2024:15:06:00`, and misread 3: it completes `2024-02` and `08:30` from today's date, and reads `GMT+8` as -08:00.
+
+## Times
+
+Importing 3 million events of PhysioNet 2019 takes 24 to 25 CPU-seconds and 0.7 GB (three runs, `POLARS_MAX_THREADS=4`,
+a shared and heavily loaded machine). Appending 100,000 rows to them took 5 CPU-seconds and 0.8 GB (one run). Memory
+holds one shard of 2 million events, the identifiers and the imported labels.

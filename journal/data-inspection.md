@@ -1,5 +1,7 @@
 # Refusing data that does not fit the schema
 
+**Partly replaced** by [stated-units](stated-units.md): stated units are now compared before ranges.
+
 ## Problem
 
 A half-copied dataset or a wrong unit trained at full weight, while `site check` warned at 224 of 240 healthy sites. It
@@ -57,3 +59,29 @@ A summary that named only codes with 20 subjects gave 34 of the 200 diagnoses of
 usual small-cell limit, it gave all 200. Scalings still need 20 subjects. Equal weights per subject and clipping make a
 skewed lab's std up to 4 times smaller than the pooled events' (AST). With the schemas from their summaries, both PhysioNet
 sets passed whole and at all 240 sites.
+
+## The thresholds of release 0.3.0
+
+| Reason | Condition |
+|---|---|
+| `missing_events` | 10% of the subjects, and at least 3, have no event, or have no timed event of any code while most others have 10 or more |
+| | Over half of the rows have no event of the schema at or before their prediction time. Subjects with only other timed events count only if all rows are affected |
+| `unmapped_codes` | Over 80% of the schema's codes with values are absent, and fewer than 10 remain |
+| | 40% of a family's codes are absent while the site has similar ones, such as `ICD9:4019` for `DIAGNOSIS//ICD//9//4019` |
+| | All of a family's 10 or more codes with values are absent, and the site has 10 others in it |
+| `wrong_unit` | [A code's values have another unit](../docs/data.md#units) |
+| | A code has `yes` and `no` only in `text_value`, and [nothing says how to read them](../docs/import.md#events-that-become-features) |
+| | Half of the common codes that should have values have none |
+| `implausible_time` | 5% of a code's subjects have several different results without a time, or a placeholder date (up to 1904-01-01, 1960-01-01 or 1970-01-01) |
+| | Three subjects share a code's first time, over 5 years before its other events and every prediction time, and it is not their birth |
+
+Most code checks need 20 subjects. A site that lacks a department, or has a few similar codes, gets a warning that names them.
+
+A range deviates if, beyond sampling error, half of a code's subjects are over 3 std from the schema's mean on one side,
+15% over 10 std or 5% over 30 std, or if a positive mean differs by a factor of over 2.2. If the schema's std exceeds its
+mean, a smaller mean needs a factor of 10. A case mix explains these:
+
+- The site's lower quartile is at least half of the schema's, as for the urea nitrogen of healthy patients.
+- The values are at the detection limit of a skewed marker, such as troponin.
+- No conversion fits: the code is an age, or the events state years, or they state mmHg or /min and differ by a factor of
+  less than 5. Of mg/dL, g/dL and cm, only such lower values are accepted.

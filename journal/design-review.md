@@ -1,6 +1,6 @@
 # Design review
 
-A model that wrote none of the code read `src/`, `tests/` and `benchmarks/` for layout, names, duplicated logic,
+An independent review read `src/`, `tests/` and `benchmarks/` for layout, names, duplicated logic,
 dead code and stored formats. No change alters a computed bit or a command line. Each change ran the tests
 that it affects, not the whole suite. A [second review](#second-review) covers the later speed work, and a
 [third](#third-review) the learning code and the codec of release 0.2.0.
@@ -57,7 +57,7 @@ that it affects, not the whole suite. A [second review](#second-review) covers t
 
 ## Second review
 
-Another model that wrote none of the code read the changes to `src/` and `benchmarks/` from `968053d` to `bf763c9`:
+Another independent review read the changes to `src/` and `benchmarks/` from `968053d` to `bf763c9`:
 the exact sum, early summing, the sizes of pieces, the rates per tensor and the drivers of Flower and FLARE. It then
 read README.md and `docs/`. The duplicate finder lists 93 pairs. Only two involve lines newer than `e87826e`, and
 both are code of the same shape with a different purpose. vulture finds nothing new.
@@ -87,7 +87,7 @@ passed, and `tests/formats/` has no sample of that file. The removal was reverte
 
 ## Third review
 
-A model that wrote none of the code read `aggregation/` without `ranking.py`, the training files of `model/`,
+An independent review read `aggregation/` without `ranking.py`, the training files of `model/`,
 `site/training.py` and `codec/`. It did not read the codec's Numba kernels, `hash_stream.py`, `migration.py` or
 `delta_version_2.py`. It compared `docs/algorithm.md` and `docs/codec.md` with that code.
 

@@ -1,5 +1,7 @@
 # The built-in encoders
 
+**Partly replaced.** [training-round](training-round.md) gave "small" its gated block, and [wide-encoder](wide-encoder.md) has today's "40m". The temporal filter remains.
+
 **Problem.** The encoder must use static features, time order and missingness, have about 100,000 parameters, and cost
 about 10 ms per site and round, because every learning experiment pays that 240 times a round.
 

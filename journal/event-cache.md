@@ -43,3 +43,14 @@ random batches reached 2.29 GB at 18 µs a row. Releasing the pages after every 
 rounds with "small" (1.32 and 1.04 GB in a run with the trainer of plan version 2).
 
 The kernel follows stored offsets without bounds checks, so the cache gained a BLAKE3 checksum.
+
+## Times of release 0.2.0
+
+Measured with `POLARS_MAX_THREADS=2 python benchmarks/features.py --event-counts N` on a shared, heavily loaded machine,
+so the table gives CPU time. Ranges cover three runs; `hourly` ran once.
+
+| Workload | Events | Codes | Samples | First load | Peak memory | Cache | Time per sample in a random batch |
+|---|---|---|---|---|---|---|---|
+| `stays` | 20M | 64 | 80,000 | 17 to 22 s | 0.70 GB | 0.34 GB | 8 to 11 µs |
+| `histories`, 200 subjects | 20M | 64 | 80,000 | 25 to 26 s | 0.72 GB | 0.29 GB | 94 to 108 µs |
+| `hourly` | 100M | 1,000 | 10M | 105 s | 1.2 GB | 1.75 GB | 38 µs |

@@ -21,7 +21,7 @@ User time is under 0.01 s in every case.
 
 When the benchmark alternated the two writers, the plain write took 1.4 to 1.5 s and the export 3.7 to 4.1 s, three
 times in a row, which pointed at safetensors. In the next run both took 1.6 s, and with each writer repeated by
-itself their ranges agree (docs/models.md). The likely reason is that the alternation fell into step with the
+itself their ranges agree (see the last table). The likely reason is that the alternation fell into step with the
 kernel's periodic report of free pages. The writer is unchanged.
 
 ## Loading
@@ -33,3 +33,14 @@ model is hashed. On 32 cores:
 |---|---|---|
 | `torch.cat` | 0.16 to 0.19 s, 4.3 to 4.6 s | 0.46 to 0.57 s, 6.5 to 7.3 s |
 | **`numpy.concatenate`** | 0.05 to 0.08 s, the same | 0.50 to 1.0 s, the same |
+
+## Times of release 0.2.0
+
+Measured with `python benchmarks/export.py PARAMETER_COUNT` on an AMD EPYC virtual machine, 8 samples from two runs:
+
+| Parameters | Apply and hash a step | Write | A plain write and fsync of the same bytes | Load and verify | Peak memory |
+|---|---|---|---|---|---|
+| 40M | 0.15 to 0.67 s | 0.12 to 0.16 s | 0.12 to 0.16 s | 0.05 to 0.08 s | 0.68 GB |
+| 400M | 1.2 to 6.7 s | 1.2 to 2.6 s | 1.4 to 2.8 s | 0.50 to 1.0 s | 3.7 GB |
+
+The spread is mostly kernel time: on that machine, the first touch of memory that the host does not back costs about 3 s per GB.

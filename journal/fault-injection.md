@@ -56,7 +56,7 @@ Two slow cases showed up, both safe:
 
 - A decline is kept in memory and passed on without a guarantee. When its replica is killed just then, the
   round waits for its deadline.
-- A rejoin took up to 28 s, against a median of 1.5 s. docs/replication.md names one cause: a starting
+- A rejoin took up to 28 s, against a median of 1.5 s. [safe-rejoin](safe-rejoin.md) names one cause: a starting
   learner waits for a peer that is paused or cut off.
 
 ## A leak that was the simulator's

@@ -52,7 +52,7 @@ Both came from the checker, and each rule was at first narrowed. The next sectio
 
 ## Review of the changed tests
 
-A model that wrote none of these changes compared each with its original.
+An independent review compared each change with its original.
 
 | Change | Verdict | Action |
 |---|---|---|
@@ -64,7 +64,7 @@ A model that wrote none of these changes compared each with its original.
 | The replacement test (`cf01ffb`) | Stricter. It keeps every assertion, and replaces a leader and a follower instead of whichever replica was first | None |
 
 The restored rules raised no false alarm in the promise and replica-fault tests, which pause the leader at each step.
-The random-fault campaign and the long run in `docs/guarantees.md` were judged by the narrowed rules. The re-encoding
+The random-fault campaign and the long run in `docs/guarantees.md` at 63de519 were judged by the narrowed rules. The re-encoding
 rule covers request bodies only: the `Mtfed-Caller` header and an assembled `Update` are decoded and searched for markers.
 
 ## Broken builds

@@ -35,3 +35,12 @@ only for this check.
 The test set draws subjects from all sites, and sites differ in prevalence. A task with few sites can therefore be
 miscalibrated on the test set with any method: the rare task of `hospital`, seed 0, has 3.3% positives at its sites and
 4.3% in the test set.
+
+## Differences from the other variants
+
+- Ten binary tasks have prevalences of 1 to 5%. The uncommon, negative, unrelated and rare tasks label about
+  6,000 to 10,000 subjects each, and `test/` has 48,000.
+- The diagnosis codes have Zipf frequencies, from 25% of subjects down to about 0.3%.
+- `pulmonary_embolism` depends only on 16 diagnosis codes, which affect no other task.
+- `icu_transfer_hourly` replaces `icu_transfer`. It has up to 40 hourly rows for each of 4,500 stays, and of
+  4,000 test stays. `cohort.json` counts its stays.

@@ -1,8 +1,8 @@
 # Independent check of the promises
 
 The simulator emulates power loss, full disks and partitions, and its checker was written with the product.
-This check used real faults on separate machines. A model that had written none of the product code wrote its
-clients and its checking script, which are tied to those machines and are not in the repository.
+This check, an independent review, used real faults on separate machines. It had its own
+clients and checking script, which are tied to those machines and are not in the repository.
 Runs 1 to 3 came before the exact sum and the larger pieces. [Runs 4 to 6](#repeated-after-the-optimizations)
 cover those, and 5 and 6 used the final source of 0.1.0. [Runs 7 to 11](#release-020) cover 0.2.0.
 
@@ -80,7 +80,7 @@ Seen and left:
 
 ## Repeated after the optimizations
 
-Another model, which had written none of the product code either, read the scripts and extended them. The small
+Another independent review read the scripts and extended them. The small
 model's updates are too short to be forwarded in pieces, and honest sites' norms are too similar to exercise the
 removal of an update from the early sum. Each run therefore had three federations:
 

@@ -1,5 +1,7 @@
 # Lending
 
+**Replaced** by [training-round](training-round.md), and then by [summed-heads](summed-heads.md): related heads now shape a head's prior.
+
 **Problem.** A task with a few hundred labels should gain 0.015 AUROC from related tasks, against no lending and against shuffled
 affinity, without any delta crossing between heads. Prototype figures: a head prior, distillation and weight lending were all within
 noise; lenders' logits as regressors gained .006 to .011 on a frozen encoder.
@@ -9,7 +11,7 @@ federation. [Tripuraneni, Jin and Jordan](https://object.cloud.sdsc.edu/v1/AUTH_
 learn features from many tasks and then fit only a head for the new one. Only their abstracts were read.
 
 The tables are single tuning runs at 40 sites, with noise of about .005. "PhysioNet" is hospital mortality cut to 300 labels at
-5 sites. The other columns are the synthetic scarce task, with 300 labels. docs/quality.md has the final measurements.
+5 sites. The other columns are the synthetic scarce task, with 300 labels. `docs/quality.md` at 63de519 has the final measurements.
 
 ## How much is there to gain?
 

@@ -61,7 +61,7 @@ encoder directions, which measures which tasks share sites.
 4. Wang, Liu, Liang, Joshi and Poor. Tackling the Objective Inconsistency Problem in Heterogeneous
    Federated Optimization. NeurIPS 2020. <https://github.com/JYWa/FedNova>
 5. Douillard et al. DiLoCo: Distributed Low-Communication Training of Language Models. 2023.
-   <https://huggingface.co/papers/2311.08105>
+   arXiv 2311.08105.
 6. Chen, Badrinarayanan, Lee and Rabinovich. GradNorm: Gradient Normalization for Adaptive Loss
    Balancing in Deep Multitask Networks. ICML 2018. <https://www.arxiv-vanity.com/papers/1711.02257/>
 7. Efficiently Identifying Task Groupings for Multi-Task Learning (arXiv 2109.04617), code README.

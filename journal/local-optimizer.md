@@ -1,5 +1,7 @@
 # The local optimizer
 
+**Replaced** by [training-round](training-round.md), and then by [small-sites](small-sites.md).
+
 **Problem.** The design started with Adam, reset each round. Its first steps are sign-like: every coordinate moves by the
 full rate, however small and noisy its gradient. The mean of such steps is also not zero where the pooled gradient is zero.
 
@@ -95,7 +97,7 @@ slower projections .002. The optimum is flat, so it was applied to "40m" without
 
 **Chosen** (commit e6bcb9a): the bold row, which for "40m" is 0.125, 0.006 and 0.004 of the base rate. On seed 1 "40m" then
 reached the target at round 23, like "small". On seed 2 it led "small" at rounds 5, 10, 15, 20 and 25, and was stopped at
-round 26, short of the target; "small" needs 29 there (docs/quality.md).
+round 26, short of the target; "small" needs 29 there (`docs/quality.md` at 63de519).
 
 **Wrong guess:** that fan-in scaling is enough. It leaves the output matrix 10 times too fast.
 

@@ -1,7 +1,7 @@
 # Export and restore after a year of versions
 
-**Problem.** One snapshot per doubling of the age made an export's time grow with the version's age. A restore took 631 s
-in the field report, with two flushes for each of 315,000 files.
+**Problem.** One snapshot per doubling of the age made an export's time grow with the version's age. A restore took 631 s,
+with two flushes for each of 315,000 files.
 
 **Workload.** A 0.1.0 backup extended to 52,560 signed versions by repeating one real step (87,636 parameters, 8.7 kB a
 step). The machine was overloaded (load 30 to 45 on 18 cores) and the disk shared, so only large ratios mean anything.

@@ -1,5 +1,7 @@
 # Changing the model of a running federation
 
+The "40m" here is that of release 0.2.0. [wide-encoder](wide-encoder.md) replaced it, and a change from "small" to it no longer preserves predictions.
+
 ## Problem
 
 The hash of the definition, which lists the features and the tensor layout, was the federation's identity. One
@@ -58,3 +60,13 @@ branch reaches the quality of a new `40m` federation was not measured.
   the first. The second affected only the rates, and a search for the remaining uses found it.
 - A test encoder that reads `features[:, 0]` was expected to survive a reordering. The comparison reported a change
   of 29%, correctly.
+
+## Cost with the "40m" of release 0.2.0
+
+Measured once each on one shared Linux machine, with 3 replicas on the loopback interface and 16 codes:
+
+| Migration | Download at each site | `admin apply` |
+|---|---|---|
+| `small` to `40m` | 4.8 kB | 2.9 s |
+| One more code in `40m` | 6.7 kB | 4.8 s |
+| `40m` to an unrelated custom encoder of 37.8M parameters | 151 MB | 11.2 s |

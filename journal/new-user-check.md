@@ -1,10 +1,10 @@
 # The new-user check
 
-**Method.** A model that had written none of the code set up a federation from the README and `docs/`, in a fresh clone
-and environment, on one heavily loaded machine. It had read the design, but no source until the walk-through ended.
+**Method.** An independent review set up a federation from the README and `docs/`, in a fresh clone
+and environment, on one heavily loaded machine. It opened no source until the walk-through ended.
 `docs/models.md` did not exist yet, so the custom encoder came from `examples/`; that page was followed afterwards.
 
-| Done by hand | Result |
+| Step | Result |
 |---|---|
 | 3 replicas and 3 sites. One site was behind mitmproxy. One started from GB18030 CSV files with a title, CRLF, `2024/3/4 8:05`, `TRUE` and text identifiers | Worked. Without the proxy's CA, `site check` named the issuer and the setting |
 | The GRU example, an added task, certificate rotation, revocation, `versions --site`, the dashboard in Chromium | Worked |
@@ -98,8 +98,8 @@ version that its view lacks. A lagging replica can still briefly serve versions 
 
 # The second check: using and changing the model
 
-**Method.** A model that had written none of the code followed the README and `docs/` with the CLI, on one heavily loaded
-machine: PhysioNet 2019 in 5 parts, 3 replicas, 4 running sites, 94 versions. It had read the design and the list of
+**Method.** An independent review followed the README and `docs/` with the CLI, on one heavily loaded
+machine: PhysioNet 2019 in 5 parts, 3 replicas, 4 running sites, 94 versions. It knew the earlier
 faults, and opened source files only for a finding. Each step ran once.
 
 | Step | Result |

@@ -1,5 +1,7 @@
 # The replica's event loop and CPU time
 
+**Partly replaced** by [additive-code](additive-code.md): a replica no longer decodes each update. The changes to the event loop remain.
+
 At 1,000 sites and 3 replicas the p99 sync time on separate machines was 98 s, 1.76 times that of 240 sites, and
 hundreds of requests timed out. A replica also spent 0.13 to 0.16 CPU-seconds per site and round, where the goal is 0.1.
 

@@ -1,5 +1,7 @@
 # From the last upload to the commit
 
+The update sizes here are those of release 0.1.0, which [additive-code](additive-code.md) replaced. The forwarding of pieces remains.
+
 A 1 Mbps site needs 47.5 s of wire time per round, so a sync time of 55 s leaves 7.5 s for everything
 else. The first measurement was 58 to 59 s: 28.6 s to the seal, 5 s to the commit, and 24.7 s to
 download and apply the step.
@@ -15,7 +17,7 @@ only large differences between rows mean anything. `082083a` is the baseline wit
 | `39f035a` | Long kernel calls (codec.md) | 1, under a profiler on a busy host | 28.1 s | 4.8 s | 57.6 s | 0.17 to 0.18 s | 1.5 to 1.6 GB |
 | `9ac30ed` | Start each piece's writeback on arrival | 3 | 26.7 to 26.9 s | 2.4 to 2.9 s | 53.8 to 54.2 s | 0.13 to 0.16 s | 1.5 to 1.6 GB |
 
-docs/benchmarks.md has the first and the last design in alternating runs on one instance.
+`docs/benchmarks.md` at 63de519 has the first and the last design in alternating runs on one instance.
 
 ## When an update goes to the peers
 

@@ -88,3 +88,28 @@ backwards (3 replicas, seed 4).
 The model is an explicit-state search in Python and not Promela, so that it calls the product's own choice of the
 majority. The price is small bounds. Dropping unsynced writes in a power loss is not part of these tests: killed
 processes leave the page cache intact.
+
+## Rejoin times, the stress test and the model check
+
+Measured on one 32-core AMD EPYC virtual machine that was running other work, with 3 replicas on loopback.
+
+`python -m benchmarks.rejoin` times a supervisor from process start until it is a caught-up voter, without blobs:
+
+| Case | Median of 7 | Range |
+|---|---|---|
+| A follower restarts | 0.8 s | 0.7 to 1.1 s |
+| A follower returns with an empty disk | 1.1 s | 0.7 to 1.5 s |
+| All replicas restart | 2.3 s | 2.0 to 3.0 s |
+
+While a third replica is paused or unreachable, a learner can need 20 s more, because etcd waits for each peer at start.
+
+`python -m tests.storage.stress --replica-count N --fault-count 150 --seed S` injects overlapping kills, pauses,
+partitions, rollbacks, wipes and corruptions into real etcd, while clients check that no revision goes backwards. The
+seed fixes the random draws, not the timing. With 3 and 5 replicas and seeds 5 and 6, 600 faults lost none of 33,937
+acknowledged writes, and the cluster always recovered without an operator. These faults do not drop unsynced writes.
+
+`python -m tests.storage.model` model-checks the barrier, the cold start and blob durability together, with unlimited
+crashes and consecutive disk faults. It finds no loss in 1,055,763 states with 3 replicas and 3 elections, or in 3,629,070
+states with `--replica-count 5 --term-count 1`, where a single election tests the blob rules only.
+`--without RULE` removes one of seven rules, and each time the check prints a trace that loses a committed write. The
+model treats elections as atomic and leaves out membership changes, which only the tests with real etcd cover.

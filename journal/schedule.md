@@ -1,5 +1,7 @@
 # A schedule for a federation that runs for months
 
+**Replaced** by [training-round](training-round.md), and then by [training-cycles](training-cycles.md): training now ends.
+
 **Problem.** Every recipe that learned fast then got worse. With whitening in every round, the nonlinear cohort
 peaked at 0.768 near round 40 and fell to 0.761 by round 120, common tasks included. PhysioNet mortality fell
 from 0.860 to 0.821 by round 200. Nobody stops a federation at its peak, and a cosine schedule needs a known end.

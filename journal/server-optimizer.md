@@ -1,5 +1,7 @@
 # The server optimizer, and how hard the baseline is to beat
 
+**Replaced** by [training-round](training-round.md). [summed-heads](summed-heads.md) has today's heads, and [training-cycles](training-cycles.md) today's rates.
+
 **Problem.** Reach the target in a third of tuned FedAvg's rounds. The starting recipe (balanced weights,
 local Adam, server Nesterov) did not come close. On the default cohort at round 30 its mean score was 0.789,
 against 0.792 for FedAvg with server Adam. The prototype's gain came from a rare task that FedAvg neglected.

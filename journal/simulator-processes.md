@@ -45,7 +45,7 @@ first such site's log.
   pool spins at each barrier, and the machine was busy. The simulator now uses one thread per 5M parameters.
 - The first 1,000-site start took 63 s, on 14 cores at a load average of 80. The simulator waited for each
   fork before requesting the next, and every poll of every idle site connected to it. Forks are now pipelined
-  and only the first poll is reported. docs/simulation.md has the current figure.
+  and only the first poll is reported. The last section has the result.
 - Finding a process's descendants scans the whole process table, which is quadratic when 1,000 sites are
   killed. Only replicas have descendants, so only they are searched.
 
@@ -55,3 +55,26 @@ A replica must get the same ports after a restart, while other simulations run b
 `bind(0)` are in the ephemeral range, where any outgoing connection can take them while the replica is down.
 The simulator takes blocks between 20,000 and 32,000 instead, and holds a bound socket on the port before
 each block as a lock that the kernel releases.
+
+## Times with the algorithm of release 0.1.0
+
+Measured on an AMD EPYC virtual machine whose cores were running other work too.
+
+`mtfed demo` took 1 min 48 s on 2 cores, and used 2.4 CPU-minutes.
+
+`mtfed simulate scenarios/thousand_sites.toml --output-directory thousand` runs 1,000 site processes and
+3 replicas for 20 rounds of the small model. The times are from two such runs on 32 cores with release 0.1.0's algorithm,
+with every update included. The memory is from the second.
+
+| | |
+|---|---|
+| Writing the cohort | 37 to 45 s |
+| Enrolling the sites and extracting their features | 10 to 11 s |
+| Starting the site processes, until each has polled | 16 to 17 s |
+| A round | 8 to 11 s at the median |
+| Checking the promises | 28 to 30 s |
+| A site's proportional set size after the last round | 24 MB at the median, 29 MB at most |
+| The same during the rounds, sampled at six of the largest sites in a run of 9 rounds | 35 MB at most |
+| All sites together | 24 GB |
+
+The sites' feature caches are in the kernel's page cache, and are not part of these sizes.

@@ -35,7 +35,7 @@ No option raised the AUROC of sites with 133 subjects, so the choice is the one 
   Variance 1 now has probability 0.1.
 - Seeds 1 to 3 showed a squared error 2% above the shared head's at 120 sites. On seed 0, a tenth of the weights' variance
   takes that from .2203 to .2168 (shared .2158, standard error .001), and costs .0001 at 12 sites. Regression tasks use it,
-  and [the manual](../docs/models.md#adaptation-to-a-site) reports seeds 4 to 6 for them.
+  and the last section reports seeds 4 to 6 for them.
 
 At 180 sites with 10 subjects each (seeds 4 to 6), AUROC changes by +.0001, log loss by +.0001 to +.0005, and squared error
 by +0.4 to +0.9%. None of the 6 pairs with 20 test positives is within the limits, adapted, and at most one shared.
@@ -55,3 +55,19 @@ one round in ten waits for it. The flag travels in the registration, which the c
 
 A coordinator that varies a head's bias could find the label sum from a known limit, so the limit has a secret margin. That
 is no privacy guarantee, and a site with a budget sends no flag.
+
+## Results before the summed round
+
+Measured with `python -m benchmarks.site_adaptation COHORT... --seeds 1 2 3 4 5 6` on PhysioNet 2019, split by hospital
+system and ICU type, with "small" at round 12 and `minimum_subject_count = 0`. Scores are means over the pairs of a site and
+a task, on that site's test subjects. R² is from seeds 4 to 6, because the others informed its prior.
+
+| Sites | AUROC: adapted, shared, local linear | R² | Predicted over observed within 0.8 to 1.25: adapted, shared, true rates |
+|---|---|---|---|
+| 12 | .711, .703, .700 | .842, .837, .780 | 88% (72 to 94% by seed), 60%, 89% |
+| 120 | .711, .711, .614 | .703, .703, .455 | 88% (82 to 94%), 82%, 84% |
+
+The last column covers the 18 and 17 pairs with 20 positive test subjects. "True rates" is calculated: the test labels'
+sampling error keeps even a perfect model under 100%. With 10 subjects per site, adaptation gains nothing: it changes the
+log loss by +0.1% and the squared error by up to +0.9%. On one core, a site with 107,000 rows takes 7 s with "small" and
+173 s with the "40m" of release 0.2.0.

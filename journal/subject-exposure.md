@@ -1,5 +1,7 @@
 # Keeping one subject out of an update
 
+**Partly replaced** by [secure-aggregation](secure-aggregation.md): in a masked round, the minimum per class applies by default to the sum over the sites. The rules here hold in the other rounds.
+
 ## Problem
 
 The subject minimum counted subjects, but one positive, one outlier or one rare code was most of a delta. With no
@@ -8,7 +10,7 @@ protection, `benchmarks.exposure` puts a site's only positive in the top 1% of 1
 ## Decision
 
 A minimum for each class, clipped errors, frozen rare codes, and a limited correction for selection. All error changes are
-made to the targets, so the encoder, both heads and `squared_error` need no code of their own. docs/privacy.md has the
+made to the targets, so the encoder, both heads and `squared_error` need no code of their own. `docs/privacy.md` at ec048c8 has the
 final figures. Every figure here is from one seed.
 
 **Two targets are missed.** A positive still ranks in the top 1% more often than when it is left out, also at a site with

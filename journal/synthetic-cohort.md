@@ -50,3 +50,14 @@ difference of two models whose scores correlate at 0.95 has 0.0011. So 0.003 is 
 models, but not as an absolute value.
 
 Generating 240 sites took 5.7 s on 14 lightly loaded cores, and 20 CPU-seconds under heavy load.
+
+## The structure of each variant
+
+| Variant | Structure |
+|---|---|
+| `default` | Gaussian latents, linear trends, product interactions; sicker subjects are measured more often |
+| `nonlinear` | Clustered subjects, saturating measurements, threshold interactions that carry 45% of the shared signal |
+| `sparse` | Four-year histories, fewer measurements, labs that a site lacks, outliers, label noise, Pareto site sizes |
+| `holdout` | Heavy-tailed latents, step changes, a random network as the nonlinearity, stronger site shift. Reserved for evaluation: don't tune on it |
+| `hospital` | The `default` measurements, plus 200 diagnosis codes whose effects add up |
+| `hospital-holdout` | 210 diagnosis codes that cluster, repeat and are sometimes unrecorded, of which only a subject's strongest affects each factor. Clustered subjects, label noise, Pareto site sizes and stay lengths. Reserved for evaluation |

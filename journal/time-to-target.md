@@ -1,8 +1,10 @@
 # Time to target on separate machines
 
+These runs are of release 0.2.0, whose round [summed-heads](summed-heads.md), [additive-code](additive-code.md) and [wide-encoder](wide-encoder.md) replaced.
+
 The "51 minutes" of [release 0.1.0](speed-of-0.1.0.md) was a product of two separate measurements and an assumption. The goal
 was a measured 6 minutes with 240 real "40m" sites, crashes and a lost leader. **It is missed:** 6 minutes hold 12 to 15
-rounds, and by then one or two tasks are still short. docs/benchmarks.md has the tables. Each configuration ran once.
+rounds, and by then one or two tasks are still short. `docs/benchmarks.md` at ec048c8 has the tables. Each configuration ran once.
 
 ## The benchmark
 

@@ -1,5 +1,7 @@
 # The training round
 
+**Partly replaced:** its heads by [summed-heads](summed-heads.md), its cycles by [training-cycles](training-cycles.md), its step sizes by [small-sites](small-sites.md), and its "40m" by [wide-encoder](wide-encoder.md).
+
 This entry replaces the designs of [local-optimizer](local-optimizer.md), [server-optimizer](server-optimizer.md) and
 [schedule](schedule.md), and parts of [lending](lending.md) and [faulty-sites](faulty-sites.md).
 

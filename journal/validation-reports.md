@@ -1,5 +1,7 @@
 # Validation metrics from sites that have one positive, or none
 
+**Partly replaced** by [secure-aggregation](secure-aggregation.md): the coordinator reads only the reports' sum, so it neither imputes an absent site nor bounds a faulty one's report. The sums and their noise remain.
+
 ## Problem
 
 Release 0.1.0 had each site compute its own AUROC, and suppress it under 11 positives. PhysioNet 2019 in 120 sites has
@@ -18,7 +20,7 @@ a peak.
 | **Five sums, with the Mann-Whitney statistic as one of them** | Chosen |
 
 The within-site pairs of positives and negatives are additive, and a rank says less about a subject than a score. Without
-noise, the pooled sums are within .019 of the pooled rows' AUROC at 120 sites, and within .007 at 6 (docs/validation.md
+noise, the pooled sums are within .019 of the pooled rows' AUROC at 120 sites, and within .007 at 6 (the last section
 has the table). R² of `peak_creatinine` is .891 against .876, because clipping at 5 standard deviations drops the largest
 errors. AUPRC and the binned calibration error are not additive, and are gone from the curves; `mtfed evaluate` has them.
 
@@ -66,3 +68,22 @@ noisy reports do not. Without secure aggregation, that is the price of protectin
 Marking versions by coverage leaves the peak in the curve, and on most days some site is absent. Repeating a site's last
 report lags while the model improves. The last report is therefore moved by the mean change of the sites that are present.
 The reports are kept in the server's state and not in the manifest, which every site can read.
+
+## Accuracy in release 0.2.0
+
+Measured with `python benchmarks/validation.py EXPORT SITES` on 2,011 validation stays of PhysioNet 2019, for one "small"
+model that underestimates the rare outcomes. A range is the 16th to 84th percentile over 50 sets of site seeds.
+
+| Task (validation positives) | Metric | Pooled rows | 120 sites, no noise | 120 sites | 6 sites |
+|---|---|---|---|---|---|
+| `record_over_48h` (507) | AUROC | .608 | .603 | .575 to .622 | .594 to .624 |
+| | Predicted over observed | .92 | .92 | .87 to .95 | .88 to .96 |
+| `aki_after_24h` (164) | AUROC | .796 | .782 | .708 to .841 | .768 to .815 |
+| | Predicted over observed | .82 | .82 | .71 to .93 | .77 to .88 |
+| `sepsis_after_24h` (84) | AUROC | .747 | .744 | .675 to .797 | .717 to .783 |
+| | Predicted over observed | .63 | .63 | .51 to .76 | .58 to .69 |
+| `sepsis_hourly` (1,551 rows) | AUROC | .688 | .669 | .553 to .767 | .650 to .730 |
+| | Predicted over observed | .21 | .18 | .09 to .41 | .16 to .22 |
+| `sepsis_next_12h` (12) | AUROC | .651 | .647 | .428 to .689 | .552 to .757 |
+| | Predicted over observed | .18 | .19 | .02 to .44; null for 12 seeds | .12 to .29 |
+| `peak_creatinine` | R² | .876 | .891 | .874 to .902 | .883 to .901 |

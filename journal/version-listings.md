@@ -13,7 +13,7 @@ The listing now also needs each version's metrics, and the best version of each 
 | Metrics in the metadata store | Not built: a second copy to back up and restore, and none for existing versions |
 | The best version carried in each manifest | Not built: the ranking rule would become part of the signed format, and would not cover existing versions |
 | A SQLite index on each replica | Not built: 12.6 million contribution rows a year at 240 sites (calculated), and its first build is a scan too. It is the next step if these times matter |
-| **The replica scans its manifests a page at a time, and decodes only the needed fields** | Chosen: no new stored format. docs/validation.md has the times |
+| **The replica scans its manifests a page at a time, and decodes only the needed fields** | Chosen: no new stored format. The last section has the times |
 
 The ranking keeps one candidate per task and population size in memory, and is rebuilt by one scan at start.
 
@@ -35,3 +35,15 @@ All tags are one metadata key, so a poll sends the whole set and a site needs no
 record would have been less code, but a replica of the previous release refuses unknown fields and ignores unknown keys.
 Moving a tag needs `--move`, because it changes what every hospital exports under that name. A restore drops a tag whose
 version was lost, because the next epoch reuses that number for another model.
+
+## Times
+
+Wall times at 52,560 versions and 14 tasks, over three runs of `python benchmarks/listings.py SITES
+52560`, on 18 AMD EPYC cores with a load average of 24 to 39.
+
+| | 3 sites | 240 sites |
+|---|---|---|
+| `mtfed versions` | 2.9 s | 2.5 to 4.1 s |
+| `mtfed versions --json`, with every metric of every version | 19 to 26 s | 24 to 35 s |
+| `mtfed versions --site SITE` | 10 to 15 s | 25 to 49 s |
+| Finding the best versions, once after a replica starts (one run) | 15 s | 25 s |
