@@ -46,7 +46,7 @@ class Admission:
 
 
 def admit_tasks(policy: Policy, training: Dataset) -> Admission:
-    """Admit each allowed task that has `minimum_subject_count` subjects, and in each class unless masked."""
+    """Admit each allowed task. With under `minimum_subject_count` subjects in a class, it needs masks."""
     minimum = policy.minimum_subject_count
     admission = Admission({}, {}, classes=ClassCounts(minimum=min(minimum, MAXIMUM_CLASS_COUNT)))
     for task, subject_count in _count_subjects(policy, training).items():
@@ -55,7 +55,7 @@ def admit_tasks(policy: Policy, training: Dataset) -> Admission:
         explanation = (
             f"it has {subject_count} training subjects{class_detail}, and minimum_subject_count is {minimum}"
         )
-        if not subject_count or (subject_count if policy.shares_class_minimum else min(counts)) < minimum:
+        if not subject_count or (min(counts) < minimum and not policy.shares_class_minimum):
             admission.exclude_task(task, ExclusionReason.TOO_FEW_SUBJECTS, explanation)
             continue
         admission.label_counts[task] = subject_count
