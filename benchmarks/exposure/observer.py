@@ -1,88 +1,188 @@
-"""An observer with a site's encoded updates, the versions, and candidate records that include the members."""
+"""Scores each candidate's membership at a probe, from the sums of the training rounds.
 
-from collections import defaultdict
-from collections.abc import Sequence
+For each sum, a *filter* correlates it with the term that each candidate would add. The sum of a round that
+the probe misses is compared with those of nearby rounds.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 import torch
+from torch import Tensor
+from torch.overrides import TorchFunctionMode
 
-from mtfed.aggregation.updates import parse_head_delta
-from mtfed.codec import Model, compute_training_encoder, decode_delta, derive_sign_seed, get_training_head
+from benchmarks.exposure.probes import Design
+from benchmarks.exposure.recording import Contribution, RoundRecord
+from mtfed.aggregation.terms import create_terms, flatten_terms
+from mtfed.codec import compute_training_encoder, get_training_head
 from mtfed.model.encoder import load_encoder
+from mtfed.model.evaluation import compute_outputs
+from mtfed.model.head_terms import HeadRows, compute_subject_terms
+from mtfed.model.task_types import create_task_type
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.rounds import Update
 
-_DIRECTION_ROW_COUNT = 256
+_RIDGES = (0.1, 10.0)
+"""Each filter is whitened with these ridges, relative to the mean eigenvalue."""
+_NEIGHBOR_OFFSETS = (-3, -1, 1, 3)
+"""A probe is present at these distances from a round that it misses."""
+
+Statistic = tuple[str, str]
+"""The name of a sum, and that of a variant of its filter."""
+Filter = Callable[[Contribution], Tensor]
+Scores = dict[Statistic, np.ndarray]
+
+
+@dataclass(frozen=True)
+class RoundScores:
+    common: Scores
+    """They need no absence."""
+    by_site: dict[str, Scores]
 
 
 class Observer:
-    """`models` are the base versions of the first rounds. The last one is the base of all later rounds."""
+    """It knows the records of the candidates for `task`: the non-members, and then all probes' targets."""
 
-    def __init__(self, definition: Definition, models: Sequence[Model], task: str, features: np.ndarray):
-        self._definition, self._task = definition, task
-        encoder, candidates = load_encoder(definition, device="cpu"), torch.from_numpy(features)
-        self._directions = []
-        """For each model, the mean gradient of the task's output at the input layer's output."""
-        for model in models:
-            values = torch.tensor(compute_training_encoder(definition.layout, model))
-            head = torch.tensor(get_training_head(definition.layout, model, task)[:-1])
-            with encoder.bind(values, torch.zeros_like(values)):
-                (encoder.embed(candidates[:_DIRECTION_ROW_COUNT]) @ head).mean().backward()
-                self._directions.append(encoder.module.input_bias.grad.numpy().copy())
-        with encoder.bind(values):
-            inputs, embeddings = encoder.module.filter_codes(candidates), encoder.embed(candidates)
-        self._inputs, self._embeddings = ((item - item.mean(0)).numpy() for item in (inputs, embeddings))
-        self._input_norms, self._embedding_norms = map(
-            _compute_whitened_norms, (self._inputs, self._embeddings)
+    def __init__(self, definition: Definition, design: Design, task: str, rounds: Sequence[RoundRecord]):
+        self._encoder, self._task, self._rounds = load_encoder(definition, device="cpu"), task, rounds
+        targets = [probe.targets for probe in design.probes.values() if probe.task == task]
+        self.candidates = np.concatenate([design.non_members[task], *targets])
+        self._features = design.population.features[np.r_[self.candidates, design.reference]]
+        labels = np.r_[
+            np.full(len(self.candidates), design.target_labels[task]),
+            design.population.labels[task][design.reference],
+        ]
+        self._task_type = create_task_type(rounds[0].directives[task].tasks[task])
+        self._targets = self._task_type.scale_labels(torch.from_numpy(labels).float())
+
+    def score_round(self, index: int) -> RoundScores:
+        record, task = self._rounds[index], self._task
+        if not record.is_training:
+            return RoundScores(self._score_versions(index), {})
+        if task not in record.base.heads:
+            return RoundScores({}, {})
+        neighbors = [
+            self._rounds[index + offset]
+            for offset in _NEIGHBOR_OFFSETS
+            if 0 <= index + offset < len(self._rounds) and self._rounds[index + offset].is_training
+        ]
+        absent = {site_id: part for site_id, part in record.absent.items() if task in part.tasks}
+        # The reference population predicts how the heads' sums change with the model.
+        predictions = [self._predict_sums(other) for other in (record, *neighbors)] if absent else []
+        scores = RoundScores({}, {site_id: {} for site_id in absent})
+        for (name, variant), apply_filter in self._iterate_filters(record):
+            total = apply_filter(record.sums).double()
+            scores.common[name, f"{variant}, all rounds"] = (total / total.std()).numpy()
+            covariates = [other.sums for other in neighbors] + predictions * name.startswith("head")
+            columns = torch.stack([torch.ones_like(total), *map(apply_filter, covariates)], dim=1)
+            basis = torch.linalg.qr(columns).Q
+            for site_id, part in absent.items():
+                residuals = apply_filter(part) - total
+                residuals -= basis @ (basis.T @ residuals)
+                scores.by_site[site_id][name, variant] = (residuals / residuals.var()).numpy()
+        return scores
+
+    def _score_versions(self, index: int) -> Scores:
+        """Training lowers a member's loss. An early version shows what its loss would be anyway."""
+        features = self._features[: len(self.candidates)]
+        early, final = (
+            compute_outputs(self._encoder, self._rounds[number].base, [self._task], features)[:, 0]
+            for number in (4, index)
         )
-        self._head_names = [task, *sorted(models[-1].heads.keys() - {task})]
-        weights = np.stack([models[-1].heads[name][:-1] for name in self._head_names], axis=1)
-        self._correlations = _predict_correlations(self._embeddings @ weights)
-
-    def sum_updates(self, updates: Sequence[Update]) -> dict[str, np.ndarray]:
-        """Return the sum over the rounds of each part. The encoder's is its effect on the task, by input."""
-        layout = self._definition.layout
-        spec, indexes = next(item for item in layout.iterate_slices() if item[0].name == "input_weight")
-        sums = defaultdict(float)
-        for index, update in enumerate(updates):
-            sign_seed = derive_sign_seed(self._definition.seed, update.round_number, "uplink")
-            delta = decode_delta(layout, update.encoder_delta, sign_seed=sign_seed)[indexes]
-            effects = delta.reshape(spec.shape) @ self._directions[min(index, len(self._directions) - 1)]
-            sums["encoder"] += effects / (np.linalg.norm(effects) + 1e-30)
-            if index >= len(self._directions) - 1:  # Earlier heads belong to other embeddings.
-                head = update.heads[self._task]
-                sums["head"] += parse_head_delta(layout, head.delta)[:-1]
-                sums["training_head"] += parse_head_delta(layout, head.training_delta)[:-1]
-                sums["squared_error"] += head.report.squared_error or 0.0
-        correlations = updates[-1].heads[self._task].report.correlations  # They are constant for one model.
-        sums["correlations"] = np.array([correlations.get(name, 1.0) for name in self._head_names])
-        return sums
-
-    def score_candidates(self, sums: dict[str, np.ndarray]) -> dict[str, np.ndarray]:
-        """Return how much each part raises each candidate's output, relative to the candidate's norm."""
-        standardized = self._inputs / (self._inputs.std(0) + 1e-6)
         return {
-            "encoder": self._inputs @ sums["encoder"] / self._input_norms,
-            "encoder_cosine": standardized @ sums["encoder"] / np.linalg.norm(standardized, axis=1),
-            "head": self._embeddings @ sums["head"] / self._embedding_norms,
-            "training_head": self._embeddings
-            @ sums["training_head"]
-            / np.linalg.norm(self._embeddings, axis=1),
-            "correlations": -np.linalg.norm(self._correlations - sums["correlations"], axis=1),
+            ("versions", "output"): final,
+            ("versions", "change"): final - np.polyfit(early, final, 1)[0] * early,
         }
 
-    def score_code(self, sums: dict[str, np.ndarray], code: int) -> float:
-        return float(np.linalg.norm(sums["encoder"].reshape(len(self._definition.features), -1)[code]))
+    def _compute_head_terms(self, record: RoundRecord, embeddings: Tensor) -> Tensor:
+        """Return each subject's head terms, followed by its squared error."""
+        rows = HeadRows(
+            embeddings=embeddings,
+            targets=self._targets,
+            weights=torch.ones(len(embeddings)),
+            subject_indexes=np.arange(len(embeddings)),
+        )
+        terms = compute_subject_terms(self._task, record.base, record.directives[self._task], rows)
+        return torch.column_stack([terms, self._compute_errors(record, embeddings).square()])
+
+    def _compute_errors(self, record: RoundRecord, embeddings: Tensor) -> Tensor:
+        head = torch.tensor(get_training_head(self._encoder.layout, record.base, self._task))
+        return self._task_type.compute_gradients(embeddings @ head[:-1] + head[-1], self._targets)
+
+    def _predict_sums(self, record: RoundRecord) -> Contribution:
+        with self._encoder.bind(torch.tensor(compute_training_encoder(self._encoder.layout, record.base))):
+            embeddings = self._encoder.embed(torch.from_numpy(self._features))
+        sums = self._compute_head_terms(record, embeddings)[len(self.candidates) :].double().sum(0).numpy()
+        terms = create_terms(self._encoder.layout.head_size)
+        flatten_terms(terms["head"])[:], terms["squared_error_sum"] = sums[:-1], sums[-1]
+        return Contribution(np.zeros(0), {self._task: terms})
+
+    def _iterate_filters(self, record: RoundRecord) -> Iterator[tuple[Statistic, Filter]]:
+        encoder, task, size = self._encoder, self._task, self._encoder.layout.head_size
+        values = torch.tensor(compute_training_encoder(encoder.layout, record.base))
+        with encoder.bind(values), torch.enable_grad():
+            with _ProductRecorder() as recorder:
+                embeddings = encoder.embed(torch.from_numpy(self._features))
+            errors = self._compute_errors(record, embeddings)
+            names = [spec.name for spec in encoder.layout.tensors if spec.is_quantized]
+            inputs, outputs = zip(
+                *(recorder.products[id(encoder.parameters[name])] for name in names), strict=True
+            )
+            head = torch.tensor(get_training_head(encoder.layout, record.base, task))
+            gradients = torch.autograd.grad((embeddings @ head[:-1]).sum(), outputs)
+        embeddings, signs = embeddings.detach(), -errors.detach().sign()[: len(self.candidates), None]
+        head_terms = self._compute_head_terms(record, embeddings)
+        slices = {spec.name: indexes for spec, indexes in encoder.layout.iterate_slices()}
+
+        def read_head(part: Contribution) -> np.ndarray:
+            return np.r_[flatten_terms(part.tasks[task]["head"]), part.tasks[task]["squared_error_sum"]]
+
+        def create_filter(weights: Tensor, read: Callable[[Contribution], np.ndarray]) -> Filter:
+            return lambda part: weights.double() @ torch.tensor(read(part))
+
+        def create_matrix_filter(left: Tensor, right: Tensor, indexes: slice) -> Filter:
+            return lambda part: (
+                (left @ torch.from_numpy(part.encoder[indexes]).view(left.shape[1], -1)) * right
+            ).sum(1)
+
+        for ridge in _RIDGES:
+            variant = f"ridge {ridge}"
+            gradient, others = (
+                self._whiten(terms, ridge) for terms in head_terms.tensor_split([size], dim=1)
+            )
+            yield ("head gradient", variant), create_filter(gradient, lambda part: read_head(part)[:size])
+            yield (
+                ("head curvatures and errors", variant),
+                create_filter(others, lambda part: read_head(part)[size:]),
+            )
+            weights = signs * self._whiten(embeddings, ridge)
+            yield (
+                ("training head", variant),
+                create_filter(weights, lambda part: part.tasks[task]["training_delta"][:-1]),
+            )
+            for name, left, right in zip(names, inputs, gradients, strict=True):
+                factors = signs * self._whiten(left, ridge), self._whiten(right, ridge, is_centered=False)
+                yield ("encoder", f"{name}, {variant}"), create_matrix_filter(*factors, slices[name])
+
+    def _whiten(self, rows: Tensor, ridge: float, *, is_centered: bool = True) -> Tensor:
+        """Multiply the candidates' rows by the reference's inverse covariance, and normalize them."""
+        candidates, reference = rows.detach().tensor_split([len(self.candidates)])
+        if is_centered:
+            candidates, reference = candidates - candidates.mean(0), reference - reference.mean(0)
+        covariance = reference.T @ reference
+        covariance.diagonal().add_(ridge * covariance.diagonal().mean() + 1e-20)
+        weights = torch.cholesky_solve(candidates.T, torch.linalg.cholesky(covariance)).T
+        return weights / (weights * candidates).sum(1, keepdim=True).clamp(min=1e-30).sqrt()
 
 
-def _predict_correlations(outputs: np.ndarray) -> np.ndarray:
-    """Return, for each candidate, the first column's correlations at a site with 80% of its rows from it."""
-    covariance = np.cov(outputs.T)
-    variances = covariance.diagonal() + 0.8 * outputs**2
-    return (covariance[0] + 0.8 * outputs * outputs[:, :1]) / np.sqrt(variances * variances[:, :1])
+class _ProductRecorder(TorchFunctionMode):
+    """Records the input and the output of each product with a parameter, by the parameter's `id`."""
 
+    def __init__(self) -> None:
+        self.products: dict[int, tuple[Tensor, Tensor]] = {}
 
-def _compute_whitened_norms(centered: np.ndarray) -> np.ndarray:
-    covariance = centered.T @ centered / len(centered)
-    covariance += np.diag(0.1 * covariance.diagonal() + 0.1 * covariance.diagonal().mean())
-    return np.sqrt((centered @ np.linalg.inv(covariance) * centered).sum(1))
+    def __torch_function__(self, function, types, arguments=(), keywords=None):
+        result = function(*arguments, **(keywords or {}))
+        if getattr(function, "__name__", "") in ("matmul", "addmm"):
+            self.products[id(arguments[-1])] = arguments[-2], result
+        return result

@@ -1,0 +1,135 @@
+"""Runs training cycles in which the probes miss rounds, and records what the sums reveal.
+
+An absent probe trains too, and its update is recorded but not committed. The observer gets the updates of
+all absent probes but the one that it studies, so that their absences do not hide each other.
+"""
+
+import itertools
+import math
+import multiprocessing
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.exposure.probes import TASKS, Probe
+from mtfed.aggregation.planning import create_assignment
+from mtfed.aggregation.schedule import plan_cycle
+from mtfed.aggregation.terms import Terms, flatten_terms
+from mtfed.aggregation.updates import TrainingResult
+from mtfed.aggregation.weights import estimate_event_counts
+from mtfed.codec import Model
+from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.rounds import RoundPlan
+from mtfed.simulation.in_process import InProcessFederation
+
+_SCHEDULING_AGE = 3
+"""By this round of a cycle, the estimates that determine its length have settled."""
+_LATE_ROUND_COUNT = 8
+"""A single absence falls into these last rounds of a cycle, in which the sums drift least."""
+
+
+@dataclass(frozen=True)
+class Contribution:
+    """One site's part of a round's sums, or the sums themselves, without rounding."""
+
+    encoder: np.ndarray
+    tasks: dict[str, Terms]
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoundRecord:
+    cycle_index: int
+    is_training: bool
+    base: Model
+    directives: dict[str, TrainingDirective]
+    sums: Contribution
+    """They include `absent`."""
+    absent: dict[str, Contribution]
+
+
+def record_cycles(
+    federation: InProcessFederation, probes: Mapping[str, Probe], cycle_count: int, process_count: int
+) -> Iterator[RoundRecord]:
+    """Yield the rounds of each cycle, and one validation round after it that all probes miss."""
+    for cycle_index in range(cycle_count):
+        federation.retraining_count = cycle_index
+        schedule: dict[str, range] = {}
+        for age in itertools.count():
+            plan = federation.open_round()
+            if plan.code and plan.code.subspace.shapes:
+                raise ValueError("the observer needs an encoder that is small enough to be sent without hashing")
+            if age == _SCHEDULING_AGE:
+                end = age + _count_remaining_rounds(federation, plan)
+                schedule = {site_id: _schedule_absences(probe, end) for site_id, probe in probes.items()}
+            absent_sites = {site_id for site_id, ages in schedule.items() if age in ages or plan.code is None}
+            payloads, contributions = _train_sites(federation, plan, process_count)
+            yield RoundRecord(
+                cycle_index=cycle_index,
+                is_training=plan.code is not None,
+                base=federation.model,
+                directives={
+                    probe.task: create_assignment(plan, site_id, seconds_remaining=0).directive
+                    for site_id, probe in probes.items()
+                },
+                sums=_add_contributions(list(contributions.values())),
+                absent={site_id: contributions[site_id] for site_id in absent_sites},
+            )
+            if plan.code is None:
+                break
+            federation.commit_round(plan, {key: payloads[key] for key in payloads.keys() - absent_sites})
+
+
+def _count_remaining_rounds(federation: InProcessFederation, plan: RoundPlan) -> int:
+    state = plan.learning_state
+    event_counts = estimate_event_counts(plan.settings.tasks, plan.total_label_counts, state.squared_errors)
+    cycles = (
+        plan_cycle(
+            federation.definition,
+            replace(federation.manifest, version=version),
+            state.cycle.label_counts,
+            event_count=math.fsum(event_counts.values()),
+            retraining_count=federation.retraining_count,
+        )
+        for version in itertools.count(plan.base_version)
+    )
+    return next(count for count, cycle in enumerate(cycles) if cycle.has_ended)
+
+
+def _schedule_absences(probe: Probe, end: int) -> range:
+    """Return every second round's age, as late as possible. A short cycle has fewer than `absence_count`."""
+    offset = probe.index % 2 if probe.absence_count > 1 else (2 * probe.index + 1) % _LATE_ROUND_COUNT
+    return range(end - 3 - offset, _SCHEDULING_AGE, -2)[: probe.absence_count]
+
+
+def _train_sites(
+    federation: InProcessFederation, plan: RoundPlan, process_count: int
+) -> tuple[dict[str, bytes], dict[str, Contribution]]:
+    global _open_round  # The forked workers inherit it.
+    _open_round = federation, plan
+    with multiprocessing.get_context("fork").Pool(process_count) as pool:
+        payloads, contributions = zip(*pool.map(_train_site, plan.members, chunksize=4), strict=True)
+    return dict(zip(plan.members, payloads, strict=True)), dict(zip(plan.members, contributions, strict=True))
+
+
+def _train_site(site_id: str) -> tuple[bytes, Contribution]:
+    federation, plan = _open_round
+    results = []
+
+    def record_result(_: str, result: TrainingResult) -> TrainingResult:
+        results.append(result)
+        return result
+
+    payload = federation.create_payload(plan, site_id, transform_result=record_result)
+    (result,), shares = results, create_assignment(plan, site_id, seconds_remaining=0).task_shares
+    delta = np.float32(sum(shares[task] for task in result.tasks)) * result.coefficients
+    return payload, Contribution(delta, {task: result.tasks[task] for task in result.tasks.keys() & TASKS})
+
+
+def _add_contributions(parts: list[Contribution]) -> Contribution:
+    tasks: dict[str, Terms] = {}
+    for part in parts:
+        for task, terms in part.tasks.items():
+            flatten_terms(tasks.setdefault(task, np.zeros_like(terms)))[:] += flatten_terms(terms)
+    return Contribution(sum(part.encoder for part in parts), tasks)
