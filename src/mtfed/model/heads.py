@@ -35,6 +35,9 @@ class LocalTask:
     loss_weight: float
     squared_error: float
     """The mean over the whole federation."""
+    error_limit: float = math.inf
+    noise_scale: float = 0.0
+    """The standard deviation of the noise in the weighted sum of a batch's errors. Only the encoder gets it."""
 
 
 class TrainingHeads:
@@ -67,7 +70,9 @@ class TrainingHeads:
             maximum_curvatures * (curvatures / maximum_curvatures) ** _CURVATURE_EXPONENT
         )
         self._bias_rates = learning_rate / curvatures
-        self._error_sum = self._expected_error_sum = 0.0
+        self._error_limits = torch.tensor([task.error_limit for task in tasks])
+        self._noise_scales = torch.tensor([task.noise_scale for task in tasks])
+        self._error_sum = self._expected_error_sum = self._noise_sum = 0.0
 
     def train_batch(self, embeddings: Tensor, targets: Tensor, row_weights: Tensor) -> Tensor:
         """Take one step, and return the gradient of the weighted loss with respect to `embeddings`."""
@@ -76,14 +81,18 @@ class TrainingHeads:
             self._task_types, functional.linear(embeddings, weights, biases).T, targets.T, strict=True
         )
         errors = torch.stack([task_type.compute_gradients(*pair) for task_type, *pair in columns], dim=1)
+        errors = errors.clamp(-self._error_limits, self._error_limits)
         bias_gradients = (errors * row_weights).sum(0)
         # The biases correct the mean error. If the encoder did so too, its mean output would oscillate.
         # The divisor counts one extra row, so that a task with one row in the batch keeps a gradient.
-        mean_errors = bias_gradients / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
+        noise = torch.randn_like(errors) * self._noise_scales / (row_weights.norm(dim=0) + 1e-12)
+        noisy_errors = errors + noise
+        mean_errors = (noisy_errors * row_weights).sum(0) / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
         passing_weights = self._initial_weights.lerp(weights, self._local_fractions)
-        gradient = ((errors - mean_errors) * row_weights * self._loss_weights) @ passing_weights
+        gradient = ((noisy_errors - mean_errors) * row_weights * self._loss_weights) @ passing_weights
         sensitivities = (row_weights * self._loss_weights).square() * weights.square().sum(1)
         self._error_sum += float((sensitivities * errors.square()).sum())
+        self._noise_sum += float((sensitivities * noise.square()).sum())
         self._expected_error_sum += float((sensitivities * self._squared_errors).sum())
 
         steps, mean = errors * row_weights * self._rates, embeddings.mean(0)
@@ -105,4 +114,5 @@ class TrainingHeads:
         """Return the RMS of the errors so far, relative to its expected value in the federation."""
         if not self._expected_error_sum:
             return 0.0
-        return min(float((self._error_sum / self._expected_error_sum) ** 0.5), _MAXIMUM_ERROR_RATIO)
+        error_sum = min(self._error_sum, _MAXIMUM_ERROR_RATIO**2 * self._expected_error_sum)
+        return math.sqrt((error_sum + self._noise_sum) / self._expected_error_sum)

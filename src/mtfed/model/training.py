@@ -3,13 +3,14 @@
 import math
 import time
 from collections.abc import Callable, Mapping, MutableMapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 import numpy as np
 import torch
 from torch import Tensor
 
+from mtfed.aggregation.heads import get_units
 from mtfed.aggregation.terms import NOISE_SCALE, Terms, create_terms, flatten_terms
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import Model, Vector, compute_training_encoder, get_training_head
@@ -32,6 +33,7 @@ from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.validation import Baseline
 from mtfed.runtime.allocator import release_free_memory
 
+ENCODER_NOISE_SUBJECT_COUNT = 300
 _LARGE_SAMPLE_SIZE = 500
 """Smaller samples free too little memory to be worth the page faults of the next round."""
 
@@ -201,12 +203,19 @@ class LocalTrainer:
         training_head = torch.tensor(get_training_head(self._encoder.layout, inputs.base, name))
         if name not in inputs.base.heads:
             training_head[-1] = bias
-        return LocalTask(
+        directive = inputs.directive
+        task = LocalTask(
             task_type=task_type,
             training_head=training_head,
             loss_weight=inputs.directive.loss_weights[name],
             squared_error=inputs.directive.squared_errors.get(name, label_variance),
         )
+        if not self._minimum_subject_count:
+            return task
+        error_limit = get_units(directive.tasks[name], task.squared_error, 1)[0]
+        variance = ENCODER_NOISE_SUBJECT_COUNT * directive.training.step_count / directive.noise_site_counts[name]
+        noise_scale = error_limit * math.sqrt(variance) / self._sampler.subject_counts[name]
+        return replace(task, error_limit=error_limit, noise_scale=noise_scale)
 
     def _add_training_terms(
         self,
@@ -221,6 +230,7 @@ class LocalTrainer:
         subject_count = self._sampler.subject_counts[name] * self._sampler.head_subject_fraction
         outputs = rows.embeddings @ task.training_head[:-1] + task.training_head[-1]
         squared_errors = task.task_type.compute_gradients(outputs, rows.targets).square()
+        squared_errors.clamp_(max=task.error_limit**2)
         terms["subject_count"] = subject_count
         terms["row_count"] = subject_count * self._sampler.get_row_ratio(name)
         terms["squared_error_sum"] = float(rows.weights @ squared_errors)
