@@ -5,29 +5,24 @@ all absent probes but the one that it studies, so that their absences do not hid
 """
 
 import itertools
-import math
 import multiprocessing
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
-from msgspec.structs import replace
 
 from benchmarks.exposure.probes import TASKS, Probe
 from mtfed.aggregation.planning import create_assignment
-from mtfed.aggregation.schedule import plan_cycle
 from mtfed.aggregation.terms import Terms, flatten_terms
 from mtfed.aggregation.updates import TrainingResult
-from mtfed.aggregation.weights import estimate_event_counts
 from mtfed.codec import Model
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.simulation.in_process import InProcessFederation
 
-_SCHEDULING_AGE = 3
-"""By this round of a cycle, the estimates that determine its length have settled."""
-_LATE_ROUND_COUNT = 8
-"""A single absence falls into these last rounds of a cycle, in which the sums drift least."""
+_FIRST_ABSENT_AGE = 4
+_EARLY_ROUND_COUNT = 8
+"""The single absences are spread over this many rounds."""
 
 
 @dataclass(frozen=True)
@@ -55,15 +50,15 @@ def record_cycles(
     """Yield the rounds of each cycle, and one validation round after it that all probes miss."""
     for cycle_index in range(cycle_count):
         federation.retraining_count = cycle_index
-        schedule: dict[str, range] = {}
         for age in itertools.count():
             plan = federation.open_round()
             if plan.code and plan.code.subspace.shapes:
-                raise ValueError("the observer needs an encoder that is small enough to be sent without hashing")
-            if age == _SCHEDULING_AGE:
-                end = age + _count_remaining_rounds(federation, plan)
-                schedule = {site_id: _schedule_absences(probe, end) for site_id, probe in probes.items()}
-            absent_sites = {site_id for site_id, ages in schedule.items() if age in ages or plan.code is None}
+                raise ValueError(
+                    "the observer needs an encoder that is small enough to be sent without hashing"
+                )
+            absent_sites = {
+                site_id for site_id, probe in probes.items() if _is_absent(probe, age) or not plan.code
+            }
             payloads, contributions = _train_sites(federation, plan, process_count)
             yield RoundRecord(
                 cycle_index=cycle_index,
@@ -81,26 +76,13 @@ def record_cycles(
             federation.commit_round(plan, {key: payloads[key] for key in payloads.keys() - absent_sites})
 
 
-def _count_remaining_rounds(federation: InProcessFederation, plan: RoundPlan) -> int:
-    state = plan.learning_state
-    event_counts = estimate_event_counts(plan.settings.tasks, plan.total_label_counts, state.squared_errors)
-    cycles = (
-        plan_cycle(
-            federation.definition,
-            replace(federation.manifest, version=version),
-            state.cycle.label_counts,
-            event_count=math.fsum(event_counts.values()),
-            retraining_count=federation.retraining_count,
-        )
-        for version in itertools.count(plan.base_version)
-    )
-    return next(count for count, cycle in enumerate(cycles) if cycle.has_ended)
+def _is_absent(probe: Probe, age: int) -> bool:
+    """A probe misses every second round, so a short cycle has fewer than `absence_count` absences.
 
-
-def _schedule_absences(probe: Probe, end: int) -> range:
-    """Return every second round's age, as late as possible. A short cycle has fewer than `absence_count`."""
-    offset = probe.index % 2 if probe.absence_count > 1 else (2 * probe.index + 1) % _LATE_ROUND_COUNT
-    return range(end - 3 - offset, _SCHEDULING_AGE, -2)[: probe.absence_count]
+    Early rounds reveal most, because the encoder's noise grows as the rate falls.
+    """
+    offset = probe.index % 2 if probe.absence_count > 1 else (2 * probe.index + 1) % _EARLY_ROUND_COUNT
+    return age - _FIRST_ABSENT_AGE - offset in range(0, 2 * probe.absence_count, 2)
 
 
 def _train_sites(

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from mtfed.aggregation.affinity import plan_affinity
 from mtfed.aggregation.codes import plan_code, select_downlink_bits
 from mtfed.aggregation.schedule import (
+    compute_encoder_noise,
     compute_rate,
     compute_weight_decay,
     compute_whitening_damping,
@@ -160,6 +161,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
             tasks=plan.settings.tasks,
             loss_weights=loss_weights,
             noise_site_counts={task: plan.noise_site_counts[task] for task in shares},
+            encoder_noise_variances=compute_encoder_noise(plan, shares),
             squared_errors=plan.learning_state.squared_errors,
             task_states={task: plan.learning_state.get_task(task) for task in shares if plan.code},
             embedding_norm=plan.learning_state.embedding_norm or 1.0,

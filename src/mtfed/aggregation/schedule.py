@@ -5,12 +5,13 @@ only validate, until the data gives a reason for another cycle.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.terms import Terms
+from mtfed.aggregation.weights import estimate_event_counts
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import AggregationSettings, Cycle, CycleReason, TaskSettings
 from mtfed.protocol.manifest import Manifest
@@ -40,6 +41,12 @@ _WARMUP_ROUND_COUNT = 3
 """A cycle whose peak is at most `RESTART_PEAK_RATE` reaches it linearly in this many rounds."""
 _HEAD_RATE_GAINS = {"binary": 1.0, "regression": 4.0}
 """A falling rate averages a head's noise over rounds. A regression head would then lag its encoder."""
+_NOISE_EVENT_COUNT = 600
+_NOISE_EVENT_RATIO = 3
+"""At half of the full rate, a task's noise in the encoder's sum is that of this many events, and at most
+this multiple of its own."""
+_MAXIMUM_NOISE_FACTOR = 5
+"""The noise grows to at most this multiple of that."""
 _GROWTH_FACTOR = 1.2
 """A cycle starts when a task delivers this multiple of the count that it had at the last start."""
 _RETURN_FACTOR = 2
@@ -144,6 +151,25 @@ def compute_rate(cycle: Cycle, base_version: int, event_count: float) -> float:
     warmup = 1.0 if cycle.peak_rate > RESTART_PEAK_RATE else min(age / _WARMUP_ROUND_COUNT, 1.0)
     small_data_factor = min(2 * _compute_data_factor(event_count) ** 2, 1.0)
     return cycle.peak_rate * small_data_factor * warmup * _compute_annealing(age, event_count)
+
+
+def compute_encoder_noise(plan: RoundPlan, tasks: Iterable[str]) -> dict[str, float]:
+    """Return `TrainingDirective.encoder_noise_variances`. See journal/subject-exposure.md.
+
+    The noise grows as the rate falls. The sums then drift too little to hide an absent site, and noise
+    hardly moves the model.
+    """
+    state, totals = plan.learning_state, plan.total_label_counts
+    if state.cycle is None or plan.code is None:
+        return {}
+    event_counts = estimate_event_counts(plan.settings.tasks, totals, state.squared_errors)
+    age = plan.base_version + 1 - state.cycle.base_version
+    rate = state.cycle.peak_rate * _compute_annealing(age, math.fsum(event_counts.values()))
+    factor = min(1 / rate - 1, _MAXIMUM_NOISE_FACTOR)
+    return {
+        task: factor * min(_NOISE_EVENT_COUNT, _NOISE_EVENT_RATIO * event_counts[task]) / totals[task]
+        for task in tasks
+    }
 
 
 def compute_weight_decay(settings: AggregationSettings, rate: float, event_count: float) -> float:

@@ -33,7 +33,6 @@ from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.validation import Baseline
 from mtfed.runtime.allocator import release_free_memory
 
-ENCODER_NOISE_SUBJECT_COUNT = 300
 _LARGE_SAMPLE_SIZE = 500
 """Smaller samples free too little memory to be worth the page faults of the next round."""
 
@@ -213,8 +212,8 @@ class LocalTrainer:
         if not self._minimum_subject_count:
             return task
         error_limit = get_units(directive.tasks[name], task.squared_error, 1)[0]
-        variance = ENCODER_NOISE_SUBJECT_COUNT * directive.training.step_count / directive.noise_site_counts[name]
-        noise_scale = error_limit * math.sqrt(variance) / self._sampler.subject_counts[name]
+        variance = directive.encoder_noise_variances.get(name, 0) * directive.training.step_count
+        noise_scale = error_limit * math.sqrt(variance / self._sampler.subject_counts[name])
         return replace(task, error_limit=error_limit, noise_scale=noise_scale)
 
     def _add_training_terms(

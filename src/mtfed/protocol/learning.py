@@ -92,6 +92,8 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """The weight in the encoder's loss of each task that this site is to train."""
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each of those tasks' noise is divided."""
+    encoder_noise_variances: dict[Name, NonNegative] = {}
+    """The noise in each subject's error where it trains the encoder, relative to the largest squared error."""
     squared_errors: dict[Name, Positive] = {}
     task_states: dict[Name, TaskState] = {}
     embedding_norm: Positive = 1.0
