@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mtfed.aggregation.planning import create_assignment
 from mtfed.aggregation.schedule import plan_cycle
 from mtfed.codec import UNCHANGED_STEP
 from mtfed.model.validation import add_validation_terms
@@ -86,6 +87,22 @@ def test_a_cycle_ends_and_its_rate_falls(label_count):
         federation.commit_round()
     assert (plan.code, plan.rate) == (None, 0)
     assert 0 < rates[-1] < 0.2 * max(rates) <= 0.2
+
+
+def test_the_encoders_noise_grows_as_the_rate_falls_and_is_shared_by_the_subjects():
+    def list_variances(label_count):
+        federation, variances = (
+            Federation(label_counts={site_id: {"common": label_count} for site_id in "ab"}),
+            [],
+        )
+        while (plan := federation.plan_round()).code:
+            directive = create_assignment(plan, "a", seconds_remaining=0).directive
+            variances.append(directive.encoder_noise_variances["common"])
+            federation.commit_round()
+        return variances
+
+    small, large = list_variances(10**4), list_variances(10**5)
+    assert small == sorted(small) and 0 < 100 * small[0] < small[-1] == pytest.approx(10 * large[-1])
 
 
 @pytest.mark.parametrize(("absent_count", "is_stale"), [(2, False), (3, True)])

@@ -17,6 +17,7 @@ from tests.model.training_setup import (
     TASKS,
     create_dataset,
     create_directive,
+    create_round,
     create_trainer,
     define_federation,
     train_round,
@@ -38,12 +39,13 @@ def count_smallest_class(dataset, rows):
     return min(len(set(dataset.subject_ids[rows[mask]])) for mask in masks)
 
 
-def train_with_minimum(directory, dataset, minimum, encoder="small"):
-    definition, model = define_federation(directory, encoder)
+def train_with_minimum(directory, dataset, minimum, *, is_masked=False, **directive_fields):
+    definition, model = define_federation(directory)
     site = SiteDataset.split_at(dataset, dataset.row_count)
     trainer = create_trainer(definition, site, minimum_subject_count=minimum)
     # A share of the noise that is negligible.
-    return definition, train_round(trainer, model, noise_site_counts=dict.fromkeys(dataset.labels, 10**12))
+    directive = create_directive(noise_site_counts=dict.fromkeys(dataset.labels, 10**12), **directive_fields)
+    return definition, trainer.train_round(create_round(model, directive, is_masked=is_masked))
 
 
 @pytest.mark.parametrize(("step_count", "batch_size"), [(1, 1), (3, 1), (200, 1), (10, 32)])
@@ -162,3 +164,39 @@ def test_the_sites_shares_of_a_heads_noise_add_up_to_the_noise_scale(tmp_path, s
     )
     noise = [flatten_terms(noisy[task]["head"]) - flatten_terms(exact[task]["head"]) for task in TASKS]
     assert np.std(noise) * site_count**0.5 == pytest.approx(NOISE_SCALE, rel=0.1)
+
+
+def test_a_regression_outlier_is_limited_under_masks(tmp_path):
+    def train_with_label(label):
+        dataset = create_dataset(72)
+        dataset.labels["days"][0] = label
+        state = {"squared_errors": dict.fromkeys(TASKS, 0.25)}
+        return train_with_minimum(tmp_path, dataset, 11, is_masked=True, **state)[1]
+
+    regular, first, second = map(train_with_label, (40, 100, 140))
+    assert second.tasks["days"]["squared_error_sum"] < 1.01 * first.tasks["days"]["squared_error_sum"]
+    distances = [np.linalg.norm(first.coefficients - other.coefficients) for other in (regular, second)]
+    assert distances[1] < distances[0] / 3
+
+
+@pytest.mark.parametrize("minimum", [0, 11])
+def test_the_encoders_noise_changes_its_delta_unless_the_minimum_is_off(tmp_path, minimum):
+    exact, noisy = (
+        train_with_minimum(
+            tmp_path, create_dataset(200), minimum, encoder_noise_variances=dict.fromkeys(TASKS, variance)
+        )[1].coefficients
+        for variance in (0, 4)
+    )
+    relative_change = np.linalg.norm(noisy - exact) / np.linalg.norm(exact)
+    assert relative_change > 0.5 if minimum else relative_change == 0
+
+
+def test_every_validation_round_repeats_a_report_so_further_absences_reveal_nothing(tmp_path):
+    definition, model = define_federation(tmp_path)
+    trainer, baselines = create_trainer(definition, minimum_subject_count=11), {}
+    rounds = [
+        create_round(model, create_directive(), round_number=number, subspace=None, baselines=baselines)
+        for number in range(1, 11)
+    ]
+    reports = {trainer.train_round(inputs).tasks["level"].tobytes() for inputs in rounds}
+    assert len(reports) == 1 and any(*reports)

@@ -37,7 +37,7 @@ class LocalTask:
     """The mean over the whole federation."""
     error_limit: float = math.inf
     noise_scale: float = 0.0
-    """The standard deviation of the noise in the weighted sum of a batch's errors. Only the encoder gets it."""
+    """The standard deviation of the noise in a batch's weighted sum of errors. Only the encoder gets it."""
 
 
 class TrainingHeads:
@@ -83,10 +83,10 @@ class TrainingHeads:
         errors = torch.stack([task_type.compute_gradients(*pair) for task_type, *pair in columns], dim=1)
         errors = errors.clamp(-self._error_limits, self._error_limits)
         bias_gradients = (errors * row_weights).sum(0)
-        # The biases correct the mean error. If the encoder did so too, its mean output would oscillate.
-        # The divisor counts one extra row, so that a task with one row in the batch keeps a gradient.
         noise = torch.randn_like(errors) * self._noise_scales / (row_weights.norm(dim=0) + 1e-12)
         noisy_errors = errors + noise
+        # The biases correct the mean error. If the encoder did so too, its mean output would oscillate.
+        # The divisor counts one extra row, so that a task with one row in the batch keeps a gradient.
         mean_errors = (noisy_errors * row_weights).sum(0) / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
         passing_weights = self._initial_weights.lerp(weights, self._local_fractions)
         gradient = ((noisy_errors - mean_errors) * row_weights * self._loss_weights) @ passing_weights

@@ -202,7 +202,6 @@ class LocalTrainer:
         training_head = torch.tensor(get_training_head(self._encoder.layout, inputs.base, name))
         if name not in inputs.base.heads:
             training_head[-1] = bias
-        directive = inputs.directive
         task = LocalTask(
             task_type=task_type,
             training_head=training_head,
@@ -211,6 +210,7 @@ class LocalTrainer:
         )
         if not self._minimum_subject_count:
             return task
+        directive = inputs.directive
         error_limit = get_units(directive.tasks[name], task.squared_error, 1)[0]
         variance = directive.encoder_noise_variances.get(name, 0) * directive.training.step_count
         noise_scale = error_limit * math.sqrt(variance / self._sampler.subject_counts[name])

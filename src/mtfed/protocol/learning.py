@@ -93,7 +93,7 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each of those tasks' noise is divided."""
     encoder_noise_variances: dict[Name, NonNegative] = {}
-    """The noise in each subject's error where it trains the encoder, relative to the largest squared error."""
+    """The noise in a subject's error where it trains the encoder, relative to the square of its limit."""
     squared_errors: dict[Name, Positive] = {}
     task_states: dict[Name, TaskState] = {}
     embedding_norm: Positive = 1.0
