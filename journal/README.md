@@ -16,12 +16,16 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [stale-protection](stale-protection.md) | Keeping a stale head accurate while the encoder moves |
 | | [faulty-sites](faulty-sites.md) | Limiting what one faulty site costs |
 | | [training-round](training-round.md) | The training round |
+| | [summed-heads](summed-heads.md) | Heads from summed gradients, their prior, and affinity |
+| | [small-sites](small-sites.md) | Local steps that do not depend on the size of a site |
+| | [training-cycles](training-cycles.md) | Training that ends, and restarts |
 | | [pooled-baselines](pooled-baselines.md) | Pooled baselines that tune themselves |
 | | [best-version](best-version.md) | Naming a best version from noisy scores |
 | | [validation-reports](validation-reports.md) | Validation metrics from sites that have one positive, or none |
 | | [encoder-checks](encoder-checks.md) | Checking a custom encoder |
 | | [model-migrations](model-migrations.md) | Changing the model of a running federation |
 | Privacy | [subject-exposure](subject-exposure.md) | Keeping one subject out of an update |
+| | [secure-aggregation](secure-aggregation.md) | Masking every update, with hospitals as key holders |
 | | [differential-privacy](differential-privacy.md) | Differential privacy as a site policy |
 | Data | [features](features.md) | Features from MEDS events |
 | | [csv-import](csv-import.md) | Ambiguous dates and numbers in CSV exports |
@@ -40,6 +44,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [export](export.md) | Export at ten times the size |
 | | [codec-allocation](codec-allocation.md) | A rate per block, and rates without settings |
 | | [codec-low-rank](codec-low-rank.md) | Low-rank updates for custom encoders |
+| | [additive-code](additive-code.md) | Updates that add as integers, in a hashed subspace |
 | | [thousand-sites](thousand-sites.md) | 1,000 sites with 0.4 MB updates |
 | | [time-to-target](time-to-target.md) | Time to target with 240 real sites |
 | | [speed-of-0.1.0](speed-of-0.1.0.md) | The speed figures of release 0.1.0 |

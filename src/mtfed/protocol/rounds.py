@@ -21,6 +21,7 @@ from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits, decode_response
 from mtfed.protocol.learning import LearningState, TrainingDirective
+from mtfed.protocol.masking import MaskingTerms, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
 
 PLAN_VERSION: Final = 4
@@ -69,13 +70,16 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     """The fraction of each of the encoder's matrices that the round removes."""
     whitening_damping: NonNegative = 1.0
     untrained_tasks: tuple[Name, ...] = ()
-    """Stale heads that have never been fresh. Their labels do not train the encoder."""
+    """Stale heads that were never fresh or are below the class minimum. They do not train the encoder."""
     code: UplinkCode | None
     """None in a validation round, which changes no parameter."""
     downlink_bits: BitRate = 32
     """The step's bits per coefficient."""
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each task's noise is divided."""
+    masking: MaskingTerms | None = None
+    inspects_updates: bool = False
+    """Whether the last round's sum was implausible, so that this one looks for the site that caused it."""
 
 
 class OutdatedPlanError(UnavailableError):
@@ -109,6 +113,8 @@ class Assignment(Struct, frozen=True, kw_only=True):
     task_shares: dict[Name, NonNegative]
     """The weight of the site's encoder delta is the sum of the shares of the tasks in its update."""
     directive: TrainingDirective
+    clip_factor: Positive = 3.0
+    masking: MaskingTerms | None = None
 
 
 class Update(Struct, frozen=True, kw_only=True):
@@ -120,8 +126,14 @@ class Update(Struct, frozen=True, kw_only=True):
     base_model_hash: Digest
     step_scales: tuple[Annotated[float, Meta(gt=0, le=1e6)], ...]
     """The unit of each tensor's coefficients. It depends on the encoder's code, and on no data."""
-    segments: dict[Annotated[str, Meta(max_length=64)], memoryview]
+    segments: dict[SegmentName, memoryview]
     """The residues of a non-empty subset of the member's tasks and, under the empty name, of the encoder."""
+    envelopes: tuple[bytes, ...] = ()
+    """In a masked round, the ciphertext for each key holder."""
+    mask_checksums: dict[SegmentName, bytes] = {}
+    """In a masked round, what each segment's masks add to its `compute_checksum`."""
+    is_scaled_down: bool = False
+    """Whether the site found its own result far out of range, which shows a fault in its training."""
 
     @property
     def tasks(self) -> tuple[str, ...]:
@@ -134,6 +146,7 @@ class UpdateSummary(Struct, frozen=True, kw_only=True):
     encoder_norm: NonNegative | UnsetType = UNSET
     """Only the receipts of releases 0.1.0 and 0.2.0 have it."""
     tasks: tuple[Name, ...]
+    is_scaled_down: bool | UnsetType = UNSET
 
 
 class Receipt(Struct, frozen=True, kw_only=True):

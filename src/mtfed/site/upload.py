@@ -1,4 +1,4 @@
-"""The resumable upload of one encoded update."""
+"""The resumable upload of one encoded update, or of a key holder's answer."""
 
 import asyncio
 import contextlib
@@ -7,6 +7,7 @@ from collections import Counter
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.endpoint import Endpoint
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError, VerificationError
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.site_api import UploadRequest, UploadResponse
@@ -23,20 +24,34 @@ _RETURN_TIMEOUT_SECONDS = 2.5
 
 
 async def upload_update(
-    client: SiteClient, *, round_number: int, payload: bytes, is_resumed: bool = True
+    client: SiteClient,
+    *,
+    round_number: int,
+    payload: bytes,
+    is_resumed: bool = True,
+    endpoint: Endpoint[UploadRequest, UploadResponse] = site_api.UPLOAD,
 ) -> Receipt:
     """Send `payload` until it has a receipt, or raise the replica's `RequestError`, such as `LATE`.
 
     Without `is_resumed`, no replica has a part of the update yet.
     """
-    upload = _Upload(client, round_number, payload, is_resumed=is_resumed)
+    upload = _Upload(client, endpoint, round_number, payload, is_resumed=is_resumed)
     while upload.receipt is None:
         await client.retry_operation(upload.send_next_piece)
     return upload.receipt
 
 
 class _Upload:
-    def __init__(self, client: SiteClient, round_number: int, payload: bytes, *, is_resumed: bool) -> None:
+    def __init__(
+        self,
+        client: SiteClient,
+        endpoint: Endpoint[UploadRequest, UploadResponse],
+        round_number: int,
+        payload: bytes,
+        *,
+        is_resumed: bool,
+    ) -> None:
+        self._endpoint = endpoint
         self._client = client
         self._round_number = round_number
         self._payload = payload
@@ -109,7 +124,10 @@ class _Upload:
         )
         self._has_sent_last_piece |= size >= unsent_size
         response = await self._send_piece(url, offset, self._payload[offset : offset + size])
-        reach_failpoint(Failpoint.SITE_PIECE_SENT, self._round_number)
+        is_update = self._endpoint is site_api.UPLOAD
+        reach_failpoint(
+            Failpoint.SITE_PIECE_SENT if is_update else Failpoint.HOLDER_PIECE_SENT, self._round_number
+        )
         if response.receipt is None and response.offset <= offset:
             raise UnavailableError(f"{url} did not advance the upload beyond offset {offset}")
         if response.offset > self._highest_offsets[url]:
@@ -147,7 +165,7 @@ class _Upload:
             # A replica that has the whole update holds the request for a moment, to answer with the receipt.
             timeout_seconds = client.timeout_seconds * (2 if self._has_sent_last_piece else 1)
             return await client.egress.call_endpoint(
-                url, site_api.UPLOAD, request, timeout_seconds=timeout_seconds
+                url, self._endpoint, request, timeout_seconds=timeout_seconds
             )
         start_time = time.monotonic()
         response = await self._call_while_alive(url, request)
@@ -164,7 +182,7 @@ class _Upload:
         """
         timeout_seconds = 2 * self._client.timeout_seconds + len(request.data) / _SLOWEST_BYTES_PER_SECOND
         call = asyncio.create_task(
-            self._client.egress.call_endpoint(url, site_api.UPLOAD, request, timeout_seconds=timeout_seconds)
+            self._client.egress.call_endpoint(url, self._endpoint, request, timeout_seconds=timeout_seconds)
         )
         interval_seconds = 2 + max(
             self._client.link.get_transfer_seconds(len(request.data)), self._client.timeout_seconds / 2

@@ -6,8 +6,9 @@ from collections.abc import Mapping, Sequence
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext
 from mtfed.protocol.admin_api import SiteOutcome, SiteStatus, format_names
 from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.masking import KEY_HOLDER_COUNT
 from mtfed.protocol.rounds import Receipt, RoundPlan
-from mtfed.protocol.site_api import DeclineReason, Phase
+from mtfed.protocol.site_api import DeclineReason, ExclusionReason, Phase
 from mtfed.storage.records import SiteRecord
 
 _DUPLICATE_ALERT_SECONDS = 3600.0
@@ -56,11 +57,17 @@ def list_site_statuses(
         decline = max(declines, key=lambda process: process.declined_round, default=None)
         rates = [source.uplink_kilobits_per_second for source in (process, receipt) if source is not None]
         failure_reason = process.failure_reason if process else None
+        unmasked_tasks = [
+            task for task in site.masked_only_tasks if task not in label_counts.get(site_id, {})
+        ]
         return SiteStatus(
             site_id=site_id,
             state="revoked" if site.is_revoked else "invited" if site.public_key is None else "enrolled",
             label_counts=label_counts.get(site_id, {}),
-            excluded_tasks=site.excluded_tasks,
+            excluded_tasks=site.excluded_tasks
+            | dict.fromkeys(unmasked_tasks, ExclusionReason.TOO_FEW_SUBJECTS),
+            is_scaled_down=bool(receipt and receipt.summary.is_scaled_down),
+            is_suspended=site.is_suspended,
             miscalibrated_tasks=site.miscalibrated_tasks,
             outcome=get_outcome(site_id, process, update_round),
             decline_reason=failure_reason or (decline.decline_reason if decline else None),
@@ -105,6 +112,18 @@ def describe_stall(
     return None
 
 
+def describe_missing_key_holders(sites: Sequence[SiteStatus]) -> str | None:
+    """Return an alert if too few members are running for a masked round to open."""
+    missing = [site.site_id for site in sites if site.label_counts and not site.is_available]
+    if (count := sum(bool(site.label_counts) for site in sites) - len(missing)) >= KEY_HOLDER_COUNT:
+        return None
+    return (
+        f"training is stalled: {count} sites take part, but a masked round needs {KEY_HOLDER_COUNT} key "
+        f"holders. Missing: {format_names(missing)}. "
+        "To continue without them, run `mtfed admin exclude-absent`"
+    )
+
+
 def list_site_alerts(sites: Sequence[SiteStatus], table: LivenessTable, now: float) -> list[str]:
     alerts = []
     if duplicated := table.list_duplicated_sites(since=now - _DUPLICATE_ALERT_SECONDS):
@@ -116,6 +135,20 @@ def list_site_alerts(sites: Sequence[SiteStatus], table: LivenessTable, now: flo
         alerts.append(
             f"sites have installed a version that this cluster has lost: {format_names(diverged)}. "
             "Its disk may have been rolled back; docs/operations.md describes how to continue"
+        )
+    if faulty := [
+        site.site_id
+        for site in sites
+        if site.is_scaled_down or site.decline_reason is DeclineReason.UPDATE_REFUSED
+    ]:
+        alerts.append(
+            f"sites send faulty updates, which are scaled down or refused: {format_names(faulty)}. "
+            "Have them check their installation and run `mtfed site status`"
+        )
+    if suspended := [site.site_id for site in sites if site.is_suspended and site.state == "enrolled"]:
+        alerts.append(
+            f"sites are suspended, because their update got a round refused: {format_names(suspended)}. "
+            "Once a site has repaired its installation, invite it and have it enroll again"
         )
     flagged = defaultdict(list)
     for site in sites:

@@ -16,12 +16,15 @@ from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator, OptimizerStateLostError
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
 from mtfed.protocol.manifest import Refusal, RoundResult, VersionRecord
 from mtfed.protocol.rounds import OutdatedPlanError, Receipt
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, RoundRecord, RoundState
+
+_MAXIMUM_SUSPENSION_COUNT = 32
+"""For each round, because a transaction has a limited size."""
 
 _logger = logging.getLogger(__name__)
 
@@ -44,24 +47,36 @@ class RoundCommitter:
         self._metrics = metrics
 
     async def finish_round(
-        self, record: RoundRecord, conditions: dict[str, int], receipts: Sequence[Receipt]
+        self,
+        record: RoundRecord,
+        conditions: dict[str, int],
+        receipts: Sequence[Receipt],
+        answers: Sequence[Receipt],
     ) -> None:
         conditions |= self._view.get_conditions(records.TRUST_KEY)
         sealed_at = self._view.round_changed_at
         result = RoundResult(
             round_number=record.round_number, plan_hash=record.plan_hash, update_count=len(receipts)
         )
-        is_superseded = False
+        is_superseded, puts = False, {}
         try:
-            aggregate = await self._aggregator.aggregate_round(record, receipts)
+            aggregate = await self._aggregator.aggregate_round(record, receipts, answers)
             result, blobs = self.prepare_version(result, record.latest, aggregate)
         except OutdatedPlanError as error:
             is_superseded = True
             refusal = RoundRefusedError(RefusalReason.OUTDATED_PLAN, str(error))
             result, blobs = self._prepare_refusal(result, receipts, refusal)
         except RoundRefusedError as error:
-            is_superseded = record.settings_generation != self._view.settings.generation
+            has_new_settings = record.settings_generation != self._view.settings.generation
+            is_superseded = has_new_settings or error.reason is RefusalReason.KEY_HOLDERS_LOST
             result, blobs = self._prepare_refusal(result, receipts, error)
+            for site_id in (
+                error.site_ids[:_MAXIMUM_SUSPENSION_COUNT] if isinstance(error, FaultySiteError) else ()
+            ):
+                puts[records.SITE_PREFIX + site_id] = encode(
+                    replace(self._view.sites[site_id], is_suspended=True)
+                )
+            conditions |= self._view.get_conditions(*puts)
         except OptimizerStateLostError as error:
             _logger.error("resetting the optimizer in round %d: %s", record.round_number, error)
             reset = replace(record, is_optimizer_reset=True)
@@ -70,7 +85,9 @@ class RoundCommitter:
         aggregation_seconds = time.monotonic() - sealed_at
         # Without a plan hash the next round opens at once, at either pace.
         record = replace(record, plan_hash=None) if is_superseded else record
-        if committed := await self.commit_result(record, result, blobs, conditions, sealed_at=sealed_at):
+        if committed := await self.commit_result(
+            record, result, blobs, conditions, puts=puts, sealed_at=sealed_at
+        ):
             outcome = "refused" if result.version is None else "committed"
             self._metrics.finished_rounds.labels(outcome).inc()
             self._metrics.seal_to_finish_seconds.observe(committed.seal_to_finish_seconds)
@@ -128,7 +145,7 @@ class RoundCommitter:
         if not await self._view.commit_transaction(
             conditions=conditions,
             puts={ROUND_KEY: encode(finished), **records.encode_result(result), **puts},
-            deleted_prefixes=[records.RECEIPT_PREFIX],
+            deleted_prefixes=[records.RECEIPT_PREFIX, records.ANSWER_PREFIX],
         ):
             return None
         reach_failpoint(Failpoint.COMMIT_WRITTEN, result.round_number)
