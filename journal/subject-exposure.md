@@ -121,3 +121,17 @@ with the largest difference turns noise into about 5% / 0%.
 | Fresh noise | Two releases of 100,000 equal values have a correlation of .0005, and 0.998 of the stated standard deviation. |
 | A durable ledger | By reading: the file and its directory are flushed under a lock before a noisy value is returned. |
 | No other release | By reading, three exceptions, now in docs/privacy.md. A task without a training subject is not registered. Error codes are exact tests against the coordinator's schema. Thresholds over all subjects decide whether untimed and placeholder-dated events are ignored, so one subject can change others' features. |
+
+## The encoder's noise is off by default
+
+It was tuned on synthetic cohorts, and real data paid for it. Cells are the mean and the worst task's gap to the pooled model, ×1,000, on 12 natural
+sites at round 14, for two or three seeds. The target is -20.
+
+| Noise | Gaps |
+|---|---|
+| None | -8/-14, -10/-19, -9/-15 |
+| 600 events, at most 3 times the task's | -18/-37, -24/-43 |
+| 200 events, at most the task's | -20/-37, -12/-25, -15/-22 |
+| 600 events, only below a fifth of the peak rate; below a ninth | -14/-21, -11/-22, -12/-20; -12/-19, -11/-18, -17/-25 |
+
+With the noise, the rare task's exposure at 240 sites still missed its target. So it is the setting `training.encoder_noise`.
