@@ -28,7 +28,9 @@ from benchmarks.quality.suite import (
 from benchmarks.quality.targets import Target
 from benchmarks.quality.variations import DataVariation, vary_cohort
 from benchmarks.quality.workers import create_payloads
+from mtfed.protocol.base import decode
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.rounds import Update
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
@@ -70,12 +72,13 @@ def test_checkpoints_and_workers_change_no_result(cohort_directory, tmp_path):
 
 
 def test_a_scaling_fault_changes_the_payload_of_one_site(cohort_directory):
-    payloads = []
+    flags = []
     for fault in (None, Fault(task=RARE_TASK, site="largest", delta_factor=1000)):
         federation = BenchmarkFederation(Run(fault=fault), cohort_directory)
         plan = federation.open_round()
-        payloads.append(federation.create_payloads(plan, plan.members))
-    assert len(payloads[0].items() - payloads[1].items()) == 1
+        payloads = federation.create_payloads(plan, plan.members).values()  # Their masks are random.
+        flags.append(sum(decode(payload, Update).is_scaled_down for payload in payloads))
+    assert flags == [0, 1]
 
 
 def test_variations_reduce_labels_and_shift_the_test_set(cohort_directory):

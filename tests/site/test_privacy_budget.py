@@ -104,6 +104,7 @@ async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federati
     await federation.wait_for_version(version)
     assert await federation.list_contributors(version) == ["beta"]
     updates = [update for update in list_sent_updates(federation) if update.site_id == "alpha"]
+    updates = [update for update in updates if update.step_scales]  # A validation round spends nothing.
     segments = [
         np.frombuffer(update.segments[task], FIXED_POINT_TYPE) for update in updates for task in TASKS
     ]

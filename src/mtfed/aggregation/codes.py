@@ -16,6 +16,8 @@ STEP_BITS = 4.0
 _INITIAL_RMS_FACTOR = 2
 """Before any is measured, `expected_rms` is this multiple of the sum of the local steps' learning rates."""
 _RETRY_RANGE_FACTOR = 4
+_MAXIMUM_RMS = 1e6
+"""It keeps the plan valid and the ranges finite at any learning rate."""
 
 
 def plan_code(
@@ -39,7 +41,7 @@ def plan_code(
             shapes=select_shapes(layout, code_count=len(definition.features), value_count=size),
         ),
         bits=16 if 2 * layout.parameter_count <= size else 8,
-        expected_rms=expected_rms,
+        expected_rms=tuple(min(rms, _MAXIMUM_RMS) for rms in expected_rms),
     )
 
 
