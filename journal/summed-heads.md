@@ -60,6 +60,22 @@ There the head diverged (R² below -100) whenever noise or clipping took the mea
 that. A limit of 1 for binary tasks slowed `septic_shock` (-57 against -28). Leaving the mean unshrunk along the probes, and a higher rate for the
 bias, changed nothing.
 
+## A trained model without a measured norm
+
+A federation of 0.2.0 has heads but no embedding norm. The estimate starts at 1 and grows at most fourfold in a round, and the first rule let a head
+step as soon as any estimate existed. On `default` with 24 sites the true norm was 14, so the second round stepped at an assumed 4, and
+`length_of_stay` lost .56 of R² for one version and needed four more to return. The stored `learning_rate = 1.4` was the first suspect, and was
+innocent: 1.0 lost .57. `hospital`, whose embeddings are shorter, lost nothing.
+
+| Rule | Worst task in the second version: upgraded after round 30 | After round 6 |
+|---|---|---|
+| Step once an estimate exists | -.569 | -.323 |
+| **Step once the round's measurement is below twice the assumed norm** | .000 | -.005 |
+| The same, starting from 4 | | -.007 |
+
+The first version still releases the last encoder step of 0.2.0 under unchanged heads. That cost the worst task nothing after round 30, .014
+after round 6 and .10 after round 3, for that one version.
+
 ## Affinity
 
 Sites no longer report correlations, which could not be masked. Affinity is the cosine of two heads. Cosines are lower than output

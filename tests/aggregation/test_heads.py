@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 import torch
+from msgspec import UNSET
 from msgspec.structs import replace
 from scipy.special import expit, logit
 from sklearn.linear_model import LogisticRegression, Ridge
@@ -60,26 +61,50 @@ def create_site_terms(federation, directive, name, embeddings, labels):
     return terms
 
 
-def fit_heads(tasks, rows_by_task, *, round_count=20, **training):
-    """Return the heads after rounds at the full rate. Site i has the i-th rows of every task."""
-    sites = [dict(zip(tasks, rows, strict=True)) for rows in zip(*rows_by_task, strict=True)]
+def create_federation(tasks, rows_by_task, **training):
+    """Return the federation and each site's rows by task. Site i has the i-th rows of every task."""
+    sites = {
+        str(index): dict(zip(tasks, rows, strict=True))
+        for index, rows in enumerate(zip(*rows_by_task, strict=True))
+    }
     label_counts = {
-        str(index): {name: len(labels) for name, (_, labels) in site.items()}
-        for index, site in enumerate(sites)
+        site_id: {name: len(labels) for name, (_, labels) in site.items()} for site_id, site in sites.items()
     }
     settings = Settings(tasks=tasks, training=TrainingSettings(**training))
-    federation = Federation(settings, label_counts, HEAD_DEFINITION)
+    return Federation(settings, label_counts, HEAD_DEFINITION), sites
+
+
+def run_rounds(federation, sites, round_count):
+    """Return the heads after rounds at the full rate."""
     for _ in range(round_count):
         plan, results = replace(federation.plan_round(), rate=1.0), {}
-        for site_id, site in zip(label_counts, sites, strict=True):
+        for site_id, site in sites.items():
             directive = create_assignment(plan, site_id, seconds_remaining=1).directive
             results[site_id] = TrainingResult(
-                tasks={name: create_site_terms(federation, directive, name, *site[name]) for name in tasks},
+                tasks={name: create_site_terms(federation, directive, name, *site[name]) for name in site},
                 coefficients=np.zeros(LAYOUT.parameter_count, np.float32),
                 step_scales=(STEP_SCALE,) * len(LAYOUT.tensors),
             )
         federation.commit_results(plan, results)
     return federation.model.heads
+
+
+def fit_heads(tasks, rows_by_task, *, round_count=20, **training):
+    return run_rounds(*create_federation(tasks, rows_by_task, **training), round_count)
+
+
+@pytest.mark.parametrize("embedding_norm", [1, 14, 60])
+def test_a_head_of_an_earlier_release_keeps_its_error_while_the_embedding_norm_is_measured(embedding_norm):
+    embeddings, labels = draw_rows(REGRESSION, 4000, seed=1)
+    embeddings = embedding_norm * embeddings
+    federation, sites = create_federation({"task": REGRESSION}, [split_rows((embeddings, labels), 2)])
+    run_rounds(federation, sites, 8)
+    state = replace(federation.manifest.learning_state, tasks=UNSET, embedding_norm=UNSET)
+    federation.manifest = replace(federation.manifest, learning_state=state)
+    heads = [federation.model.heads["task"], *(run_rounds(federation, sites, 1)["task"] for _ in range(5))]
+    errors = [np.mean(np.square(embeddings @ head[:-1] + head[-1] - labels)) for head in heads]
+    assert max(errors) < 1.01 * errors[0]
+    assert not np.array_equal(heads[0], heads[-1])
 
 
 @pytest.mark.parametrize("task", [BINARY, REGRESSION], ids=["logistic", "ridge"])

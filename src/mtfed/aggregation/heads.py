@@ -53,6 +53,8 @@ _TRACE_FRACTION = 0.25
 _MEAN_SHRINKAGE = 1.5
 _MAXIMUM_STEP_NORMS = {"binary": 2.0, "regression": 1.0}
 """The most that a step can change a row's logit or standardized output. Noisy curvature can be near zero."""
+_MAXIMUM_NORM_RATIO = 2.0
+"""No head steps while the embeddings are this much longer than the plan assumes. The step would overshoot."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -98,8 +100,10 @@ def update_heads(
         (sums[task]["head"]["bias_curvatures"] for task in sorted(sums)), np.zeros(layout.head_size)
     )
     pooled_mean = BIAS_INPUT * pooled_row[:-1] / max(pooled_row[-1], 2 * NOISE_SCALE)
+    assumed_norm = plan.learning_state.embedding_norm or 0
+    has_norm = (measure_embedding_norm(plan, sums) or 0) < _MAXIMUM_NORM_RATIO * assumed_norm
     return {
-        task: _update_head(layout, plan, parent, task, terms, pooled_mean, delivered[task])
+        task: _update_head(layout, plan, parent, task, terms, pooled_mean, delivered[task], has_norm=has_norm)
         for task, terms in sums.items()
     }
 
@@ -123,6 +127,8 @@ def _update_head(
     terms: Terms,
     pooled_mean: Doubles,
     delivered_fraction: float,
+    *,
+    has_norm: bool,
 ) -> FreshHead:
     settings, subject_count = plan.settings.tasks[task], max(float(terms["subject_count"]), 1)
     training_head = get_training_head(layout, parent, task) + terms["training_delta"] / subject_count
@@ -142,7 +148,7 @@ def _update_head(
             kept_fraction * training_head[:-1], training_head[-1] + (1 - kept_fraction) * mean_output
         )
         state = replace(state, warmup_round_count=state.warmup_round_count - 1)
-    elif state.row_ratio and plan.learning_state.embedding_norm:  # Else the terms had provisional units.
+    elif state.row_ratio and has_norm:  # Else the terms had provisional units.
         step, output_variance = _compute_step(
             plan, task, head, get_training_head(layout, parent, task), terms["head"], prior, pooled_mean
         )
