@@ -1,7 +1,7 @@
 """A sample of everything that one release stores. `python -m tests.formats.sample` adds this release's.
 
-Two sites train a tiny encoder to `SAMPLE_VERSION`, after one refused round. The sample's keys protect
-nothing else.
+After one refused round, five sites train a tiny encoder under masks until the first validation round. The
+sample's keys protect nothing else.
 """
 
 import asyncio
@@ -35,8 +35,8 @@ from tests.admin.federation import write_federation
 from tests.site.federation import wait_for_installation, wait_until, write_dataset
 
 SAMPLE_DIRECTORY = Path(__file__).with_name("samples")
-SAMPLE_VERSION = 3
-SITE_IDS = ("alpha", "beta")
+_SITE_IDS = ("alpha", "beta", "gamma", "delta", "epsilon")
+_FIRST_VALIDATION_VERSION = 15
 ENCODER = "tests.formats.sample:create_encoder"
 
 
@@ -56,16 +56,34 @@ async def run_in_background(*coroutines):
                 task.result()
 
 
+def list_sites(directory):
+    return [SiteState(path.parent) for path in sorted(directory.glob("*/site.toml"))]
+
+
 async def train_sites(directory, admin, version, **changes):
     """Apply `changes` to the settings, and run the sites until they have installed `version`."""
     await admin.apply_settings(replace((await admin.get_status()).settings, last_version=version, **changes))
-    async with run_in_background(*(run_site(directory / site_id) for site_id in SITE_IDS)):
-        for site_id in SITE_IDS:
-            await wait_for_installation(SiteState(directory / site_id), version)
+    sites = list_sites(directory)
+    async with run_in_background(*(run_site(site.directory) for site in sites)):
+        for site in sites:
+            await wait_for_installation(site, version)
 
 
 def update_site_configuration(state, **changes):
     state.configuration_path.write_bytes(format_toml(replace(state.read_configuration(), **changes)))
+
+
+async def _add_sites(directory, admin, site_ids):
+    for site_id in site_ids:
+        await enroll_site(
+            await admin.invite_site(site_id),
+            state_directory=directory / site_id,
+            data_directory=directory / "data",
+            policy=Policy(permitted_encoder=ENCODER),
+            network=NetworkSettings(proxy=""),
+            resources=ResourceSettings(device="cpu"),
+        )
+        await register_tasks(directory / site_id)
 
 
 async def _write_sample(directory, port):
@@ -76,22 +94,18 @@ async def _write_sample(directory, port):
         run_in_background(run_replica(directory / "replica")),
         AdminClient(directory / "admin") as admin,
     ):
-        for site_id in SITE_IDS:
-            await enroll_site(
-                await admin.invite_site(site_id),
-                state_directory=directory / site_id,
-                data_directory=directory / "data",
-                policy=Policy(permitted_encoder=ENCODER),
-                network=NetworkSettings(proxy=""),
-                resources=ResourceSettings(device="cpu"),
-            )
-            await register_tasks(directory / site_id)
+        await _add_sites(directory, admin, _SITE_IDS[:2])
 
         async def is_round_open():
             return (await admin.get_status()).current_round
 
         await wait_until(is_round_open)  # It keeps the encoder quorum of 3, and is refused.
-        await train_sites(directory, admin, SAMPLE_VERSION, encoder_quorum=None, round_seconds=600.0)
+        await _add_sites(directory, admin, _SITE_IDS[2:])
+        await train_sites(
+            directory, admin, _FIRST_VALIDATION_VERSION, encoder_quorum=None, round_seconds=600.0
+        )
+        manifest = await admin.get_manifest()
+        assert manifest.answers and manifest.learning_state.cycle.has_ended
         (directory / "invitation.json").write_bytes(format_json(await admin.invite_site("invited")))
         await admin.invite_site("revoked")
         await create_backup(admin, directory / "backup")
@@ -100,7 +114,7 @@ async def _write_sample(directory, port):
 
     predictions = mtfed.load_model(directory / "export").predict(directory / "data")
     (directory / "predictions.json").write_bytes(format_json(predictions["prediction"].to_list()))
-    for state in (SiteState(directory / site_id) for site_id in SITE_IDS):
+    for state in list_sites(directory):
         update_site_configuration(state, data_directory=Path("../data"))
         shutil.rmtree(state.cache_directory)
 

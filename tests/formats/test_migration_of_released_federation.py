@@ -14,7 +14,7 @@ from mtfed.protocol.errors import StaleHeadWarning
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.state import SiteState
 from tests.admin.federation import write_federation
-from tests.formats.sample import SITE_IDS, run_in_background, train_sites
+from tests.formats.sample import run_in_background, train_sites
 from tests.formats.test_upgrade import ReleasedBuild
 from tests.site.federation import wait_until, write_dataset
 from tests.support.commands import invoke_successfully
@@ -36,7 +36,7 @@ async def test_a_released_federation_gains_a_code_and_keeps_its_architecture(tmp
         )
         with released.run_service("coordinator", "run", "cluster/replica-1"):
             await wait_until(lambda: list((tmp_path / "cluster").rglob("metadata.sqlite")))
-            for site_id in SITE_IDS:
+            for site_id in ("alpha", "beta"):
                 await released.run_command("admin", "invite", site_id)
                 await released.enroll_site(site_id)
             with (

@@ -29,13 +29,11 @@ from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.audit import audit_site
 from mtfed.site.configuration import BUILTIN_ENCODERS, NetworkSettings, Policy
 from mtfed.site.enrollment import enroll_site, read_invitation
-from mtfed.site.state import SiteState
 from tests.admin.commands import read_json
 from tests.formats.sample import (
     ENCODER,
     SAMPLE_DIRECTORY,
-    SAMPLE_VERSION,
-    SITE_IDS,
+    list_sites,
     run_in_background,
     train_sites,
     update_site_configuration,
@@ -57,6 +55,11 @@ def sample(request, tmp_path):
 
 
 @pytest.fixture
+def version(sample):
+    return json.loads((sample / "export" / "export.json").read_bytes())["version"]
+
+
+@pytest.fixture
 def address():
     with reserve_ports() as port:
         yield ReplicaAddress(name="replica", host=HOST, port=port)
@@ -70,15 +73,15 @@ def move_replica(sample, address):
     rotate_certificates(admin.root, sample)
 
 
-async def test_a_backup_passes_the_audit_and_its_last_version_is_recomputed(sample):
+async def test_a_backup_passes_the_audit_and_its_last_version_is_recomputed(sample, version):
     report = await audit_federation(open_backup(sample / "backup"))
     plan = decode(next((sample / "backup").rglob("plan/*")).read_bytes(), dict)
-    expected_versions = () if plan["format_version"] < PLAN_VERSION else (SAMPLE_VERSION,)
+    expected_versions = () if plan["format_version"] < PLAN_VERSION else (version,)
     assert (report.violations, report.recomputed_versions) == ((), expected_versions)
-    assert (report.rebuilt_version_count, report.refused_round_count) == (SAMPLE_VERSION + 1, 1)
+    assert (report.rebuilt_version_count, report.refused_round_count) == (version + 1, 1)
 
 
-async def test_a_backup_is_restored_with_the_later_revocation(sample, address):
+async def test_a_backup_is_restored_with_the_later_revocation(sample, address, version):
     await restore_cluster(
         open_backup(sample / "backup"), sample / "admin", sample / "new", addresses=[address]
     )
@@ -87,13 +90,15 @@ async def test_a_backup_is_restored_with_the_later_revocation(sample, address):
         AdminClient(sample / "admin", timeout_seconds=120) as admin,
     ):
         status = await admin.get_status()
-    assert (status.epoch, status.latest.version) == (2, SAMPLE_VERSION)
+    assert (status.epoch, status.latest.version) == (2, version)
     assert [site.site_id for site in status.sites if site.state == "revoked"] == ["revoked"]
 
 
-async def test_the_sites_follow_a_rotation_of_every_credential_while_they_were_offline(sample, address):
+async def test_the_sites_follow_a_rotation_of_every_credential_while_they_were_offline(
+    sample, address, version
+):
     move_replica(sample, address)
-    sites = [SiteState(sample / site_id) for site_id in SITE_IDS]
+    sites = list_sites(sample)
     for site in sites:
         update_site_configuration(
             site, network=NetworkSettings(proxy="", urls=(address.get_url(Service.API),))
@@ -106,30 +111,31 @@ async def test_the_sites_follow_a_rotation_of_every_credential_while_they_were_o
         ):
             await rotate_credential(sample / "admin")
         async with AdminClient(sample / "admin") as admin:
-            await train_sites(sample, admin, SAMPLE_VERSION + 1)
+            await train_sites(sample, admin, version + 1)
             assert (await audit_federation(admin)).violations == ()
         for site in sites:
             assert site.read_trust().record.generation == 6
-            assert len((await audit_site(site.directory)).included_versions) == SAMPLE_VERSION + 1
+            assert len((await audit_site(site.directory)).included_versions) == version + 1
 
 
-async def test_a_replica_and_its_sites_continue_from_their_directories(sample, address):
+async def test_a_replica_and_its_sites_continue_from_their_directories(sample, address, version):
     move_replica(sample, address)
     network = NetworkSettings(proxy="", urls=(address.get_url(Service.API),))
-    sites = [SiteState(sample / site_id) for site_id in SITE_IDS]
+    sites = list_sites(sample)
     for site in sites:
         update_site_configuration(site, network=network)
     async with (
         run_in_background(run_replica(sample / "replica")),
         AdminClient(sample / "admin", timeout_seconds=120) as admin,
     ):
-        await train_sites(sample, admin, SAMPLE_VERSION + 1)
+        await admin.request_retraining()
+        await train_sites(sample, admin, version + 1)
         assert not (await admin.get_manifest()).is_optimizer_reset
         assert (await audit_federation(admin)).violations == ()
         for site in sites:
             assert [record.source for record in list_installations(site)[-2:]] == ["disk", "step"]
             report = await audit_site(site.directory)
-            assert (len(report.included_versions), report.discrepancies) == (SAMPLE_VERSION + 1, ())
+            assert (len(report.included_versions), report.discrepancies) == (version + 1, ())
         await enroll_site(
             read_invitation(sample / "invitation.json"),
             state_directory=sample / "invited",
@@ -139,10 +145,10 @@ async def test_a_replica_and_its_sites_continue_from_their_directories(sample, a
         )
 
 
-async def test_a_backup_is_listed(sample):
+async def test_a_backup_is_listed(sample, version):
     source = ("--backup", sample / "backup")
-    assert len(await read_json("versions", *source)) == SAMPLE_VERSION + 1
-    assert len(await read_json("versions", "--site", SITE_IDS[0], *source)) == SAMPLE_VERSION
+    assert len(await read_json("versions", *source)) == version + 1
+    assert len(await read_json("versions", "--site", "alpha", *source)) == version
 
 
 def test_the_site_means_of_release_0_1_0_are_listed_under_the_parent_version():
