@@ -1,6 +1,6 @@
 """A sample of everything that one release stores. `python -m tests.formats.sample` adds this release's.
 
-After one refused round, five sites train a tiny encoder under masks until the first validation round. The
+After one refused round, five sites train a tiny encoder under masks and validate it twice. The
 sample's keys protect nothing else.
 """
 
@@ -36,7 +36,7 @@ from tests.site.federation import wait_for_installation, wait_until, write_datas
 
 SAMPLE_DIRECTORY = Path(__file__).with_name("samples")
 _SITE_IDS = ("alpha", "beta", "gamma", "delta", "epsilon")
-_FIRST_VALIDATION_VERSION = 15
+_LAST_VERSION = 16
 ENCODER = "tests.formats.sample:create_encoder"
 
 
@@ -101,9 +101,7 @@ async def _write_sample(directory, port):
 
         await wait_until(is_round_open)  # It keeps the encoder quorum of 3, and is refused.
         await _add_sites(directory, admin, _SITE_IDS[2:])
-        await train_sites(
-            directory, admin, _FIRST_VALIDATION_VERSION, encoder_quorum=None, round_seconds=600.0
-        )
+        await train_sites(directory, admin, _LAST_VERSION, encoder_quorum=None, round_seconds=600.0)
         manifest = await admin.get_manifest()
         assert manifest.answers and manifest.learning_state.cycle.has_ended
         (directory / "invitation.json").write_bytes(format_json(await admin.invite_site("invited")))
