@@ -73,6 +73,9 @@ innocent: 1.0 lost .57. `hospital`, whose embeddings are shorter, lost nothing.
 | **Step once the round's measurement is below twice the assumed norm** | .000 | -.005 |
 | The same, starting from 4 | | -.007 |
 
+The stored settings did cost something else. `hospital`, upgraded after round 6, ended .002 below its mean score at the upgrade with 1.4 and a task
+weight exponent of .85, and .005 above it with today's defaults. A replica therefore replaces the former defaults when it reads them.
+
 The first version still releases the last encoder step of 0.2.0 under unchanged heads. That cost the worst task nothing after round 30, .014
 after round 6 and .10 after round 3, for that one version.
 

@@ -26,7 +26,9 @@ FIRST_RELEASE_CODEC = {
 
 def measure_sizes(**settings):
     """Return the bytes of an update and of a step."""
-    federation = Federation(Settings(tasks=TASKS, **settings), definition=LARGE_DEFINITION)
+    federation = Federation(
+        Settings(tasks=TASKS, **settings).reset_former_defaults(), definition=LARGE_DEFINITION
+    )
     aggregate = federation.commit_round(SITE_IDS[:6])
     return aggregate.manifest.updates[0].receipt.size, len(aggregate.step)
 
@@ -65,6 +67,18 @@ def test_explicit_rates_are_honoured_even_if_they_equal_the_defaults_of_the_firs
     codec = decode(encode(FIRST_RELEASE_CODEC | changes), CodecSettings)
     expected = [bits * PARAMETER_COUNT / 8 for bits in (codec.uplink_bits, codec.downlink_bits)]
     assert measure_sizes(codec=codec) == pytest.approx(expected, abs=8000)
+
+
+@pytest.mark.parametrize(
+    ("codec", "learning_rate", "expected"),
+    [(FIRST_RELEASE_CODEC, 1.4, 1.0), (dict.fromkeys(FIRST_RELEASE_CODEC), 0.7, 0.7), ({}, 1.4, 1.4)],
+)
+def test_only_a_learning_rate_that_an_earlier_release_stored_as_its_default_is_reset(
+    codec, learning_rate, expected
+):
+    aggregation = AggregationSettings(learning_rate=learning_rate)
+    settings = Settings(tasks=TASKS, codec=CodecSettings(**codec), aggregation=aggregation)
+    assert settings.reset_former_defaults().aggregation.learning_rate == expected
 
 
 @pytest.mark.parametrize("changes", [{}, {"downlink_bits": 2.0}])

@@ -130,7 +130,9 @@ async def test_a_replica_and_its_sites_continue_from_their_directories(sample, a
     ):
         await admin.request_retraining()
         await train_sites(sample, admin, version + 1)
-        assert not (await admin.get_manifest()).is_optimizer_reset
+        manifest = await admin.get_manifest()
+        assert not manifest.is_optimizer_reset
+        assert (manifest.settings.aggregation.learning_rate, manifest.settings.codec.uplink_bits) == (1, None)
         assert (await audit_federation(admin)).violations == ()
         for site in sites:
             assert [record.source for record in list_installations(site)[-2:]] == ["disk", "step"]

@@ -29,7 +29,7 @@ def plan_code(
     has_overflowed: bool,
 ) -> UplinkCode:
     """Return the code of a training round. `has_overflowed` widens its range after an implausible sum."""
-    layout, uplink_bits = definition.layout, settings.get_codec().uplink_bits
+    layout, uplink_bits = definition.layout, settings.codec.uplink_bits
     size = uplink_bits * layout.parameter_count / 8 if uplink_bits else UPDATE_SIZE
     initial_rms = _INITIAL_RMS_FACTOR * settings.training.learning_rate * max(settings.training.step_count, 1)
     expected_rms = state.expected_rms or (initial_rms,) * len(layout.tensors)
@@ -47,7 +47,7 @@ def plan_code(
 
 def select_downlink_bits(definition: Definition, settings: Settings, code: UplinkCode) -> float:
     """Return the step's bits per coefficient."""
-    bits = settings.get_codec().downlink_bits
+    bits = settings.codec.downlink_bits
     if bits is None or bits == 32:
         return bits or STEP_BITS
     value_count = reduce_layout(definition.layout, code.subspace).parameter_count

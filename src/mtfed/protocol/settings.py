@@ -1,8 +1,9 @@
 """The settings that `mtfed admin apply` can change in a running federation."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, TypeVar
 
 from msgspec import UNSET, Meta, UnsetType
+from msgspec.structs import replace
 
 from mtfed.protocol.base import Name, Positive, PositiveCount, Struct
 from mtfed.protocol.learning import AggregationSettings, TaskSettings, TrainingSettings
@@ -12,7 +13,7 @@ DEADLINE_FRACTION = 0.85
 BitRate = Annotated[float, Meta(ge=0.01, le=32)]
 """Bits on the wire per quantized parameter. 32 sends float32 values."""
 
-_FORMER_DEFAULT_BITS = 0.57
+_Table = TypeVar("_Table", bound=Struct)
 
 
 class CodecSettings(Struct, frozen=True, kw_only=True):
@@ -49,16 +50,25 @@ class Settings(Struct, frozen=True, kw_only=True):
     aggregation: AggregationSettings = AggregationSettings()
     codec: CodecSettings = CodecSettings()
 
-    def get_codec(self) -> CodecSettings:
-        """Return the explicit codec settings. The records of release 0.1.0 also have its defaults."""
-        if self.aggregation.annealing_version is UNSET:
-            return self.codec
-        downlink_bits, uplink_bits = (
-            None if bits == _FORMER_DEFAULT_BITS else bits
-            for bits in (self.codec.downlink_bits, self.codec.uplink_bits)
-        )
-        return CodecSettings(downlink_bits=downlink_bits, uplink_bits=uplink_bits)
+    def reset_former_defaults(self) -> "Settings":
+        """Return these settings with today's defaults in place of those that an earlier release stored.
+
+        Releases 0.1.0 and 0.2.0 stored every key, also the three of `codec` that have no effect now.
+        """
+        codec = self.codec
+        if UNSET in (codec.minimum_uplink_bits, codec.maximum_uplink_bits, codec.ingest_budget_megabytes):
+            return self
+        if self.aggregation.annealing_version is not UNSET:  # Only release 0.1.0 stored it.
+            codec = _reset_fields(codec, downlink_bits=0.57, uplink_bits=0.57)
+        aggregation = _reset_fields(self.aggregation, learning_rate=1.4, task_weight_exponent=0.85)
+        return replace(self, codec=codec, aggregation=aggregation)
 
     @property
     def deadline_seconds(self) -> float:
         return DEADLINE_FRACTION * self.round_seconds
+
+
+def _reset_fields(table: _Table, **former_defaults: float) -> _Table:
+    """Give each field that has its value in `former_defaults` its current default."""
+    names = [name for name, value in former_defaults.items() if getattr(table, name) == value]
+    return replace(table, **{name: getattr(type(table)(), name) for name in names})

@@ -8,6 +8,8 @@ import time
 from collections.abc import Mapping, Sequence
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from mtfed.aggregation.planning import select_members
 from mtfed.protocol.base import T, decode
 from mtfed.protocol.cluster import ReplicaAddress
@@ -229,7 +231,8 @@ class ClusterView:
             case records.FEDERATION_KEY:
                 self.federation = decode(value, FederationRecord)
             case records.SETTINGS_KEY:
-                self.settings = decode(value, SettingsRecord)
+                stored = decode(value, SettingsRecord)
+                self.settings = replace(stored, settings=stored.settings.reset_former_defaults())
                 self.round_changed.notify_waiters()
             case records.TAGS_KEY:
                 self.tags = decode(value, Tags)
