@@ -89,7 +89,7 @@ class TrainingHeads:
         # The divisor counts one extra row, so that a task with one row in the batch keeps a gradient.
         mean_errors = (noisy_errors * row_weights).sum(0) / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
         passing_weights = self._initial_weights.lerp(weights, self._local_fractions)
-        gradient = ((noisy_errors - mean_errors) * row_weights * self._loss_weights) @ passing_weights
+        gradient: Tensor = ((noisy_errors - mean_errors) * row_weights * self._loss_weights) @ passing_weights
         sensitivities = (row_weights * self._loss_weights).square() * weights.square().sum(1)
         self._error_sum += float((sensitivities * errors.square()).sum())
         self._noise_sum += float((sensitivities * noise.square()).sum())
