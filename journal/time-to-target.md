@@ -1,12 +1,106 @@
 # Time to target on separate machines
 
+## Release 0.3.0
+
+The goals were 150 s to target with 240 sites, a round of 12 s at the median and 15 s at p99, a sync time of 7 s at p99, and 0.7 s
+from seal to commit. docs/benchmarks.md has the final runs, which are of 5448561. Later commits changed the learning slightly,
+and were not timed. Each configuration ran once, and ec048c8 was not run again on these machines.
+
+| Goal | Outcome |
+|---|---|
+| 150 s to target | Met on two cohorts, **missed on three**, each by one task |
+| Median round, and median seal to commit | Met in all five runs |
+| Round p99 and sync p99 | **Missed** in all five: both are the round that loses the leader. Without it, the longest round took 13.5 to 16.2 s |
+| 1,000 sites reach the target, with a sync p99 of 9 s | **Missed**: 11 tasks, and 29 s |
+
+All machines were AMD EPYC virtual machines of family 26, model 2, with AVX-512 BF16. Three federations ran at once on separate
+machines. On the replicas' machines, the scoring of one run overlapped the first rounds of the next. The last runs scored from version 6.
+
+### Runs before the final ones
+
+| Cohort | Build | Outcome | Round: median / p99 |
+|---|---|---|---|
+| `default` 0, a tuning cohort, 14 rounds | None of the changes below | 14 tasks from version 10, at 153 s | 13.4 / 25.0 s |
+| `default` 1 | The first two | 13 tasks from version 15, at 215 s; `drug_reaction` ends less than 0.0001 short | 13.1 / 23.8 s |
+| `hospital` 1 | The first two | Target at version 9, at 122 s | 12.8 / 17.9 s |
+
+The 23.8 s are round 1, in which one machine took 15 s for training that later took 2 s. I found no cause.
+
+### Changes
+
+| Change | Gain by itself |
+|---|---|
+| Compile the wide encoder's kernel when the trainer is built | Round 1's median training: 4.7 to 1.1 s |
+| The calibration check of every tenth version uses the fast kernels | Round 11: 24.7 s, to 13.3 and 15.2 s |
+| A site on a slow link limits its batches to 96 rows, in place of 256 | The median round: 12.8 to 10.8 s, and 13.1 to 10.7 s. `hospital` 1: 122 to 100 s, at the same version. `default` 1 has 13 tasks from the same version, and its last task ends 0.0009 lower. The builds also differ in the decay on small data and the cycle's length |
+
+Before the limit, the last upload of most rounds came from a large site at 1 Mbps: it had its assignment after 2 s, trained for 5 to 7 s
+and uploaded for 3.8 s. The encoder's steps were 3.1 of its 5.2 CPU-seconds, and the heads' sample 1.7. I left the heads' sample
+whole, because the rare tasks depend on it. I compared the designs in process with "small", with the benchmark's links:
+
+| Largest batch, on a slow link | `default` 0: mean margin at version 8, first version at target | `hospital` 0 |
+|---|---|---|
+| 256 | +0.0122, 10 | +0.0207, 8 |
+| 64, and scaled like a site of that size (554527d) | +0.0086, stopped at 9 | +0.0101 at version 7, against +0.0180 |
+| 96, with the delta multiplied by the root of the batches' ratio | +0.0106, 10 | |
+| **96, with no other change** | +0.0114, 9 | +0.0209, 8 |
+
+I had expected that the delta must be scaled up, since a step grows with the root of its batch. It gained nothing. The limit was not
+checked on real data. It depends on the measured link, and not on a timer, so a cluster on fast links has the bits of a run in process.
+**A slow CPU has no such rule**, and still holds the round: every machine here had the same CPU.
+
+### What a round still takes
+
+| Phase at 1 Mbps | Bound (calculated) | Measured |
+|---|---|---|
+| Commit to assignment: a step of 0.2 MB | 1.6 s | 2.0 s |
+| Training at the largest slow site | 1.1 s, the median site's | 3 to 4 s |
+| Upload of 0.41 MB | 3.3 s | 3.8 s |
+| Seal to commit | | 0.6 s |
+
+- **The leader's loss** adds 5.5 to 6 s: 3 to 5 s until another replica leads, and then up to 3 s until it commits. I did not find what the latter is.
+- **Round 1** adds 3.6 s. No link is measured yet, so the key holders are the first three sites, and their answers crossed 1 Mbps links.
+- **A restarted site** is awaited if it starts its upload before the seal. That adds 1 to 6 s to some rounds.
+
+### Why tasks stay short
+
+| Run | Tasks at target, from version 6 | The last tasks |
+|---|---|---|
+| `hospital` 1 | 10 11 13, then 14 | `peak_lactate` |
+| `hospital` 2 | 12 12 13, then 14 | `peak_lactate` |
+| `hospital-holdout` 1 | 7 10 11 11 12, then 13 | `icu_transfer_hourly` is 0.0055 short at version 11, and falls to 0.0095 short |
+| `default` 1 | 9 9 9 10 11 11 11 11 12, then 13 | `drug_reaction`, which still rises |
+| `default` 2 | 9 10 11 11 11 12 12 12, then 13 | `drug_reaction`, which still rises |
+| 1,000 sites | 10 9 11 11 10 9 9 10, then 11 | `hypoglycemia`, `peak_lactate` and `drug_reaction`. `length_of_stay` falls by up to 0.035 on the way, and recovers |
+
+To separate the causes, I ran the three missed cohorts in process with "small", without crashes:
+
+| Cohort | With the batch limit | Without it |
+|---|---|---|
+| `default` 1 | Target at version 9 | 9 |
+| `default` 2 | Target at version 12 | 11 |
+| `hospital-holdout` 1 | 13 tasks from version 13 | 13 tasks from version 10 |
+
+- **"40m" learns the `default` cohorts less well than "small"**: its mean margin at version 22 is +0.0137 and +0.0136, against +0.0171 and
+  +0.0152. The crashes, bfloat16 and the subspace also differ, and I did not separate them.
+- `icu_transfer_hourly` in `hospital-holdout` 1 is short with either encoder.
+- The batch limit is not always free: it cost one round in one of the four cohorts that "small" solves, against 2 s in every round.
+
+### 1,000 real sites
+
+Two sites shared a core. No round was refused, and no eligible update was lost. Training was as fast as with 240 sites, but the median
+upload took 7.5 s, and 23 s in the round after the leader's loss. A replica used 21 to 27 CPU-seconds per round, so the replicas'
+event loops are the likely limit, as in release 0.2.0. I did not profile them.
+
+## Release 0.2.0
+
 These runs are of release 0.2.0, whose round [summed-heads](summed-heads.md), [additive-code](additive-code.md) and [wide-encoder](wide-encoder.md) replaced.
 
 The "51 minutes" of [release 0.1.0](speed-of-0.1.0.md) was a product of two separate measurements and an assumption. The goal
 was a measured 6 minutes with 240 real "40m" sites, crashes and a lost leader. **It is missed:** 6 minutes hold 12 to 15
 rounds, and by then one or two tasks are still short. `docs/benchmarks.md` at ec048c8 has the tables. Each configuration ran once.
 
-## The benchmark
+### The benchmark
 
 Every machine runs the same command, and derives its data, link and crashes from the seed and its index. So nothing starts
 processes remotely, and no cohort is copied. Machine 0 serves files: the credentials and the records. A process kills itself at a
@@ -17,7 +111,7 @@ In the first run one site was pinned to a core of a replica's machine. The hospi
 sites had no task. The scoring of one run overlapped the first rounds of the next. "Encode" and "Upload" in the report
 include a restart if the crashed site resumes in the same round.
 
-## Rooflines
+### Rooflines
 
 One core multiplies matrices at 43 GFLOPS in float32 and 200 in bfloat16, and copies 160 MB in 15 ms. Filling 160 MB of new pages
 takes 0.15 to 0.8 s in these virtual machines.
@@ -40,7 +134,7 @@ Training was the largest gap.
 | The preconditioner in bfloat16 | 2.6 to 1.2 s in a microbenchmark | No: 5% of a round, and it subtracts nearly equal values |
 | A site's manifest downloads at 8 kbit/s in place of 32 | 0.534 to 0.447 MB down per round (maximum 0.47); the rounds were also 4 s shorter | Yes. At continuous pace, `site export` lags further |
 
-## Why tasks stay short
+### Why tasks stay short
 
 | Run | Tasks at target, from version 1 |
 |---|---|
@@ -72,7 +166,7 @@ Training was the largest gap.
 
 The goal of 0.005 is missed. I did not establish what happened around version 50.
 
-## Against 63de519
+### Against 63de519
 
 Three alternating pairs, with only 9 sites, pinned to cores of the three replicas' machines, and 2 rounds. A site crashes in each
 round, and the leader in the second. The site returns after 10 s, so the old build does not wait for its deadline.
@@ -82,13 +176,13 @@ round, and the leader in the second. The site returns after 10 s, so the old bui
 | 63de519 | 36.9, 34.7, 33.8 s | 78.7, 77.8, 72.5 s | 70.2, 69.7, 66.9 s | 2.86 / 2.86 |
 | 5e63ab3 | 16.3, 16.5, 15.7 s | 23.2, 22.1, 21.9 s | 11.8, 11.2, 11.4 s | 0.41 / 0.42 |
 
-## 1,000 sites
+### 1,000 sites
 
 The goal of 15 s is met only in the later rounds with uneven training, and that of 2% idle CPU not at all. When all sites upload
 at once, each replica's event loop is at 99% for 14 s. Its samples are 31% in the loop's native code, 15% in TLS and 12% in
 signature checks, with no other part above 4%. So no local change gains the 6 s that are missing; it needs a second process.
 
-## Also found
+### Also found
 
 - The unit check refused site-076 of holdout 1, whose case mix more than doubles its ALT. I left the check's limits, which
   must catch a factor of 2.2. The synthesizer now marks such codes as verified, as a hospital would have to.
