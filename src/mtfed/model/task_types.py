@@ -108,8 +108,8 @@ class BinaryTask(TaskType):
     maximum_curvature = 0.25
     noise_scales = {
         "label_sum": 0.5,
-        "prediction_sum": 0.25,
-        "loss_sum": 1.0,
+        "prediction_sum": 0.75,
+        "loss_sum": 4.0,
         "pair_sum": 0.5,
         "concordance_sum": 0.5,
     }
