@@ -13,6 +13,7 @@ from pathlib import Path
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from scipy.stats import norm, rankdata
 
 from benchmarks.exposure.observer import Observer, RoundScores, Scores
@@ -94,6 +95,7 @@ if __name__ == "__main__":
     parser.add_argument("--probe-count", type=int, default=48, help="for each number of absences")
     parser.add_argument("--cycle-count", type=int, default=3)
     parser.add_argument("--minimum-subject-count", type=int, default=Policy().minimum_subject_count)
+    parser.add_argument("--encoder-noise", type=float, default=0.0, help="the setting training.encoder_noise")
     parser.add_argument("--process-count", type=int, default=1)
     parser.add_argument("--trace-file", type=Path, help="the recorded rounds, which are reused if it exists")
     options = parser.parse_args()
@@ -104,8 +106,13 @@ if __name__ == "__main__":
         rounds = pickle.loads(options.trace_file.read_bytes())
     else:
         policy = Policy(minimum_subject_count=options.minimum_subject_count)
+        training = replace(cohort.settings.training, encoder_noise=options.encoder_noise)
         federation = InProcessFederation(
-            cohort.definition, cohort.initial_model, settings=cohort.settings, datasets=sites, policy=policy
+            cohort.definition,
+            cohort.initial_model,
+            settings=replace(cohort.settings, training=training),
+            datasets=sites,
+            policy=policy,
         )
         rounds = list(record_cycles(federation, design.probes, options.cycle_count, options.process_count))
         if options.trace_file:

@@ -79,7 +79,7 @@ def record_cycles(
 def _is_absent(probe: Probe, age: int) -> bool:
     """A probe misses every second round, so a short cycle has fewer than `absence_count` absences.
 
-    Early rounds reveal most, because the encoder's noise grows as the rate falls.
+    The absences start early, because the encoder's noise, if it is set, grows as the rate falls.
     """
     offset = probe.index % 2 if probe.absence_count > 1 else (2 * probe.index + 1) % _EARLY_ROUND_COUNT
     return age - _FIRST_ABSENT_AGE - offset in range(0, 2 * probe.absence_count, 2)

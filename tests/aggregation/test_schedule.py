@@ -92,7 +92,7 @@ def test_a_cycle_ends_and_its_rate_falls(label_count):
 def test_the_encoders_noise_grows_as_the_rate_falls_and_is_shared_by_the_subjects():
     def list_variances(label_count):
         federation, variances = (
-            Federation(label_counts={site_id: {"common": label_count} for site_id in "abcde"}),
+            Federation(label_counts={site_id: {"common": label_count} for site_id in "ab"}),
             [],
         )
         assert not create_assignment(

@@ -15,7 +15,6 @@ from mtfed.aggregation.weights import estimate_event_counts
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import AggregationSettings, Cycle, CycleReason, TaskSettings
 from mtfed.protocol.manifest import Manifest
-from mtfed.protocol.masking import MINIMUM_MASKED_SITE_COUNT
 from mtfed.protocol.rounds import RoundPlan
 
 REFERENCE_EVENT_COUNT = 15_000
@@ -159,10 +158,10 @@ def compute_encoder_noise(plan: RoundPlan, tasks: Iterable[str]) -> dict[str, fl
     """Return `TrainingDirective.encoder_noise_variances`. See journal/subject-exposure.md.
 
     The noise grows as the rate falls. The sums then drift too little to hide an absent site, and noise
-    hardly moves the model. Too few sites for masks get none, since it cannot hide one in its own update.
+    hardly moves the model.
     """
     state, totals = plan.learning_state, plan.total_label_counts
-    if state.cycle is None or plan.code is None or len(plan.members) < MINIMUM_MASKED_SITE_COUNT:
+    if state.cycle is None or plan.code is None or not plan.settings.training.encoder_noise:
         return {}
     event_counts = estimate_event_counts(plan.settings.tasks, totals, state.squared_errors)
     age = plan.base_version + 1 - state.cycle.base_version
