@@ -7,11 +7,33 @@ noise at its end: its preconditioner, Hessian, restart choice and admission all 
 
 ## Decision
 
-A private round is one Gaussian release of per-subject clipped gradient sums over all subjects. Whitening and curvature
-come from synthetic rows. The site registers `n² / (n + 10σ²)` subjects, so the coordinator needs no notion of a noisy
-site. The factor 10 is calculated for a head of curvature 0.1, and was not tuned. Metrics are not sent.
+A private round is one Gaussian release of per-subject clipped gradient sums over all subjects. It holds the same head
+terms as an ordinary round, the squared errors, and the encoder's gradient. The site registers `n² / (n + 100σ²)` subjects
+and scales its terms down, so the coordinator needs no notion of a noisy site. Metrics are not sent.
 
-## Rates
+## In the summed round
+
+The terms' weight is `n / (n + σ² / 0.01)`, at which they are as precise as that share of exact subjects. It is raised until
+their noise equals the site's share of the sum's noise, which the site has to add anyway. During a head's warmup only its
+bias moves. Mean AUROC on `hospital` with 24 sites, all at ε = 3, round 10. Each cell is one run, and runs vary by about .02.
+
+| Change from a joint bound of 0.6 √tasks, 40% of the cost for the heads, and an encoder factor of 12 | Mean AUROC |
+|---|---|
+| None | .668 |
+| A subject variance of 0.05; 0.2 in place of 0.01 | .672, with a risk ratio of 38; .595 |
+| Joint bound 0.3 √tasks (chosen) | .692 |
+| 70% for the heads (60% was chosen) | .679 |
+| Encoder factor 0, with the whole cost for the heads; 4; 25 | .682; .660; .699 |
+
+With a budget at every second site, a factor of 25 and the former count `n² / (n + 10σ²)` lowered `length_of_stay` from .55
+without those sites to .52. The factor 12 and the count above gave .55, and no task lost more than .005.
+
+Such a site adds no share of the training heads' noise, whose scale depends on its embeddings. That noise is complete while two thirds
+of a task's sites deliver without a budget.
+
+## Rates before the summed round
+
+The site then took the head's step itself, with whitening and curvature from synthetic rows.
 
 Mean AUROC of 12 tasks, 24 sites, all at ε = 3, round 10. One seed; the tasks with three sites vary by about .05.
 

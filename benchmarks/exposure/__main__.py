@@ -96,6 +96,12 @@ if __name__ == "__main__":
     parser.add_argument("--cycle-count", type=int, default=3)
     parser.add_argument("--minimum-subject-count", type=int, default=Policy().minimum_subject_count)
     parser.add_argument("--encoder-noise", type=float, default=0.0, help="the setting training.encoder_noise")
+    parser.add_argument(
+        "--single-absence-age",
+        type=int,
+        default=11,
+        help="the first single absence; it must be odd to keep the rare task's quorum",
+    )
     parser.add_argument("--process-count", type=int, default=1)
     parser.add_argument("--trace-file", type=Path, help="the recorded rounds, which are reused if it exists")
     options = parser.parse_args()
@@ -114,7 +120,15 @@ if __name__ == "__main__":
             datasets=sites,
             policy=policy,
         )
-        rounds = list(record_cycles(federation, design.probes, options.cycle_count, options.process_count))
+        rounds = list(
+            record_cycles(
+                federation,
+                design.probes,
+                cycle_count=options.cycle_count,
+                single_absence_age=options.single_absence_age,
+                process_count=options.process_count,
+            )
+        )
         if options.trace_file:
             options.trace_file.write_bytes(pickle.dumps(rounds))
 

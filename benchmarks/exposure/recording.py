@@ -21,7 +21,7 @@ from mtfed.protocol.rounds import RoundPlan
 from mtfed.simulation.in_process import InProcessFederation
 
 _FIRST_ABSENT_AGE = 4
-_EARLY_ROUND_COUNT = 8
+_SINGLE_ABSENCE_ROUND_COUNT = 4
 """The single absences are spread over this many rounds."""
 
 
@@ -45,7 +45,12 @@ class RoundRecord:
 
 
 def record_cycles(
-    federation: InProcessFederation, probes: Mapping[str, Probe], cycle_count: int, process_count: int
+    federation: InProcessFederation,
+    probes: Mapping[str, Probe],
+    *,
+    cycle_count: int,
+    single_absence_age: int,
+    process_count: int,
 ) -> Iterator[RoundRecord]:
     """Yield the rounds of each cycle, and one validation round after it that all probes miss."""
     for cycle_index in range(cycle_count):
@@ -57,7 +62,9 @@ def record_cycles(
                     "the observer needs an encoder that is small enough to be sent without hashing"
                 )
             absent_sites = {
-                site_id for site_id, probe in probes.items() if _is_absent(probe, age) or not plan.code
+                site_id
+                for site_id, probe in probes.items()
+                if _is_absent(probe, age, single_absence_age) or not plan.code
             }
             payloads, contributions = _train_sites(federation, plan, process_count)
             yield RoundRecord(
@@ -72,17 +79,17 @@ def record_cycles(
                 absent={site_id: contributions[site_id] for site_id in absent_sites},
             )
             if plan.code is None:
+                if age < single_absence_age + 2 * _SINGLE_ABSENCE_ROUND_COUNT:
+                    raise ValueError(f"single_absence_age is too late for a cycle of {age} rounds")
                 break
             federation.commit_round(plan, {key: payloads[key] for key in payloads.keys() - absent_sites})
 
 
-def _is_absent(probe: Probe, age: int) -> bool:
-    """A probe misses every second round, so a short cycle has fewer than `absence_count` absences.
-
-    The absences start early, because the encoder's noise, if it is set, grows as the rate falls.
-    """
-    offset = probe.index % 2 if probe.absence_count > 1 else (2 * probe.index + 1) % _EARLY_ROUND_COUNT
-    return age - _FIRST_ABSENT_AGE - offset in range(0, 2 * probe.absence_count, 2)
+def _is_absent(probe: Probe, age: int, single_absence_age: int) -> bool:
+    """A probe misses every second round, so a short cycle has fewer than `absence_count` absences."""
+    if probe.absence_count == 1:
+        return age == single_absence_age + 2 * (probe.index % _SINGLE_ABSENCE_ROUND_COUNT)
+    return age - _FIRST_ABSENT_AGE - probe.index % 2 in range(0, 2 * probe.absence_count, 2)
 
 
 def _train_sites(
