@@ -1,3 +1,5 @@
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -16,6 +18,24 @@ from tests.cluster.scenarios import (
 async def test_a_leader_that_fails_at_any_step_changes_no_version(name, tmp_path):
     report = await assert_same_versions_as_without_faults(read_scenario(name), tmp_path)
     assert [fault.step for fault in report.faults] == [step for step in Failpoint if not is_site_step(step)]
+
+
+async def test_a_leader_whose_clock_jumps_by_minutes_changes_no_version(tmp_path):
+    steps = (Failpoint.OPEN_WRITTEN, Failpoint.SEAL_WRITTEN)
+    faults = tuple(
+        Fault(
+            kind=FaultKind.CLOCK_SKEW,
+            replicas="leader",
+            step=step,
+            round=1 + index,
+            offset_seconds=offset_seconds,
+            duration_seconds=0,
+            duration_rounds=1,
+        )
+        for index, (step, offset_seconds) in enumerate(itertools.product(steps, (1800, -1800)))
+    )
+    scenario = Scenario(site_count=5, replica_count=3, round_count=12, round_seconds=600, faults=faults)
+    await assert_same_versions_as_without_faults(scenario, tmp_path)
 
 
 async def test_partitions_violate_no_promise(tmp_path):

@@ -88,10 +88,11 @@ class Fault(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def __post_init__(self) -> None:
         targets_sites = self.sites is not None or self.task is not None
+        accepts_replicas = self.kind in (*REPLICA_KINDS, FaultKind.CLOCK_SKEW)
         if self.replicas is None and not (targets_sites and self.kind in SITE_KINDS):
-            keys = ["`replicas`"] * (self.kind in REPLICA_KINDS) + ["`sites`"] * (self.kind in SITE_KINDS)
+            keys = ["`replicas`"] * accepts_replicas + ["`sites`"] * (self.kind in SITE_KINDS)
             raise ValueError(f"a {self.kind} fault needs {' or '.join(keys)}")
-        if self.replicas is not None and self.kind not in REPLICA_KINDS:
+        if self.replicas is not None and not accepts_replicas:
             raise ValueError(f"a {self.kind} fault takes `sites`, not `replicas`")
         if self.replicas is not None and targets_sites and self.kind != FaultKind.PARTITION:
             raise ValueError(f"a {self.kind} fault takes only one of `replicas` and `sites`")

@@ -113,6 +113,19 @@ def get_leader_path(shared_directory: Path) -> Path:
     return shared_directory / "leader"
 
 
+def emulate_clock(control: Control) -> None:
+    get_real_time = time.time
+
+    def get_skewed_time() -> float:
+        offset_seconds = control.read_switches().clock_offset_seconds
+        if offset_seconds:
+            control.report_step(SimulatorStep.SWITCH_APPLIED, 0)
+        return get_real_time() + offset_seconds
+
+    time.time = get_skewed_time
+    time.time_ns = lambda: int(1e9 * get_skewed_time())
+
+
 def emulate_training(seconds: float, report_progress: Callable[[], None]) -> None:
     """Block for `seconds`, and report progress as a trainer does after each batch."""
     end_time = time.monotonic() + seconds

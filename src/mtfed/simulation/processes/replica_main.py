@@ -9,7 +9,7 @@ from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.runtime.logs import configure_logging
 from mtfed.simulation.processes.arguments import ReplicaArguments
-from mtfed.simulation.processes.control import record_steps
+from mtfed.simulation.processes.control import emulate_clock, record_steps
 from mtfed.simulation.processes.disk import emulate_disk
 
 
@@ -23,6 +23,7 @@ def run_process(argument: bytes) -> None:
         psutil.Process().cpu_affinity(list(arguments.cpus))
     configure_logging()
     record_steps(arguments.control)
+    emulate_clock(arguments.control)
     if arguments.emulates_disk:
         emulate_disk(arguments.control, ReplicaPaths(Path(arguments.directory)).blob_directory)
     serve_replica(Path(arguments.directory))

@@ -4,7 +4,6 @@ import asyncio
 import importlib
 import os
 import sys
-import time
 from pathlib import Path
 
 import torch
@@ -20,7 +19,7 @@ from mtfed.runtime.logs import configure_logging
 from mtfed.simulation.history.traffic_recorder import TrafficRecorder
 from mtfed.simulation.in_process import derive_site_seed
 from mtfed.simulation.processes.arguments import EnrollmentArguments, SiteArguments
-from mtfed.simulation.processes.control import Control, SimulatorStep, record_steps
+from mtfed.simulation.processes.control import emulate_clock, record_steps
 from mtfed.simulation.registration import register_tasks
 from mtfed.site.configuration import NetworkSettings, ResourceSettings
 from mtfed.site.enrollment import enroll_site
@@ -49,21 +48,8 @@ def run_process(argument: bytes) -> None:
     record_steps(
         site.control, training_seconds=site.training_seconds, report_progress=progress.report_progress
     )
-    _emulate_clock(site.control)
+    emulate_clock(site.control)
     asyncio.run(run_site(site.state_directory, progress=progress))
-
-
-def _emulate_clock(control: Control) -> None:
-    get_real_time = time.time
-
-    def get_skewed_time() -> float:
-        offset_seconds = control.read_switches().clock_offset_seconds
-        if offset_seconds:
-            control.report_step(SimulatorStep.SWITCH_APPLIED, 0)
-        return get_real_time() + offset_seconds
-
-    time.time = get_skewed_time
-    time.time_ns = lambda: int(1e9 * get_skewed_time())
 
 
 def enroll_sites(argument: bytes) -> None:
