@@ -1,6 +1,7 @@
 """No round waits for a site that is gone. A round that waited for its deadline would time a test out."""
 
 import asyncio
+import time
 
 from msgspec.structs import replace
 
@@ -98,11 +99,32 @@ async def test_one_command_continues_after_most_sites_have_left(start_cluster):
     await train_until(cluster, 3)
     assert await list_contributors(cluster, 3) == ["site-000", "site-003", "site-004"]
 
+    assert (await get_site_status(cluster.admin, "site-001")).seconds_since_seen > 3
+
     replica = cluster.replicas["replica-1"]
     await replica.stop()
     await replica.start()
     status = await get_site_status(cluster.admin, "site-001")
-    assert (status.outcome, status.seconds_since_seen) == ("absent", None)
+    assert (status.outcome, status.seconds_since_seen, status.label_counts) == ("absent", None, {})
+    await train_until(cluster, 4)
+    assert await list_contributors(cluster, 4) == ["site-000", "site-003", "site-004"]
+
+
+async def test_a_restarted_replica_learns_from_its_peers_when_an_absent_site_was_last_seen(start_cluster):
+    cluster = await start_cluster(replica_count=3, site_count=2, last_version=1)
+    await cluster.wait_for_version(1)
+    await cluster.sites["site-001"].kill()
+    killed_at, replica = time.monotonic(), cluster.replicas["replica-1"]
+    await replica.kill()
+    await replica.start()
+    await cluster.wait_until_ready(replica.name)
+
+    async def has_last_seen():
+        return (await get_site_status(replica.admin, "site-001")).seconds_since_seen is not None
+
+    await wait_until(has_last_seen)
+    absent_seconds = time.monotonic() - killed_at
+    assert (await get_site_status(replica.admin, "site-001")).seconds_since_seen > absent_seconds - 1
 
 
 async def test_a_site_that_never_finishes_delays_only_one_round(start_cluster, small_cohort):

@@ -1,6 +1,7 @@
 """Catch-up, verification and the state that survives a crash."""
 
 import asyncio
+import math
 import signal
 import subprocess
 import sys
@@ -152,7 +153,11 @@ async def test_a_slow_download_that_overlaps_commits_and_cleanup_gives_one_whole
     assert stored.read_bytes() == serialize_model(await federation.admin.fetch_model(50))
 
 
-async def test_a_site_that_is_far_behind_follows_the_steps_if_no_snapshot_is_served(start_federation):
+@pytest.mark.parametrize(("interval_seconds", "first_version"), [(-math.inf, 1), (math.inf, 21)])
+async def test_a_site_that_is_far_behind_follows_the_steps_if_no_snapshot_is_served(
+    interval_seconds, first_version, start_federation, monkeypatch
+):
+    monkeypatch.setattr("mtfed.site.catch_up._INSTALLATION_INTERVAL_SECONDS", interval_seconds)
     federation = await start_federation(codec={"downlink_bits": 32}, last_version=36)
     federation.start_site(await federation.enroll_site("alpha", network=DIRECT))
     await federation.wait_for_version(36)
@@ -168,8 +173,10 @@ async def test_a_site_that_is_far_behind_follows_the_steps_if_no_snapshot_is_ser
     await wait_for_installation(late, 36)
     installations = list_installations(late)
     assert [record.source for record in installations] == ["seed"] + ["step"] * (len(installations) - 1)
-    versions = [record.version for record in installations]
-    assert versions == sorted(set(versions)) and versions[-16:] == list(range(21, 37))
+    versions = await federation.admin.list_versions(0, 37)
+    assert [(record.version, record.model_hash) for record in installations] == [
+        (record.version, record.model_hash) for record in (versions[0], *versions[first_version:])
+    ]
     steps = [exchange.path for exchange in federation.proxy.exchanges if exchange.path.endswith("/step")]
     assert sorted(steps) == sorted(f"/v1/site/versions/{version}/step" for version in range(1, 37))
 
