@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
-from mtfed.aggregation.planning import compute_quorums, create_assignment
+from mtfed.aggregation.planning import compute_quorums, create_assignment, select_members
 from mtfed.aggregation.weights import compute_task_shares, compute_task_weights, estimate_event_counts
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import ErrorCode, RequestError
@@ -50,6 +50,31 @@ def test_settings_select_the_tasks_and_the_members():
     with pytest.raises(RequestError) as error:
         create_assignment(plan, "b", seconds_remaining=1)
     assert error.value.code == ErrorCode.NOT_MEMBER
+
+
+@pytest.mark.parametrize(
+    ("states", "expected"),
+    [
+        ({"member": 4}, False),
+        ({"member": 5}, True),
+        ({"member": 4, "suspended": 1}, True),
+        ({"member": 1, "suspended": 4}, True),
+        ({"member": 2, "unregistered": 3}, True),
+        ({"member": 3, "excluded": 2}, True),
+        ({"member": 2, "excluded": 3}, False),
+    ],
+)
+def test_five_sites_are_masked_unless_fewer_than_three_can_ever_be_key_holders(states, expected):
+    sites = {f"{state}-{index}": state for state, count in states.items() for index in range(count)}
+    counts = dict.fromkeys(TASKS, 50)
+    members, is_masked = select_members(
+        Settings(tasks=TASKS),
+        {site_id: counts if state in ("member", "suspended") else {} for site_id, state in sites.items()},
+        {},
+        suspended_sites={site_id for site_id, state in sites.items() if state == "suspended"},
+        unregistered_count=states.get("unregistered", 0),
+    )
+    assert ([sites[site_id] for site_id in members], is_masked) == (["member"] * states["member"], expected)
 
 
 def test_task_weights_follow_the_exponent():

@@ -12,6 +12,7 @@ from mtfed.simulation.history.events import AnswerSent, UpdateSent, read_history
 from mtfed.simulation.history.masks import list_unmasked_segments
 from mtfed.simulation.runner import run_simulation
 from mtfed.simulation.scenario import Scenario
+from tests.admin.commands import run_command
 from tests.cluster.broken_builds import sending_garbage
 from tests.cluster.scenarios import read_scenario, run_without_violation
 
@@ -38,9 +39,23 @@ async def test_losing_two_key_holders_costs_only_that_round(tmp_path):
     assert report.committed_version_count == 4
 
 
+async def test_the_first_sites_of_a_larger_federation_wait_for_their_masks(start_cluster, small_cohort):
+    cluster = await start_cluster(minimum_site_count=2, last_version=1)
+    paths = sorted((small_cohort / "sites").iterdir())[:5]
+    for path in paths:
+        await cluster.admin.invite_site(path.name)
+    await cluster.add_sites({path.name: path for path in paths[:2]})
+    output = await run_command("status", "--admin-directory", cluster.admin_directory)
+    assert "Waiting for sites: 2 of 3" in output
+    await cluster.add_sites({paths[2].name: paths[2]})
+    await cluster.wait_for_version(1)
+    manifest = await cluster.admin.get_manifest(1)
+    assert (manifest.round_number, len(manifest.updates), len(manifest.answers)) == (1, 3, 2)
+
+
 async def test_a_site_that_sends_masked_garbage_is_suspended_until_it_enrolls_again(start_cluster):
     options = ClusterOptions(site_modules=[sending_garbage.__name__])
-    cluster = await start_cluster(site_count=6, options=options, minimum_site_count=6, last_version=2)
+    cluster = await start_cluster(site_count=5, options=options, minimum_site_count=5, last_version=2)
     await cluster.wait_for_version(2)
     assert [result.version is None for result in await cluster.admin.get_rounds(1)] == [
         True,
@@ -48,6 +63,8 @@ async def test_a_site_that_sends_masked_garbage_is_suspended_until_it_enrolls_ag
         False,
         False,
     ]
+    manifest = await cluster.admin.get_manifest(2)
+    assert (len(manifest.updates), len(manifest.answers)) == (4, 2)  # The other sites keep their masks.
     (alert,) = (await cluster.admin.get_status()).alerts
     assert alert.startswith("sites are suspended") and sending_garbage.SITE_ID in alert
 

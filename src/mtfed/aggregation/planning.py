@@ -30,6 +30,7 @@ from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
+    KEY_HOLDER_COUNT,
     MINIMUM_MASKED_SITE_COUNT,
     KeyHolders,
     MaskingTerms,
@@ -60,9 +61,15 @@ def select_members(
     label_counts: Mapping[str, Mapping[str, int]],
     masked_only_tasks: Mapping[str, Collection[str]],
     *,
+    suspended_sites: Collection[str] = (),
+    unregistered_count: int = 0,
     minimum_masked_count: float = MINIMUM_MASKED_SITE_COUNT,
 ) -> tuple[dict[str, dict[str, int]], bool]:
     """Return the label counts of the next round's members, and whether that round is masked.
+
+    `label_counts` has every site that is invited and not revoked. From `minimum_masked_count` of them on,
+    rounds are masked, unless too few could be key holders even once the `suspended_sites` have returned and
+    `unregistered_count` more have registered. So neither a fault nor a gradual start removes the masks.
 
     A site's `masked_only_tasks` count only under masks that are never released for one site alone.
     """
@@ -81,7 +88,11 @@ def select_members(
     members = select_counts(
         {name for name, task in settings.tasks.items() if 1 not in (task.quorum, settings.encoder_quorum)}
     )
-    return (members, True) if len(members) >= minimum_masked_count else (select_counts(()), False)
+    is_masked = (
+        len(label_counts) >= minimum_masked_count and len(members) + unregistered_count >= KEY_HOLDER_COUNT
+    )
+    members = members if is_masked else select_counts(())
+    return {site_id: members[site_id] for site_id in members if site_id not in suspended_sites}, is_masked
 
 
 def compute_quorums(

@@ -139,15 +139,12 @@ class InProcessFederation:
         self._round_number += 1
         members, is_masked = select_members(
             self._settings,
-            {
-                site_id: counts
-                for site_id, counts in self.label_counts.items()
-                if site_id not in self.suspended_sites
-            },
+            self.label_counts,
             {
                 site_id: trainer.data.admission.masked_only_tasks
                 for site_id, trainer in self._trainers.items()
             },
+            suspended_sites=self.suspended_sites,
             minimum_masked_count=self.minimum_masked_count,
         )
         key_holders = None

@@ -115,7 +115,8 @@ def describe_stall(
 def describe_missing_key_holders(sites: Sequence[SiteStatus]) -> str | None:
     """Return an alert if too few members are running for a masked round to open."""
     missing = [site.site_id for site in sites if site.label_counts and not site.is_available]
-    if (count := sum(bool(site.label_counts) for site in sites) - len(missing)) >= KEY_HOLDER_COUNT:
+    count = sum(bool(site.label_counts) for site in sites) - len(missing)
+    if count >= KEY_HOLDER_COUNT or not missing:
         return None
     return (
         f"training is stalled: {count} sites take part, but a masked round needs {KEY_HOLDER_COUNT} key "

@@ -135,7 +135,7 @@ class StatusReporter:
             refused_round_count=refused_round_count,
             refusal_reason=refusal_reason,
             has_pending_migration=bool(view.settings.migration_hash),
-            required_site_count=round_logic.get_required_site_count(record, view.settings),
+            required_site_count=round_logic.get_required_site_count(record, settings, is_masked=is_masked),
             cycle=_describe_cycle(
                 (plan if current_round and plan else manifest).learning_state.cycle, settings
             ),

@@ -122,7 +122,7 @@ class RoundDriver:
         if round_logic.get_seconds_to_next_round(previous, settings, age_seconds=view.round_age_seconds) != 0:
             return
         label_counts, is_masked = view.select_members()
-        if len(label_counts) < round_logic.get_required_site_count(previous, settings):
+        if len(label_counts) < round_logic.get_required_site_count(previous, settings, is_masked=is_masked):
             return
         base = await history.get_manifest(previous.latest)
         _, refusal_reason = await history.describe_refusals(previous)

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterable
 
 from mtfed.coordinator.rounds.liveness import RoundContext
+from mtfed.protocol.masking import KEY_HOLDER_COUNT
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.storage.records import RoundRecord, SettingsRecord
 
@@ -27,9 +28,10 @@ def get_idle_seconds(previous: RoundRecord, record: SettingsRecord, *, age_secon
     return 0.0 if seconds is None or record.migration_hash else seconds
 
 
-def get_required_site_count(previous: RoundRecord, record: SettingsRecord) -> int:
+def get_required_site_count(previous: RoundRecord, record: SettingsRecord, *, is_masked: bool) -> int:
     """Return how many sites must have a task before a round opens after `previous`."""
-    return record.settings.minimum_site_count if previous.quorums is None else 1
+    count = record.settings.minimum_site_count if previous.quorums is None else 1
+    return max(count, KEY_HOLDER_COUNT) if is_masked else count
 
 
 def get_seconds_remaining(plan: RoundPlan, *, age_seconds: float, minimum_extension_seconds: float) -> float:
