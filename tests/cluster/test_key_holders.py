@@ -12,7 +12,7 @@ from mtfed.simulation.history.events import AnswerSent, UpdateSent, read_history
 from mtfed.simulation.history.masks import list_unmasked_segments
 from mtfed.simulation.runner import run_simulation
 from mtfed.simulation.scenario import Scenario
-from tests.admin.commands import run_command
+from tests.admin.commands import accept_epoch, run_command, run_replicas, train_until
 from tests.cluster.broken_builds import sending_garbage
 from tests.cluster.scenarios import read_scenario, run_without_violation
 
@@ -51,6 +51,25 @@ async def test_the_first_sites_of_a_larger_federation_wait_for_their_masks(start
     await cluster.wait_for_version(1)
     manifest = await cluster.admin.get_manifest(1)
     assert (manifest.round_number, len(manifest.updates), len(manifest.answers)) == (1, 3, 2)
+
+
+async def test_a_restore_repeats_no_round_and_the_running_key_holders_continue(start_cluster, tmp_path):
+    """A repeated round would have the same noise, so its sum would cancel exactly against the first one."""
+    cluster = await start_cluster(site_count=5, minimum_site_count=5, last_version=1)
+    await cluster.wait_for_version(1)
+    options = ("--admin-directory", cluster.admin_directory, "--output-directory")
+    await run_command("coordinator", "backup", *options, tmp_path / "backup")
+    await train_until(cluster, 2)
+    lost = await cluster.admin.get_manifest(2)
+    await cluster.replicas["replica-1"].kill()
+    await run_command("coordinator", "restore", tmp_path / "backup", *options, tmp_path / "new")
+    async with run_replicas(tmp_path / "new/replica-1"):
+        await cluster.wait_until_ready()
+        await accept_epoch(cluster, 2)
+        await train_until(cluster, 2)
+        repeated = await cluster.admin.get_manifest(2)
+    assert (repeated.epoch, repeated.parent_hash, len(repeated.answers)) == (2, lost.parent_hash, 2)
+    assert repeated.round_number > lost.round_number and repeated.model_hash != lost.model_hash
 
 
 async def test_a_site_that_sends_masked_garbage_is_suspended_until_it_enrolls_again(start_cluster):
