@@ -20,7 +20,7 @@ from mtfed import codec
 from mtfed.aggregation.aggregate import create_genesis_manifest
 from mtfed.aggregation.codes import STEP_BITS, UPDATE_SIZE
 from mtfed.codec.subspace import reduce_layout, select_shapes
-from mtfed.model.export import export_model, load_export
+from mtfed.model.inference.export import export_model, load_export
 from mtfed.protocol.base import T
 from mtfed.protocol.definition import Definition, Layout, Subspace, TensorSpec
 from mtfed.protocol.learning import TaskSettings

@@ -24,10 +24,10 @@ from threadpoolctl import threadpool_limits
 from benchmarks.quality.cohort import Cohort, load_cohort
 from benchmarks.quality.scoring import compute_loss, measure_outputs, standardize_labels
 from benchmarks.quality.tabular import measure_linear_baseline
-from mtfed.model.adaptation import adapt_export
-from mtfed.model.encoder import load_encoder
+from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
-from mtfed.model.export import Export
+from mtfed.model.inference.adaptation import adapt_export
+from mtfed.model.inference.export import Export
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 

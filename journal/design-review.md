@@ -88,7 +88,7 @@ passed, and `tests/formats/` has no sample of that file. The removal was reverte
 ## Third review
 
 An independent review read `aggregation/` without `ranking.py`, the training files of `model/`,
-`site/training.py` and `codec/`. It did not read the codec's Numba kernels, `hash_stream.py`, `migration.py` or
+`site/rounds/training.py` and `codec/`. It did not read the codec's Numba kernels, `hash_stream.py`, `migration.py` or
 `delta_version_2.py`. It compared `docs/algorithm.md` and `docs/codec.md` with that code.
 
 The final measurements were running, so no change could alter a bit on ordinary data. The check was the last model hash and

@@ -41,12 +41,12 @@ A row costs 79 MFLOP forward and 143 backward, with recomputation. A pass takes 
 
 ## Each change's own gain
 
-1. **Adapters** (`model/gated_block.py`). The matrices stay frozen, and are read where the version holds them. A unit's change is its
+1. **Adapters** (`model/encoders/gated_block.py`). The matrices stay frozen, and are read where the version holds them. A unit's change is its
    hash weight times one entry of `hidden @ buckets.T`, and the projection's change is a product of the units' bucket sums. The
    backward pass recomputes one chunk of 1,024 gates at a time. This alone is the portable path, for any CPU or GPU:
    local steps fall from 6.3 to 2.1 s at 72 rows, and from 16.7 to 12.3 s at 5,584. Its products run at 60 GFLOP/s, where a bare
    `torch.mm` of that shape reaches 65.
-2. **A fused bfloat16 kernel** (`model/gated_kernels.py`), in Numba, for AVX-512 BF16. It converts the weights of 32 units into the
+2. **A fused bfloat16 kernel** (`model/encoders/gated_kernels.py`), in Numba, for AVX-512 BF16. It converts the weights of 32 units into the
    L1 cache and runs all rows over them, so no bfloat16 copy exists. Forward and backward take 15 + 20 ms in place of 77 + 141 at
    32 rows, and 107 + 204 ms in place of 377 + 682 at 256. Coefficients stay within 1% of float32 autograd, which a test checks at 3,072 gates.
    Only a site's round uses it: `predict` and `evaluate` compute in float32.
@@ -59,7 +59,7 @@ A row costs 79 MFLOP forward and 143 backward, with recomputation. A pass takes 
 6. **Reusing the previous encoder's memory** (`codec/buffers.py`). Even so, the change took over 0.1 s in 3 of 9 medians, and up to
    0.7 s in single rounds. The time was in the first write to new pages. With reuse, 9 of 9 medians are at most 0.056 s. A process keeps
    one spare vector, also when it is idle.
-7. **Custom encoders** (`model/linear_layers.py`). A large hashed `nn.Linear` takes its coefficients' gradient from its projected
+7. **Custom encoders** (`model/encoders/linear_layers.py`). A large hashed `nn.Linear` takes its coefficients' gradient from its projected
    inputs and output gradients, and multiplies with oneDNN. The two were timed together, as in the first table. By itself,
    oneDNN reaches 77 and 144 GFLOP/s at 32 and 256 rows, where MKL has 30 and 68. Steps are still expanded into a copy (0.3 s per
    round), so that tied weights and every other kind of layer stay correct.

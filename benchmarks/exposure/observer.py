@@ -16,10 +16,10 @@ from benchmarks.exposure.probes import Design
 from benchmarks.exposure.recording import Contribution, RoundRecord
 from mtfed.aggregation.terms import create_terms, flatten_terms
 from mtfed.codec import compute_training_encoder, get_training_head
-from mtfed.model.encoder import load_encoder
+from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
-from mtfed.model.head_terms import HeadRows, compute_subject_terms
 from mtfed.model.task_types import create_task_type
+from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.protocol.definition import Definition
 
 _RIDGES = (0.1, 10.0)
@@ -110,7 +110,9 @@ class Observer:
         return self._task_type.compute_gradients(embeddings @ head[:-1] + head[-1], self._targets)
 
     def _predict_sums(self, record: RoundRecord) -> Contribution:
-        with self._encoder.bind(torch.tensor(compute_training_encoder(self._encoder.layout, record.base))):
+        with self._encoder.bind_parameters(
+            torch.tensor(compute_training_encoder(self._encoder.layout, record.base))
+        ):
             embeddings = self._encoder.embed(torch.from_numpy(self._features))
         sums = self._compute_head_terms(record, embeddings)[len(self.candidates) :].double().sum(0).numpy()
         terms = create_terms(self._encoder.layout.head_size)
@@ -120,7 +122,7 @@ class Observer:
     def _iterate_filters(self, record: RoundRecord) -> Iterator[tuple[Statistic, Filter]]:
         encoder, task, size = self._encoder, self._task, self._encoder.layout.head_size
         values = torch.tensor(compute_training_encoder(encoder.layout, record.base))
-        with encoder.bind(values), torch.enable_grad():
+        with encoder.bind_parameters(values), torch.enable_grad():
             with _ProductRecorder() as recorder:
                 embeddings = encoder.embed(torch.from_numpy(self._features))
             errors = self._compute_errors(record, embeddings)

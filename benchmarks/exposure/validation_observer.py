@@ -12,10 +12,10 @@ from sklearn.linear_model import RidgeCV
 
 from benchmarks.exposure.probes import COMMON_TASK, VALIDATION_SUBJECT_COUNT, Design
 from benchmarks.exposure.recording import RoundRecord
-from mtfed.model.encoder import load_encoder
+from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.noise import derive_key
-from mtfed.model.validation import create_validation_report
+from mtfed.model.training.validation import create_validation_report
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.validation import SUM_NAMES
 

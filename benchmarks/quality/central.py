@@ -12,7 +12,7 @@ from benchmarks.quality.pooling import PooledRows, pool_datasets
 from benchmarks.quality.scoring import fit_constant
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset
-from mtfed.model.encoder import load_encoder
+from mtfed.model.encoders.encoder import load_encoder
 from mtfed.protocol.base import Struct
 
 _WARMUP_FRACTION = 0.03
@@ -80,7 +80,7 @@ def train_on_rows(
         for parameter, spec in zip(encoder.parameters.values(), encoder.layout.tensors, strict=True)
     ]
     groups.append({"params": [heads.requires_grad_()], "weight_decay": 0.0})
-    with _reduce_matmul_precision(), encoder.bind(values, torch.zeros_like(values)):
+    with _reduce_matmul_precision(), encoder.bind_parameters(values, torch.zeros_like(values)):
         optimizer = torch.optim.AdamW(groups, fused=True)
         for step, rows in enumerate(batches.split(settings.batch_size)):
             progress = (step + 0.5) / settings.step_count

@@ -15,7 +15,7 @@ from mtfed.data.dataset import Dataset, SiteDataset, compute_fingerprint, load_d
 from mtfed.data.features import FEATURE_FORMAT_VERSION
 from mtfed.data.output import SITES_DIRECTORY, TEST_DIRECTORY
 from mtfed.model.definition import create_definition
-from mtfed.model.encoder import load_encoder
+from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, read_toml

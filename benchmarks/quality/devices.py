@@ -16,7 +16,7 @@ from mtfed.aggregation.updates import TrainingResult
 from mtfed.cli.output import print_json
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
-from mtfed.site.training import SiteTrainer, apply_policy
+from mtfed.site.rounds.training import SiteTrainer, apply_policy
 
 WARMUP_ROUND_COUNT = 2
 """Version 0 has no heads, and so hardly any encoder gradient."""

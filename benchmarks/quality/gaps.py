@@ -11,7 +11,7 @@ from safetensors.numpy import load_file, save_file
 
 from benchmarks.quality.cohort import Cohort, Scores
 from benchmarks.quality.scoring import Outputs
-from mtfed.model.confidence_intervals import compare_outputs
+from mtfed.model.comparison.confidence_intervals import compare_outputs
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.learning import TaskSettings
 

@@ -11,7 +11,7 @@ from benchmarks.quality.central import CentralSettings, train_on_rows
 from benchmarks.quality.cohort import Cohort
 from benchmarks.quality.scoring import compute_loss, fit_constant
 from mtfed.codec import Model
-from mtfed.model.encoder import load_encoder
+from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 
 _INITIAL_EPOCH_COUNT = 4

@@ -17,7 +17,7 @@ from mtfed.aggregation.codes import STEP_BITS, UPDATE_SIZE
 from mtfed.cli.output import print_table
 from mtfed.codec.residues import decode_rotated, encode_rotated
 from mtfed.codec.subspace import reduce_layout, select_shapes
-from mtfed.model.encoder import Encoder
+from mtfed.model.encoders.encoder import Encoder
 from mtfed.protocol.definition import Layout, Subspace
 
 SIGN_SEED = codec.derive_sign_seed(0, 1, "uplink")

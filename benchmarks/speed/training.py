@@ -28,11 +28,11 @@ from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
 
 PHASES = {
-    "Pending change": "mtfed.model.training:compute_training_encoder",
-    "Validation": "mtfed.model.training:validate_model",
-    "Head embeddings": "mtfed.model.training:LocalTrainer._draw_head_rows",
-    "Local steps": "mtfed.model.training:LocalTrainer._train_encoder",
-    "Encoding": "mtfed.site.training:encode_update",
+    "Pending change": "mtfed.model.training.trainer:compute_training_encoder",
+    "Validation": "mtfed.model.training.trainer:validate_model",
+    "Head embeddings": "mtfed.model.training.trainer:LocalTrainer._draw_head_rows",
+    "Local steps": "mtfed.model.training.trainer:LocalTrainer._train_encoder",
+    "Encoding": "mtfed.site.rounds.training:encode_update",
     "Apply": "mtfed.codec:apply_step",
     "Hash": "mtfed.codec:hash_model",
 }

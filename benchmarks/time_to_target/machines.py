@@ -27,10 +27,10 @@ from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.load_generator.generator import Shard, describe_round, generate_load
 from mtfed.simulation.network.link import ByteCounts
 from mtfed.simulation.network.shaper import run_link_shaper
+from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings
-from mtfed.site.enrollment import enroll_site
 from mtfed.site.state import SiteState
-from mtfed.site.versions import read_installed_version
+from mtfed.site.versions.store import read_installed_version
 
 _CLUSTER_FILE_NAME = "cluster.tar"
 _ADMIN_TIMEOUT_SECONDS = 600.0

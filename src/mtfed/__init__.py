@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from mtfed.protocol.errors import DataWarning, MtfedError, StaleHeadWarning
 
 if TYPE_CHECKING:
-    from mtfed.model.prediction import Predictor
+    from mtfed.model.inference.prediction import Predictor
 
 __all__ = [
     "DataWarning",
@@ -58,7 +58,7 @@ def export_site_version(
 
     The heads are adapted to the site's data. With `shared`, the export is the federation's version.
     """
-    from mtfed.site import export
+    from mtfed.site.commands import export
 
     result = export.export_site_version(
         Path(state_directory), Path(output_directory), tag=tag, is_shared=shared
@@ -71,7 +71,7 @@ def load_model(directory: str | Path, *, device: str = "auto") -> "Predictor":
 
     predictions = mtfed.load_model("model").predict("meds", split="held_out")
     """
-    from mtfed.model.export import load_export
-    from mtfed.model.prediction import Predictor
+    from mtfed.model.inference.export import load_export
+    from mtfed.model.inference.prediction import Predictor
 
     return Predictor(load_export(Path(directory)), device=device)

@@ -8,7 +8,7 @@ import stat
 import pytest
 
 from mtfed.admin.client import AdminClient
-from mtfed.model.export import load_export
+from mtfed.model.inference.export import load_export
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, UnavailableError
 from mtfed.simulation.cluster import run_cluster

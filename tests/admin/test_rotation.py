@@ -22,7 +22,7 @@ from mtfed.protocol.errors import ConfigurationError, RequestError, UnavailableE
 from mtfed.protocol.signing import sign_version, verify_version
 from mtfed.simulation.ports import HOST
 from mtfed.site.client import connect_site
-from mtfed.site.retained import RetainedFiles
+from mtfed.site.versions.retained import RetainedFiles
 from mtfed.storage.records import encode_result
 from tests.admin.commands import (
     accept_epoch,

@@ -4,7 +4,7 @@ import pytest
 
 from mtfed.admin.invitations import read_site_ids
 from mtfed.protocol.errors import ConfigurationError, RequestError
-from mtfed.site.enrollment import read_invitation
+from mtfed.site.commands.enrollment import read_invitation
 from tests.admin.commands import are_replicas_ready, run_command, run_replicas, wait_for_status
 
 

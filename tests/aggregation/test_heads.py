@@ -14,7 +14,7 @@ from mtfed.aggregation.planning import create_assignment
 from mtfed.aggregation.terms import create_terms, flatten_terms
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import get_head, get_training_head
-from mtfed.model.head_terms import HeadRows, compute_head_terms
+from mtfed.model.training.head_terms import HeadRows, compute_head_terms
 from mtfed.protocol.learning import TaskSettings, TrainingSettings
 from mtfed.protocol.settings import Settings
 from tests.aggregation.federation import DEFINITION, LAYOUT, STEP_SCALE, Federation

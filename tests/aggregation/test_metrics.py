@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from mtfed.model.task_types import create_task_type
-from mtfed.model.validation import add_validation_terms
+from mtfed.model.training.validation import add_validation_terms
 from tests.aggregation.federation import SITE_IDS, Federation
 from tests.support.validation import BINARY, REGRESSION, create_reports, draw_rows, summarize_reports
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from mtfed.aggregation.planning import create_assignment
 from mtfed.aggregation.schedule import plan_cycle
 from mtfed.codec import UNCHANGED_STEP
-from mtfed.model.validation import add_validation_terms
+from mtfed.model.training.validation import add_validation_terms
 from mtfed.protocol.learning import CycleReason, TaskSettings, TrainingSettings
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import ValidationReport

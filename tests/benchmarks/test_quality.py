@@ -195,7 +195,7 @@ def test_the_report_has_the_standard_errors_of_a_run_with_a_target(cohort_direct
         "benchmarks.quality.tuning._derive_initial_settings", lambda _: CentralSettings(step_count=3)
     )
     monkeypatch.setattr("benchmarks.quality.report.TARGET_VERSION", 1)
-    monkeypatch.setattr("mtfed.model.confidence_intervals.RESAMPLE_COUNT", 20)
+    monkeypatch.setattr("mtfed.model.comparison.confidence_intervals.RESAMPLE_COUNT", 20)
     tables = ("split", "speed", "stability")
     suite = {"run": Experiment(name="run", cohorts=(cohort_directory.name,), round_count=2, tables=tables)}
     jobs = plan_jobs(suite, ["run"], cohorts_directory=cohort_directory.parent, output_directory=tmp_path)

@@ -6,7 +6,7 @@ Like real training, it ends at the first batch after its round has closed.
 import time
 
 from mtfed.simulation.processes import control
-from mtfed.site import progress
+from mtfed.site.rounds import progress
 
 LONG_BATCH_SECONDS = 7.0
 

@@ -12,7 +12,7 @@ from mtfed.protocol.learning import CycleReason
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL
 from mtfed.site.egress_log import read_records
 from mtfed.site.records import InstallRecord
-from mtfed.site.versions import create_model_key
+from mtfed.site.versions.store import create_model_key
 from mtfed.storage.blobs import get_blob_path, list_blob_keys
 from tests.admin.commands import run_command
 

@@ -13,9 +13,9 @@ from mtfed.simulation.history.events import Response, read_history
 from mtfed.simulation.scenario import Scenario, SiteClass
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
-from mtfed.site.participation import PendingUpdate
+from mtfed.site.rounds.participation import PendingUpdate
+from mtfed.site.rounds.upload import upload_update
 from mtfed.site.state import read_file
-from mtfed.site.upload import upload_update
 from tests.cluster.scenarios import (
     ENDLESS_CYCLE,
     assert_same_versions_as_without_faults,

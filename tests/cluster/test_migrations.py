@@ -16,9 +16,9 @@ from mtfed.codec import apply_verified_step
 from mtfed.coordinator.replica import run_replica
 from mtfed.data.dataset import load_dataset
 from mtfed.data.schema import read_features, write_features
-from mtfed.model.encoder import load_encoder
+from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
-from mtfed.model.export import load_export
+from mtfed.model.inference.export import load_export
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, format_toml, read_toml
 from mtfed.protocol.definition import FeatureSpec
@@ -28,11 +28,11 @@ from mtfed.simulation.history.checker import check_history
 from mtfed.simulation.history.events import Response, merge_events
 from mtfed.simulation.history.observer import observe_cluster
 from mtfed.simulation.ports import HOST, reserve_ports
-from mtfed.site.audit import audit_site
-from mtfed.site.check import check_site
-from mtfed.site.dry_run import perform_dry_run
-from mtfed.site.export import export_site_version
-from mtfed.site.retained import RetainedFiles
+from mtfed.site.commands.audit import audit_site
+from mtfed.site.commands.check import check_site
+from mtfed.site.commands.dry_run import perform_dry_run
+from mtfed.site.commands.export import export_site_version
+from mtfed.site.versions.retained import RetainedFiles
 from mtfed.storage.files import write_atomically
 from mtfed.storage.records import get_step_key
 from tests.formats.sample import run_in_background

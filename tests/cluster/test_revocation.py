@@ -12,9 +12,9 @@ from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.egress import create_unlogged_egress
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
-from mtfed.site.participation import PendingUpdate
+from mtfed.site.rounds.participation import PendingUpdate
+from mtfed.site.rounds.upload import upload_update
 from mtfed.site.state import read_file
-from mtfed.site.upload import upload_update
 from tests.coordinator.clusters import train_until
 
 

@@ -10,7 +10,7 @@ from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.egress import create_unlogged_egress
 from mtfed.site.configuration import NetworkSettings
-from mtfed.site.participation import PendingUpdate
+from mtfed.site.rounds.participation import PendingUpdate
 from mtfed.site.state import read_file
 from tests.coordinator.clusters import apply_settings, list_blob_paths
 

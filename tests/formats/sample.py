@@ -27,8 +27,8 @@ from mtfed.protocol.configuration import format_toml
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.simulation.registration import register_tasks
+from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings
-from mtfed.site.enrollment import enroll_site
 from mtfed.site.loop import run_site
 from mtfed.site.state import SiteState
 from tests.admin.federation import write_federation

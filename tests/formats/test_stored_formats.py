@@ -18,7 +18,7 @@ from mtfed.admin.restore import restore_cluster
 from mtfed.codec import create_initial_model
 from mtfed.coordinator.replica import run_replica
 from mtfed.data.features import CHANNEL_COUNT
-from mtfed.model.encoder import Encoder
+from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, ReplicaPaths, Service
@@ -26,9 +26,9 @@ from mtfed.protocol.configuration import FederationConfiguration, format_toml, r
 from mtfed.protocol.listings import extract_validation
 from mtfed.protocol.rounds import PLAN_VERSION
 from mtfed.simulation.ports import HOST, reserve_ports
-from mtfed.site.audit import audit_site
+from mtfed.site.commands.audit import audit_site
+from mtfed.site.commands.enrollment import enroll_site, read_invitation
 from mtfed.site.configuration import BUILTIN_ENCODERS, NetworkSettings, Policy
-from mtfed.site.enrollment import enroll_site, read_invitation
 from tests.admin.commands import read_json
 from tests.formats.sample import (
     ENCODER,

@@ -4,7 +4,7 @@ import numpy as np
 
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features import BIN_MASKS, BIN_VALUES, CHANNEL_COUNT, LAST, LOG_COUNT, MAXIMUM, MEAN, MINIMUM
-from mtfed.model.encoder import load_encoder
+from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs, score_outputs
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import Settings

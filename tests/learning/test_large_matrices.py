@@ -6,7 +6,7 @@ from statistics import fmean
 import pytest
 
 from benchmarks.quality.federation import BenchmarkFederation, Run
-from mtfed.model.architectures import BUILTIN_FACTORIES, WideEncoder
+from mtfed.model.encoders.architectures import BUILTIN_FACTORIES, WideEncoder
 from mtfed.protocol.definition import DEFINITION_VERSION
 from mtfed.simulation.synthetic import synthesize_cohort
 

@@ -10,7 +10,7 @@ from mtfed.aggregation import updates
 from mtfed.aggregation.terms import flatten_terms
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol.errors import RequestError, RoundRefusedError
-from mtfed.site.training import DeclineError
+from mtfed.site.rounds.training import DeclineError
 
 FACTOR = 1000
 _generator = np.random.default_rng(0)

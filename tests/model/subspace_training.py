@@ -4,7 +4,7 @@ import numpy as np
 import torch
 
 from mtfed.data.features import CHANNEL_COUNT
-from mtfed.model.optimizer import LocalOptimizer
+from mtfed.model.training.optimizer import LocalOptimizer
 
 CODE_COUNT = 7
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import torch
 
-from mtfed.model.adaptation import fit_head_change
+from mtfed.model.inference.adaptation import fit_head_change
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.learning import TaskSettings
 

@@ -6,8 +6,8 @@ import pytest
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features import CHANNEL_COUNT
-from mtfed.model.calibration_check import compare_means
-from mtfed.model.encoder import load_encoder
+from mtfed.model.encoders.encoder import load_encoder
+from mtfed.model.inference.calibration_check import compare_means
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.learning import TaskSettings

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from mtfed.model.baseline import LocalBaseline
-from mtfed.model.confidence_intervals import compare_outputs
+from mtfed.model.comparison.baseline import LocalBaseline
+from mtfed.model.comparison.confidence_intervals import compare_outputs
 from mtfed.model.task_types import create_task_type
 from tests.model.training_setup import BINARY, TASKS, create_dataset, create_site_dataset, define_federation
 

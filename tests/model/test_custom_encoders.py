@@ -9,7 +9,7 @@ import torch
 from msgspec.structs import replace
 
 from mtfed.codec import Model
-from mtfed.model.encoder import load_encoder
+from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import evaluate_model
 from mtfed.protocol.errors import ConfigurationError
 from tests.model import encoders
@@ -50,7 +50,7 @@ def test_a_custom_encoder_trains(tmp_path, monkeypatch, encoder):
 def test_the_result_of_a_progress_callback_does_not_replace_the_embeddings(tmp_path):
     definition, model = define_federation(tmp_path, "Plain")
     encoder, features = load_encoder(definition, device="cpu"), torch.from_numpy(create_dataset(3).features)
-    with encoder.bind(torch.tensor(model.encoder)):
+    with encoder.bind_parameters(torch.tensor(model.encoder)):
         expected = encoder.embed(features)
         with encoder.report_batches(lambda: True):
             assert torch.equal(encoder.embed(features), expected)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import torch
 
-from mtfed.model.device import get_cpu_fallback_reason, select_device
+from mtfed.model.encoders.device import get_cpu_fallback_reason, select_device
 from mtfed.model.evaluation import evaluate_model
 from mtfed.protocol.errors import ConfigurationError
 from tests.model.training_setup import (

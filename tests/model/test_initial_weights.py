@@ -3,7 +3,7 @@ import pytest
 
 from mtfed.aggregation.aggregate import create_genesis_manifest
 from mtfed.model.definition import create_definition
-from mtfed.model.export import export_model
+from mtfed.model.inference.export import export_model
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.learning import TaskSettings
 

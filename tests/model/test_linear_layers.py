@@ -6,7 +6,7 @@ from torch import nn
 from torch.utils.checkpoint import checkpoint
 
 from mtfed.model.definition import create_initial_snapshot
-from mtfed.model.encoder import Encoder
+from mtfed.model.encoders.encoder import Encoder
 from mtfed.protocol.definition import Subspace
 from tests.model.subspace_training import CODE_COUNT, create_features, measure_error, train_encoder
 

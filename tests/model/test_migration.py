@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from mtfed import codec
 from mtfed.codec.migration import IndexRun, encode_migration
 from mtfed.model.definition import create_definition
-from mtfed.model.encoder import load_encoder
-from mtfed.model.migration import plan_migration
-from mtfed.model.random_rows import create_random_rows
+from mtfed.model.encoders.encoder import load_encoder
+from mtfed.model.encoders.random_rows import create_random_rows
+from mtfed.model.migration.planning import plan_migration
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import FormatError
@@ -90,14 +90,14 @@ class Federation:
         definition, head = self.get_definition(), self.model.heads["sepsis"]
         encoder, outputs = load_encoder(definition, device="cpu"), []
         for values in (self.model.encoder, codec.compute_training_encoder(definition.layout, self.model)):
-            with encoder.bind(torch.tensor(values)):
+            with encoder.bind_parameters(torch.tensor(values)):
                 outputs.append(encoder.embed(self.get_rows(present_codes)).numpy() @ head[:-1] + head[-1])
         return np.stack(outputs)
 
     def take_gradient_step(self):
         encoder, values = load_encoder(self.get_definition(), device="cpu"), torch.tensor(self.model.encoder)
         gradients = torch.zeros_like(values)
-        with encoder.bind(values, gradients):
+        with encoder.bind_parameters(values, gradients):
             encoder.embed(self.get_rows()).sum().backward()
         self.model = dataclasses.replace(self.model, encoder=(values + 0.01 * gradients.sign()).numpy())
 

@@ -9,7 +9,7 @@ from pathlib import Path
 def test_a_bfloat16_encoder_computes_in_float32_on_a_cpu_without_bfloat16():
     program = """
 import torch
-from mtfed.model.encoder import Encoder
+from mtfed.model.encoders.encoder import Encoder
 
 for name in ("Bfloat16", "Bfloat16Lstm"):
     encoder = Encoder(f"tests.model.encoders:{name}", 4)

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 import mtfed
 from mtfed.codec import hash_model
-from mtfed.model.export import export_model, load_export
+from mtfed.model.inference.export import export_model, load_export
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration, read_toml

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 import mtfed
 from mtfed.data.dataset import load_site_dataset
-from mtfed.model.adaptation import adapt_export
-from mtfed.model.export import export_model, load_export, write_export
+from mtfed.model.inference.adaptation import adapt_export
+from mtfed.model.inference.export import export_model, load_export, write_export
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.errors import ConfigurationError, DataError, DataWarning, VerificationError
 from mtfed.protocol.learning import TaskSettings

@@ -8,11 +8,11 @@ import torch
 
 from mtfed.aggregation.terms import NOISE_SCALE, flatten_terms
 from mtfed.data.dataset import SiteDataset
-from mtfed.model.influence import clip_errors, estimate_selection_bias
-from mtfed.model.sampling import MAXIMUM_HEAD_SUBJECT_COUNT, RowSampler
-from mtfed.model.targets import compute_targets
-from mtfed.site.admission import admit_tasks
+from mtfed.model.training.influence import clip_errors, estimate_selection_bias
+from mtfed.model.training.sampling import MAXIMUM_HEAD_SUBJECT_COUNT, RowSampler
+from mtfed.model.training.targets import compute_targets
 from mtfed.site.configuration import Policy
+from mtfed.site.rounds.admission import admit_tasks
 from tests.model.training_setup import (
     TASKS,
     create_dataset,

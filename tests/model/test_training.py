@@ -11,9 +11,9 @@ from mtfed.aggregation.metrics import summarize_validation
 from mtfed.aggregation.terms import SUBJECT_BOUND, flatten_terms
 from mtfed.codec import Model, compute_training_encoder, hash_model
 from mtfed.data.dataset import SiteDataset
-from mtfed.model.encoder import Encoder, load_encoder
+from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.evaluation import compute_outputs, evaluate_model
-from mtfed.model.sampling import HEAD_ROWS_PER_SUBJECT, MAXIMUM_HEAD_SUBJECT_COUNT, RowSampler
+from mtfed.model.training.sampling import HEAD_ROWS_PER_SUBJECT, MAXIMUM_HEAD_SUBJECT_COUNT, RowSampler
 from mtfed.protocol.learning import TaskState
 from tests.model.training_setup import (
     TASKS,

@@ -7,9 +7,9 @@ import pytest
 import torch
 
 from mtfed.codec import create_initial_model
-from mtfed.model.architectures import BUILTIN_FACTORIES, WideEncoder
-from mtfed.model.encoder import Encoder
-from mtfed.model.gated_block import has_kernel
+from mtfed.model.encoders.architectures import BUILTIN_FACTORIES, WideEncoder
+from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.encoders.gated_block import has_kernel
 from mtfed.protocol.definition import Subspace
 from tests.model.subspace_training import CODE_COUNT, create_features, measure_error, train_encoder
 
@@ -66,10 +66,10 @@ def test_inference_matches_the_training_pass(encoder, precision, scale):
     values = torch.from_numpy(create_initial_model(encoder.layout, 1).encoder)
     encoder.split_vector(values)[-1].mul_(100)  # The block outweighs the linear path.
     features = scale * create_features(70)
-    with encoder.bind(values, torch.zeros_like(values)):
+    with encoder.bind_parameters(values, torch.zeros_like(values)):
         expected = encoder.embed(features).detach()
     encoder.module.allows_bfloat16 = precision == "bfloat16"
-    with encoder.bind(values):
+    with encoder.bind_parameters(values):
         assert (
             measure_error(encoder.embed(features), expected)
             < (1 if scale == 1 else 5) * TOLERANCES[precision]
@@ -77,7 +77,7 @@ def test_inference_matches_the_training_pass(encoder, precision, scale):
 
 
 def test_inference_is_float32_after_a_round(encoder):
-    with encoder.bind(torch.from_numpy(create_initial_model(encoder.layout, 1).encoder)):
+    with encoder.bind_parameters(torch.from_numpy(create_initial_model(encoder.layout, 1).encoder)):
         expected = encoder.embed(create_features(5))
         with encoder.use_fast_kernels():
             rounded = encoder.embed(create_features(5))

@@ -10,7 +10,7 @@ import sys
 import psutil
 import pytest
 
-from mtfed.model.export import load_export
+from mtfed.model.inference.export import load_export
 from mtfed.simulation.history.events import Start, read_history
 from tests.admin.federation import write_federation
 from tests.site.federation import write_dataset

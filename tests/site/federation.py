@@ -13,9 +13,9 @@ import polars as pl
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode
 from mtfed.simulation.registration import register_tasks
+from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings
 from mtfed.site.egress_log import read_records
-from mtfed.site.enrollment import enroll_site
 from mtfed.site.loop import run_site
 from mtfed.site.records import InstallRecord
 from mtfed.site.state import SiteState

@@ -1,7 +1,7 @@
 import numpy as np
 
 from mtfed.codec import Model
-from mtfed.site.anchors import MAXIMUM_ANCHOR_COUNT, select_anchor_versions
+from mtfed.site.versions.anchors import MAXIMUM_ANCHOR_COUNT, select_anchor_versions
 
 TASKS = [f"task-{index}" for index in range(MAXIMUM_ANCHOR_COUNT + 1)]
 

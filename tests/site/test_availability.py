@@ -12,9 +12,9 @@ from mtfed.aggregation.updates import encode_update
 from mtfed.coordinator.replica import run_replica
 from mtfed.protocol import site_api
 from mtfed.protocol.base import encode
-from mtfed.site import progress
 from mtfed.site.activity import read_activity
 from mtfed.site.loop import run_site
+from mtfed.site.rounds import progress
 from mtfed.site.state import SiteState
 from tests.formats.sample import update_site_configuration
 from tests.site.federation import (
@@ -233,7 +233,7 @@ async def test_a_site_whose_updates_name_another_base_is_shown_as_failing(start_
         assignment = msgspec.structs.replace(assignment, base_model_hash="0" * 64)
         return encode_update(layout, assignment, *arguments, **options)
 
-    monkeypatch.setattr("mtfed.site.training.encode_update", encode_with_another_base)
+    monkeypatch.setattr("mtfed.site.rounds.training.encode_update", encode_with_another_base)
     federation = await start_federation()
     federation.start_site(await federation.enroll_site())
     status = await wait_for_outcome(federation, "alpha", "declined")

@@ -5,11 +5,11 @@ import asyncio
 from mtfed.protocol import site_api
 from mtfed.protocol.site_api import Miscalibration
 from mtfed.site.activity import read_activity
-from mtfed.site.calibration import CHECK_INTERVAL
 from mtfed.site.configuration import Policy
 from mtfed.site.egress_log import read_records
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.records import RequestRecord
+from mtfed.site.rounds.calibration import CHECK_INTERVAL
 from tests.site.federation import (
     get_site_status,
     wait_for_installation,

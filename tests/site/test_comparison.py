@@ -7,9 +7,9 @@ import numpy as np
 import polars as pl
 import pytest
 
-from mtfed.site.comparison import compare_models
+from mtfed.site.commands.comparison import compare_models
 from mtfed.site.configuration import Policy
-from mtfed.site.retained import RetainedFiles
+from mtfed.site.versions.retained import RetainedFiles
 from tests.site.federation import wait_until, write_dataset, write_labels
 from tests.support.commands import invoke_successfully
 

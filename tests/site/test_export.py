@@ -11,7 +11,7 @@ import mtfed
 from mtfed.admin.export import export_version
 from mtfed.protocol.errors import ConfigurationError, DataError, UnavailableError, VerificationError
 from mtfed.site.configuration import Policy
-from mtfed.site.retained import RetainedFiles
+from mtfed.site.versions.retained import RetainedFiles
 from tests.site.federation import list_installations, wait_for_installation, wait_until, write_labels
 from tests.support.commands import invoke_successfully
 

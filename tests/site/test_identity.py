@@ -18,8 +18,8 @@ from mtfed.protocol.errors import (
     UnavailableError,
     VerificationError,
 )
+from mtfed.site.commands.enrollment import enroll_site, read_invitation
 from mtfed.site.configuration import Policy
-from mtfed.site.enrollment import enroll_site, read_invitation
 from mtfed.site.state import SiteState
 from tests.site.encoders import MEDIUM_ENCODER
 from tests.site.federation import decode_piece, wait_for_installation, write_dataset

@@ -18,12 +18,12 @@ from mtfed.protocol.endpoint import PROTOCOL_HEADER
 from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.protocol.site_api import DeclineReason, DeclineRequest
 from mtfed.site.activity import read_activity
-from mtfed.site.check import check_site
+from mtfed.site.commands.check import check_site
+from mtfed.site.commands.enrollment import accept_epoch
+from mtfed.site.commands.status import get_site_status
 from mtfed.site.configuration import NetworkSettings, Policy
 from mtfed.site.egress_log import FILE_NAME
-from mtfed.site.enrollment import accept_epoch
 from mtfed.site.state import SiteState
-from mtfed.site.status import get_site_status
 from tests.site.encoders import WIDTH_VARIABLE
 from tests.site.federation import (
     cancel_task,

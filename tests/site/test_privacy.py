@@ -17,10 +17,10 @@ from mtfed.protocol.masking import Answer, EnvelopeContents
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.site_api import Caller, DeclineReason, DeclineRequest, ExclusionReason, Miscalibration
 from mtfed.site.activity import read_activity
-from mtfed.site.audit import audit_site
 from mtfed.site.client import connect_site
+from mtfed.site.commands.audit import audit_site
+from mtfed.site.commands.dry_run import perform_dry_run
 from mtfed.site.configuration import Policy
-from mtfed.site.dry_run import perform_dry_run
 from mtfed.site.egress import SITE_ENDPOINTS
 from mtfed.site.egress_log import FILE_NAME, EgressLog, read_records
 from mtfed.site.records import RequestRecord, ResponseRecord

@@ -11,18 +11,18 @@ import scipy.stats
 from benchmarks.exposure.audit import audit_budget
 from mtfed.aggregation.terms import flatten_terms, parse_terms
 from mtfed.codec.residues import CHECKSUM_LENGTH, FIXED_POINT_TYPE, decode_fixed_point
-from mtfed.model.architectures import EMBEDDING_SIZE
+from mtfed.model.encoders.architectures import EMBEDDING_SIZE
 from mtfed.model.noise import convert_to_normal, draw_normal_vector
 from mtfed.protocol import admin_api
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import FormatError, StorageError, UnavailableError
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import ExclusionReason
+from mtfed.site.commands.dry_run import perform_dry_run
+from mtfed.site.commands.status import get_site_status
 from mtfed.site.configuration import Policy
-from mtfed.site.dry_run import perform_dry_run
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger
-from mtfed.site.status import get_site_status
 from tests.model import training_setup
 from tests.site.federation import TASKS, wait_for_installation, wait_until
 from tests.site.test_privacy import list_sent_updates

@@ -4,7 +4,7 @@ from urllib.parse import quote
 import pytest
 from msgspec.structs import replace
 
-from mtfed.site.check import check_site
+from mtfed.site.commands.check import check_site
 
 
 @pytest.mark.parametrize("password", ["ä", "密码@#"])

@@ -7,7 +7,7 @@ from mtfed.aggregation.planning import create_assignment
 from mtfed.protocol.settings import Settings
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy, SiteConfiguration
-from mtfed.site.training import SiteTrainer, apply_policy
+from mtfed.site.rounds.training import SiteTrainer, apply_policy
 from tests.learning.cohort import TASKS, Cohort
 from tests.model.training_setup import define_federation
 

@@ -18,14 +18,14 @@ from mtfed.protocol.endpoint import ErrorResponse
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, VerificationError
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.site.activity import read_activity
-from mtfed.site.audit import audit_site
-from mtfed.site.catch_up import STEP_OVERHEAD_SIZE, choose_snapshot
+from mtfed.site.commands.audit import audit_site
+from mtfed.site.commands.snapshot_import import import_snapshot
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.egress_log import read_records
 from mtfed.site.loop import run_site
 from mtfed.site.records import UpdateRecord
-from mtfed.site.snapshot_import import import_snapshot
-from mtfed.site.versions import VersionStore, read_installed_version
+from mtfed.site.versions.catch_up import STEP_OVERHEAD_SIZE, choose_snapshot
+from mtfed.site.versions.store import VersionStore, read_installed_version
 from mtfed.storage.blobs import get_blob_path
 from mtfed.storage.records import get_snapshot_key
 from tests.site.encoders import MEDIUM_ENCODER
@@ -37,7 +37,7 @@ DIRECT = NetworkSettings(proxy="")
 SITE_STEPS = [step for step in Failpoint if step.startswith("site.")]
 CRASHING_SITE = """
 import asyncio, os, pathlib, signal, sys
-import mtfed.model.training
+import mtfed.model.training.trainer
 from mtfed.runtime.failpoints import install_hook
 from mtfed.site.loop import run_site
 
@@ -157,7 +157,7 @@ async def test_a_slow_download_that_overlaps_commits_and_cleanup_gives_one_whole
 async def test_a_site_that_is_far_behind_follows_the_steps_if_no_snapshot_is_served(
     interval_seconds, first_version, start_federation, monkeypatch
 ):
-    monkeypatch.setattr("mtfed.site.catch_up._INSTALLATION_INTERVAL_SECONDS", interval_seconds)
+    monkeypatch.setattr("mtfed.site.versions.catch_up._INSTALLATION_INTERVAL_SECONDS", interval_seconds)
     federation = await start_federation(codec={"downlink_bits": 32}, last_version=36)
     federation.start_site(await federation.enroll_site("alpha", network=DIRECT))
     await federation.wait_for_version(36)

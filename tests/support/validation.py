@@ -4,7 +4,7 @@ import numpy as np
 
 from mtfed.aggregation.metrics import summarize_validation
 from mtfed.aggregation.terms import create_terms, flatten_terms
-from mtfed.model.validation import add_validation_terms, create_validation_report
+from mtfed.model.training.validation import add_validation_terms, create_validation_report
 from mtfed.protocol.learning import TaskSettings
 
 BINARY = TaskSettings(type="binary")

@@ -31,7 +31,7 @@ async def export_version(
     record = await archive.get_version(version if tag is None else await archive.get_tagged_version(tag))
     model = await archive.fetch_model(record.version, report_progress=report_progress)
     if output_directory is not None:
-        from mtfed.model.export import export_model  # Imports PyTorch.
+        from mtfed.model.inference.export import export_model  # Imports PyTorch.
 
         definition, manifest = await archive.get_definition(), await archive.read_manifest(record)
         export_model(output_directory, definition=definition, manifest=manifest, model=model)

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from mtfed.admin.archive import Archive
-from mtfed.model.migration import PlannedMigration, plan_migration
-from mtfed.model.tensor_mappings import pair_codes
+from mtfed.model.migration.planning import PlannedMigration, plan_migration
+from mtfed.model.migration.tensor_mappings import pair_codes
 from mtfed.protocol.admin_api import format_names
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import Definition

@@ -20,7 +20,7 @@ from mtfed.cli.output import (
 )
 
 if TYPE_CHECKING:
-    from mtfed.model.prediction import Predictor
+    from mtfed.model.inference.prediction import Predictor
 
 ModelArgument = Annotated[Path, typer.Argument(help="A directory written by `export` or `site export`.")]
 DataArgument = Annotated[Path, typer.Argument(help="A MEDS directory.", exists=True, file_okay=False)]
@@ -169,8 +169,8 @@ def print_warnings() -> Iterator[None]:
 @contextmanager
 def _open_predictor(model_directory: Path, device: str) -> Iterator["Predictor"]:
     """Load an export, with progress bars and with its warnings in the commands' format."""
-    from mtfed.model.export import load_export
-    from mtfed.model.prediction import Predictor
+    from mtfed.model.inference.export import load_export
+    from mtfed.model.inference.prediction import Predictor
 
     with print_warnings(), show_progress() as report_progress:
         yield Predictor(load_export(model_directory), device=device, report_progress=report_progress)

@@ -8,8 +8,8 @@ import torch
 
 from mtfed.codec import Model, create_initial_model
 from mtfed.data.schema import read_new_features
-from mtfed.model.encoder import Encoder
-from mtfed.model.encoder_checks import check_initial_encoder
+from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.encoders.encoder_checks import check_initial_encoder
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition

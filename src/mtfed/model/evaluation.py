@@ -11,7 +11,7 @@ from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, get_head
 from mtfed.data.dataset import Dataset
-from mtfed.model.encoder import Encoder, load_encoder
+from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.task_types import create_task_type
 from mtfed.protocol.definition import Definition, Layout
 from mtfed.protocol.learning import TaskSettings
@@ -84,8 +84,11 @@ def iterate_embeddings(
     encoder: Encoder, model: Model, features: RowFeatures, rows: NDArray[np.intp]
 ) -> Iterator[torch.Tensor]:
     """Yield the embeddings of `rows` in batches. `encoder` is bound to `model` until the iterator ends."""
-    # A version's arrays may be read-only, which `from_numpy` warns of; `bind` does not write.
-    with limit_threads(encoder.layout), encoder.bind(from_dlpack(model.encoder).to(encoder.device)):
+    # A version's arrays may be read-only, which `from_numpy` warns of; `bind_parameters` does not write.
+    with (
+        limit_threads(encoder.layout),
+        encoder.bind_parameters(from_dlpack(model.encoder).to(encoder.device)),
+    ):
         for start in range(0, len(rows), INFERENCE_BATCH_SIZE):
             batch_rows = rows[start : start + INFERENCE_BATCH_SIZE]
             yield encoder.embed(gather_features(features, batch_rows, encoder.device))

@@ -34,9 +34,9 @@ from mtfed.protocol.masking import (
 from mtfed.protocol.rounds import Quorums, Receipt, RoundPlan, UpdateSummary
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import Baseline
-from mtfed.site.anchors import select_anchor_versions
 from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
-from mtfed.site.training import SiteTrainer, apply_policy
+from mtfed.site.rounds.training import SiteTrainer, apply_policy
+from mtfed.site.versions.anchors import select_anchor_versions
 
 ResultTransform = Callable[[str, TrainingResult], TrainingResult]
 """Receives a site's ID and result before encoding, for example to simulate a faulty site."""

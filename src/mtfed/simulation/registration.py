@@ -6,8 +6,8 @@ from pathlib import Path
 from mtfed.protocol import site_api
 from mtfed.protocol.endpoint import Empty
 from mtfed.site.client import connect_site
+from mtfed.site.rounds.training import PermittedData, load_permitted_data
 from mtfed.site.state import SiteState
-from mtfed.site.training import PermittedData, load_permitted_data
 
 
 async def register_tasks(state_directory: Path) -> PermittedData:

@@ -14,7 +14,7 @@ from mtfed.simulation.faults.injector import FaultInjector
 from mtfed.simulation.processes.launcher import describe_log
 from mtfed.simulation.resources import ResourceSample, sample_replicas
 from mtfed.simulation.scenario import Scenario
-from mtfed.site.versions import read_installed_version
+from mtfed.site.versions.store import read_installed_version
 
 _MAXIMUM_CONSECUTIVE_REFUSAL_COUNT = 5
 _SAMPLE_COUNT = 50

@@ -184,7 +184,7 @@ class _Run:
     def _export_and_evaluate(self, observation: Observation, cohort: Cohort) -> dict[str, ValidationMetrics]:
         from mtfed.data.dataset import load_dataset
         from mtfed.model.evaluation import evaluate_model
-        from mtfed.model.export import export_model
+        from mtfed.model.inference.export import export_model
 
         definition = observation.definition.apply_specification(observation.model.specification)
         manifest = observation.versions[-1].manifest

@@ -24,17 +24,17 @@ from mtfed.protocol.site_api import (
     RegisterTasksRequest,
 )
 from mtfed.site.activity import ActivityRecorder
-from mtfed.site.calibration import CalibrationMonitor
-from mtfed.site.catch_up import CatchUp
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.compute import run_computation
-from mtfed.site.participation import Participation
 from mtfed.site.privacy_ledger import read_spending, reconcile_ledger
-from mtfed.site.progress import PhaseTracker
-from mtfed.site.retention import VersionRetainer
+from mtfed.site.rounds.calibration import CalibrationMonitor
+from mtfed.site.rounds.participation import Participation
+from mtfed.site.rounds.progress import PhaseTracker
+from mtfed.site.rounds.training import DeclineError, SiteTrainer, TrainerCache
 from mtfed.site.state import AnnouncedUrls, EpochNotAcceptedError, SiteState, check_epoch, verify_definition
-from mtfed.site.training import DeclineError, SiteTrainer, TrainerCache
-from mtfed.site.versions import DivergedHistoryError, VersionStore
+from mtfed.site.versions.catch_up import CatchUp
+from mtfed.site.versions.retention import VersionRetainer
+from mtfed.site.versions.store import DivergedHistoryError, VersionStore
 from mtfed.storage.files import lock_directory
 
 _TOLERATED_FAILURE_COUNT = 2

@@ -1,7 +1,7 @@
 """A site whose trainer raises an exception that names a patient. The site must not pass it on."""
 
-from mtfed.model.training import LocalTrainer
-from mtfed.site.training import SiteTrainer
+from mtfed.model.training.trainer import LocalTrainer
+from mtfed.site.rounds.training import SiteTrainer
 from tests.cluster.broken_builds.patching import read_marked_patient, wrap_attribute
 
 SITE_ID = "site-000"

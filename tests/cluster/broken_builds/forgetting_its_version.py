@@ -1,6 +1,6 @@
 """A site that goes back to version 0 at each start, and catches up before it uploads again."""
 
-from mtfed.site import versions
+from mtfed.site.versions import store as versions
 
 
 def prepare_fork():

@@ -5,9 +5,9 @@ import socket
 import numpy as np
 
 from mtfed.aggregation import updates
-from mtfed.model.training import LocalTrainer
+from mtfed.model.training.trainer import LocalTrainer
 from mtfed.site.egress import Egress
-from mtfed.site.training import SiteTrainer
+from mtfed.site.rounds.training import SiteTrainer
 from tests.cluster.broken_builds.patching import read_marked_patient, wrap_attribute
 
 LEAKING_ROUND = 4

@@ -1,6 +1,6 @@
 """One site whose encoder residues are random, although their checksum is valid."""
 
-from mtfed.site.training import SiteTrainer
+from mtfed.site.rounds.training import SiteTrainer
 from tests.cluster.broken_builds.patching import wrap_attribute
 from tests.masking.faults import corrupt_residues
 

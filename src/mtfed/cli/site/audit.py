@@ -15,7 +15,7 @@ def audit_site(
     as_json: JsonOption = False,
 ) -> None:
     """Compare the egress log with the signed manifests. Exits 1 on a discrepancy."""
-    from mtfed.site import audit
+    from mtfed.site.commands import audit
 
     with show_progress() as report_progress:
         report = asyncio.run(

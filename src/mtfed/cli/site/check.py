@@ -9,7 +9,7 @@ from mtfed.cli.output import JsonOption, print_json, print_line
 from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption, limit_threads
 
 if TYPE_CHECKING:
-    from mtfed.site.check_result import CheckResult
+    from mtfed.site.commands.check_result import CheckResult
 
 _STATUS_STYLES = {"ok": "green", "warning": "yellow", "failed": "bold red"}
 
@@ -19,7 +19,7 @@ def check_site(
 ) -> None:
     """Test DNS, proxy, TLS, identity, clock, versions, link, disk, data and model. Exits 1 on a failure."""
     limit_threads(state_directory)
-    from mtfed.site import check
+    from mtfed.site.commands import check
 
     async def collect_results() -> list["CheckResult"]:
         results = []

@@ -13,7 +13,7 @@ from mtfed.cli.site.options import (
 )
 
 if TYPE_CHECKING:
-    from mtfed.model.confidence_intervals import Estimate
+    from mtfed.model.comparison.confidence_intervals import Estimate
 
 _VERDICT_TEXTS = {
     "better": "the federation's model is better",
@@ -32,7 +32,7 @@ def show_comparison(
 ) -> None:
     """Show whether joining helped: the federation's model against one trained here alone. Nothing is sent."""
     limit_threads(state_directory)
-    from mtfed.site.comparison import compare_models
+    from mtfed.site.commands.comparison import compare_models
 
     with print_warnings(), show_progress() as report_progress:
         comparison = compare_models(

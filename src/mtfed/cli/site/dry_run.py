@@ -19,7 +19,7 @@ def show_dry_run(
 ) -> None:
     """Train one round locally and show what would leave the site. None of it is sent."""
     limit_threads(state_directory)
-    from mtfed.site.dry_run import perform_dry_run
+    from mtfed.site.commands.dry_run import perform_dry_run
 
     preview, payload = asyncio.run(perform_dry_run(state_directory))
     if output_file is not None:

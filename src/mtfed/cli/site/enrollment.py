@@ -35,7 +35,7 @@ def enroll_site(
     Nothing that derives from the data is sent until `mtfed site run`.
     """
     limit_threads(state_directory)
-    from mtfed.site import enrollment
+    from mtfed.site.commands import enrollment
 
     try:
         data = asyncio.run(
@@ -74,7 +74,7 @@ def accept_epoch(
     state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY,
 ) -> None:
     """Follow a coordinator that was restored from a backup, even to an older version."""
-    from mtfed.site import enrollment
+    from mtfed.site.commands import enrollment
 
     asyncio.run(enrollment.accept_epoch(state_directory, epoch))
     print_line(f"Accepted epoch {epoch}. A running site continues by itself.")

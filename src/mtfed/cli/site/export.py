@@ -20,8 +20,8 @@ def export_version(
 ) -> None:
     """Write the site's version, with heads adapted to its data. It needs no network, and the site may run."""
     limit_threads(state_directory)
-    from mtfed.site.export import export_site_version
-    from mtfed.site.versions import read_installed_version
+    from mtfed.site.commands.export import export_site_version
+    from mtfed.site.versions.store import read_installed_version
 
     state = SiteState(state_directory)
     installed = read_installed_version(state, state.read_epoch())

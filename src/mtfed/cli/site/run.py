@@ -29,7 +29,7 @@ def import_snapshot(
     state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY,
 ) -> None:
     """Take the model from a file instead of downloading it. The site must not be running."""
-    from mtfed.site import snapshot_import
+    from mtfed.site.commands import snapshot_import
 
     record = asyncio.run(snapshot_import.import_snapshot(state_directory, snapshot))
     print_line(f"Imported version {record.version}. The site downloads only the steps after it.")

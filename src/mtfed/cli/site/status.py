@@ -11,8 +11,8 @@ def show_status(
     state_directory: StateDirectoryOption = DEFAULT_STATE_DIRECTORY, as_json: JsonOption = False
 ) -> None:
     """Show whether the site runs and whether its last updates counted, and if not, why."""
+    from mtfed.site.commands.status import get_site_status
     from mtfed.site.privacy_ledger import INCOMPLETE_LEDGER_MESSAGE
-    from mtfed.site.status import get_site_status
 
     status = asyncio.run(get_site_status(state_directory))
     if as_json:

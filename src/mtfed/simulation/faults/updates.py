@@ -23,7 +23,7 @@ from mtfed.simulation.members import Replica
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.egress import Egress
-from mtfed.site.participation import PendingUpdate
+from mtfed.site.rounds.participation import PendingUpdate
 from mtfed.site.state import read_file
 
 _TIMEOUT_SECONDS = 10.0

@@ -34,9 +34,9 @@ from mtfed.simulation.processes.control import EMULATED_BATCH_SECONDS
 from mtfed.site.client import SiteClient
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.loop import ASSIGNMENT_LIFETIME_SECONDS
-from mtfed.site.progress import PhaseTracker
+from mtfed.site.rounds.progress import PhaseTracker
+from mtfed.site.rounds.upload import upload_update
 from mtfed.site.state import Credential, Identity
-from mtfed.site.upload import upload_update
 
 _STEP_SCALE = 1e-3
 

@@ -10,12 +10,12 @@ from mtfed.runtime.failpoints import Failpoint, install_hook
 from mtfed.runtime.logs import configure_logging
 from mtfed.simulation.load_generator.records import ProcessArguments
 from mtfed.simulation.processes.control import emulate_training
+from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings, ResourceSettings
 from mtfed.site.egress_log import read_records
-from mtfed.site.enrollment import enroll_site
 from mtfed.site.loop import run_site
-from mtfed.site.progress import PhaseTracker
 from mtfed.site.records import ResponseRecord
+from mtfed.site.rounds.progress import PhaseTracker
 
 _RECORDED_STEPS = (Failpoint.SITE_TRAINED, Failpoint.SITE_RECEIPT_RECEIVED, Failpoint.SITE_VERSION_STORED)
 

@@ -21,19 +21,19 @@ from mtfed.simulation.in_process import derive_site_seed
 from mtfed.simulation.processes.arguments import EnrollmentArguments, SiteArguments
 from mtfed.simulation.processes.control import emulate_clock, record_steps
 from mtfed.simulation.registration import register_tasks
+from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings, ResourceSettings
-from mtfed.site.enrollment import enroll_site
 from mtfed.site.loop import run_site
-from mtfed.site.progress import PhaseTracker
+from mtfed.site.rounds.progress import PhaseTracker
+from mtfed.site.rounds.training import PermittedData
 from mtfed.site.state import SecretSeed, SiteState
-from mtfed.site.training import PermittedData
 from mtfed.storage.files import write_atomically
 
 _ENROLLMENT_TIMEOUT_SECONDS = 300.0
 
 
 def prepare_fork() -> None:
-    importlib.import_module("mtfed.model.training")
+    importlib.import_module("mtfed.model.training.trainer")
     torch.set_num_threads(1)
     codec.compile_kernels()
     compile_channel_kernel()

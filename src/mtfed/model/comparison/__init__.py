@@ -1,0 +1,1 @@
+"""A site's own model, and its comparison with the federation's."""

@@ -1,0 +1,88 @@
+"""Paired confidence intervals of two models' metrics, from a bootstrap over subjects."""
+
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from mtfed.model.inference.recalibration import count_minority_subjects
+from mtfed.model.metrics import Values
+from mtfed.model.task_types import TaskType
+from mtfed.protocol.base import Struct
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
+
+RESAMPLE_COUNT = 1000
+_VERDICT_SUBJECT_COUNT = 10
+"""With fewer subjects in a class, the intervals are too narrow for a verdict."""
+
+_QUANTILES = (0.025, 0.975)
+_METRIC_NAMES = ("auroc", "auprc", "r2", "mean_absolute_error")
+
+Verdict = Literal["better", "worse", "inconclusive", "too_few_subjects"]
+
+
+class Estimate(Struct, frozen=True):
+    """A value and its 95% percentile interval."""
+
+    value: float
+    lower: float
+    upper: float
+
+
+class MetricComparison(Struct, frozen=True):
+    federation: Estimate
+    local: Estimate
+    difference: Estimate
+    """The federation's value minus the local model's."""
+
+
+class TaskComparison(Struct, frozen=True, kw_only=True):
+    subject_count: int
+    row_count: int
+    metrics: dict[str, MetricComparison]
+    """Empty if the labels have one class."""
+    verdict: Verdict
+    """How the federation's model compares with the local one in AUROC or R²."""
+
+
+def compare_outputs(
+    task_type: TaskType,
+    *,
+    federation_outputs: Values,
+    local_outputs: Values,
+    labels: Values,
+    subject_ids: NDArray[np.int64],
+    report_progress: ProgressCallback = ignore_progress,
+) -> TaskComparison:
+    """Score both models on the same resamples, which keep each subject's correlated rows together."""
+    subjects, subject_indexes = np.unique(subject_ids, return_inverse=True)
+
+    def score_rows(rows: NDArray[np.intp]) -> NDArray[np.float64]:
+        """Return the fields of a `MetricComparison` for each metric. An undefined metric is NaN."""
+        results = [
+            task_type.compute_metrics(outputs[rows], labels[rows])
+            for outputs in (federation_outputs, local_outputs)
+        ]
+        scores = np.array([[getattr(result, name) for result in results] for name in _METRIC_NAMES], float)
+        return np.column_stack([scores, scores[:, 0] - scores[:, 1]])
+
+    all_rows, generator, resamples = np.arange(len(labels)), np.random.default_rng(0), []
+    for index in range(RESAMPLE_COUNT):
+        counts = np.bincount(generator.integers(len(subjects), size=len(subjects)), minlength=len(subjects))
+        resamples.append(score_rows(all_rows.repeat(counts[subject_indexes])))
+        report_progress("Resampling subjects", index + 1, RESAMPLE_COUNT)
+    metrics = {}
+    for name, values, samples in zip(
+        _METRIC_NAMES, score_rows(all_rows), np.stack(resamples, axis=1), strict=True
+    ):
+        if not np.isnan(values).any():
+            lower, upper = np.nanquantile(samples, _QUANTILES, axis=0).tolist()
+            metrics[name] = MetricComparison(*map(Estimate, values.tolist(), lower, upper))
+    verdict: Verdict = "too_few_subjects"
+    primary = metrics.get("auroc") or metrics.get("r2")
+    if primary and count_minority_subjects(task_type, labels, subject_ids) >= _VERDICT_SUBJECT_COUNT:
+        difference = primary.difference
+        verdict = "better" if difference.lower > 0 else "worse" if difference.upper < 0 else "inconclusive"
+    return TaskComparison(
+        subject_count=len(subjects), row_count=len(labels), metrics=metrics, verdict=verdict
+    )

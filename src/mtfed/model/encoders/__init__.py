@@ -1,0 +1,1 @@
+"""The built-in encoders, their kernels, and the adapter and the checks of any encoder."""

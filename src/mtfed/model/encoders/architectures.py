@@ -1,0 +1,301 @@
+"""The built-in encoders. journal/encoder.md records the alternatives."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+
+import torch
+from torch import Tensor, nn
+from torch.nn import functional
+
+from mtfed.data.features import BIN_VALUES, CHANNEL_COUNT, LAST, LOG_COUNT, MAXIMUM, MEAN, MINIMUM, RECENCY
+from mtfed.model.encoders.gated_block import GatedBlock, has_kernel
+from mtfed.model.encoders.gated_kernels import CHUNK_GATE_COUNT, INPUT_SIZE, OUTPUT_SIZE, run_block
+from mtfed.model.encoders.trained_tensors import RowAdapter
+from mtfed.protocol.definition import TensorSpec
+
+EMBEDDING_SIZE = OUTPUT_SIZE
+
+_FILTER_HIDDEN_WIDTH = 16
+_GATE_COUNT = 448
+_ACTIVE_CODE_COUNT = 32
+"""The input layer's fan-in counts at most this many codes, because a row has events of few of them."""
+_WIDE_WIDTH = INPUT_SIZE
+_WIDE_GATE_COUNT = 121 * CHUNK_GATE_COUNT
+_BRANCH_WIDTH = 512
+_BRANCH_HIDDEN_WIDTH = 4864
+_BRANCH_BLOCK_COUNT = 8
+_GATE_BIAS_BOUND = 2.0
+_FILTER_STEP_SCALE = 0.05
+_PROJECTION_RATE_FACTOR = 0.4
+_BRANCH_RATE_FACTOR = 0.01
+
+_Filters = Sequence[Mapping[int, float]]
+
+
+def _weigh_bins(*weights: float) -> dict[int, float]:
+    return dict(enumerate(weights, BIN_VALUES.start))
+
+
+_FILTERS: _Filters = (
+    {MEAN: 0.25, LAST: 0.1, MINIMUM: 0.05, MAXIMUM: 0.05} | _weigh_bins(0.45, 0.35, 0.45, 0.25),  # Level.
+    {LAST: 0.7, MEAN: -0.7},  # Latest change.
+    _weigh_bins(-0.2, -0.8, 0.4, 0.45),  # Trend.
+    {MAXIMUM: 0.25, MINIMUM: -0.25},  # Range.
+    {LOG_COUNT: 0.7},
+    {RECENCY: 0.35},
+)
+_VERSION_1_FILTERS: _Filters = (
+    {MEAN: 0.5, LAST: 0.25, MINIMUM: 0.125, MAXIMUM: 0.125},
+    {LAST: 1.0, MEAN: -1.0},
+    _weigh_bins(-0.3, -0.7, 0.5, 0.5),
+    {MAXIMUM: 0.5, MINIMUM: -0.5},
+    {LOG_COUNT: 1.0},
+    {RECENCY: 0.5},
+)
+
+
+class EncoderControls:
+    """What a module supports beyond `forward`, and the options of its next passes.
+
+    A built-in encoder is its own controls. A custom one has these defaults, and ignores the options.
+    """
+
+    preserves_parameters = False
+    """Whether `forward` is known not to write to a parameter."""
+    can_freeze_codes = False
+    adapted_names: tuple[str, ...] = ()
+    """The matrices that train through `adapters`, without a copy or a full gradient."""
+
+    dropout_rate = 0.0
+    frozen_codes: Tensor | None = None
+    """`[row_count, code_count]`. Where it is true, the row adds no gradient to the code's weights."""
+    allows_bfloat16 = False
+    adapters: tuple[RowAdapter, ...] = ()
+
+    def compile_kernels(self, device: torch.device) -> None:
+        """Compile or load the kernels of training now, so that no round waits for the compiler."""
+
+
+class BuiltinEncoder(nn.Module, EncoderControls):
+    """The common part of the built-in encoders: a temporal filter that all codes share, and an input layer.
+
+    The filter reduces a code's channels (summaries, and ordered time bins with their masks) to six
+    values. It is a fixed linear map plus a learned linear map and a small learned MLP, which can
+    treat a missing bin differently from an average value. It maps a code without events to zeros.
+    """
+
+    preserves_parameters = can_freeze_codes = True
+
+    def __init__(
+        self, code_count: int, *, width: int, filters: _Filters, active_code_count: float = math.inf
+    ) -> None:
+        super().__init__()
+        self.specs: dict[str, TensorSpec] = {}
+        self.step_scales: dict[str, float] = {}
+        """Each tensor's local step is proportional to its entry."""
+        # Not a buffer: it is part of the code, not of a federation's definition.
+        self._fixed_filter = torch.tensor(
+            [[weights.get(channel, 0.0) for weights in filters] for channel in range(CHANNEL_COUNT)]
+        )
+        add_filter = partial(self._add_tensor, step_scale=_FILTER_STEP_SCALE)
+        self.filter_weight = add_filter("filter_weight", (CHANNEL_COUNT, len(filters)))
+        self.filter_expansion = add_filter(
+            "filter_expansion", (CHANNEL_COUNT, _FILTER_HIDDEN_WIDTH), bound=0.45
+        )
+        self.filter_projection = add_filter(
+            "filter_projection", (_FILTER_HIDDEN_WIDTH, len(filters)), bound=0.07
+        )
+        gain = math.sqrt(max(code_count / active_code_count, 1))
+        self.input_weight = self._add_matrix("input_weight", code_count * len(filters), width, gain=gain)
+        self.input_bias = self._add_tensor("input_bias", (width,), step_scale=0.04)
+
+    def _embed_codes(self, features: Tensor) -> Tensor:
+        inputs = self.filter_codes(features)
+        bias: Tensor = self.input_bias
+        if self.frozen_codes is not None:
+            frozen = (
+                inputs.detach().view(*self.frozen_codes.shape, -1) * self.frozen_codes[..., None]
+            ).flatten(1)
+            inputs, bias = inputs - frozen, torch.addmm(bias, frozen, self.input_weight.detach())
+        return torch.addmm(bias, inputs, self.input_weight)
+
+    def filter_codes(self, features: Tensor) -> Tensor:
+        """Return the inputs of the input layer. Only the codes that have events pass through the filter."""
+        all_channels = features.reshape(-1, CHANNEL_COUNT)
+        indexes = all_channels[:, LOG_COUNT].nonzero()[:, 0]
+        channels = all_channels.index_select(0, indexes)
+        linear = channels @ (self.filter_weight + self._fixed_filter.to(features.device))
+        filtered = torch.addmm(linear, (channels @ self.filter_expansion).relu_(), self.filter_projection)
+        if self.training and self.dropout_rate:
+            filtered = filtered * torch.rand_like(filtered).ge_(self.dropout_rate).div_(1 - self.dropout_rate)
+        inputs = filtered.new_zeros(len(all_channels), filtered.shape[1]).index_copy_(0, indexes, filtered)
+        return inputs.view(len(features), -1)
+
+    def _add_matrix(
+        self, name: str, input_size: int, output_size: int, *, gain: float = 1.0, rate_factor: float = 1.0
+    ) -> nn.Parameter:
+        bound = gain / math.sqrt(input_size)
+        step_scale = rate_factor * bound / math.sqrt(3)
+        return self._add_tensor(
+            name, (input_size, output_size), bound=bound, step_scale=step_scale, is_quantized=True
+        )
+
+    def _add_tensor(
+        self,
+        name: str,
+        shape: tuple[int, ...],
+        *,
+        step_scale: float,
+        bound: float = 0.0,
+        is_quantized: bool = False,
+    ) -> nn.Parameter:
+        """Register a placeholder without storage. `Encoder.bind` supplies the values."""
+        self.specs[name] = TensorSpec(name=name, shape=shape, is_quantized=is_quantized, initial_bound=bound)
+        self.step_scales[name] = step_scale
+        parameter = nn.Parameter(torch.zeros(()).expand(shape))
+        self.register_parameter(name, parameter)
+        return parameter
+
+
+class SmallEncoder(BuiltinEncoder):
+    """One residual block of gated units, which form products of features from the first round."""
+
+    def __init__(self, code_count: int, *, active_code_count: float = math.inf) -> None:
+        super().__init__(
+            code_count, width=EMBEDDING_SIZE, filters=_FILTERS, active_code_count=active_code_count
+        )
+        self.gated_expansion = self._add_matrix("gated_expansion", EMBEDDING_SIZE, 2 * _GATE_COUNT, gain=1.5)
+        self.gate_bias = self._add_tensor("gate_bias", (_GATE_COUNT,), bound=_GATE_BIAS_BOUND, step_scale=0.2)
+        self.gated_projection = self._add_matrix(
+            "gated_projection", _GATE_COUNT, EMBEDDING_SIZE, rate_factor=_PROJECTION_RATE_FACTOR
+        )
+
+    def forward(self, features: Tensor) -> Tensor:
+        hidden = self._embed_codes(features)
+        gates, values = (hidden @ self.gated_expansion).chunk(2, dim=1)
+        # The gate is tanh. On some CPUs, `Tensor.tanh` takes six times as long as this form.
+        return torch.addmm(
+            hidden,
+            (self.gate_bias.add(gates, alpha=2).sigmoid_() - 0.5) * values,
+            self.gated_projection,
+            alpha=2,
+        )
+
+
+class WideEncoder(BuiltinEncoder):
+    """`SmallEncoder` with a wider input layer and `gate_count` gated units. See journal/wide-encoder.md.
+
+    The projection's bound and step are proportional to 1 / `gate_count`, so each unit learns as in
+    `SmallEncoder`, while the noise of a round's subspace averages out over the units.
+    """
+
+    adapted_names = ("gated_expansion", "gated_projection")
+
+    def __init__(self, code_count: int, *, gate_count: int = _WIDE_GATE_COUNT) -> None:
+        super().__init__(
+            code_count, width=_WIDE_WIDTH, filters=_FILTERS, active_code_count=_ACTIVE_CODE_COUNT
+        )
+        self.gated_expansion = self._add_tensor(
+            "gated_expansion",
+            (2 * gate_count, _WIDE_WIDTH),  # For each chunk: the rows of the gates, then those of the values.
+            bound=2.4 / math.sqrt(_WIDE_WIDTH),
+            step_scale=2.25 * math.sqrt(EMBEDDING_SIZE / 3) / _WIDE_WIDTH,
+            is_quantized=True,
+        )
+        gain = 0.6 * math.sqrt(_GATE_COUNT / gate_count)
+        self.gated_projection = self._add_matrix(
+            "gated_projection",
+            gate_count,
+            EMBEDDING_SIZE,
+            gain=gain,
+            rate_factor=_PROJECTION_RATE_FACTOR / 0.6,
+        )
+
+    def compile_kernels(self, device: torch.device) -> None:
+        if has_kernel(device):
+            run_block(0, 0, *[torch.empty(0).numpy()] * 11)
+
+    def forward(self, features: Tensor) -> Tensor:
+        hidden = self._embed_codes(features)
+        biases = torch.linspace(-_GATE_BIAS_BOUND, _GATE_BIAS_BOUND, CHUNK_GATE_COUNT, device=hidden.device)
+        output = hidden.view(len(hidden), -1, EMBEDDING_SIZE).mean(1)
+        if self.adapters or not torch.is_grad_enabled():
+            block = GatedBlock(
+                self.gated_expansion, self.gated_projection, biases / 2, self.adapters, self.allows_bfloat16
+            )
+            return output + block.compute_output(hidden)
+        chunks = (
+            torch.split(self.gated_expansion, 2 * CHUNK_GATE_COUNT),
+            torch.split(self.gated_projection, CHUNK_GATE_COUNT),
+        )
+        for expansion, projection in zip(*chunks, strict=True):
+            gates, values = functional.linear(hidden, expansion).chunk(2, dim=1)
+            output = torch.addmm(
+                output, (biases.add(gates, alpha=2).sigmoid_() - 0.5) * values, projection, alpha=2
+            )
+        return output
+
+
+class Version2LargeEncoder(SmallEncoder):
+    """The "40m" of definition version 2: `SmallEncoder`, and then a slowly trained residual branch."""
+
+    def __init__(self, code_count: int) -> None:
+        super().__init__(code_count)
+        add_matrix = partial(self._add_matrix, rate_factor=_BRANCH_RATE_FACTOR)
+        self.branch_input = self._add_matrix("branch_input", EMBEDDING_SIZE, _BRANCH_WIDTH, rate_factor=0.1)
+        self._blocks = [
+            (
+                add_matrix(f"branch_{index}_expansion", _BRANCH_WIDTH, _BRANCH_HIDDEN_WIDTH),
+                add_matrix(f"branch_{index}_projection", _BRANCH_HIDDEN_WIDTH, _BRANCH_WIDTH),
+            )
+            for index in range(_BRANCH_BLOCK_COUNT)
+        ]
+        self.branch_output = self._add_matrix(
+            "branch_output", _BRANCH_WIDTH, EMBEDDING_SIZE, gain=0.2, rate_factor=0.1
+        )
+
+    def forward(self, features: Tensor) -> Tensor:
+        hidden = super().forward(features)
+        return torch.addmm(
+            hidden, _apply_blocks(hidden @ self.branch_input, self._blocks), self.branch_output
+        )
+
+
+class Version1Encoder(BuiltinEncoder):
+    """The residual MLP of the federations whose definition has format version 1."""
+
+    def __init__(self, code_count: int, *, width: int, hidden_width: int, block_count: int) -> None:
+        super().__init__(code_count, width=width, filters=_VERSION_1_FILTERS)
+        add_matrix = partial(self._add_matrix, rate_factor=EMBEDDING_SIZE / width / block_count)
+        self._blocks = [
+            (
+                add_matrix(f"block_{index}_expansion", width, hidden_width),
+                add_matrix(f"block_{index}_projection", hidden_width, width),
+            )
+            for index in range(block_count)
+        ]
+        self._has_output_layer = width != EMBEDDING_SIZE
+        if self._has_output_layer:
+            self.output_weight = add_matrix("output_weight", width, EMBEDDING_SIZE)
+
+    def forward(self, features: Tensor) -> Tensor:
+        hidden = _apply_blocks(self._embed_codes(features), self._blocks)
+        return hidden @ self.output_weight if self._has_output_layer else hidden
+
+
+def _apply_blocks(hidden: Tensor, blocks: Sequence[tuple[Tensor, Tensor]]) -> Tensor:
+    for expansion, projection in blocks:
+        hidden = torch.addmm(hidden, functional.silu(hidden @ expansion), projection)
+    return hidden
+
+
+BUILTIN_FACTORIES: Mapping[tuple[str, int], Callable[[int], BuiltinEncoder]] = {
+    ("small", 1): partial(Version1Encoder, width=64, hidden_width=672, block_count=1),
+    ("40m", 1): partial(Version1Encoder, width=512, hidden_width=4864, block_count=8),
+    ("small", 2): SmallEncoder,
+    ("40m", 2): Version2LargeEncoder,
+    ("small", 3): partial(SmallEncoder, active_code_count=_ACTIVE_CODE_COUNT),
+    ("40m", 3): WideEncoder,
+}
+"""The keys are an encoder's name and the definition's format version. A factory takes the code count."""

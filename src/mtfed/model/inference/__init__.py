@@ -1,0 +1,1 @@
+"""Exports, predictions, and fitting a finished version to one site."""

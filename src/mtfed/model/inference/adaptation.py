@@ -1,0 +1,170 @@
+"""Adapting a version's heads to one site's data. journal/site-adaptation.md compares the options.
+
+The change of a head has a Gaussian prior around zero, whose scale is unknown. The result is the average of
+the posterior modes at several scales, weighted by their evidence. Many labels therefore correct a large
+error completely, and few labels change little, so no minimum count is needed.
+"""
+
+import itertools
+import math
+import warnings
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from mtfed.data.dataset import SiteDataset
+from mtfed.data.label_scale import find_misscaled_tasks
+from mtfed.model.encoders.encoder import load_encoder
+from mtfed.model.encoders.encoder_checks import check_trained_encoder
+from mtfed.model.evaluation import iterate_embeddings
+from mtfed.model.inference.export import Export, shift_head
+from mtfed.model.inference.recalibration import select_labelled_rows, select_trained_heads
+from mtfed.model.metrics import compute_design_effect
+from mtfed.model.task_types import BinaryTask, TaskType, create_task_type
+from mtfed.protocol.errors import ConfigurationError
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
+
+_BIAS_VARIANCES = {0.01: 0.45, 0.1: 0.45, 1.0: 0.1}
+"""Prior variances of the change of the mean output, and the prior probability of each."""
+_WEIGHT_VARIANCES = (0.001, 0.01, 0.1)
+"""Prior variances, over the site's rows, of the rest of the change, relative to the error variance."""
+_REGRESSION_WEIGHT_FACTOR = 0.1
+"""On `_WEIGHT_VARIANCES`, because a few extreme subjects decide a least-squares fit."""
+_MAXIMUM_ROW_COUNT = 200_000
+"""A task with more labelled rows is adapted on a random sample of this size."""
+_MAXIMUM_ITERATION_COUNT = 50
+_LOSS_TOLERANCE = 1e-4
+"""Newton's method ends at a step that would reduce the summed loss by less than this."""
+
+
+def adapt_export(
+    export: Export,
+    dataset: SiteDataset,
+    *,
+    device: str = "auto",
+    report_progress: ProgressCallback = ignore_progress,
+) -> Export:
+    """Return `export` with each trained head adapted to its training and validation labels in `dataset`."""
+    definition, model = export.definition, export.model
+    check_trained_encoder(definition, model.encoder)
+    encoder = load_encoder(definition, device=device)
+    misscaled_tasks = find_misscaled_tasks(dataset.training, export.manifest.settings.tasks)
+    for name, message in misscaled_tasks.items():
+        warnings.warn(f"task {name} is not adapted: {message}", stacklevel=2)
+    names = [name for name in select_trained_heads(model, dataset) if name not in misscaled_tasks]
+    for index, name in enumerate(names):
+        report_progress("Adapting heads", index, len(names))
+        selections = select_labelled_rows(dataset, name, row_count=_MAXIMUM_ROW_COUNT)
+        embeddings = torch.cat(
+            [
+                batch.cpu().double()
+                for part, rows in selections
+                for batch in iterate_embeddings(encoder, model, part.features, rows)
+            ]
+        )
+        if not embeddings.isfinite().all():
+            raise ConfigurationError(
+                f"the output of encoder {definition.encoder!r} is NaN or infinite for a row of task {name}"
+            )
+        labels = np.concatenate([part.labels[name][rows] for part, rows in selections], dtype=np.float64)
+        head = torch.tensor(model.heads[name], dtype=torch.float64)
+        outputs = embeddings @ head[:-1] + head[-1]
+        task_type = create_task_type(export.manifest.settings.tasks[name])
+        change = fit_head_change(
+            task_type,
+            embeddings=embeddings,
+            outputs=outputs,
+            targets=task_type.scale_labels(torch.from_numpy(labels)),
+            subject_ids=np.concatenate([part.subject_ids[rows] for part, rows in selections]),
+        )
+        export = shift_head(
+            export,
+            name,
+            float(change[-1]),
+            weight_offsets=change[:-1].numpy(),
+            row_count=len(labels),
+            mean_label=float(labels.mean()),
+            mean_prediction=float(task_type.convert_outputs(outputs.numpy()).mean()),
+        )
+    return export
+
+
+def fit_head_change(
+    task_type: TaskType,
+    *,
+    embeddings: Tensor,
+    outputs: Tensor,
+    targets: Tensor,
+    subject_ids: NDArray[np.int64],
+) -> Tensor:
+    """Return the change of the weights, and last of the bias, of the head that gave `outputs`."""
+    mean_embedding = embeddings.mean(0)
+    embedding_scale = embeddings.var(0, correction=0).sum().sqrt().clamp(min=1e-3)
+    inputs = torch.nn.functional.pad((embeddings - mean_embedding) / embedding_scale, (0, 1), value=1.0)
+    errors = task_type.compute_gradients(outputs, targets)
+    error_variance = _estimate_error_variance(task_type, errors, subject_ids)
+    dispersion = error_variance * compute_design_effect(errors.numpy(), subject_ids)
+    weight_dispersion = _estimate_weight_dispersion(
+        inputs[:, :-1], errors, task_type.compute_curvatures(outputs), subject_ids
+    )
+    weight_factor = 1 if isinstance(task_type, BinaryTask) else _REGRESSION_WEIGHT_FACTOR * error_variance
+    weight_precision = max(dispersion, weight_dispersion) / weight_factor
+    modes, log_evidences = [], []  # The summed loss over `dispersion` is the negative log-likelihood.
+    mode = inputs.new_zeros(inputs.shape[1])
+    for bias_variance, weight_variance in itertools.product(_BIAS_VARIANCES, _WEIGHT_VARIANCES):
+        precisions = torch.full_like(mode, weight_precision / weight_variance)
+        precisions[-1] = dispersion / bias_variance
+        mode, loss, hessian = _find_posterior_mode(task_type, inputs, outputs, targets, precisions, mode)
+        modes.append(mode)
+        laplace_term = (precisions.log().sum() - hessian.logdet()) / 2
+        log_evidences.append(math.log(_BIAS_VARIANCES[bias_variance]) - loss / dispersion + laplace_term)
+    change = torch.stack(log_evidences).softmax(0) @ torch.stack(modes)
+    change[:-1] /= embedding_scale
+    change[-1] -= mean_embedding @ change[:-1]
+    return change
+
+
+def _estimate_error_variance(task_type: TaskType, errors: Tensor, subject_ids: NDArray[np.int64]) -> float:
+    """Return that of a regression task, with a prior of one subject. The log loss needs no such scale."""
+    if isinstance(task_type, BinaryTask):
+        return 1.0
+    subject_count = len(np.unique(subject_ids))
+    return (float(errors.var(correction=0)) * (subject_count - 1) + 1) / subject_count
+
+
+def _estimate_weight_dispersion(
+    inputs: Tensor, errors: Tensor, curvatures: Tensor, subject_ids: NDArray[np.int64]
+) -> float:
+    """Return the variance of the weights' gradient between subjects, over the trace of their Hessian.
+
+    It is large where unusual subjects have the large errors, which then say little about the others.
+    """
+    subjects, subject_indexes = np.unique(subject_ids, return_inverse=True)
+    gradients = inputs.new_zeros(len(subjects), inputs.shape[1])
+    gradients.index_add_(0, torch.from_numpy(subject_indexes), inputs * (errors - errors.mean())[:, None])
+    return float(gradients.square().sum() / (curvatures @ inputs.square().sum(1)).clamp(min=1e-9))
+
+
+def _find_posterior_mode(
+    task_type: TaskType, inputs: Tensor, outputs: Tensor, targets: Tensor, precisions: Tensor, change: Tensor
+) -> tuple[Tensor, Tensor, Tensor]:
+    """Run Newton's method from `change`. Return the mode, and the penalized loss and its Hessian there."""
+
+    def compute_loss(candidate: Tensor) -> Tensor:
+        losses = task_type.compute_losses(outputs + inputs @ candidate, targets)
+        return losses.sum() + precisions @ candidate.square() / 2
+
+    loss = compute_loss(change)
+    for _ in range(_MAXIMUM_ITERATION_COUNT):
+        new_outputs = outputs + inputs @ change
+        gradient = task_type.compute_gradients(new_outputs, targets) @ inputs + precisions * change
+        hessian = (inputs.T * task_type.compute_curvatures(new_outputs)) @ inputs + precisions.diag()
+        step = torch.linalg.solve(hessian, gradient)
+        if gradient @ step / 2 < _LOSS_TOLERANCE:
+            break
+        while (new_loss := compute_loss(change - step)) > loss:
+            step /= 2
+        change, loss = change - step, new_loss
+    return change, loss, hessian

@@ -1,0 +1,255 @@
+"""Scoring MEDS datasets with an exported version. `mtfed.load_model` is the entry point."""
+
+import warnings
+from collections.abc import Collection
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from mtfed.codec import Vector, get_head
+from mtfed.data.dataset import Dataset, load_dataset, load_unlabelled_dataset
+from mtfed.data.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_tasks
+from mtfed.data.identifiers import read_original_identifiers
+from mtfed.data.meds import MedsReader
+from mtfed.data.output import stage_output
+from mtfed.model.encoders.encoder import load_encoder
+from mtfed.model.encoders.encoder_checks import check_trained_encoder
+from mtfed.model.evaluation import compute_outputs, score_outputs
+from mtfed.model.inference.export import Export, Recalibration, shift_head, write_export
+from mtfed.model.inference.recalibration import (
+    RECALIBRATION_SUBJECT_COUNT,
+    count_minority_subjects,
+    fit_offset,
+)
+from mtfed.model.task_types import BinaryTask, create_task_type
+from mtfed.protocol.errors import ConfigurationError, DataError, StaleHeadWarning
+from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.validation import ValidationMetrics
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
+
+PREDICTIONS_FILE_NAME = "predictions.parquet"
+MEDS_EVALUATION_DIRECTORY_NAME = "meds_evaluation"
+
+
+class Predictor:
+    """An exported version, ready to score data.
+
+    A stale head raises `StaleHeadWarning` when it is used. A task whose head has never been trained is
+    omitted with the same warning, and naming it in `tasks` is an error.
+    """
+
+    def __init__(
+        self, export: Export, *, device: str = "auto", report_progress: ProgressCallback = ignore_progress
+    ) -> None:
+        self.export = export
+        self.version = export.manifest.version
+        self.tasks = export.manifest.settings.tasks
+        self.stale_tasks = export.manifest.stale_tasks
+        self.untrained_tasks = tuple(
+            name for name in self.tasks if not get_head(export.definition.layout, export.model, name).any()
+        )
+        self.recalibrations = export.recalibrations
+        self._device = device
+        self._report_progress = report_progress
+
+    def evaluate(
+        self, data_directory: str | Path, *, tasks: Collection[str] = (), split: str | None = None
+    ) -> dict[str, ValidationMetrics]:
+        """Return the metrics of `tasks` (default: all) that have labels in `split` (default: all rows)."""
+        directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
+        labelled = _select_labelled_tasks(directory, selected)
+        if not labelled:
+            raise DataError(f"{directory / 'labels'} has none of the tasks {', '.join(selected)}")
+        dataset = self._load_labelled_rows(directory, labelled, split)
+        return score_outputs(self.compute_outputs(dataset, labelled), labelled, dataset)
+
+    def predict(
+        self,
+        data_directory: str | Path,
+        *,
+        tasks: Collection[str] = (),
+        split: str | None = None,
+        index_path: str | Path | None = None,
+    ) -> pl.DataFrame:
+        """Return one row per subject, prediction time and task of `tasks` (default: all).
+
+        The subjects and times come from the Parquet file `index_path`, else from the label files of
+        `tasks`, else from each subject's last event. The columns are `subject_id`,
+        `original_subject_id`, `prediction_time`, `task`, `prediction` (a probability, or a value in
+        the label's unit), `label` (null if unknown) and `is_stale`. A recalibrated export adds
+        `is_recalibrated`.
+        """
+        directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
+        if index_path is None and (labelled := _select_labelled_tasks(directory, self.select_tasks(tasks))):
+            dataset = self._load_labelled_rows(directory, labelled, split)
+        else:
+            dataset = load_unlabelled_dataset(
+                directory,
+                features=self.export.definition.features,
+                index_path=None if index_path is None else Path(index_path),
+                split=split,
+            )
+        outputs = self.compute_outputs(dataset, selected)
+        rows = _identify_rows(directory, dataset)
+        unlabelled = np.full(dataset.row_count, np.nan, dtype=np.float32)
+        predictions = pl.concat(
+            rows.with_columns(
+                task=pl.lit(name),
+                prediction=pl.Series(create_task_type(task).convert_outputs(outputs[name]), dtype=pl.Float32),
+                label=pl.Series(dataset.labels.get(name, unlabelled), nan_to_null=True),
+                is_stale=pl.lit(name in self.stale_tasks),
+            )
+            for name, task in selected.items()
+        )
+        if not self.recalibrations:
+            return predictions
+        return predictions.with_columns(is_recalibrated=pl.col("task").is_in(list(self.recalibrations)))
+
+    def recalibrate(
+        self,
+        data_directory: str | Path,
+        output_directory: str | Path,
+        *,
+        tasks: Collection[str] = (),
+        split: str | None = None,
+    ) -> dict[str, Recalibration]:
+        """Write a copy of the export whose mean predictions match the labels, and return the new offsets.
+
+        Without `split`, it uses the train and tuning subjects, so that the held-out ones can test the result.
+        """
+        directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
+        dataset = self._load_labelled_rows(directory, _select_labelled_tasks(directory, selected), split)
+        is_usable = np.full(dataset.row_count, True) if split else ~_find_test_rows(directory, dataset)
+        export, fitted_names = self.export, []
+        for name in [name for name in tasks if name not in dataset.labels]:
+            warnings.warn(f"task {name} is not recalibrated: it has no labels", stacklevel=2)
+        for name, all_outputs in self.compute_outputs(dataset, dataset.labels).items():
+            task_type, rows = create_task_type(selected[name]), is_usable & ~np.isnan(dataset.labels[name])
+            outputs, labels = all_outputs[rows], dataset.labels[name][rows]
+            subject_count = count_minority_subjects(task_type, labels, dataset.subject_ids[rows])
+            if subject_count < RECALIBRATION_SUBJECT_COUNT:
+                message = f"task {name} is not recalibrated: a class has only {subject_count} subjects"
+                warnings.warn(message, stacklevel=2)
+                continue
+            export = shift_head(
+                export,
+                name,
+                fit_offset(task_type, outputs, labels),
+                row_count=len(labels),
+                mean_label=float(labels.mean(dtype=np.float64)),
+                mean_prediction=float(task_type.convert_outputs(outputs).mean()),
+            )
+            fitted_names.append(name)
+        if not fitted_names:
+            raise DataError(
+                f"in split {split or 'train or tuning'} of {directory}, no trained task "
+                f"({', '.join(selected)}) has labels of {RECALIBRATION_SUBJECT_COUNT} subjects in each class"
+            )
+        with stage_output(Path(output_directory)) as staging_directory:
+            write_export(staging_directory, export)
+        return {name: export.recalibrations[name] for name in fitted_names}
+
+    def compute_outputs(self, dataset: Dataset, task_names: Collection[str]) -> dict[str, Vector]:
+        """Return each task's logits or standardized values, or raise if the encoder is invalid."""
+        definition, model = self.export.definition, self.export.model
+        self._warn_of_stale_heads(task_names)
+        check_trained_encoder(definition, model.encoder)
+        encoder = load_encoder(definition, device=self._device)
+        outputs = compute_outputs(
+            encoder, model, task_names, dataset.features, report_progress=self._report_progress
+        )
+        invalid_ids = dataset.subject_ids[~np.isfinite(outputs).all(axis=1)]
+        if len(invalid_ids):
+            raise ConfigurationError(
+                f"the output of encoder {definition.encoder!r} is NaN or infinite for {len(invalid_ids):,} "
+                f"of {dataset.row_count:,} rows, such as subject_id {invalid_ids[0]}; an encoder must also "
+                "handle a row without events, whose features are all zero"
+            )
+        return dict(zip(task_names, outputs.T, strict=True))
+
+    def write_predictions(self, predictions: pl.DataFrame, output_directory: str | Path) -> list[Path]:
+        """Write the result of `predict` into a new directory, and return the paths.
+
+        The labelled rows of each binary task are also written in the closed schema of `meds-evaluation`.
+        """
+        if not predictions["prediction"].is_finite().all():  # Polars orders NaN above every threshold.
+            raise DataError("the column prediction contains NaN or infinity")
+        tables = {Path(PREDICTIONS_FILE_NAME): predictions}
+        for name, task in self.tasks.items():
+            labelled = predictions.filter(pl.col("task") == pl.lit(name), pl.col("label").is_not_null())
+            if isinstance(create_task_type(task), BinaryTask) and labelled.height:
+                tables[Path(MEDS_EVALUATION_DIRECTORY_NAME, f"{name}.parquet")] = labelled.select(
+                    "subject_id",
+                    "prediction_time",
+                    boolean_value=pl.col("label") == 1,
+                    predicted_boolean_value=pl.col("prediction") >= 0.5,
+                    predicted_boolean_probability="prediction",
+                )
+        with stage_output(Path(output_directory)) as directory:
+            for path, table in tables.items():
+                (directory / path).parent.mkdir(exist_ok=True)
+                with (directory / path).open("wb") as file:
+                    table.write_parquet(file)
+        return [output_directory / path for path in tables]
+
+    def select_tasks(self, names: Collection[str]) -> dict[str, TaskSettings]:
+        if unknown := [name for name in names if name not in self.tasks]:
+            raise ConfigurationError(
+                f"version {self.version} has no task {unknown[0]!r}; its tasks are {', '.join(self.tasks)}"
+            )
+        return {name: self.tasks[name] for name in names or self.tasks}
+
+    def _select_trained_tasks(self, names: Collection[str]) -> dict[str, TaskSettings]:
+        selected = self.select_tasks(names)
+        trained = {name: task for name, task in selected.items() if name not in self.untrained_tasks}
+        if omitted := [name for name in selected if name not in trained]:
+            message = (
+                f"version {self.version} has no prediction for {', '.join(omitted)}: "
+                "the head has never been trained"
+            )
+            if names or not trained:
+                raise ConfigurationError(message)
+            warnings.warn(message, StaleHeadWarning, stacklevel=3)
+        return trained
+
+    def _load_labelled_rows(
+        self, directory: Path, tasks: dict[str, TaskSettings], split: str | None
+    ) -> Dataset:
+        return load_dataset(directory, features=self.export.definition.features, tasks=tasks, split=split)
+
+    def _warn_of_stale_heads(self, task_names: Collection[str]) -> None:
+        for name in task_names:
+            head = self.export.manifest.heads[name]
+            if head.is_stale:
+                message = (
+                    f"the head of task {name} is stale: it last changed at version {head.changed_version}, "
+                    f"and the encoder is at version {self.version}"
+                )
+                warnings.warn(message, StaleHeadWarning, stacklevel=4)
+
+
+def _select_labelled_tasks(directory: Path, tasks: dict[str, TaskSettings]) -> dict[str, TaskSettings]:
+    labelled_names = select_labelled_tasks(directory, tasks)
+    return {name: task for name, task in tasks.items() if name in labelled_names}
+
+
+def _find_test_rows(directory: Path, dataset: Dataset) -> NDArray[np.bool_]:
+    splits = MedsReader(directory).read_splits().filter(~pl.col("split").is_in([TRAIN_SPLIT, TUNING_SPLIT]))
+    return np.isin(dataset.subject_ids, splits["subject_id"].to_numpy())
+
+
+def _identify_rows(directory: Path, dataset: Dataset) -> pl.DataFrame:
+    subject_id = pl.col("subject_id")
+    original_id = subject_id.cast(pl.String)
+    if (identifiers := read_original_identifiers(directory)) is not None:
+        original_id = subject_id.replace_strict(
+            identifiers["subject_id"], identifiers["original_subject_id"], default=original_id
+        )
+    rows = pl.DataFrame({"subject_id": dataset.subject_ids, "prediction_time": dataset.prediction_times})
+    return rows.select(
+        subject_id,
+        original_id.alias("original_subject_id"),
+        pl.col("prediction_time").cast(pl.Datetime("us")),
+    )

@@ -1,0 +1,179 @@
+"""Creating the migration from a running federation's model to that of an edited federation.toml."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+import torch
+from msgspec.structs import replace
+from torch import Tensor
+
+from mtfed.codec import Model, Vector
+from mtfed.codec.migration import (
+    IndexRun,
+    Migration,
+    TensorMapping,
+    encode_migration,
+    iterate_tensors,
+    mark_unmapped_entries,
+)
+from mtfed.model.definition import create_definition
+from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
+from mtfed.model.encoders.encoder_checks import get_tolerance
+from mtfed.model.encoders.random_rows import create_random_rows
+from mtfed.model.migration.tensor_mappings import CodePairs, pair_codes
+from mtfed.model.migration.weight_transfer import (
+    EMBEDDING,
+    ReferenceBatch,
+    TensorChoice,
+    WeightTransfer,
+    list_shapes,
+)
+from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
+from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition
+from mtfed.protocol.errors import ConfigurationError
+
+_REFERENCE_BATCH_COUNT = 4
+_PERTURBATION_FRACTION = 0.1
+_MINIMUM_PERTURBATION_STD = 1e-3
+_MAXIMUM_HEAD_ERROR = 0.5
+"""Above this relative error of the embeddings, another encoder starts with untrained heads."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PlannedMigration:
+    migration: Migration
+    step: bytes
+    output_error: float | None
+    """The relative change of the embeddings of rows without a removed code, and 0 if it is only rounding.
+
+    It is None if the old encoder is not installed.
+    """
+
+
+def plan_migration(
+    configuration: FederationConfiguration, source: Definition, model: Model, *, specification_version: int
+) -> PlannedMigration:
+    """Plan the migration of the federation whose latest version is `model`, with the definition `source`."""
+    target, initial_values = _create_target(configuration, source)
+    codes = pair_codes(source.features, target.features)
+    encoder = load_encoder(target, device="cpu")
+    with seed_generators(0, encoder.device):
+        sources, reference = _evaluate_source(source, model, codes)
+        if not target.constants:  # The factory must reproduce constants that the specification lacks.
+            sources = {key: sources[key] for key in sources.keys() - encoder.get_constants().keys()}
+        if target.is_pretrained and target.encoder != source.encoder:
+            sources = {EMBEDDING: sources[EMBEDDING]}
+        transfer = WeightTransfer(
+            encoder,
+            torch.from_numpy(initial_values),
+            sources=sources,
+            codes=codes,
+            sizes_per_code=_measure_sizes_per_code(target, encoder),
+        )
+        error = None if reference is None else transfer.minimize_error(reference)
+    if target.constants:
+        constants = encoder.serialize_constants()
+        target = replace(target, constants=constants, constants_hash=hash_bytes(constants))
+
+    choices = transfer.choices
+    runs = {key: runs for key in encoder.parameters if (runs := choices[key].runs) is not None}
+    is_complete = len(runs) == len(target.layout.tensors) == len(source.layout.tensors)
+    keeps_heads = is_complete and (error is None or target.encoder == source.encoder)
+    head_runs: tuple[IndexRun, ...] = ()
+    if (axes := choices[EMBEDDING].runs) and (
+        keeps_heads or (error is not None and error < _MAXIMUM_HEAD_ERROR)
+    ):
+        head_runs = (*axes[0], IndexRun(source.layout.head_size - 1, target.layout.head_size - 1, 1))
+    fills, values = _select_fills(target, initial_values, choices)
+    migration = Migration(
+        base_specification_version=specification_version,
+        specification=target.get_specification(),
+        mapping=TensorMapping(source_layout=source.layout, runs=runs),
+        fills=fills,
+        seed=target.seed,
+        head_runs=head_runs,
+    )
+    return PlannedMigration(
+        migration=migration,
+        step=encode_migration(migration, values),
+        output_error=0.0 if error is not None and error <= get_tolerance(encoder) else error,
+    )
+
+
+def _create_target(configuration: FederationConfiguration, source: Definition) -> tuple[Definition, Vector]:
+    """Return the new definition and its initial weights. An unchanged encoder keeps its architecture."""
+    is_same_encoder = configuration.model.encoder == source.encoder
+    if is_same_encoder:
+        configuration = replace(configuration, model=ModelConfiguration(encoder=source.encoder))
+    target, initial_model = create_definition(
+        configuration,
+        federation_id=source.federation_id,
+        public_key=source.public_key,
+        format_version=source.format_version if is_same_encoder else DEFINITION_VERSION,
+    )
+    features = [replace(feature, is_optional=True) for feature in target.features]
+    for source_index, index in pair_codes(source.features, features).target_indexes.items():
+        features[index] = replace(features[index], is_optional=source.features[source_index].is_optional)
+    is_pretrained = source.is_pretrained if is_same_encoder else target.is_pretrained
+    return replace(target, features=tuple(features), is_pretrained=is_pretrained), initial_model.encoder
+
+
+def _evaluate_source(
+    source: Definition, model: Model, codes: CodePairs
+) -> tuple[dict[str, Tensor], ReferenceBatch | None]:
+    """Return the old tensors, and their outputs if the old encoder is installed.
+
+    The weights are perturbed, because the migration applies to a later version in which none may be zero.
+    """
+    values = model.encoder.copy()
+    tensors = {key: torch.from_numpy(value) for key, value in iterate_tensors(source.layout, values)}
+    for tensor in tensors.values():
+        std = max(_PERTURBATION_FRACTION * math.sqrt(tensor.square().mean()), _MINIMUM_PERTURBATION_STD)
+        tensor.add_(torch.randn_like(tensor), alpha=std)
+    tensors[EMBEDDING] = torch.empty(source.layout.head_size - 1)
+    try:
+        encoder = load_encoder(source, device="cpu")
+    except ConfigurationError:
+        return tensors, None
+    rows = torch.cat([create_random_rows(codes.target_count) for _ in range(_REFERENCE_BATCH_COUNT)])
+    source_rows = rows.new_zeros(len(rows), codes.source_count, rows.shape[2])
+    source_rows[:, list(codes.target_indexes)] = rows[:, list(codes.target_indexes.values())]
+    with encoder.bind_parameters(torch.from_numpy(values)):
+        return tensors | encoder.get_constants(), ReferenceBatch(rows, encoder.embed(source_rows))
+
+
+def _measure_sizes_per_code(target: Definition, encoder: Encoder) -> dict[str, Sequence[int]]:
+    """Find the axes that index the codes, by building the encoder for one more code."""
+    try:
+        larger = Encoder(target.encoder, len(target.features) + 1, definition_version=target.format_version)
+    except ConfigurationError:  # The factory supports only one code count.
+        return {}
+    larger_shapes = list_shapes(larger)
+    return {
+        key: [larger_size - size for larger_size, size in zip(larger_shapes[key], shape, strict=True)]
+        for key, shape in list_shapes(encoder).items()
+        if key in larger_shapes and len(larger_shapes[key]) == len(shape)
+    }
+
+
+def _select_fills(
+    target: Definition, initial_values: Vector, choices: dict[str, TensorChoice]
+) -> tuple[dict[str, Literal["seed", "values"]], list[Vector]]:
+    """Return `Migration.fills` and the values that the step must contain."""
+    fills: dict[str, Literal["seed", "values"]] = {}
+    values = []
+    for key, tensor in iterate_tensors(target.layout, initial_values):
+        scale, is_unmapped = (
+            choices[key].initial_scale,
+            mark_unmapped_entries(tensor.shape, choices[key].runs),
+        )
+        if scale and is_unmapped.any():
+            is_seeded = scale == 1 and target.encoder in BUILTIN_ENCODERS and not target.has_initial_snapshot
+            fills[key] = "seed" if is_seeded else "values"
+            if not is_seeded:
+                values.append(np.float32(scale) * tensor[is_unmapped])
+    return fills, values

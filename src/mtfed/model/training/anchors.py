@@ -1,0 +1,48 @@
+"""Stale protection: a loss that keeps a stale head's outputs. See journal/stale-protection.md."""
+
+from collections.abc import Mapping
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from mtfed.codec import Model
+from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.evaluation import RowFeatures, compute_outputs
+from mtfed.model.task_types import create_task_type
+from mtfed.model.training.sampling import Rows
+from mtfed.protocol.learning import TrainingDirective
+
+_WEIGHT_FACTOR = 2.0
+"""At `anchor_strength` 1, a stale head's loss has this multiple of the mean task weight."""
+
+
+class AnchorLoss:
+    """The loss of each stale head of `base` on `rows`, against its version in `anchors`."""
+
+    def __init__(
+        self,
+        encoder: Encoder,
+        base: Model,
+        directive: TrainingDirective,
+        *,
+        anchors: Mapping[str, Model],
+        features: RowFeatures,
+        rows: Rows,
+    ) -> None:
+        self._rows = np.unique(rows)
+        self._weight = _WEIGHT_FACTOR * directive.training.anchor_strength / len(directive.tasks)
+        self._terms = []
+        names = [name for name in sorted(anchors) if name in directive.tasks and name in anchors[name].heads]
+        for name in names if self._weight else ():
+            task_type = create_task_type(directive.tasks[name])
+            outputs = compute_outputs(encoder, anchors[name], [name], features, rows=self._rows)
+            targets = task_type.compute_means(torch.from_numpy(outputs[:, 0]))
+            self._terms.append((task_type, torch.tensor(base.heads[name]), targets))
+
+    def add_gradient(self, gradient: Tensor, embeddings: Tensor, rows: Rows) -> None:
+        """Add the loss's gradient with respect to the `embeddings` of `rows` to `gradient`."""
+        for task_type, head, targets in self._terms:
+            outputs = embeddings @ head[:-1] + head[-1]
+            errors = task_type.compute_gradients(outputs, targets[self._rows.searchsorted(rows)])
+            gradient.addr_(errors, head[:-1], alpha=self._weight / len(rows))

@@ -1,0 +1,97 @@
+"""The encoder's gradient sum, to which one subject adds a bounded norm, whatever the model and the data."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import torch
+from torch import Tensor, nn
+from torch.nn import functional
+
+from mtfed.model.encoders.architectures import BuiltinEncoder
+from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.task_types import TaskType
+
+_ENCODER_ERROR_LIMIT = 0.7
+
+
+@dataclass(frozen=True, kw_only=True)
+class PublicHeads:
+    """What a round's gradients depend on besides the data. None of it derives from the site's data."""
+
+    task_types: list[TaskType]
+    heads: Tensor
+    loss_weights: Tensor
+    """The largest is 1."""
+
+    @property
+    def error_limits(self) -> Tensor:
+        """1 for a binary task, whose errors are thus not clipped, and 2 for a regression."""
+        return torch.tensor([2 * math.sqrt(task_type.maximum_curvature) for task_type in self.task_types])
+
+    def compute_errors(self, embeddings: Tensor, targets: Tensor) -> Tensor:
+        """Return errors from -1 to 1 in units of `error_limits`, and 0 where `targets` is NaN."""
+        outputs = functional.linear(embeddings, self.heads[:, :-1], self.heads[:, -1])
+        columns = zip(self.task_types, outputs.T, targets.T, strict=True)
+        errors = torch.stack([task_type.compute_gradients(*pair) for task_type, *pair in columns], dim=1)
+        return sanitize_values(errors / self.error_limits).clamp(-1, 1)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Block:
+    """The rows of some subjects. It has at most one target for each subject and task."""
+
+    features: Tensor
+    targets: Tensor
+    """`[row_count, task_count]`, with NaN for no target."""
+    subject_indexes: Tensor
+
+
+def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> tuple[Tensor, Tensor]:
+    """Return the block's embeddings and its gradient sum, to which a subject adds a norm of at most 1.
+
+    Of a built-in encoder, only the input layer trains, since each further parameter would add noise. A
+    custom encoder trains whole, and its `block` must have one subject.
+    """
+    module = encoder.module
+    if isinstance(module, BuiltinEncoder):
+        biases = module.input_bias.detach().repeat(len(block.features), 1).requires_grad_()
+        outputs = torch.func.functional_call(module, {"input_bias": biases}, block.features)
+        variables = [biases]
+    else:
+        with torch.backends.cudnn.flags(enabled=False):  # Its RNNs have no backward pass in evaluation mode.
+            outputs, variables = encoder.embed(block.features), [*encoder.parameters.values()]
+    embeddings = outputs.detach().cpu()
+
+    # A gradient is scaled to the size of its errors, which needs no knowledge of the encoder's scale.
+    errors = public.compute_errors(embeddings, block.targets) * public.loss_weights
+    output_gradients = (errors.float() * public.error_limits) @ public.heads[:, :-1]
+    gradients = _compute_gradients((outputs * output_gradients.to(encoder.device)).sum(), variables, module)
+    norms = errors.norm(dim=1)
+    norms /= torch.bincount(block.subject_indexes, norms)[block.subject_indexes].clamp(
+        min=_ENCODER_ERROR_LIMIT
+    )
+    if isinstance(module, BuiltinEncoder):
+        layer_inputs = _normalize(module.filter_codes(block.features).detach())
+        return embeddings, ((layer_inputs.T * norms) @ _normalize(gradients[0])).flatten()
+    return embeddings, norms.sum() * _normalize(torch.cat([gradient.flatten() for gradient in gradients]))
+
+
+def _compute_gradients(loss: Tensor, variables: list[Tensor], module: nn.Module) -> Sequence[Tensor]:
+    if isinstance(module, BuiltinEncoder):
+        return torch.autograd.grad(loss, variables)
+    # `autograd.grad` would fail on reentrant checkpointing, and keep an embedding's gradient sparse.
+    gradients = [torch.zeros_like(variable) for variable in variables]
+    for variable, gradient in zip(variables, gradients, strict=True):
+        variable.grad = gradient
+    torch.autograd.backward(loss)
+    return gradients
+
+
+def sanitize_values(values: Tensor) -> Tensor:
+    """A model that overflows on one subject must not make the round fail, which would reveal the subject."""
+    return values.cpu().nan_to_num(0, 0, 0).double()
+
+
+def _normalize(values: Tensor) -> Tensor:
+    return functional.normalize(sanitize_values(values), dim=-1)

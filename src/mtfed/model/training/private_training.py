@@ -1,0 +1,221 @@
+"""One site's round under differential privacy. See journal/differential-privacy.md.
+
+The data enters the update only through one release of sums that are clipped for each subject, and through
+the subject counts, which were released earlier.
+"""
+
+import itertools
+import math
+from collections.abc import Callable, Iterator, Mapping
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from mtfed.aggregation.heads import get_units
+from mtfed.aggregation.terms import NOISE_SCALE, SUBJECT_BOUND, Doubles, Terms, create_terms, flatten_terms
+from mtfed.aggregation.updates import TrainingResult
+from mtfed.codec import Vector, compute_training_encoder
+from mtfed.data.dataset import Dataset
+from mtfed.model.encoders.architectures import BuiltinEncoder
+from mtfed.model.encoders.encoder import load_encoder
+from mtfed.model.encoders.trained_tensors import HashedMatrix
+from mtfed.model.evaluation import INFERENCE_BATCH_SIZE, gather_features, stack_heads
+from mtfed.model.noise import KeyedNoise, derive_key, draw_normal_vector
+from mtfed.model.task_types import create_task_type
+from mtfed.model.training.clipped_gradients import Block, PublicHeads, sanitize_values, sum_gradients
+from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
+from mtfed.model.training.sampling import Rows
+from mtfed.model.training.trainer import LocalRound
+from mtfed.protocol.definition import Definition, Subspace
+from mtfed.protocol.learning import TrainingDirective
+
+_HEAD_COST_FRACTION = 0.6
+_TASK_NORM_FRACTION = 0.3
+"""A subject seldom has a large error in all tasks, so their joint bound allows this fraction of each's."""
+_SQUARED_ERROR_FACTOR = 0.5
+"""The weight of a subject's squared error in its terms."""
+_TERM_VARIANCE = 0.01
+"""About the variance that one subject adds to one of the larger directions of a head's gradient."""
+_MAXIMUM_BIAS_STEP = 3.0
+_ENCODER_RATE_FACTOR = 12.0
+"""The RMS of the encoder's delta, relative to its step scale and to the rate of all local steps."""
+
+
+class PrivateTrainer:
+    """`release_sums` adds noise of variance `1 / release_cost`. `subject_counts` must be free to publish."""
+
+    def __init__(
+        self,
+        definition: Definition,
+        dataset: Dataset,
+        *,
+        secret_seed: bytes,
+        subject_counts: Mapping[str, float],
+        release_sums: Callable[[Doubles], Doubles],
+        release_cost: float,
+        device: str = "auto",
+    ) -> None:
+        self._encoder = load_encoder(definition, device=device)
+        self._dataset = dataset
+        self._secret_seed = secret_seed
+        self._subject_counts = subject_counts
+        self._release_sums = release_sums
+        self._release_cost = release_cost
+        self._is_builtin = isinstance(self._encoder.module, BuiltinEncoder)
+        slices = {spec.name: indexes for spec, indexes in definition.layout.iterate_slices()}
+        self._trained_indexes = slices["input_weight"] if self._is_builtin else slice(None)
+
+    def train_round(self, inputs: LocalRound) -> TrainingResult:
+        """Spend one round of the budget. A validation round gets zeros, and spends nothing."""
+        encoder, directive, names = self._encoder, inputs.directive, list(inputs.directive.loss_weights)
+        if inputs.subspace is None:
+            tasks = {name: create_terms(None) for name in names}
+            return TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
+        key = derive_key(self._secret_seed, "private training", str(inputs.round_number))
+        loss_weights = torch.tensor(list(directive.loss_weights.values()))
+        public = PublicHeads(
+            task_types=[create_task_type(directive.tasks[name]) for name in names],
+            heads=torch.from_numpy(stack_heads(encoder.layout, inputs.base, names)),
+            loss_weights=loss_weights / (loss_weights.max() + 1e-12),
+        )
+        head_sums, encoder_sum = self._sum_subjects(inputs, public, key)
+        trains_encoder = bool(directive.training.step_count and (public.heads[:, :-1].T * loss_weights).any())
+        fraction = _HEAD_COST_FRACTION if trains_encoder else 1.0
+        head_factor = math.sqrt(fraction) / _get_joint_bound(len(names))
+        sums = torch.cat([head_factor * head_sums.flatten(), math.sqrt(1 - fraction) * encoder_sum])
+        noisy_heads, noisy_encoder = np.split(self._release_sums(sums.numpy()), [head_sums.numel()])
+
+        # From here on, no data is read.
+        noisy_heads = noisy_heads.reshape(len(names), -1) / head_factor
+        noise_scale = 1 / math.sqrt(self._release_cost) / head_factor
+        return TrainingResult(
+            tasks={
+                name: self._create_terms(inputs, name, values, noise_scale, float(error_limit), key)
+                for name, values, error_limit in zip(names, noisy_heads, public.error_limits, strict=True)
+            },
+            coefficients=self._create_coefficients(
+                directive, inputs.subspace, noisy_encoder * trains_encoder
+            ),
+            step_scales=encoder.get_step_scales(inputs.subspace),
+        )
+
+    def _sum_subjects(self, inputs: LocalRound, public: PublicHeads, key: bytes) -> tuple[Tensor, Tensor]:
+        """Return the sums of `_sum_head_terms` and of `sum_gradients`."""
+        encoder, (rows, targets) = self._encoder, self._draw_rows(inputs.directive, key)
+        subject_indexes = np.unique(self._dataset.subject_ids[rows], return_inverse=True)[1]
+        values = torch.tensor(compute_training_encoder(encoder.layout, inputs.base), device=encoder.device)
+        embeddings = torch.empty(len(rows), encoder.layout.head_size - 1)
+        encoder_sum = torch.zeros(len(values[self._trained_indexes]), dtype=torch.float64)
+        # Without dropout, whose masks would depend on the number of earlier subjects.
+        with (
+            encoder.bind_parameters(values),
+            encoder.report_batches(inputs.report_progress),
+            torch.enable_grad(),
+        ):
+            for part in self._iterate_blocks(subject_indexes):
+                block = Block(
+                    features=gather_features(self._dataset.features, rows[part], encoder.device),
+                    targets=targets[part],
+                    subject_indexes=torch.from_numpy(subject_indexes[part] - subject_indexes[part.start]),
+                )
+                embeddings[part], gradient_sum = sum_gradients(encoder, public, block)
+                encoder_sum += gradient_sum
+        return _sum_head_terms(inputs, public, embeddings, targets, subject_indexes), encoder_sum
+
+    def _draw_rows(self, directive: TrainingDirective, key: bytes) -> tuple[Rows, Tensor]:
+        """Return one row for each subject and task, by subject. No subject changes another's rows."""
+        dataset = self._dataset
+        targets = torch.full((dataset.row_count, len(directive.loss_weights)), torch.nan)
+        by_subject = np.lexsort((dataset.prediction_times, dataset.subject_ids))
+        for index, name in enumerate(directive.loss_weights):
+            rows = by_subject[~np.isnan(dataset.labels[name][by_subject])]
+            subjects, starts, counts = np.unique(
+                dataset.subject_ids[rows], return_index=True, return_counts=True
+            )
+            rows = rows[starts + (counts * KeyedNoise(key, subjects).draw_uniform()).astype(np.intp)]
+            labels = torch.from_numpy(dataset.labels[name][rows])
+            targets[rows, index] = create_task_type(directive.tasks[name]).scale_labels(labels)
+        rows = by_subject[~targets.isnan().all(1).numpy()[by_subject]]
+        return rows, targets[rows]
+
+    def _iterate_blocks(self, subject_indexes: Rows) -> Iterator[slice]:
+        size = INFERENCE_BATCH_SIZE if self._is_builtin else 1
+        starts = subject_indexes.searchsorted(range(0, subject_indexes.max(initial=-1) + 1 + size, size))
+        return itertools.starmap(slice, itertools.pairwise(starts.tolist()))
+
+    def _create_terms(
+        self, inputs: LocalRound, name: str, sums: Doubles, noise_scale: float, error_limit: float, key: bytes
+    ) -> Terms:
+        """Weigh a task's released `sums`, so that they count like as many exact subjects as are as precise.
+
+        The task's sum needs this site's share of noise anyway, so the weight is at least that of this share.
+        """
+        directive, count = inputs.directive, self._subject_counts[name]
+        share = NOISE_SCALE / math.sqrt(directive.noise_site_counts[name])
+        weight = min(max(count / (count + noise_scale**2 / _TERM_VARIANCE), share / noise_scale), 1)
+        missing_scale = math.sqrt(max(share**2 - (weight * noise_scale) ** 2, 0))
+        sums = weight * sums + missing_scale * draw_normal_vector(derive_key(key, name), len(sums))
+
+        terms, state = create_terms(self._encoder.layout.head_size), directive.get_task_state(name)
+        terms["subject_count"] = weight * count
+        terms["row_count"] = (
+            weight * count * (state.row_ratio or 1)
+        )  # It leaves the ratio to the other sites.
+        terms["squared_error_sum"] = sums[-1] * error_limit**2 / _SQUARED_ERROR_FACTOR
+        flatten_terms(terms["head"])[:] = sums[:-1]
+        if name not in inputs.base.heads or state.warmup_round_count:
+            # The head follows the training head, whose bias needs a Newton step to reach the mean label.
+            error_unit, curvature_unit = get_units(
+                directive.tasks[name], directive.squared_errors.get(name), state.row_ratio
+            )
+            curvature = curvature_unit * max(terms["head"]["bias_curvatures"][-1], weight * noise_scale)
+            step = -error_unit * terms["head"]["gradient"][-1] / curvature
+            terms["training_delta"][-1] = weight * count * step.clip(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
+        return terms
+
+    def _create_coefficients(self, directive: TrainingDirective, subspace: Subspace, sums: Doubles) -> Vector:
+        encoder, settings = self._encoder, directive.training
+        gradient = np.zeros(encoder.layout.parameter_count, np.float32)
+        gradient[self._trained_indexes] = sums / (math.sqrt(np.square(sums).mean()) + 1e-30)
+        rate = _ENCODER_RATE_FACTOR * settings.learning_rate * math.sqrt(settings.step_count)
+        tensors = encoder.split_vector(torch.from_numpy(gradient))
+        parts = []
+        for spec, tensor, scale in zip(
+            encoder.layout.tensors, tensors, encoder.get_step_scales(subspace), strict=True
+        ):
+            is_hashed = spec.name in subspace.shapes
+            part = HashedMatrix(tensor, spec, subspace).project_matrix(tensor) if is_hashed else tensor
+            parts.append(-rate * scale * part.flatten())
+        return torch.cat(parts).numpy()
+
+
+def _get_joint_bound(task_count: int) -> float:
+    return SUBJECT_BOUND * max(_TASK_NORM_FRACTION * math.sqrt(task_count), 1)
+
+
+def _sum_head_terms(
+    inputs: LocalRound,
+    public: PublicHeads,
+    embeddings: Tensor,
+    targets: Tensor,
+    subject_indexes: Rows,
+) -> Tensor:
+    """Return each task's head terms and squared errors. A subject adds at most `_get_joint_bound` to all."""
+    squared_errors = _SQUARED_ERROR_FACTOR * public.compute_errors(embeddings, targets).square()
+    size = len(flatten_terms(create_terms(public.heads.shape[1])["head"]))
+    terms = torch.zeros(subject_indexes.max(initial=-1) + 1, len(public.heads), size + 1, dtype=torch.float64)
+    for index, name in enumerate(inputs.directive.loss_weights):
+        if len(rows := np.flatnonzero(~targets[:, index].isnan().numpy())):
+            head_rows = HeadRows(
+                embeddings=embeddings[rows],
+                targets=targets[rows, index],
+                weights=torch.ones(len(rows)),
+                subject_indexes=np.arange(len(rows)),
+            )
+            head_terms = compute_subject_terms(name, inputs.base, inputs.directive, head_rows)
+            terms[subject_indexes[rows], index] = torch.column_stack(
+                [sanitize_values(head_terms), squared_errors[rows, index]]
+            )
+    factors = (_get_joint_bound(len(public.heads)) / terms.flatten(1).norm(dim=1)).clamp(max=1)
+    return torch.einsum("s,stv->tv", factors, terms)

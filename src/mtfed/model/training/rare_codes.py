@@ -1,0 +1,84 @@
+"""Keeps the codes that few subjects have out of a delta. See journal/subject-exposure.md.
+
+The gradient of a code's weights is a sum over the subjects that have the code, and an observer can separate
+it by task. So a row trains a code only if enough subjects have it in each task that the row is labelled for.
+"""
+
+import contextlib
+import math
+from collections.abc import Iterator
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from mtfed.data.dataset import Dataset
+from mtfed.data.features import LOG_COUNT
+from mtfed.model.encoders.encoder import Encoder
+
+CODE_MINIMUM_FRACTION = 0.25
+"""A code needs this fraction of `minimum_subject_count` subjects, and at least two."""
+
+_BLOCK_ROW_COUNT = 256
+
+
+class TrainingFeatures:
+    """The features of `dataset` as `encoder` trains on them.
+
+    A built-in encoder reads a rare code, but does not train its weights. Which weights of a custom encoder
+    belong to a code is unknown, so it gets no events of a rare code.
+    """
+
+    def __init__(self, encoder: Encoder, dataset: Dataset, minimum_subject_count: int) -> None:
+        self._encoder = encoder
+        self._dataset = dataset
+        code_minimum = max(math.ceil(CODE_MINIMUM_FRACTION * minimum_subject_count), 2)
+        subject_counts = _count_subjects(dataset) if minimum_subject_count > 1 else {}
+        self._rare_codes = {
+            task: is_rare
+            for task, counts in subject_counts.items()
+            if (is_rare := (counts > 0) & (counts < code_minimum)).any()
+        }
+
+    def __len__(self) -> int:
+        return self._dataset.row_count
+
+    def __getitem__(self, rows: NDArray[np.intp]) -> NDArray[np.float32]:
+        features = self._dataset.features[rows]
+        if self._rare_codes and not self._encoder.controls.can_freeze_codes:
+            features[self._find_rare_codes(rows)] = 0
+        return features
+
+    @contextlib.contextmanager
+    def freeze_rare_codes(self, rows: NDArray[np.intp]) -> Iterator[None]:
+        """Enclose each forward pass on `rows` whose inputs or gradients affect the encoder's delta."""
+        controls = self._encoder.controls
+        if not self._rare_codes:
+            yield
+            return
+        controls.frozen_codes = torch.from_numpy(self._find_rare_codes(rows)).to(self._encoder.device)
+        try:
+            yield
+        finally:
+            controls.frozen_codes = None
+
+    def _find_rare_codes(self, rows: NDArray[np.intp]) -> NDArray[np.bool_]:
+        result = np.zeros((len(rows), self._dataset.features.shape[1]), bool)
+        for task, is_rare in self._rare_codes.items():
+            result[~np.isnan(self._dataset.labels[task][rows])] |= is_rare
+        return result
+
+
+def _count_subjects(dataset: Dataset) -> dict[str, NDArray[np.intp]]:
+    """Return each task's subject count by code. A subject's last row has every code of its earlier rows."""
+    newest_first = np.argsort(dataset.prediction_times, kind="stable")[::-1]
+    is_last_row = np.zeros((len(dataset.labels), dataset.row_count), bool)
+    for index, labels in enumerate(dataset.labels.values()):
+        rows = newest_first[~np.isnan(labels[newest_first])]
+        is_last_row[index, rows[np.unique(dataset.subject_ids[rows], return_index=True)[1]]] = True
+    counts = np.zeros((len(dataset.labels), dataset.features.shape[1]), np.intp)
+    rows = np.flatnonzero(is_last_row.any(0))
+    for start in range(0, len(rows), _BLOCK_ROW_COUNT):
+        block = rows[start : start + _BLOCK_ROW_COUNT]
+        counts += is_last_row[:, block].astype(np.intp) @ (dataset.features[block][..., LOG_COUNT] != 0)
+    return dict(zip(dataset.labels, counts, strict=True))

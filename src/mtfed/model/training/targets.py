@@ -1,0 +1,67 @@
+"""The targets of a sample: the scaled labels, changed as `mtfed.model.training.influence` describes."""
+
+import math
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from mtfed.codec import Model
+from mtfed.data.dataset import Dataset
+from mtfed.model.task_types import create_task_type
+from mtfed.model.training.influence import clip_errors, estimate_selection_bias
+from mtfed.model.training.sampling import Rows, RowSampler, Sample
+from mtfed.protocol.learning import TrainingDirective
+
+
+def scale_labels(dataset: Dataset, directive: TrainingDirective, rows: Rows) -> Tensor:
+    """Return `[row_count, task_count]`, with 0 where a row has no label."""
+    columns = [
+        create_task_type(directive.tasks[name]).scale_labels(torch.from_numpy(dataset.labels[name][rows]))
+        for name in directive.loss_weights
+    ]
+    return torch.stack(columns, dim=1).nan_to_num()
+
+
+def compute_targets(
+    sampler: RowSampler,
+    base: Model,
+    directive: TrainingDirective,
+    sample: Sample,
+    embeddings: Tensor,
+    minimum: int,
+) -> Tensor:
+    """Return the targets of `sample`, given the heads of `base` and the rows' `embeddings`.
+
+    With a `minimum` subject count of 0, they are the scaled labels.
+    """
+    dataset = sampler.dataset
+    all_targets = scale_labels(dataset, directive, sample.rows)
+    for index, name in enumerate(directive.loss_weights if minimum else ()):
+        rows = np.flatnonzero(sample.weights[:, index])
+        targets, weights = all_targets[rows, index], torch.from_numpy(sample.weights[rows, index])
+        weights /= weights.sum()
+        task_type, subject_count = create_task_type(directive.tasks[name]), sampler.subject_counts[name]
+        outputs = torch.full_like(targets, task_type.fit_constant(targets, weights, subject_count)[0])
+        if name in base.heads:
+            head = torch.tensor(base.heads[name])
+            outputs = embeddings[rows] @ head[:-1] + head[-1]
+        means = task_type.compute_means(outputs)
+        is_binary, subject_ids = (
+            directive.tasks[name].type == "binary",
+            dataset.subject_ids[sample.rows[rows]],
+        )
+        errors = clip_errors(targets - means, weights, subject_ids, minimum, top_codes=not is_binary)
+        risk_ratio = float((weights @ means) / (weights @ targets))
+        if is_binary and math.isfinite(risk_ratio):
+            bias = estimate_selection_bias(
+                predicted_count=risk_ratio * sampler.classes[name][-1].subject_count,
+                subject_count=subject_count,
+                minimum_subject_count=minimum,
+            )
+            curvatures = task_type.compute_curvatures(outputs) + 1e-6
+            # Clipping mostly lowers positives. Spreading that amount over all rows keeps the prevalence.
+            mean_error = weights @ (targets - bias * means)
+            errors += (mean_error - weights @ errors) * curvatures / (weights @ curvatures)
+        all_targets[rows, index] = means + errors
+    return all_targets

@@ -1,0 +1,313 @@
+"""One site's work in one round: validation, each head's terms, and local steps for the encoder."""
+
+import math
+import time
+from collections.abc import Callable, Mapping, MutableMapping
+from dataclasses import dataclass, field, replace
+from functools import partial
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from mtfed.aggregation.heads import get_units
+from mtfed.aggregation.terms import NOISE_SCALE, Terms, create_terms, flatten_terms
+from mtfed.aggregation.updates import TrainingResult
+from mtfed.codec import Model, Vector, compute_training_encoder, get_training_head
+from mtfed.codec.subspace import reduce_layout
+from mtfed.data.dataset import SiteDataset
+from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
+from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddings
+from mtfed.model.noise import derive_key, draw_normal_vector
+from mtfed.model.task_types import create_task_type
+from mtfed.model.training.anchors import AnchorLoss
+from mtfed.model.training.head_terms import HeadRows, compute_head_terms
+from mtfed.model.training.heads import LocalTask, TrainingHeads
+from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
+from mtfed.model.training.rare_codes import TrainingFeatures
+from mtfed.model.training.sampling import (
+    MAXIMUM_BATCH_FACTOR,
+    Rows,
+    RowSampler,
+    SiteScale,
+    compute_site_scale,
+)
+from mtfed.model.training.targets import compute_targets, scale_labels
+from mtfed.model.training.validation import add_validation_terms, validate_model
+from mtfed.protocol.definition import Definition, Subspace
+from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.validation import Baseline
+from mtfed.runtime.allocator import release_free_memory
+
+_LARGE_SAMPLE_SIZE = 500
+"""Smaller samples free too little memory to be worth the page faults of the next round."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class LocalRound:
+    """The inputs of one round at a site, besides its data and its policy."""
+
+    round_number: int
+    base: Model
+    base_model_hash: str
+    directive: TrainingDirective
+    subspace: Subspace | None
+    """None in a validation round."""
+    is_masked: bool = False
+    """Whether the update leaves under masks that the site has checked, which lifts the class minimum."""
+    anchors: Mapping[str, Model] = field(default_factory=dict)
+    """For each stale task, the version whose outputs the site keeps."""
+    baselines: MutableMapping[str, Baseline] = field(default_factory=dict)
+    """The site's only state between rounds. The trainer updates it."""
+    batch_factor: int = MAXIMUM_BATCH_FACTOR
+    """The largest batch is this multiple of the directive's `batch_size`."""
+    deadline: float = math.inf
+    """After this `time.monotonic`, no step starts unless the subject minimum needs it."""
+    report_progress: Callable[[], None] = lambda: None
+    """It is called after every batch."""
+
+
+class _EmbeddingCache:
+    """Runs the training encoder of `base`, which is the next version's encoder, at most once on each row."""
+
+    def __init__(self, encoder: Encoder, base: Model, features: RowFeatures) -> None:
+        thread_count = torch.get_num_threads()
+        self.training_encoder = compute_training_encoder(encoder.layout, base, thread_count=thread_count)
+        self._iterate_embeddings = partial(
+            iterate_embeddings, encoder, Model(self.training_encoder, {}), features
+        )
+        self._rows: Rows = np.empty(0, np.intp)
+        self._embeddings = torch.empty(0, encoder.layout.head_size - 1)
+
+    @property
+    def row_count(self) -> int:
+        return len(self._rows)
+
+    def embed_rows(self, rows: Rows) -> Tensor:
+        new_rows = np.setdiff1d(rows, self._rows)
+        parts = [part.cpu() for part in self._iterate_embeddings(new_rows)]
+        self._rows, self._embeddings = np.r_[self._rows, new_rows], torch.cat([self._embeddings, *parts])
+        order = self._rows.argsort()
+        return self._embeddings[order[self._rows.searchsorted(rows, sorter=order)]]
+
+
+class LocalTrainer:
+    """Trains on one site's data. It keeps no state, and no copy of the model, between rounds.
+
+    `secret_seed` and the round determine the rows that it draws and its noise, so the coordinator knows
+    neither. Unless the round is masked, each class of each task trains on at least `minimum_subject_count`
+    subjects, whatever the directive. A minimum of 0 turns every protection of subjects off. Without
+    `reports_metrics`, the validation terms are zeros.
+    """
+
+    def __init__(
+        self,
+        definition: Definition,
+        dataset: SiteDataset,
+        *,
+        secret_seed: bytes,
+        minimum_subject_count: int,
+        reports_metrics: bool = True,
+        device: str = "auto",
+    ) -> None:
+        self._encoder = load_encoder(definition, device=device)
+        self._encoder.controls.compile_kernels(self._encoder.device)
+        self._dataset = dataset
+        self._sampler = RowSampler(dataset.training)
+        self._features = TrainingFeatures(self._encoder, dataset.training, minimum_subject_count)
+        self._secret_seed = secret_seed
+        self._minimum_subject_count = minimum_subject_count
+        self._reports_metrics = reports_metrics
+
+    def train_round(self, inputs: LocalRound) -> TrainingResult:
+        """Train the tasks of the directive's `loss_weights`, all of which must have labels here."""
+        encoder, subspace = self._encoder, inputs.subspace
+        head_size = None if subspace is None else encoder.layout.head_size
+        tasks = {name: create_terms(head_size) for name in inputs.directive.loss_weights}
+        result = TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
+        key = derive_key(self._secret_seed, "training", str(inputs.round_number), inputs.base_model_hash)
+        generator = np.random.default_rng(int.from_bytes(key))
+        torch_seed = int(generator.integers(2**63))
+        with (
+            seed_generators(torch_seed, encoder.device),
+            encoder.report_batches(inputs.report_progress),
+            encoder.use_fast_kernels(),
+        ):
+            if self._reports_metrics:
+                self._add_validation_terms(inputs, tasks)
+            if subspace is None:
+                return result
+            cache = _EmbeddingCache(encoder, inputs.base, self._features)
+            samples = self._draw_head_rows(inputs, generator, cache)
+            local_tasks = [self._create_task(inputs, name, rows) for name, rows in samples.items()]
+            scale = compute_site_scale(
+                max(self._sampler.subject_counts[name] for name in tasks), inputs.directive.training
+            )
+            heads = TrainingHeads(
+                local_tasks,
+                learning_rate=scale.head_fraction * inputs.directive.training.head_learning_rate,
+                embedding_norm=inputs.directive.embedding_norm,
+                local_fraction=scale.local_fraction,
+            )
+            coefficients, step_scales = self._train_encoder(inputs, subspace, scale, heads, generator, cache)
+        for index, (name, rows) in enumerate(samples.items()):
+            self._add_training_terms(inputs, name, rows, local_tasks[index], heads.heads[index], tasks[name])
+            if self._minimum_subject_count:
+                step_count = inputs.directive.training.step_count
+                influence = step_count * heads.estimate_influence(index, rows.embeddings)
+                _add_noise(
+                    tasks[name], derive_key(key, name), influence, inputs.directive.noise_site_counts[name]
+                )
+        if cache.row_count >= _LARGE_SAMPLE_SIZE:
+            release_free_memory()
+        return TrainingResult(tasks=tasks, coefficients=coefficients, step_scales=step_scales)
+
+    def _get_class_minimum(self, inputs: LocalRound) -> int:
+        return 0 if inputs.is_masked else self._minimum_subject_count
+
+    def _add_validation_terms(self, inputs: LocalRound, tasks: Mapping[str, Terms]) -> None:
+        reports = validate_model(
+            self._encoder,
+            inputs.base,
+            {name: inputs.directive.tasks[name] for name in tasks},
+            self._dataset.validation,
+            secret_seed=self._secret_seed if self._minimum_subject_count else None,
+        )
+        for name, report in reports.items():
+            if report is not None:
+                inputs.baselines[name] = add_validation_terms(
+                    tasks[name], report, inputs.base_model_hash, inputs.baselines.get(name)
+                )
+
+    def _draw_head_rows(
+        self, inputs: LocalRound, generator: np.random.Generator, cache: _EmbeddingCache
+    ) -> dict[str, HeadRows]:
+        directive, dataset, minimum = (
+            inputs.directive,
+            self._dataset.training,
+            self._get_class_minimum(inputs),
+        )
+        row_ratios = {name: directive.get_task_state(name).row_ratio for name in directive.loss_weights}
+        sample = self._sampler.draw_head_sample(row_ratios, generator, minimum)
+        embeddings = cache.embed_rows(sample.rows)
+        targets = compute_targets(self._sampler, inputs.base, directive, sample, embeddings, minimum)
+        samples = {}
+        for index, name in enumerate(directive.loss_weights):
+            rows = np.flatnonzero(sample.weights[:, index])
+            samples[name] = HeadRows(
+                embeddings=embeddings[rows],
+                targets=targets[rows, index],
+                weights=torch.from_numpy(sample.weights[rows, index]),
+                subject_indexes=np.unique(dataset.subject_ids[sample.rows[rows]], return_inverse=True)[1],
+            )
+        return samples
+
+    def _create_task(self, inputs: LocalRound, name: str, rows: HeadRows) -> LocalTask:
+        """Use the site's own mean label for what the federation has not estimated yet."""
+        task_type = create_task_type(inputs.directive.tasks[name])
+        bias, label_variance = task_type.fit_constant(
+            rows.targets, rows.weights / rows.weights.sum(), self._sampler.subject_counts[name]
+        )
+        training_head = torch.tensor(get_training_head(self._encoder.layout, inputs.base, name))
+        if name not in inputs.base.heads:
+            training_head[-1] = bias
+        task = LocalTask(
+            task_type=task_type,
+            training_head=training_head,
+            loss_weight=inputs.directive.loss_weights[name],
+            squared_error=inputs.directive.squared_errors.get(name, label_variance),
+        )
+        if not self._minimum_subject_count:
+            return task
+        directive = inputs.directive
+        error_limit = get_units(directive.tasks[name], task.squared_error, 1)[0]
+        variance = directive.encoder_noise_variances.get(name, 0) * directive.training.step_count
+        noise_scale = error_limit * math.sqrt(variance / self._sampler.subject_counts[name])
+        return replace(task, error_limit=error_limit, noise_scale=noise_scale)
+
+    def _add_training_terms(
+        self,
+        inputs: LocalRound,
+        name: str,
+        rows: HeadRows,
+        task: LocalTask,
+        trained_head: Tensor,
+        terms: Terms,
+    ) -> None:
+        layout, base, directive = self._encoder.layout, inputs.base, inputs.directive
+        subject_count = self._sampler.subject_counts[name] * self._sampler.head_subject_fraction
+        outputs = rows.embeddings @ task.training_head[:-1] + task.training_head[-1]
+        squared_errors = task.task_type.compute_gradients(outputs, rows.targets).square()
+        squared_errors.clamp_(max=task.error_limit**2)
+        terms["subject_count"] = subject_count
+        terms["row_count"] = subject_count * self._sampler.get_row_ratio(name)
+        terms["squared_error_sum"] = float(rows.weights @ squared_errors)
+        flatten_terms(terms["head"])[:] = compute_head_terms(name, base, directive, rows)
+        terms["training_delta"] = subject_count * (
+            trained_head.numpy() - get_training_head(layout, base, name)
+        )
+
+    def _train_encoder(
+        self,
+        inputs: LocalRound,
+        subspace: Subspace,
+        scale: SiteScale,
+        heads: TrainingHeads,
+        generator: np.random.Generator,
+        cache: _EmbeddingCache,
+    ) -> tuple[Vector, tuple[float, ...]]:
+        """Train a copy of the encoder together with `heads`. Return its coefficients and step scales."""
+        encoder, base, directive = self._encoder, inputs.base, inputs.directive
+        settings, features, minimum = directive.training, self._features, self._get_class_minimum(inputs)
+        step_scales = encoder.get_step_scales(subspace)
+        if not settings.step_count:
+            return np.zeros(reduce_layout(encoder.layout, subspace).parameter_count, np.float32), step_scales
+        batches = self._sampler.draw_batches(
+            directive.loss_weights,
+            generator,
+            step_count=settings.step_count,
+            minimum_batch_size=settings.batch_size,
+            minimum_subject_count=minimum,
+            batch_factor=inputs.batch_factor,
+        )
+        rows, weights = batches.sample.rows, torch.from_numpy(batches.sample.weights)
+        targets = (
+            compute_targets(self._sampler, base, directive, batches.sample, cache.embed_rows(rows), minimum)
+            if minimum
+            else scale_labels(self._dataset.training, directive, rows)
+        )
+        anchor_loss = AnchorLoss(
+            encoder, base, directive, anchors=inputs.anchors, features=features, rows=rows
+        )
+        encoder.controls.dropout_rate = settings.dropout_rate
+        with encoder.bind_subspace(cache.training_encoder, subspace):
+            sample_features = gather_features(features, rows[:PRECONDITIONER_ROW_COUNT], encoder.device)
+            with features.freeze_rare_codes(rows[:PRECONDITIONER_ROW_COUNT]):
+                optimizer = LocalOptimizer(
+                    encoder,
+                    subspace,
+                    sample_features,
+                    learning_rate=scale.local_fraction * settings.learning_rate,
+                    subject_count=scale.subject_count,
+                )
+            for draws in batches.steps:
+                with features.freeze_rare_codes(rows[draws]):
+                    outputs = encoder.embed(gather_features(features, rows[draws], encoder.device))
+                embeddings = outputs.detach().cpu()
+                gradient = heads.train_batch(embeddings, targets[draws], weights[draws])
+                anchor_loss.add_gradient(gradient, embeddings, rows[draws])
+                # A scalar, because passing a gradient to `backward` imports SymPy.
+                torch.autograd.backward((outputs * gradient.to(encoder.device)).sum())
+                optimizer.apply_gradients(heads.get_error_ratio())
+                if draws[-1] + 1 >= batches.required_draw_count and time.monotonic() >= inputs.deadline:
+                    break
+        return np.float32(scale.gain) * optimizer.get_coefficients(), step_scales
+
+
+def _add_noise(terms: Terms, key: bytes, training_influence: float, site_count: int) -> None:
+    """Add this site's share of the noise, so that the sum of `site_count` sites has all of it."""
+    scales = np.zeros_like(terms)
+    flatten_terms(scales["head"])[:] = scales["squared_error_sum"] = NOISE_SCALE
+    scales["training_delta"][:-1] = training_influence
+    values = flatten_terms(terms)
+    values += flatten_terms(scales) * draw_normal_vector(key, len(values)) / math.sqrt(site_count)

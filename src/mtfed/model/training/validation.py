@@ -1,0 +1,107 @@
+"""The aggregates that a site reports about the base version. See journal/validation-reports.md."""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from mtfed.aggregation.terms import Terms
+from mtfed.codec import Model
+from mtfed.data.dataset import Dataset
+from mtfed.model.encoders.encoder import Encoder
+from mtfed.model.evaluation import compute_outputs
+from mtfed.model.metrics import Values
+from mtfed.model.noise import KeyedNoise, derive_key
+from mtfed.model.task_types import ValidationRows, create_task_type
+from mtfed.model.training.sampling import compute_row_weights
+from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.validation import SUM_NAMES, Baseline, ValidationReport
+
+MAXIMUM_VALIDATION_ROW_COUNT = 4096
+"""This limit applies to each task. It bounds the time that a large site spends on validation in a round."""
+
+_VARYING_NOISE_FRACTION = 0.2
+"""The noise that changes with the model, relative to the constant noise."""
+
+
+def validate_model(
+    encoder: Encoder,
+    model: Model,
+    tasks: Mapping[str, TaskSettings],
+    dataset: Dataset,
+    *,
+    secret_seed: bytes | None,
+) -> dict[str, ValidationReport | None]:
+    """Score `tasks` on the same rows in every round. A `secret_seed` of None gives exact sums."""
+    rows_by_task = {}
+    for name in tasks:
+        if name in dataset.labels and len(rows := np.flatnonzero(~np.isnan(dataset.labels[name]))):
+            rows_by_task[name] = rows[:: math.ceil(len(rows) / MAXIMUM_VALIDATION_ROW_COUNT)]
+    if not rows_by_task:
+        return {}
+    all_rows = np.unique(np.concatenate(list(rows_by_task.values())))
+    outputs = compute_outputs(encoder, model, rows_by_task, dataset.features, rows=all_rows)
+    return {
+        name: create_validation_report(
+            tasks[name],
+            outputs[all_rows.searchsorted(rows), index],
+            dataset.labels[name][rows],
+            dataset.subject_ids[rows],
+            noise_key=None if secret_seed is None else derive_key(secret_seed, "validation", name),
+        )
+        for index, (name, rows) in enumerate(rows_by_task.items())
+    }
+
+
+def create_validation_report(
+    task: TaskSettings,
+    outputs: Values,
+    labels: Values,
+    subject_ids: NDArray[np.int64],
+    *,
+    noise_key: bytes | None,
+) -> ValidationReport | None:
+    """Return the sums over some labelled rows, or None if an output is not finite.
+
+    `noise_key` must be secret, and the same in every round. It determines three kinds of noise:
+
+    - Each subject's labels are randomized once, so no number of reports determines the true labels.
+    - Each sum has a constant offset of about one subject's term, which averaging does not remove.
+    - Each sum has a smaller offset that changes with `outputs`, which differencing does not remove.
+    """
+    if not np.isfinite(outputs).all():
+        return None
+    subjects, subject_indexes = np.unique(subject_ids, return_inverse=True)
+    rows = ValidationRows(
+        outputs=outputs.astype(np.float64),
+        labels=labels.astype(np.float64),
+        weights=len(subjects) * compute_row_weights(subject_indexes),
+        subject_indexes=subject_indexes,
+        subject_count=len(subjects),
+    )
+    task_type = create_task_type(task)
+    if noise_key is None:
+        sums = task_type.compute_sums(rows, None)
+    else:
+        sums = task_type.compute_sums(rows, KeyedNoise(derive_key(noise_key, "subjects"), subjects))
+        indexes = np.arange(len(sums))
+        constant = KeyedNoise(derive_key(noise_key, "constant"), indexes).draw_normal()
+        varying = KeyedNoise(derive_key(noise_key, "varying", outputs.tobytes()), indexes).draw_normal()
+        for name, offset in zip(sums, constant + _VARYING_NOISE_FRACTION * varying, strict=True):
+            sums[name] += task_type.noise_scales[name] * float(offset)
+    return ValidationReport(subject_count=len(subjects), is_perturbed=noise_key is not None, **sums)
+
+
+def add_validation_terms(
+    terms: Terms, report: ValidationReport, model_hash: str, baseline: Baseline | None
+) -> Baseline:
+    """Put `report` and its comparison with `baseline` into a task's `terms`, and return the next baseline."""
+    current = Baseline(model_hash=model_hash, mean_loss=report.loss_sum / report.subject_count)
+    baseline, sums = baseline or current, terms["validation"]
+    for name in (*SUM_NAMES, "subject_count"):
+        sums[name] = getattr(report, name)
+    sums["site_count"], sums["perturbed_site_count"] = 1, report.is_perturbed
+    sums["perturbed_subject_count"] = report.is_perturbed * report.subject_count
+    sums["baseline_loss_sum"] = baseline.mean_loss * report.subject_count
+    return baseline if baseline.model_hash == model_hash else current

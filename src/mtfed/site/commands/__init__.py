@@ -1,0 +1,1 @@
+"""The operations of the `mtfed site` commands other than `run`."""

@@ -1,0 +1,100 @@
+"""`mtfed site compare`: the federation's model against one trained on this site alone. Nothing is sent."""
+
+from collections.abc import Collection
+from pathlib import Path
+
+import numpy as np
+
+from mtfed.data.assembly import hash_subjects
+from mtfed.data.dataset import Dataset, SiteDataset, load_dataset, load_site_dataset
+from mtfed.data.directory import HELD_OUT_SPLIT, TUNING_SPLIT
+from mtfed.data.meds import MedsReader
+from mtfed.model.comparison.baseline import LocalBaseline
+from mtfed.model.comparison.confidence_intervals import TaskComparison, compare_outputs
+from mtfed.model.inference.adaptation import adapt_export
+from mtfed.model.inference.prediction import Predictor
+from mtfed.model.task_types import create_task_type
+from mtfed.protocol.base import Struct
+from mtfed.protocol.errors import DataError
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.site.commands.export import read_shared_export
+from mtfed.site.state import SiteState
+
+_EARLY_STOPPING_FRACTION = 0.1
+
+
+class Comparison(Struct, frozen=True, kw_only=True):
+    version: int
+    split: str
+    """The split on which both models were scored."""
+    tasks: dict[str, TaskComparison]
+    omitted_tasks: dict[str, str]
+    """The reason for each labelled or requested task that could not be compared."""
+
+
+def compare_models(
+    state_directory: Path,
+    *,
+    tag: str | None = None,
+    task_names: Collection[str] = (),
+    is_shared: bool = False,
+    report_progress: ProgressCallback = ignore_progress,
+) -> Comparison:
+    """Compare the version that has `tag` (default: the site's) on `task_names` (default: all with labels).
+
+    Unless `is_shared`, its heads are first adapted to the subjects that the local model is trained on.
+    """
+    state = SiteState(state_directory)
+    export = read_shared_export(state, tag=tag)
+    definition, configuration = export.definition, state.read_configuration()
+    configuration.policy.check_encoder(definition)
+    directory, device = configuration.data_directory, configuration.resources.device
+    predictor = Predictor(export, device=device, report_progress=report_progress)
+    requested = predictor.select_tasks(task_names)
+    allowed = {name: task for name, task in requested.items() if configuration.policy.allows_task(name)}
+
+    dataset = load_site_dataset(directory, features=definition.features, tasks=allowed)
+    split = HELD_OUT_SPLIT if HELD_OUT_SPLIT in MedsReader(directory).read_splits()["split"] else TUNING_SPLIT
+    if split == HELD_OUT_SPLIT:
+        test = load_dataset(directory, features=definition.features, tasks=allowed, split=split)
+    else:
+        dataset, test = _split_training_subjects(dataset.training), dataset.validation
+    tasks, omitted_tasks = {}, {}
+    parts = {"training": dataset.training, "validation": dataset.validation, "test": test}
+    for name, task in requested.items():
+        unlabelled = [title for title, part in parts.items() if not part.get_label_counts().get(name)]
+        if not unlabelled and name in predictor.untrained_tasks:
+            omitted_tasks[name] = f"its head has never been trained in version {predictor.version}"
+        elif not unlabelled:
+            tasks[name] = task
+        elif task_names or len(unlabelled) < len(parts):
+            reason = f"no {unlabelled[0]} subject has its label"
+            omitted_tasks[name] = reason if name in allowed else "it is not in allowed_tasks"
+    if not tasks:
+        reasons = "; ".join(f"{name}: {reason}" for name, reason in omitted_tasks.items())
+        raise DataError(f"no task can be compared on {directory}: {reasons or 'none has labels'}")
+
+    if not is_shared:
+        export = adapt_export(export, dataset, device=device, report_progress=report_progress)
+        predictor = Predictor(export, device=device, report_progress=report_progress)
+    federation_outputs = predictor.compute_outputs(test, tasks)
+    baseline = LocalBaseline(definition, tasks, dataset, device=device)
+    baseline.train_models(report_progress)
+    results = {}
+    for name, task in tasks.items():
+        rows = np.flatnonzero(~np.isnan(test.labels[name]))
+        results[name] = compare_outputs(
+            create_task_type(task),
+            federation_outputs=federation_outputs[name][rows],
+            local_outputs=baseline.compute_outputs(name, test, rows),
+            labels=test.labels[name][rows],
+            subject_ids=test.subject_ids[rows],
+            report_progress=report_progress,
+        )
+    return Comparison(version=predictor.version, split=split, tasks=results, omitted_tasks=omitted_tasks)
+
+
+def _split_training_subjects(training: Dataset) -> SiteDataset:
+    """Reserve subjects for early stopping, where the validation subjects must serve as the test set."""
+    is_validation = hash_subjects(training.subject_ids) >= 1 - _EARLY_STOPPING_FRACTION
+    return SiteDataset(training.select_rows(~is_validation), training.select_rows(is_validation))

@@ -1,0 +1,50 @@
+"""The part of `mtfed site check` that loads the data and the encoder."""
+
+from collections.abc import Iterator
+
+from mtfed.data.dataset import list_tasks
+from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.site_api import ExclusionReason, FederationResponse
+from mtfed.site.commands.check_result import CheckResult
+from mtfed.site.rounds.training import DeclineError, SiteTrainer, load_permitted_data
+from mtfed.site.state import SiteState
+
+
+def check_data(state: SiteState, federation: FederationResponse) -> Iterator[CheckResult]:
+    configuration, definition = state.read_configuration(), federation.get_latest_definition()
+    try:
+        data = load_permitted_data(state, configuration, definition, federation.tasks)
+    except (MtfedError, OSError) as error:
+        yield CheckResult("data", "failed", str(error), "correct the data, or data_directory in site.toml")
+        return
+    if data.label_counts:
+        counts = ", ".join(f"{task} ({count} labels)" for task, count in sorted(data.label_counts.items()))
+        yield CheckResult("data", "ok", f"trains {counts}")
+    elif not data.admission.explanations:
+        fix = f"add labels/<task>/ for one of {', '.join(federation.tasks)}, or review [policy] in site.toml"
+        yield CheckResult("data", "failed", "the policy and the data admit no task", fix)
+    for task, explanation in data.admission.explanations.items():
+        fix = "none; the policy protects these subjects, and docs/privacy.md describes its settings"
+        if data.admission.reasons.get(task) == ExclusionReason.WRONG_LABEL_SCALE:
+            fix = f"correct labels/{task}/ or the task; docs/data.md describes this check"
+        yield CheckResult("data", "warning", f"task {task} is left out: {explanation}", fix)
+    known_names = {task.casefold() for task in federation.tasks}  # labels/ matches in any letter case.
+    unknown_tasks = sorted(
+        {task for task in list_tasks(configuration.data_directory) if task.casefold() not in known_names}
+        | {task for task in configuration.policy.allowed_tasks or () if task not in federation.tasks}
+    )
+    if unknown_tasks:
+        detail = f"allowed_tasks or labels/ names {', '.join(unknown_tasks)}, which the federation lacks"
+        fix = f"none, unless one is meant to be a task of the federation: {', '.join(federation.tasks)}"
+        yield CheckResult("data", "warning", detail, fix)
+    for message in data.dataset.warnings:
+        yield CheckResult("data", "warning", message, "correct the data or its code mapping")
+    try:
+        SiteTrainer(configuration, definition, data)
+    except DeclineError as error:
+        fix = "install the encoder package that the administrator uses, and review site.toml"
+        yield CheckResult("model", "failed", str(error), fix)
+    else:
+        yield CheckResult(
+            "model", "ok", f"encoder {definition.encoder}, {definition.layout.parameter_count:,} parameters"
+        )

@@ -1,0 +1,106 @@
+"""`mtfed site dry-run`: trains one round locally, and shows what would be sent without sending it."""
+
+import asyncio
+from dataclasses import replace
+from pathlib import Path
+
+from mtfed.aggregation.aggregate import create_genesis_manifest
+from mtfed.aggregation.planning import create_assignment, plan_round
+from mtfed.aggregation.terms import describe_scalars
+from mtfed.codec import Model, create_initial_model
+from mtfed.protocol import site_api
+from mtfed.protocol.base import Struct, decode
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
+from mtfed.protocol.endpoint import Empty
+from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.masking import ENCODER_SEGMENT
+from mtfed.protocol.rounds import Update
+from mtfed.protocol.settings import Settings
+from mtfed.protocol.site_api import DeclineReason, ExclusionReason
+from mtfed.site.client import connect_site
+from mtfed.site.rounds.training import DeclineError, SiteTrainer, load_permitted_data
+from mtfed.site.state import SiteState
+
+
+class HeadPreview(Struct, frozen=True, kw_only=True):
+    delta_size: int
+    """The size of all of the task's terms."""
+    report: dict[str, object]
+    """The scalars among them."""
+
+
+class DryRun(Struct, frozen=True, kw_only=True):
+    """Every value that derives from the site's data and would leave it. Sizes are in bytes."""
+
+    site_id: str
+    label_counts: dict[str, int]
+    excluded_tasks: dict[str, ExclusionReason]
+    masked_only_tasks: tuple[str, ...]
+    update_size: int
+    encoder_delta_size: int
+    heads: dict[str, HeadPreview]
+
+
+async def perform_dry_run(state_directory: Path) -> tuple[DryRun, bytes]:
+    """Return the preview and the encoded update. The only request that it sends asks for the task list."""
+    state = SiteState(state_directory)
+    async with connect_site(state) as client:
+        federation = await client.call_endpoint(site_api.GET_FEDERATION, Empty())
+    return await asyncio.to_thread(
+        _create_update, state, federation.get_latest_definition(), federation.tasks
+    )
+
+
+def _create_update(
+    state: SiteState, definition: Definition, tasks: dict[str, TaskSettings]
+) -> tuple[DryRun, bytes]:
+    """Train a new model with the default settings, through the code of a real round."""
+    configuration = state.read_configuration()
+    site_id = state.read_identity().site_id
+    data = load_permitted_data(state, configuration, definition, tasks)
+    # The preview has no masks, so that it can be read, but it has the tasks of a masked round.
+    admission = replace(data.admission, masked_only_tasks=set())
+    trainer = SiteTrainer(configuration, definition, replace(data, admission=admission))
+    if not data.label_counts:
+        raise DeclineError(
+            DeclineReason.POLICY, "the policy and the data admit no task; run `mtfed site check`"
+        )
+    base, settings = _create_model(definition), Settings(tasks=tasks)
+    plan = plan_round(
+        definition=definition,
+        epoch=1,
+        round_number=1,
+        base=create_genesis_manifest(definition, settings=settings, model=base),
+        settings=settings,
+        label_counts={site_id: data.label_counts},
+        previous_quorums=None,
+    )
+    assignment = create_assignment(plan, site_id, seconds_remaining=0)
+    result = trainer.run_round(base, assignment)
+    payload = trainer.encode_result(assignment, result, site_id=site_id)
+    segments = decode(payload, Update).segments
+    preview = DryRun(
+        site_id=site_id,
+        label_counts=data.label_counts,
+        excluded_tasks=data.admission.reasons,
+        masked_only_tasks=data.admission.registration.masked_only_tasks,
+        update_size=len(payload),
+        encoder_delta_size=len(segments[ENCODER_SEGMENT]),
+        heads={
+            task: HeadPreview(delta_size=len(segments[task]), report=describe_scalars(terms))
+            for task, terms in result.tasks.items()
+        },
+    )
+    return preview, payload
+
+
+def _create_model(definition: Definition) -> Model:
+    """Return initial parameters without a download. The policy must have admitted the encoder."""
+    if definition.encoder in BUILTIN_ENCODERS:
+        return create_initial_model(definition.layout, definition.seed)
+    from mtfed.model.definition import create_initial_snapshot  # Imports PyTorch.
+    from mtfed.model.encoders.encoder import Encoder
+
+    return create_initial_snapshot(
+        Encoder(definition.encoder, len(definition.features), seed=definition.seed)
+    )

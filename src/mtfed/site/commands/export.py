@@ -1,0 +1,59 @@
+"""`mtfed site export`: a version that the site has retained, without any request to the coordinator."""
+
+from pathlib import Path
+
+from mtfed.data.dataset import SiteDataset, load_site_dataset
+from mtfed.model.inference.adaptation import adapt_export
+from mtfed.model.inference.export import Export, write_export
+from mtfed.protocol.errors import DataError
+from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.site.configuration import SiteConfiguration
+from mtfed.site.state import SiteState
+from mtfed.site.versions.retained import read_retained_version
+
+
+def export_site_version(
+    state_directory: Path,
+    output_directory: Path,
+    *,
+    tag: str | None = None,
+    is_shared: bool = False,
+    report_progress: ProgressCallback = ignore_progress,
+) -> Export:
+    """Write the version that has `tag` (default: the site's version), with heads adapted to the site's data.
+
+    With `is_shared`, write the same files as `mtfed export`, and read no data.
+    """
+    state = SiteState(state_directory)
+    export = read_shared_export(state, tag=tag)
+    if not is_shared:
+        configuration = state.read_configuration()
+        configuration.policy.check_encoder(export.definition)
+        export = adapt_export(
+            export,
+            _load_adaptation_dataset(configuration, export),
+            device=configuration.resources.device,
+            report_progress=report_progress,
+        )
+    write_export(output_directory, export)
+    return export
+
+
+def read_shared_export(state: SiteState, *, tag: str | None) -> Export:
+    manifest, model = read_retained_version(state, tag=tag)
+    return Export(state.read_definition().apply_specification(model.specification), manifest, model)
+
+
+def _load_adaptation_dataset(configuration: SiteConfiguration, export: Export) -> SiteDataset:
+    """Bypass the running site's feature cache, which may be that of another version's schema."""
+    tasks = {
+        name: task
+        for name, task in export.manifest.settings.tasks.items()
+        if configuration.policy.allows_task(name)
+    }
+    try:
+        return load_site_dataset(
+            configuration.data_directory, features=export.definition.features, tasks=tasks
+        )
+    except DataError as error:
+        raise DataError(f"cannot adapt the heads: {error}. An export with --shared reads no data") from error

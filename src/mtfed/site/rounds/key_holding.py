@@ -1,0 +1,87 @@
+"""A site's part as a key holder. It runs beside the main loop, so that training does not delay it."""
+
+import asyncio
+import logging
+from typing import NoReturn
+
+from mtfed.masking.holder import HeldRound, KeyRing
+from mtfed.protocol import site_api
+from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
+from mtfed.protocol.masking import KeyOffer, MaskingTerms
+from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.runtime.failpoints import Failpoint, reach_failpoint
+from mtfed.site.client import SiteClient
+from mtfed.site.records import AnswerRecord
+from mtfed.site.rounds.upload import upload_update
+
+_logger = logging.getLogger(__name__)
+
+
+class KeyHolding:
+    def __init__(self, client: SiteClient) -> None:
+        identity = client.egress.identity
+        self._client = client
+        self._key_ring = KeyRing(identity.federation_id, identity.site_id)
+        self._rounds = asyncio.Queue[HeldRound]()
+
+    def create_offer(self) -> KeyOffer:
+        return self._key_ring.create_offer(self._client.egress.credential.sign_statement)
+
+    def accept_terms(self, terms: MaskingTerms) -> None:
+        if (held_round := self._key_ring.accept_terms(terms)) is not None:
+            self._rounds.put_nowait(held_round)
+
+    async def serve_rounds(self) -> NoReturn:
+        """Serve the newest round that names this process. An earlier one has finished by then."""
+        held_round = await self._rounds.get()
+        while True:
+            task = asyncio.create_task(self._serve_round(held_round))
+            try:
+                held_round = await self._rounds.get()
+            finally:
+                await cancel_tasks([task])
+
+    async def _serve_round(self, held_round: HeldRound) -> None:
+        try:
+            await self._answer_round(held_round)
+        except MtfedError as error:
+            if not (isinstance(error, RequestError) and error.code is ErrorCode.LATE):
+                _logger.warning(
+                    "no answer as key holder of round %d: %s", held_round.terms.round_number, error
+                )
+
+    async def _answer_round(self, held_round: HeldRound) -> None:
+        client, round_number = self._client, held_round.terms.round_number
+        reach_failpoint(Failpoint.HOLDER_NAMED, round_number)
+        sealed_set_hash = None
+        while sealed_set_hash is None:
+            response = await client.call_endpoint(
+                site_api.LIST_ENVELOPES,
+                site_api.EnvelopesRequest(round_number=round_number, known_count=held_round.envelope_count),
+                wait_seconds=site_api.ENVELOPE_WAIT_SECONDS,
+            )
+            if response.envelopes:
+                await asyncio.to_thread(held_round.add_envelopes, response.envelopes)
+                reach_failpoint(Failpoint.HOLDER_ENVELOPES_ADDED, round_number)
+            sealed_set_hash = response.sealed_set_hash
+        answer = held_round.answer_round(sealed_set_hash)
+        payload = encode(answer)
+        client.egress.log.append_record(
+            AnswerRecord,
+            round_number=round_number,
+            digest=hash_bytes(payload),
+            size=len(payload),
+            sealed_set_hash=sealed_set_hash,
+            site_count=held_round.envelope_count,
+            segments=tuple(sorted(answer.shares)),
+            tasks_below_minimum=answer.tasks_below_minimum,
+        )
+        reach_failpoint(Failpoint.HOLDER_ANSWER_CREATED, round_number)
+        await upload_update(
+            client,
+            round_number=round_number,
+            payload=payload,
+            is_resumed=False,
+            endpoint=site_api.UPLOAD_ANSWER,
+        )

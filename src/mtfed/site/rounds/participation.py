@@ -1,0 +1,189 @@
+"""A site's part in one round: train, encode, store, upload, or else decline."""
+
+import functools
+import time
+from typing import Literal
+
+from mtfed.aggregation.terms import describe_scalars
+from mtfed.aggregation.updates import TrainingResult, get_update_size
+from mtfed.protocol import site_api
+from mtfed.protocol.base import Name, PositiveCount, Struct, decode, hash_bytes
+from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.rounds import Assignment, Update
+from mtfed.protocol.site_api import DeclineReason, DeclineRequest, Phase
+from mtfed.protocol.validation import Baseline
+from mtfed.runtime.failpoints import Failpoint, reach_failpoint
+from mtfed.site.activity import ActivityRecorder
+from mtfed.site.client import SiteClient
+from mtfed.site.compute import run_computation
+from mtfed.site.configuration import Policy
+from mtfed.site.records import UpdateRecord
+from mtfed.site.rounds.progress import PhaseTracker
+from mtfed.site.rounds.training import DeclineError, SiteTrainer, translate_errors
+from mtfed.site.rounds.upload import upload_update
+from mtfed.site.state import SiteState, read_recomputable_file
+from mtfed.site.versions.store import VersionStore
+
+_ROUND_CLOSED_CODES = (ErrorCode.LATE, ErrorCode.CONFLICT, ErrorCode.NOT_MEMBER)
+_UPDATE_REFUSED_CODES = (ErrorCode.INVALID_UPDATE, ErrorCode.TOO_LARGE, ErrorCode.DIGEST_MISMATCH)
+
+
+class PendingUpdate(Struct, frozen=True, kw_only=True):
+    """Durable before the first piece leaves, so that a restarted site sends the same bytes."""
+
+    format_version: Literal[1] = 1
+    epoch: PositiveCount
+    round_number: PositiveCount
+    policy: Policy
+    """The update is dropped if the policy has changed since it was made."""
+    digest: str
+    payload: bytes
+
+
+class StoredBaselines(Struct, frozen=True, kw_only=True):
+    """The validation losses from which a shift of the data is measured. Lost ones are measured again."""
+
+    format_version: Literal[1] = 1
+    tasks: dict[Name, Baseline] = {}
+
+
+class Participation:
+    def __init__(
+        self,
+        state: SiteState,
+        client: SiteClient,
+        store: VersionStore,
+        recorder: ActivityRecorder,
+        progress: PhaseTracker,
+    ) -> None:
+        self._state = state
+        self._client = client
+        self._store = store
+        self._recorder = recorder
+        self._progress = progress
+
+    async def resume_upload(self, epoch: int) -> int:
+        """Finish the upload that a crash or an error interrupted. Return its round number, or 0."""
+        pending = read_recomputable_file(self._state.pending_update_path, PendingUpdate)
+        if pending is None:
+            return 0
+        is_current = pending.epoch == epoch and pending.policy == self._state.read_configuration().policy
+        if not is_current or hash_bytes(pending.payload) != pending.digest:
+            self._state.pending_update_path.unlink()
+            return 0
+        self._enter_upload_phase(pending.round_number)
+        await self._upload_update(pending, is_resumed=True)
+        return pending.round_number
+
+    async def answer_assignment(
+        self, assignment: Assignment, trainer: SiteTrainer, *, deadline: float
+    ) -> None:
+        """Answer `assignment`, whose base version the store holds. `deadline` is a monotonic time."""
+        self._progress.closed_round = assignment.round_number - 1
+        reach_failpoint(Failpoint.SITE_ASSIGNED, assignment.round_number)
+        try:
+            await self._train_and_upload(assignment, trainer, deadline)
+        except DeclineError as error:
+            await self.decline_round(assignment.epoch, assignment.round_number, error)
+
+    async def decline_round(self, epoch: int, round_number: int, error: DeclineError) -> None:
+        self._recorder.record_round(epoch, round_number, "declined", f"{error.reason}: {error}")
+        try:
+            await self._client.call_endpoint(
+                site_api.DECLINE, DeclineRequest(round_number=round_number, reason=error.reason)
+            )
+        except RequestError as refusal:
+            if refusal.code not in _ROUND_CLOSED_CODES:
+                raise
+
+    async def _train_and_upload(self, assignment: Assignment, trainer: SiteTrainer, deadline: float) -> None:
+        loaded = self._store.loaded
+        assert loaded is not None
+        layout = self._store.definition.apply_specification(loaded.model.specification).layout
+        update_size = get_update_size(layout, assignment.code, assignment.task_shares)
+        stored = read_recomputable_file(self._state.baselines_path, StoredBaselines) or StoredBaselines()
+        baselines = dict(stored.tasks)
+
+        def train_model() -> TrainingResult:
+            result = trainer.run_round(
+                loaded.model,
+                assignment,
+                anchors=self._store.load_anchors() if assignment.code else {},
+                baselines=baselines,
+                time_limit_seconds=self._client.link.get_training_seconds(
+                    update_size, deadline - time.monotonic()
+                ),
+                has_slow_link=self._client.link.is_slow(update_size),
+                report_progress=functools.partial(self._report_batch, assignment.round_number),
+            )
+            reach_failpoint(Failpoint.SITE_TRAINED, assignment.round_number)
+            return result
+
+        def store_update() -> PendingUpdate:
+            with translate_errors(DeclineReason.TRAINING_ERROR):
+                pending = self._store_update(assignment, trainer, result)
+                # After the update, so that a round which a crash repeats gives the same bytes.
+                if baselines != stored.tasks:
+                    self._state.write_file(self._state.baselines_path, StoredBaselines(tasks=baselines))
+                return pending
+
+        self._progress.enter_phase(Phase.TRAINING, f"a training batch of round {assignment.round_number}")
+        result = await run_computation(train_model)
+        self._enter_upload_phase(assignment.round_number)
+        pending = await run_computation(store_update)
+        reach_failpoint(Failpoint.SITE_UPDATE_STORED, assignment.round_number)
+        await self._upload_update(pending, is_resumed=False)
+
+    def _enter_upload_phase(self, round_number: int) -> None:
+        self._progress.enter_phase(Phase.UPLOADING, f"the upload of its update for round {round_number}")
+
+    def _report_batch(self, round_number: int) -> None:
+        """Called by the trainer after each batch. It ends the training once the update would be late."""
+        self._progress.report_progress()
+        if self._progress.closed_round >= round_number:
+            raise DeclineError(DeclineReason.OUT_OF_TIME, f"round {round_number} closed during the training")
+
+    def _store_update(
+        self, assignment: Assignment, trainer: SiteTrainer, result: TrainingResult
+    ) -> PendingUpdate:
+        payload = trainer.encode_result(assignment, result, site_id=self._client.egress.identity.site_id)
+        update = decode(payload, Update)  # Nothing but a valid `Update` is uploaded.
+        pending = PendingUpdate(
+            epoch=assignment.epoch,
+            round_number=assignment.round_number,
+            policy=trainer.configuration.policy,
+            digest=hash_bytes(payload),
+            payload=payload,
+        )
+        self._client.egress.log.append_record(
+            UpdateRecord,
+            is_durable=True,
+            epoch=pending.epoch,
+            round_number=pending.round_number,
+            base_model_hash=update.base_model_hash,
+            digest=pending.digest,
+            size=len(payload),
+            reports={task: describe_scalars(terms) for task, terms in result.tasks.items()},
+        )
+        self._state.write_file(self._state.pending_update_path, pending)
+        return pending
+
+    async def _upload_update(self, pending: PendingUpdate, *, is_resumed: bool) -> None:
+        epoch, round_number = pending.epoch, pending.round_number
+        try:
+            receipt = await upload_update(
+                self._client, round_number=round_number, payload=pending.payload, is_resumed=is_resumed
+            )
+        except RequestError as error:
+            if error.code in _UPDATE_REFUSED_CODES:
+                await self.decline_round(
+                    epoch, round_number, DeclineError(DeclineReason.UPDATE_REFUSED, str(error))
+                )
+            elif error.code in _ROUND_CLOSED_CODES:
+                self._recorder.record_round(epoch, round_number, "refused", f"{error.code}: {error}")
+            else:
+                raise
+        else:
+            reach_failpoint(Failpoint.SITE_RECEIPT_RECEIVED, round_number)
+            self._recorder.record_round(epoch, round_number, "acknowledged", f"{receipt.size} bytes")
+        self._state.pending_update_path.unlink(missing_ok=True)

@@ -1,0 +1,141 @@
+"""What a site is doing, and the heartbeats that tell the coordinator whether a round should wait for it."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import AsyncIterator
+from typing import NoReturn
+
+from mtfed.protocol import site_api
+from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.site_api import HEARTBEAT_SECONDS, HeartbeatRequest, Phase
+from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.site.client import SiteClient
+from mtfed.site.rounds.key_holding import KeyHolding
+
+COMPUTATION_TIMEOUT_SECONDS = 10.0
+"""Loading or training that reports no progress for this long is stalled."""
+_MAXIMUM_COMPUTATION_TIMEOUT_SECONDS = 60.0
+_TRANSFER_TIMEOUT_SECONDS = 30.0
+_FIRST_HEARTBEAT_SECONDS = 1.0
+"""Work that ends sooner needs no heartbeat."""
+
+_logger = logging.getLogger(__name__)
+
+
+class PhaseTracker:
+    """The current phase, and when it last advanced. `report_progress` can be called from any thread."""
+
+    def __init__(self) -> None:
+        self.phase = Phase.IDLE
+        self.closed_round = 0
+        """The highest round that is known to accept no more updates."""
+        self._subject = ""
+        self._progress_time = time.monotonic()
+        self._longest_batch_seconds = 0.0
+        self._idle_time = self._phase_time = self._progress_time
+        self._phase_seconds = defaultdict[str, float](float)
+        self._is_busy = asyncio.Event()
+
+    def enter_phase(self, phase: Phase, subject: str = "") -> None:
+        """`subject` tells the site's operator what the phase waits for. It does not leave the site."""
+        self.report_progress()
+        self._record_phase_time()
+        if self.phase is Phase.IDLE:
+            self._idle_time = self._progress_time
+        self.phase, self._subject = phase, subject
+        if phase is Phase.IDLE:
+            self._is_busy.clear()
+        else:
+            self._is_busy.set()
+
+    def _record_phase_time(self) -> None:
+        """Add the time of the phase that ends. After an upload, log and reset the totals."""
+        self._phase_seconds[f"{self.phase}_seconds"] += self._progress_time - self._phase_time
+        self._phase_time = self._progress_time
+        if self.phase is Phase.UPLOADING:
+            totals = {name: round(seconds, 3) for name, seconds in self._phase_seconds.items()}
+            _logger.info("phase times since the previous upload", extra=totals)
+            self._phase_seconds.clear()
+
+    def report_progress(self) -> None:
+        now = time.monotonic()
+        if self.phase is Phase.TRAINING:
+            self._longest_batch_seconds = max(self._longest_batch_seconds, now - self._progress_time)
+        self._progress_time = now
+
+    def _report_transfer_progress(self) -> None:
+        """A transfer in the background is no evidence that a computation advances."""
+        if self.phase not in (Phase.LOADING, Phase.TRAINING):
+            self.report_progress()
+
+    @property
+    def is_stalled(self) -> bool:
+        """The timeout of training adapts to the longest batch that this process has seen."""
+        match self.phase:
+            case Phase.IDLE:
+                return False
+            case Phase.LOADING:
+                timeout_seconds = COMPUTATION_TIMEOUT_SECONDS
+            case Phase.TRAINING:
+                timeout_seconds = max(2 * self._longest_batch_seconds, COMPUTATION_TIMEOUT_SECONDS)
+                timeout_seconds = min(timeout_seconds, _MAXIMUM_COMPUTATION_TIMEOUT_SECONDS)
+            case _:
+                timeout_seconds = _TRANSFER_TIMEOUT_SECONDS
+        return time.monotonic() - self._progress_time > timeout_seconds
+
+    def describe_stall(self) -> str | None:
+        if not self.is_stalled:
+            return None
+        return f"the site is waiting for {self._subject}, and rounds continue without it meanwhile"
+
+    @contextlib.asynccontextmanager
+    async def announce_site(self, client: SiteClient) -> AsyncIterator[None]:
+        """Make `client` that of a running site, which rounds wait for and name as a key holder."""
+        client.egress.instance_id = 1 + secrets.randbelow(2**32 - 1)
+        client.on_transfer_progress = self._report_transfer_progress
+        key_holding = KeyHolding(client)
+        client.create_key_offer, client.on_masking_terms = key_holding.create_offer, key_holding.accept_terms
+        tasks = [
+            asyncio.create_task(key_holding.serve_rounds()),
+            asyncio.create_task(self._send_heartbeats(client)),
+            asyncio.create_task(client.fail_back_periodically()),
+        ]
+        try:
+            yield
+        finally:
+            await cancel_tasks(tasks)
+
+    async def _send_heartbeats(self, client: SiteClient) -> NoReturn:
+        """Keep one heartbeat in flight whenever the site is not polling."""
+        failure_count = 0
+        while True:
+            await self._is_busy.wait()
+            if (delay_seconds := self._idle_time + _FIRST_HEARTBEAT_SECONDS - time.monotonic()) > 0:
+                await asyncio.sleep(delay_seconds)
+            elif self.phase is not Phase.IDLE:
+                url = client.url
+                try:
+                    await self._send_heartbeat(client, url)
+                    failure_count = 0
+                except MtfedError as error:  # The site's other requests meet the same error, and report it.
+                    self._report_transfer_progress()  # No transfer can advance without a replica.
+                    failure_count += 1
+                    await client.leave_replica(url, error)
+                    await client.wait_before_retry(failure_count)
+
+    async def _send_heartbeat(self, client: SiteClient, url: str) -> None:
+        request = HeartbeatRequest(
+            phase=Phase.STALLED if self.is_stalled else self.phase,
+            closed_round=self.closed_round,
+            uplink_kilobits_per_second=client.link.kilobits_per_second,
+        )
+        response = await client.egress.call_endpoint(
+            url, site_api.HEARTBEAT, request, timeout_seconds=HEARTBEAT_SECONDS + client.timeout_seconds
+        )
+        self.closed_round = response.closed_round
+        if response.masking is not None:
+            client.on_masking_terms(response.masking)

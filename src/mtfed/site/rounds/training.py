@@ -1,0 +1,290 @@
+"""A site's data and trainer behind its policy. Every local failure leaves this module as a code."""
+
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Callable, Iterator, Mapping, MutableMapping
+from dataclasses import dataclass, field, replace
+
+import msgspec
+import numpy as np
+
+from mtfed.aggregation.updates import TrainingResult, encode_update
+from mtfed.codec import Model
+from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
+from mtfed.data.label_scale import find_misscaled_tasks
+from mtfed.masking.envelopes import list_protected_tasks
+from mtfed.model.training.sampling import MAXIMUM_BATCH_FACTOR, REDUCED_BATCH_FACTOR
+from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.definition import Definition
+from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError, VerificationError
+from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.rounds import Assignment
+from mtfed.protocol.site_api import DeclineReason, ExclusionReason
+from mtfed.protocol.validation import Baseline
+from mtfed.site.configuration import Policy, SiteConfiguration
+from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger, open_ledger
+from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_privately
+from mtfed.site.rounds.bounds import bound_result
+from mtfed.site.state import SiteState
+
+_logger = logging.getLogger(__name__)
+
+
+class DeclineError(MtfedError):
+    """The site cannot take part in a round. Only `reason` leaves the site: the message may name a patient."""
+
+    def __init__(self, reason: DeclineReason, message: str) -> None:
+        super().__init__(message)
+        self.reason = reason
+
+
+@contextlib.contextmanager
+def translate_errors(reason: DeclineReason) -> Iterator[None]:
+    """Raise `DeclineError` in place of any exception, including those of a custom encoder."""
+    try:
+        yield
+    except DeclineError:
+        raise
+    except DataMismatchError as error:
+        raise DeclineError(DeclineReason(error.reason), str(error)) from error
+    except BudgetSpentError as error:
+        raise DeclineError(DeclineReason.POLICY, str(error)) from error
+    except StorageError as error:
+        raise DeclineError(DeclineReason.DISK_FULL, str(error)) from error
+    except (MtfedError, OSError) as error:
+        raise DeclineError(reason, str(error)) from error
+    except Exception as error:
+        _logger.exception("unexpected %s", reason)
+        raise DeclineError(reason, f"{type(error).__name__}: {error}") from error
+
+
+@dataclass(frozen=True)
+class PermittedData:
+    dataset: SiteDataset
+    admission: Admission
+    secret_seed: bytes = field(repr=False)
+    ledger: PrivacyLedger | None = None
+
+    @property
+    def label_counts(self) -> dict[str, int]:
+        return self.admission.label_counts
+
+
+def load_permitted_data(
+    state: SiteState,
+    configuration: SiteConfiguration,
+    definition: Definition,
+    tasks: Mapping[str, TaskSettings],
+    *,
+    is_preview: bool = True,
+) -> PermittedData:
+    """Load the features through the state directory's cache. Labels of other tasks are never read.
+
+    A preview spends no privacy budget, so nothing that derives from it may be sent.
+    """
+    dataset = load_site_dataset(
+        configuration.data_directory,
+        features=definition.features,
+        tasks={name: task for name, task in tasks.items() if configuration.policy.allows_task(name)},
+        cache_directory=state.cache_directory,
+    )
+    ledger = open_ledger(state, configuration.policy.privacy_budget, is_preview=is_preview)
+    return apply_policy(
+        configuration.policy, dataset, tasks, secret_seed=state.load_secret_seed(), ledger=ledger
+    )
+
+
+def _exclude_misscaled_tasks(data: PermittedData, tasks: Mapping[str, TaskSettings]) -> PermittedData:
+    """Under a privacy budget, only add a warning: an exclusion would publish an exact test of the labels."""
+    messages = find_misscaled_tasks(data.dataset.training, tasks)
+    if data.ledger is not None:
+        warnings = tuple(f"task {task}: {message}" for task, message in messages.items())
+        return replace(data, dataset=replace(data.dataset, warnings=data.dataset.warnings + warnings))
+    for task in sorted(messages.keys() & data.label_counts):
+        data.admission.exclude_task(task, ExclusionReason.WRONG_LABEL_SCALE, messages[task])
+    return data
+
+
+def apply_policy(
+    policy: Policy,
+    dataset: SiteDataset,
+    tasks: Mapping[str, TaskSettings],
+    *,
+    secret_seed: bytes,
+    ledger: PrivacyLedger | None = None,
+) -> PermittedData:
+    if policy.privacy_budget is None:
+        data = PermittedData(dataset, admit_tasks(policy, dataset.training), secret_seed)
+    else:
+        ledger = ledger or PrivacyLedger(policy.privacy_budget, secret_seed=secret_seed)
+        data = PermittedData(
+            dataset, admit_tasks_privately(policy, dataset.training, ledger), secret_seed, ledger
+        )
+    return _exclude_misscaled_tasks(data, tasks)
+
+
+class SiteTrainer:
+    """Trains under one configuration, on one state of the data. Its methods block.
+
+    A running site, `site dry-run` and the learning benchmarks all train through `run_round`.
+    """
+
+    def __init__(self, configuration: SiteConfiguration, definition: Definition, data: PermittedData) -> None:
+        self.configuration = configuration
+        self.definition = definition
+        self.data = data
+        self._label_counts = data.label_counts
+        with translate_errors(DeclineReason.POLICY):
+            configuration.policy.check_encoder(definition)
+        with translate_errors(DeclineReason.MODEL_MISMATCH):
+            from mtfed.model.training.trainer import LocalTrainer  # Imports PyTorch.
+
+            if data.ledger is not None:
+                from mtfed.model.training.private_training import PrivateTrainer
+
+                self._trainer: LocalTrainer | PrivateTrainer = PrivateTrainer(
+                    definition,
+                    data.dataset.training,
+                    secret_seed=data.secret_seed,
+                    subject_counts=data.admission.noisy_counts,
+                    release_sums=data.ledger.release_sums,
+                    release_cost=data.ledger.budget.round_cost,
+                    device=configuration.resources.device,
+                )
+                return
+            self._trainer = LocalTrainer(
+                definition,
+                data.dataset,
+                secret_seed=data.secret_seed,
+                minimum_subject_count=configuration.policy.minimum_subject_count,
+                reports_metrics=configuration.policy.reports_metrics,
+                device=configuration.resources.device,
+            )
+
+    def run_round(
+        self,
+        base: Model,
+        assignment: Assignment,
+        *,
+        anchors: Mapping[str, Model] = {},
+        baselines: MutableMapping[str, Baseline] | None = None,
+        time_limit_seconds: float = math.inf,
+        has_slow_link: bool = False,
+        report_progress: Callable[[], None] = lambda: None,
+    ) -> TrainingResult:
+        """Train those tasks of `assignment` that the policy admits.
+
+        At continuous pace, a site that `has_slow_link` limits its batches, because the round waits for it.
+        """
+        import torch
+
+        from mtfed.model.training.trainer import LocalRound
+
+        assigned_weights = assignment.directive.loss_weights
+        protected_tasks = self._list_protected_tasks(assignment)
+        tasks = self._label_counts.keys() - (self.data.admission.masked_only_tasks - protected_tasks)
+        loss_weights = {task: assigned_weights[task] for task in sorted(assigned_weights.keys() & tasks)}
+        if not loss_weights:
+            raise DeclineError(
+                DeclineReason.POLICY,
+                f"the policy and the data admit none of the assigned tasks {sorted(assigned_weights)}",
+            )
+        delays_round = has_slow_link and assignment.is_continuous
+        inputs = LocalRound(
+            round_number=assignment.round_number,
+            base=base,
+            base_model_hash=assignment.base_model_hash,
+            subspace=assignment.code.subspace if assignment.code else None,
+            is_masked=loss_weights.keys() <= protected_tasks,
+            baselines={} if baselines is None else baselines,
+            directive=msgspec.structs.replace(assignment.directive, loss_weights=loss_weights),
+            anchors=anchors,
+            batch_factor=REDUCED_BATCH_FACTOR if delays_round else MAXIMUM_BATCH_FACTOR,
+            deadline=time.monotonic() + time_limit_seconds,
+            report_progress=report_progress,
+        )
+        torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
+        with translate_errors(DeclineReason.TRAINING_ERROR):
+            return self._trainer.train_round(inputs)
+
+    def _list_protected_tasks(self, assignment: Assignment) -> set[str]:
+        """Return the tasks whose class minimum is left to the round's key holders."""
+        terms = assignment.masking
+        if terms is None or not self.configuration.policy.shares_class_minimum:
+            return set()
+        try:
+            if terms.round_number != assignment.round_number:
+                raise VerificationError(f"the terms are those of round {terms.round_number}")
+            return list_protected_tasks(self.definition.federation_id, terms)
+        except VerificationError as error:
+            _logger.warning("applying the class minimum to round %d: %s", assignment.round_number, error)
+            return set()
+
+    def encode_result(self, assignment: Assignment, result: TrainingResult, *, site_id: str) -> bytes:
+        """Return the update for a result of `run_round`."""
+        classes = self.data.admission.classes
+        counts = {task: count for task, count in classes.counts.items() if task in result.tasks}
+        subject_counts = self._label_counts | self.data.admission.noisy_counts
+        seed = hash_bytes(encode([self.data.secret_seed, "rounding", assignment.round_number]))
+        with translate_errors(DeclineReason.TRAINING_ERROR):
+            return encode_update(
+                self.definition.layout,
+                assignment,
+                bound_result(self.definition.layout, assignment, result, subject_counts),
+                site_id=site_id,
+                classes=msgspec.structs.replace(classes, counts=counts),
+                generator=np.random.default_rng(int(seed, 16)),
+            )
+
+
+class TrainerCache:
+    """Rebuilds the trainer when site.toml, the data files, the federation's tasks or its model change."""
+
+    def __init__(self, state: SiteState) -> None:
+        self.admission: Admission | None = None
+        """None while the data cannot be read, in which case the registration stays as it is."""
+        self._state = state
+        self._inputs: object = None
+        self._result: SiteTrainer | DeclineError | None = None
+
+    def get_trainer(
+        self, definition: Definition, tasks: Mapping[str, TaskSettings], *, retries_failure: bool
+    ) -> SiteTrainer:
+        """Return the current trainer, or raise `DeclineError`. Blocks."""
+        with translate_errors(DeclineReason.POLICY):
+            configuration = self._state.read_configuration()
+            ledger = open_ledger(self._state, configuration.policy.privacy_budget, is_preview=True)
+            has_budget = ledger is None or ledger.count_remaining_rounds() > 0
+        with translate_errors(DeclineReason.DATA_ERROR):
+            inputs = (
+                configuration,
+                has_budget,
+                compute_fingerprint(configuration.data_directory),
+                definition,
+                tasks,
+            )
+        # A mismatch persists until the inputs change, and finding it again would read every event.
+        is_retriable = isinstance(self._result, DeclineError) and not isinstance(
+            self._result.__cause__, DataMismatchError
+        )
+        if inputs != self._inputs or (retries_failure and is_retriable):
+            self._inputs, self._result, self.admission = inputs, None, None
+            try:
+                with translate_errors(DeclineReason.DATA_ERROR):
+                    data = load_permitted_data(
+                        self._state, configuration, definition, tasks, is_preview=False
+                    )
+                self.admission = data.admission
+                self._result = SiteTrainer(configuration, definition, data)
+            except DeclineError as error:
+                self._result = error
+        if isinstance(self._result, DeclineError):
+            raise DeclineError(self._result.reason, str(self._result))
+        assert self._result is not None and self.admission is not None
+        if not self.admission.label_counts:
+            raise DeclineError(
+                DeclineReason.POLICY, "the policy and the data admit no task; run `mtfed site check`"
+            )
+        return self._result

@@ -1,0 +1,1 @@
+"""Fetching, installing and retaining the federation's versions."""

@@ -1,0 +1,229 @@
+"""The model that a site holds, its copy on disk, and the highest version that it ever installed."""
+
+import asyncio
+import logging
+from dataclasses import dataclass
+from typing import Literal
+
+from mtfed.codec import Model, iterate_snapshot_parts, parse_model
+from mtfed.protocol.base import Count, Digest, Name, PositiveCount, Struct, hash_bytes
+from mtfed.protocol.cluster import BlobKey, BlobKind
+from mtfed.protocol.definition import Definition
+from mtfed.protocol.errors import StorageError, VerificationError
+from mtfed.protocol.manifest import VersionRecord
+from mtfed.protocol.signing import verify_version
+from mtfed.protocol.site_api import KnownVersion
+from mtfed.runtime.failpoints import Failpoint, reach_failpoint
+from mtfed.site.egress import Egress
+from mtfed.site.records import InstallRecord, Source
+from mtfed.site.state import SiteState, read_recomputable_file
+from mtfed.site.versions.anchors import select_anchor_versions
+from mtfed.storage.blobs import BlobStore
+
+_logger = logging.getLogger(__name__)
+
+
+class DivergedHistoryError(VerificationError):
+    """The coordinator's history does not contain the version that the site has installed."""
+
+    def __init__(self, evidence: str) -> None:
+        super().__init__(
+            f"{evidence}. The coordinator has lost that version, so the site keeps it and trains no further. "
+            "The administrator must start a new epoch with `mtfed coordinator restore`, which you then "
+            "accept with `mtfed site accept-epoch`"
+        )
+
+
+class InstalledVersion(Struct, frozen=True, kw_only=True):
+    """Durable before the version is used, so that no restart takes the site back to an older one."""
+
+    format_version: Literal[1] = 1
+    epoch: PositiveCount
+    """The accepted epoch. A restored cluster serves records of earlier epochs too."""
+    record: VersionRecord
+    anchor_versions: dict[Name, Count]
+    """For each stale head, the last version at which it was fresh. These models stay on disk."""
+
+    @property
+    def known_version(self) -> KnownVersion:
+        return KnownVersion(
+            epoch=self.epoch, version=self.record.version, manifest_hash=self.record.manifest_hash
+        )
+
+
+@dataclass(frozen=True)
+class LoadedModel:
+    version: int
+    model_hash: Digest
+    model: Model
+
+
+def read_installed_version(state: SiteState, epoch: int) -> InstalledVersion | None:
+    """The installed version of another epoch does not bound the next one, and is ignored."""
+    installed = read_recomputable_file(state.installed_version_path, InstalledVersion)
+    return installed if installed and installed.epoch == epoch else None
+
+
+def create_model_key(version: int, model_hash: Digest) -> BlobKey:
+    """A site looks its models up by version, which therefore stands in for the round number."""
+    return BlobKey(kind=BlobKind.SNAPSHOT, round_number=version, digest=model_hash)
+
+
+class ModelStore:
+    """The destination of a catch-up. It holds one model in memory."""
+
+    def __init__(self, definition: Definition, loaded: LoadedModel | None = None) -> None:
+        self.definition = definition
+        self.loaded = loaded
+
+    def has_version(self, record: VersionRecord) -> bool:
+        return self.loaded is not None and self.loaded.model_hash == record.model_hash
+
+    async def install_version(self, record: VersionRecord, model: Model, source: Source) -> None:
+        """Switch to `model`, whose hash the caller has compared with the verified `record`."""
+        self.loaded = LoadedModel(record.version, record.model_hash, model)
+
+    async def discard_model(self) -> None:
+        """Drop a model that turned out not to be the version that it was taken for."""
+        self.loaded = None
+
+    async def wait_until_saved(self) -> None:
+        pass
+
+
+class VersionStore(ModelStore):
+    """Also keeps the model on disk, and records the installed version. Needs the state directory's lock.
+
+    A model can be fetched again, so it is written in the background. After a crash `loaded` may thus be
+    older than `installed`; it is then only the start of a catch-up, and is not trained on.
+    """
+
+    def __init__(self, state: SiteState, definition: Definition, egress: Egress) -> None:
+        super().__init__(definition)
+        self.installed: InstalledVersion | None = None
+        self._state = state
+        self._egress = egress
+        self._blobs = BlobStore(state.model_directory)
+        self._epoch = 0
+        self._is_loaded_installed = False
+        self._save_task: asyncio.Task[None] | None = None
+
+    async def enter_epoch(self, epoch: int) -> None:
+        """Load the state, at the start and after the operator has accepted a new epoch."""
+        self._set_installed(read_installed_version(self._state, epoch))
+        self._is_loaded_installed = False
+        if self.loaded is None:
+            self.loaded = await asyncio.to_thread(self._load_newest_model)
+        self._epoch = epoch
+
+    def has_version(self, record: VersionRecord) -> bool:
+        """Records are compared by hash, because an earlier release may have skipped some of their fields."""
+        if self.installed is None or not self._is_loaded_installed:
+            return False
+        own = self.installed.record
+        return (own.version, own.manifest_hash) == (record.version, record.manifest_hash)
+
+    def verify_record(self, record: VersionRecord) -> None:
+        """Raise `VerificationError` if `record` is forged, or would roll back or fork this site's version."""
+        own = self.installed.record if self.installed else None
+        if record != own:
+            verify_version(self.definition, record, self._egress.trust)
+        if own is not None and record.version <= own.version and record.manifest_hash != own.manifest_hash:
+            raise DivergedHistoryError(
+                f"a replica announces version {record.version} with manifest {record.manifest_hash}, "
+                f"but this site has installed version {own.version} with manifest {own.manifest_hash}"
+            )
+
+    async def install_version(self, record: VersionRecord, model: Model, source: Source) -> None:
+        is_recovering = self.installed is not None and record.version < self.installed.record.version
+        if not is_recovering:
+            installed = InstalledVersion(
+                epoch=self._epoch, record=record, anchor_versions=self._select_anchors(record, model)
+            )
+            await asyncio.to_thread(self._state.write_file, self._state.installed_version_path, installed)
+            self._log_installation(record, model, source)
+            self._set_installed(installed)
+        self.loaded = LoadedModel(record.version, record.model_hash, model)
+        self._is_loaded_installed = not is_recovering
+        await self.wait_until_saved()
+        self._save_task = asyncio.create_task(
+            asyncio.to_thread(self._save_model, self.loaded, self.installed)
+        )
+        reach_failpoint(Failpoint.SITE_VERSION_STORED, record.round_number)
+
+    async def discard_model(self) -> None:
+        await self.wait_until_saved()
+        if self.loaded is not None:
+            self._blobs.delete_blob(create_model_key(self.loaded.version, self.loaded.model_hash))
+        self.loaded = None
+        self._is_loaded_installed = False
+
+    async def wait_until_saved(self) -> None:
+        if self._save_task is not None:
+            await asyncio.shield(self._save_task)
+
+    def load_anchors(self) -> dict[str, Model]:
+        """Return the anchor of each stale task, if the site still has it. Blocks."""
+        versions = self.installed.anchor_versions if self.installed else {}
+        models = {self.loaded.version: self.loaded.model} if self.loaded else {}
+        for key in self._blobs.list_keys(BlobKind.SNAPSHOT) if versions else ():
+            if key.round_number in set(versions.values()) - models.keys() and (
+                data := self._blobs.get_blob(key)
+            ):
+                models[key.round_number] = parse_model(self.definition.layout, data)
+        specification = self.loaded.model.specification if self.loaded else None
+        return {
+            task: models[version]
+            for task, version in versions.items()
+            if version in models and models[version].specification == specification
+        }
+
+    def _set_installed(self, installed: InstalledVersion | None) -> None:
+        self.installed = installed
+        self._egress.known_version = installed.known_version if installed else None
+
+    def _select_anchors(self, record: VersionRecord, model: Model) -> dict[str, int]:
+        previous = self.installed.anchor_versions if self.installed else {}
+        if self.loaded is not None and self.loaded.model.specification != model.specification:
+            # An anchor needs the model's specification, and a migration marks even the fresh heads stale.
+            return dict.fromkeys(previous.keys() & record.stale_tasks & model.heads.keys(), record.version)
+        has_parent = self.loaded is not None and self.loaded.version == record.version - 1
+        return select_anchor_versions(
+            previous,
+            model=model,
+            stale_tasks=record.stale_tasks,
+            candidate_version=record.version - has_parent,
+        )
+
+    def _log_installation(self, record: VersionRecord, model: Model, source: Source) -> None:
+        self._egress.log.append_record(
+            InstallRecord,
+            epoch=self._epoch,
+            version=record.version,
+            manifest_hash=record.manifest_hash,
+            source=source,
+            model_hash=record.model_hash,
+            head_hashes={task: hash_bytes(head.tobytes()) for task, head in model.heads.items()},
+        )
+        _logger.info(
+            "installed version %d", record.version, extra={"version": record.version, "source": source}
+        )
+
+    def _load_newest_model(self) -> LoadedModel | None:
+        for key in reversed(self._blobs.list_keys(BlobKind.SNAPSHOT)):
+            if data := self._blobs.get_blob(key):
+                return LoadedModel(key.round_number, key.digest, parse_model(self.definition.layout, data))
+        return None
+
+    def _save_model(self, loaded: LoadedModel, installed: InstalledVersion | None) -> None:
+        """Write or link `loaded`, and only then delete the other models that are not anchors."""
+        key = create_model_key(loaded.version, loaded.model_hash)
+        anchor_versions = set(installed.anchor_versions.values() if installed else ())
+        try:
+            if not self._blobs.contains_blob(key) and not self._blobs.link_blob(key):
+                self._blobs.put_blob(key, iterate_snapshot_parts(loaded.model))
+            for other in self._blobs.list_keys(BlobKind.SNAPSHOT):
+                if other != key and other.round_number not in anchor_versions:
+                    self._blobs.delete_blob(other)
+        except (StorageError, VerificationError) as error:
+            _logger.warning("version %d is held in memory only: %s", loaded.version, error)
