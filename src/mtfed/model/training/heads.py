@@ -1,0 +1,118 @@
+"""The training heads, which pass gradients to the encoder and take small steps together with it.
+
+A version's predictions come from other heads (`mtfed.aggregation.heads`). An encoder that trained against
+those would correct the same error a second time, and oscillate. The last value of a head is its bias.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from mtfed.model.task_types import TaskType
+
+_VARIANCE_FLOOR = 0.3
+"""The embeddings' variance is at least this fraction of their squared norm. A few rows underestimate it."""
+_CURVATURE_EXPONENT = 0.7
+"""A training head's weights have a rate that is inversely proportional to this power of the curvature."""
+_WEIGHT_RATE_FACTOR = 3.0
+_BIAS_RATE_FACTOR = 0.4
+"""The two factors multiply `head_learning_rate`, for a training head's weights and for its bias."""
+_MAXIMUM_BIAS_STEP = 3
+"""The limit of a bias's step before `_BIAS_RATE_FACTOR`, in logits or standard deviations."""
+_MAXIMUM_ERROR_RATIO = 2.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class LocalTask:
+    """One task in one site's round."""
+
+    task_type: TaskType
+    training_head: Tensor
+    loss_weight: float
+    squared_error: float
+    """The mean over the whole federation."""
+    error_limit: float = math.inf
+    noise_scale: float = 0.0
+    """The standard deviation of the noise in a batch's weighted sum of errors. Only the encoder gets it."""
+
+
+class TrainingHeads:
+    """Trains the training heads of `tasks` by SGD, normalized by the embeddings' variance.
+
+    The encoder's gradient passes through heads that have moved by `local_fraction` of their local steps.
+    """
+
+    def __init__(
+        self,
+        tasks: Sequence[LocalTask],
+        *,
+        learning_rate: float,
+        embedding_norm: float,
+        local_fraction: float,
+    ) -> None:
+        self.heads = torch.stack([task.training_head for task in tasks])
+        self._initial_weights = self.heads[:, :-1].clone()
+        # A head that starts at zero would pass no gradient.
+        self._local_fractions = torch.where(self._initial_weights.any(1, keepdim=True), local_fraction, 1.0)
+        self._minimum_variance = _VARIANCE_FLOOR * embedding_norm**2
+        self._task_types = [task.task_type for task in tasks]
+        self._squared_errors = torch.tensor([task.squared_error for task in tasks])
+        self._loss_weights = torch.tensor(
+            [task.loss_weight * task.task_type.compute_loss_scale(task.squared_error) for task in tasks]
+        )
+        curvatures = torch.tensor([task.task_type.estimate_curvature(task.squared_error) for task in tasks])
+        maximum_curvatures = torch.tensor([task.task_type.maximum_curvature for task in tasks])
+        self._rates = learning_rate / (
+            maximum_curvatures * (curvatures / maximum_curvatures) ** _CURVATURE_EXPONENT
+        )
+        self._bias_rates = learning_rate / curvatures
+        self._error_limits = torch.tensor([task.error_limit for task in tasks])
+        self._noise_scales = torch.tensor([task.noise_scale for task in tasks])
+        self._error_sum = self._expected_error_sum = self._noise_sum = 0.0
+
+    def train_batch(self, embeddings: Tensor, targets: Tensor, row_weights: Tensor) -> Tensor:
+        """Take one step, and return the gradient of the weighted loss with respect to `embeddings`."""
+        weights, biases = self.heads[:, :-1], self.heads[:, -1]
+        columns = zip(
+            self._task_types, functional.linear(embeddings, weights, biases).T, targets.T, strict=True
+        )
+        errors = torch.stack([task_type.compute_gradients(*pair) for task_type, *pair in columns], dim=1)
+        errors = errors.clamp(-self._error_limits, self._error_limits)
+        bias_gradients = (errors * row_weights).sum(0)
+        noise = torch.randn_like(errors) * self._noise_scales / (row_weights.norm(dim=0) + 1e-12)
+        noisy_errors = errors + noise
+        # The biases correct the mean error. If the encoder did so too, its mean output would oscillate.
+        # The divisor counts one extra row, so that a task with one row in the batch keeps a gradient.
+        mean_errors = (noisy_errors * row_weights).sum(0) / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
+        passing_weights = self._initial_weights.lerp(weights, self._local_fractions)
+        gradient: Tensor = ((noisy_errors - mean_errors) * row_weights * self._loss_weights) @ passing_weights
+        sensitivities = (row_weights * self._loss_weights).square() * weights.square().sum(1)
+        self._error_sum += float((sensitivities * errors.square()).sum())
+        self._noise_sum += float((sensitivities * noise.square()).sum())
+        self._expected_error_sum += float((sensitivities * self._squared_errors).sum())
+
+        steps, mean = errors * row_weights * self._rates, embeddings.mean(0)
+        centered = embeddings - mean
+        variance = centered.square().sum(1).mean().clamp(min=self._minimum_variance)
+        weight_steps = _WEIGHT_RATE_FACTOR * steps.T @ centered / variance
+        weights -= weight_steps
+        bias_steps = (bias_gradients * self._bias_rates).clamp(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
+        # The second term keeps the weights' step from changing the output at the mean embedding.
+        biases -= _BIAS_RATE_FACTOR * bias_steps - weight_steps @ mean
+        return gradient
+
+    def estimate_influence(self, index: int, embeddings: Tensor) -> float:
+        """Return the norm of one step of task `index` that a subject with an error of 1 adds to the sum."""
+        variance = max(float(embeddings.var(0, correction=0).sum()), self._minimum_variance)
+        return _WEIGHT_RATE_FACTOR * float(self._rates[index]) / math.sqrt(variance)
+
+    def get_error_ratio(self) -> float:
+        """Return the RMS of the errors so far, relative to its expected value in the federation."""
+        if not self._expected_error_sum:
+            return 0.0
+        error_sum = min(self._error_sum, _MAXIMUM_ERROR_RATIO**2 * self._expected_error_sum)
+        return math.sqrt((error_sum + self._noise_sum) / self._expected_error_sum)
