@@ -26,7 +26,7 @@ bias moves. Mean AUROC on `hospital` with 24 sites, all at ε = 3, round 10. Eac
 | Encoder factor 0, with the whole cost for the heads; 4; 25 | .682; .660; .699 |
 
 With a budget at every second site, a factor of 25 and the former count `n² / (n + 10σ²)` lowered `length_of_stay` from .55
-without those sites to .52. The factor 12 and the count above gave .55, and no task lost more than .005.
+without those sites to .52. The factor 12 and the count above gave .55, and no task scored lower, to two decimals.
 
 Such a site adds no share of the training heads' noise, whose scale depends on its embeddings. That noise is complete while two thirds
 of a task's sites deliver without a budget.

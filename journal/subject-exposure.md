@@ -122,6 +122,44 @@ with the largest difference turns noise into about 5% / 0%.
 | A durable ledger | By reading: the file and its directory are flushed under a lock before a noisy value is returned. |
 | No other release | By reading, three exceptions, now in docs/privacy.md. A task without a training subject is not registered. Error codes are exact tests against the coordinator's schema. Thresholds over all subjects decide whether untimed and placeholder-dated events are ignored, so one subject can change others' features. |
 
+## Exposure from sums
+
+`benchmarks.exposure` now sees only sums, and real absences. For each sum it correlates the term that a candidate would add with the
+absent round's sum, after regressing out nearby rounds and a reference population's prediction. The observer is given the updates of the other absent
+probes, and no other site is absent. The targets within a cycle were .65 / .80 for an only positive and .67 / .80 for the rare task, after one / ten
+absences. **The rare task misses both, and at 24 sites the only positive misses the second.** docs/privacy.md has the table.
+
+We had expected the heads to leak most. With their noise, each head sum gives about .60. The leak is the encoder's `gated_projection`: its
+delta is the sum of error × 448 gate activations along the task's training head, which separates the tasks, and two epochs leave almost no
+sampling noise. Whitened, it alone gives .88 after repeated absences. Combining all sums adds up to .12 to the best one.
+
+Each row is one run on `hospital` with 24 sites, with 124 / 90 targets, late single absences, and emulated masks. The rare task has 214 positives.
+
+| Design | Rare task, combined | Encoder alone | Mean score | Rare task's AUROC |
+|---|---|---|---|---|
+| No noise in the encoder | .82 / .92 | .73 / .87 | .803 | .841 |
+| Half of a task's weight at 400 events, not 100 | .74 / .87 | .71 / .82 | .805 | .839 |
+| At 2,000 events | .59 / .69 | .57 / .58 | .786 | .713 |
+| Constant noise in the errors, of 300 events per task (afb9ccb) | .79 / .88 | .70 / .77 | .803 | .836 |
+| Of 1,000 | .72 / .82 | .64 / .69 | .798 | .825 |
+| Of 3,000 | .65 / .76 | .61 / .68 | .787 | .778 |
+| Noise that grows as the rate falls, 200 events at half the rate | .76 / .87 | .64 / .77 | .804 | .840 |
+| **600**, the setting's strength 1, here without its limit of 5 times that | .70 / .82 | .63 / .71 | .801 | .837 |
+| 2,000 | .63 / .78 | .60 / .67 | .786 | .817 |
+
+Growing noise leaves the early rounds open: at 240 sites, a single absence in rounds 6 to 12 gave .82 combined and .70 from the encoder. It cost
+those sites nothing (mean AUROC .846 at round 16, against .843 without it), but 120 natural sites lost .008 and .010 on two sepsis tasks. The versions'
+outputs alone give about .64, so no noise in late sums reaches .67 for the combination. The default was not measured at 240 sites.
+
+Two further leaks were closed:
+
+| Leak | Before | Change | After |
+|---|---|---|---|
+| A regression outlier of 10 standard deviations, which masked rounds did not clip outside the head's terms | .94 / .99 (6 targets) | Errors are limited to 2.5 RMS errors in the training head, the encoder and the squared error | .61 / .68, control .66 / .68 (16 targets, 240 sites with encoder noise). By default at 24 sites, .80 / .65, control .74 / .71 (8 targets) |
+| The only positive of 12 validation subjects, given the exact report of each missed round | .74 / .78 (48 targets, 240 sites) | The noise of `prediction_sum` is 0.75, not 0.25, and that of `loss_sum` 4, not 1 | .68 / .61 as the mean of three cycles (24 targets, 24 sites) |
+
+In a simulation of one report, more noise in `loss_sum` alone changed nothing (.65 to .64), and in both sums gave .61.
+
 ## The encoder's noise is off by default
 
 It was tuned on synthetic cohorts, and real data paid for it. Cells are the mean and the worst task's gap to the pooled model, ×1,000, on 12 natural
