@@ -46,6 +46,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--pace", choices=["fixed", "continuous"], default="continuous")
     parser.add_argument("--encoder", default="40m")
     parser.add_argument("--kill-round", type=int, help="kill the leader once it has sealed this round")
+    parser.add_argument(
+        "--kill-delay-seconds", type=float, help="kill it this long after the end of the training instead"
+    )
     parser.add_argument("--idle-seconds", type=float, help="measure an idle period before the last round")
     parser.add_argument(
         "--stolen-fraction", type=float, help="suspend the leader for this fraction of every 0.1 s"
@@ -53,12 +56,17 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-async def kill_leader(cluster: LocalCluster, round_number: int) -> float:
-    """Return the time of the kill. The replica restarts after the round's commit."""
+async def kill_leader(cluster: LocalCluster, round_number: int, *, age_seconds: float | None) -> float:
+    """Kill at the round's `age_seconds` or at its seal, and return the time. Restart after the commit."""
+    step = Failpoint.SEAL_WRITTEN if age_seconds is None else Failpoint.OPEN_WRITTEN
     with cluster.breakpoints.arm_breakpoint(
-        Failpoint.SEAL_WRITTEN, lambda arrival: arrival.round_number == round_number
-    ) as hold:
-        leader = cluster.replicas[(await hold).arrival.name]
+        step, lambda arrival: arrival.round_number == round_number
+    ) as future:
+        hold = await future
+        leader = cluster.replicas[hold.arrival.name]
+        if age_seconds is not None:
+            hold.release_process()
+            await asyncio.sleep(age_seconds)
         killed_at = time.time()
         await leader.kill()
     await cluster.wait_until(lambda: cluster.last_round >= round_number, f"round {round_number}")
@@ -120,7 +128,11 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
             print(f"round {result.round_number}: {result.update_count} updates", flush=True)
 
         tasks = [asyncio.create_task(monitor.run())]
-        kill = arguments.kill_round and asyncio.create_task(kill_leader(cluster, arguments.kill_round))
+        delay_seconds = arguments.kill_delay_seconds
+        age_seconds = None if delay_seconds is None else workload.training_seconds + delay_seconds
+        kill = arguments.kill_round and asyncio.create_task(
+            kill_leader(cluster, arguments.kill_round, age_seconds=age_seconds)
+        )
         if arguments.stolen_fraction:
             tasks.append(asyncio.create_task(throttle_leader(cluster, arguments.stolen_fraction)))
         idle = arguments.idle_seconds and asyncio.create_task(
@@ -142,17 +154,16 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
     if idle:
         print("replica idle CPU:", *(f"{share:.1%}" for share in await idle))
         cpu_samples.pop()
+    if kill:
+        del cpu_samples[arguments.kill_round - 1 :]
     if len(cpu_samples) > 1:
         site_round_count = workload.site_count * (len(cpu_samples) - 1)
         cpu_seconds = [
             (cpu_samples[-1][name] - cpu_samples[0][name]) / site_round_count for name in cpu_samples[0]
         ]
-        print("replica CPU-seconds per site and round:", *(f"{seconds:.3f}" for seconds in cpu_seconds))
+        print("replica CPU-seconds per site and round:", *(f"{seconds:.4f}" for seconds in cpu_seconds))
     print("replica peak GB:", *(f"{size / 1e9:.2f}" for size in monitor.peak_resident_bytes.values()))
-    print(
-        "commit times:",
-        *(f"{entry.result.finished_at - report.rounds[0].opened_at:.0f}" for entry in run.rounds),
-    )
+    print("p99 sync time by round:", *(f"{entry.percentile_99_sync_seconds:.2f}" for entry in report.rounds))
     print(f"p99 sync time: {report.groups[0].sync_seconds.percentile_99:.2f} s")
 
 

@@ -99,9 +99,21 @@ class _EmulatedSite:
             if assignment and is_current and assignment.round_number <= self._arguments.workload.last_round:
                 if assignment.round_number == self._site.crash_round:
                     await self._remain_silent(assignment.round_number)
+                elif self._is_crashing_key_holder(assignment):
+                    await self._train_round(assignment, response_time + assignment.seconds_remaining)
+                    return
                 else:
-                    await self._answer_assignment(assignment, response_time + assignment.seconds_remaining)
+                    payload = await self._train_round(
+                        assignment, response_time + assignment.seconds_remaining
+                    )
+                    await self._upload_payload(assignment.round_number, payload)
                 handled_round = assignment.round_number
+
+    def _is_crashing_key_holder(self, assignment: Assignment) -> bool:
+        is_first_holder = (
+            assignment.masking is not None and assignment.masking.holder_ids[0] == self._site.site_id
+        )
+        return is_first_holder and assignment.round_number == self._arguments.workload.key_holder_crash_round
 
     async def _remain_silent(self, round_number: int) -> None:
         """Send nothing that counts as a sign of life until the round has finished."""
@@ -127,7 +139,8 @@ class _EmulatedSite:
             self._arguments.record_event(self._site, Failpoint.SITE_VERSION_STORED, record.round_number)
         return records[-1]
 
-    async def _answer_assignment(self, assignment: Assignment, deadline: float) -> None:
+    async def _train_round(self, assignment: Assignment, deadline: float) -> bytes:
+        """Return the update at the time at which a real site would have encoded it."""
         round_number = assignment.round_number
         seconds = self._arguments.record_assignment(self._site, round_number, deadline - time.monotonic())
         training_end = time.monotonic() + seconds
@@ -138,7 +151,7 @@ class _EmulatedSite:
         self.progress.enter_phase(Phase.UPLOADING)
         self._arguments.record_event(self._site, Failpoint.SITE_TRAINED, round_number)
         await asyncio.sleep(self._arguments.workload.computation_seconds)
-        await self._upload_payload(round_number, payload)
+        return payload
 
     async def _emulate_training(self, end_time: float) -> None:
         while (remaining_seconds := end_time - time.monotonic()) > 0:

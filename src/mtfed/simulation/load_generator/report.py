@@ -48,6 +48,7 @@ class RoundReport(Struct, frozen=True, kw_only=True):
     """From the last receipt to the seal."""
     training_to_commit_seconds: float
     seal_to_commit_seconds: float
+    percentile_99_sync_seconds: float
     maximum_sync_seconds: float
 
 
@@ -108,6 +109,7 @@ def _summarize_round(
         for site in eligible
     ]
     sealed_at = result.finished_at - result.seal_to_finish_seconds
+    sync_seconds = _summarize_values([sample.sync_seconds for sample in samples] or [math.inf])
     report = RoundReport(
         round_number=result.round_number,
         update_count=len(finished.update_sizes),
@@ -118,7 +120,8 @@ def _summarize_round(
         deadline_wait_seconds=max(0.0, sealed_at - max(receipt_times.values(), default=opened_at)),
         training_to_commit_seconds=result.finished_at - training_end,
         seal_to_commit_seconds=result.seal_to_finish_seconds,
-        maximum_sync_seconds=max((sample.sync_seconds for sample in samples), default=math.inf),
+        percentile_99_sync_seconds=sync_seconds.percentile_99,
+        maximum_sync_seconds=sync_seconds.maximum,
     )
     return report, samples
 

@@ -51,6 +51,8 @@ class Workload(Struct, frozen=True, kw_only=True):
     """An emulated site waits this long where a real one encodes an update or applies a step."""
     crash_fraction: Fraction = 0.0
     """The share of the emulated sites that crash in one of the rounds."""
+    key_holder_crash_round: PositiveCount | None = None
+    """The first key holder of this round, if it is emulated, exits at the end of its training."""
     seed: Count = 0
 
     def create_sites(self) -> list[LoadSite]:
