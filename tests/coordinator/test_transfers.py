@@ -5,12 +5,13 @@ import os
 import pytest
 
 from mtfed.admin.audit import audit_federation
-from mtfed.coordinator.blobs.transfers import MINIMUM_FORWARDED_SIZE, Receiver
+from mtfed.coordinator.blobs.transfers import Receiver
 from mtfed.coordinator.cluster.peer_api import StoreBlobRequest
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.settings import CodecSettings
+from mtfed.site.link import LinkEstimator
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.records import get_update_key
 from tests.coordinator.clusters import get_replica_blob_path, train_until
@@ -76,7 +77,7 @@ async def test_forwarded_updates_are_durable_on_a_bare_majority(start_cluster):
     updates = (await cluster.admin.get_manifest(3)).updates
     assert len(updates) == 3
     for receipt in (update.receipt for update in updates):
-        assert receipt.size > MINIMUM_FORWARDED_SIZE
+        assert receipt.size > LinkEstimator().get_piece_size(acknowledged_size=0, unsent_size=receipt.size)
         for name in ("replica-2", "replica-3"):
             assert (
                 hash_bytes(

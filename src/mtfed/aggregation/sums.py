@@ -75,12 +75,15 @@ class UpdateSum:
     def add_updates(self, receipts: Iterable[Receipt], read_payload: ReadPayload) -> None:
         """Add those of `receipts` that are not in the sum yet."""
         for receipt in receipts:
-            if receipt.site_id not in self._receipts:
+            if not self.contains_update(receipt):
                 update = decode(read_payload(receipt), Update)
                 for name, residues in parse_segments(self._layout, self.plan, update).items():
                     self._segments[name] += residues
                 self._receipts[receipt.site_id] = receipt
                 self._step_scales.append(update.step_scales)
+
+    def contains_update(self, receipt: Receipt) -> bool:
+        return receipt.site_id in self._receipts
 
     def is_subset(self, receipts: Collection[Receipt]) -> bool:
         """Return whether every update in the sum is one of `receipts`."""

@@ -26,7 +26,7 @@ def create_peer_routes(
         return await serving.send_file(request, replicator.blobs.get_path(key))
 
     return [
-        serving.create_route(peer_api.STORE_BLOB, replicator.receive_piece),
+        serving.create_route(peer_api.STORE_PIECES, replicator.receive_pieces),
         serving.create_route(REPORT_LIVENESS, monitor.merge_report),
         serving.create_route(peer_api.GET_STATUS, get_status),
         web.get(peer_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN), download_blob, allow_head=False),

@@ -106,13 +106,15 @@ async def read_body(request: web.Request) -> bytes:
     chunks: list[bytes] = []
     size = 0
     try:
-        while max(size, request.content_length or 0) <= request.client_max_size:
-            async with asyncio.timeout(STALL_TIMEOUT_SECONDS):
-                chunk = await request.content.readany()
-            if not chunk:
-                return b"".join(chunks)
-            chunks.append(chunk)
-            size += len(chunk)
+        async with asyncio.timeout(STALL_TIMEOUT_SECONDS) as timeout:
+            while max(size, request.content_length or 0) <= request.client_max_size:
+                if not (chunk := await request.content.readany()):
+                    return b"".join(chunks)
+                chunks.append(chunk)
+                size += len(chunk)
+                deadline = asyncio.get_running_loop().time() + STALL_TIMEOUT_SECONDS
+                if deadline - (timeout.when() or 0) > STALL_TIMEOUT_SECONDS / 60:  # A new timer is costly.
+                    timeout.reschedule(deadline)
     except (OSError, web.RequestPayloadError) as error:
         raise UnavailableError(f"the request body ended after {size} bytes") from error
     raise RequestError(ErrorCode.TOO_LARGE, f"the request body exceeds {request.client_max_size} bytes")

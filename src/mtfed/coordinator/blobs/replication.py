@@ -1,15 +1,22 @@
 """Making blobs durable on a majority of the replicas, and reading them from any."""
 
 import asyncio
+import itertools
 import logging
 from collections.abc import Iterable, Mapping
 
 from mtfed.coordinator.blobs.transfers import OutgoingTransfer, Receiver, Sender
-from mtfed.coordinator.cluster.peer_api import Acknowledgement, StoreBlobRequest, StoreBlobResponse
+from mtfed.coordinator.cluster.peer_api import (
+    Acknowledgement,
+    StoreBlobRequest,
+    StoreBlobResponse,
+    StorePiecesRequest,
+    StorePiecesResponse,
+)
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.protocol.base import Buffer, hash_bytes
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.errors import ErrorCode, StorageError, UnavailableError
+from mtfed.protocol.errors import ErrorCode, StorageError, UnavailableError, VerificationError
 from mtfed.runtime.concurrency import create_shared_task
 from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
@@ -32,26 +39,28 @@ class Replicator:
         self._pushes: set[asyncio.Task[Acknowledgement | UnavailableError]] = set()
         self._repairs: dict[tuple[BlobKey, bool], asyncio.Task[bool]] = {}
 
-    async def receive_piece(self, request: StoreBlobRequest) -> StoreBlobResponse:
+    async def receive_pieces(self, request: StorePiecesRequest) -> StorePiecesResponse:
         acknowledgement = self._create_acknowledgement()
-        if (offset := await self.receiver.receive_piece(request)) is not None:
-            return StoreBlobResponse(offset=offset)
-        return StoreBlobResponse(acknowledgement=acknowledgement)
 
-    def create_transfer(self, key: BlobKey, *, owner: str) -> OutgoingTransfer:
-        return OutgoingTransfer(self._sender, key, owner=owner)
+        async def receive_piece(piece: StoreBlobRequest) -> StoreBlobResponse:
+            try:
+                if (offset := await self.receiver.receive_piece(piece)) is not None:
+                    return StoreBlobResponse(offset=offset)
+            except (UnavailableError, VerificationError, OSError) as error:
+                return StoreBlobResponse(error=str(error))
+            return StoreBlobResponse(acknowledgement=acknowledgement)
 
-    async def store_blob_durably(self, key: BlobKey, data: Buffer) -> dict[str, int]:
-        """Store `data` locally and `replicate_blob` it."""
-        await asyncio.to_thread(self.blobs.put_blob, key, data)
-        return await self.replicate_blob(self.create_transfer(key, owner=str(key)))
+        return StorePiecesResponse(results=tuple(await asyncio.gather(*map(receive_piece, request.pieces))))
 
-    async def store_blobs_durably(self, blobs: Mapping[BlobKey, bytes]) -> dict[str, int]:
-        """Return the conditions of the transaction that refers to `blobs`."""
+    def create_transfer(self, key: BlobKey, *, size: int, owner: str) -> OutgoingTransfer:
+        return OutgoingTransfer(self._sender, key, size=size, owner=owner)
+
+    async def store_blobs_durably(self, blobs: Mapping[BlobKey, Buffer]) -> dict[str, int]:
+        """Store `blobs` here and on a majority. Return the conditions of the transaction that refers to them."""
+        await asyncio.gather(*(asyncio.to_thread(self.blobs.put_blob, *item) for item in blobs.items()))
+        transfers = [self.create_transfer(key, size=len(data), owner=str(key)) for key, data in blobs.items()]
         conditions: dict[str, int] = {}
-        for blob_conditions in await asyncio.gather(
-            *(self.store_blob_durably(*item) for item in blobs.items())
-        ):
+        for blob_conditions in await asyncio.gather(*map(self.replicate_blob, transfers)):
             # If a replica rejoined between two acknowledgements, the older one must fail the transaction.
             for key, incarnation in blob_conditions.items():
                 conditions[key] = min(incarnation, conditions.get(key, incarnation))
@@ -98,6 +107,8 @@ class Replicator:
 
     async def repair_blobs(self, keys: Iterable[BlobKey], *, verifies_hash: bool = True) -> list[BlobKey]:
         """Fetch the blobs that are missing here or, if `verifies_hash`, corrupt. Return the lost ones."""
+        if not verifies_hash:  # One call in a thread, because a round has a key for each site.
+            keys = await asyncio.to_thread(list, itertools.filterfalse(self.blobs.contains_blob, list(keys)))
         remaining_keys = iter(keys)
         lost_keys = []
         errors = []

@@ -6,6 +6,7 @@ it has verified the hash and flushed the file. journal/replication-traffic.md ha
 
 import asyncio
 import contextlib
+import functools
 import os
 import uuid
 from collections import defaultdict
@@ -13,68 +14,108 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from mtfed.coordinator.cluster import peer_api
-from mtfed.coordinator.cluster.peer_api import Acknowledgement, StoreBlobRequest, StoreBlobResponse
+from mtfed.coordinator.cluster.peer_api import (
+    Acknowledgement,
+    StoreBlobRequest,
+    StoreBlobResponse,
+    StorePiecesRequest,
+)
 from mtfed.coordinator.cluster.peers import TIMEOUT_SECONDS, Peers
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import UnavailableError
+from mtfed.runtime.batching import Batcher
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.files import translate_write_errors, write_with_writeback
 
-MINIMUM_FORWARDED_SIZE = 128 * 1024
-_MAXIMUM_FORWARDED_SIZE = 1536 * 1024
-_PIECES_IN_FLIGHT = 24
+_MAXIMUM_REQUEST_SIZE = 4 * 1024**2
+_MINIMUM_COUNTED_SIZE = 64 * 1024
+"""A shorter piece counts as this much of a request, which bounds the flushes that one request causes."""
+_REQUESTS_IN_FLIGHT = 6
 """For each peer. It bounds memory."""
-_PIECE_TIMEOUT_SECONDS = 4 * TIMEOUT_SECONDS
+_REQUEST_TIMEOUT_SECONDS = 4 * TIMEOUT_SECONDS
+
+
+@dataclass(frozen=True)
+class _Piece:
+    transfer: "OutgoingTransfer"
+    path: Path
+    offset: int
+    size: int
 
 
 class Sender:
-    """Sends the pieces of all of one replica's transfers."""
+    """Sends the pieces of all of one replica's transfers. Concurrent pieces for a peer share a request."""
 
     def __init__(self, peers: Peers) -> None:
         self.peers = peers
-        self._limits = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_PIECES_IN_FLIGHT))
+        self._batchers = {
+            name: Batcher(
+                functools.partial(self._send_pieces, name),
+                maximum_batch_size=_MAXIMUM_REQUEST_SIZE,
+                maximum_batch_count=_REQUESTS_IN_FLIGHT,
+            )
+            for name in peers.get_names()
+        }
 
     async def send_piece(
-        self, name: str, transfer: "OutgoingTransfer", path: Path, offset: int, *, may_complete: bool
+        self, name: str, transfer: "OutgoingTransfer", path: Path, offset: int, *, end_offset: int
     ) -> StoreBlobResponse:
-        async with self._limits[name]:
-            data, file_size = await asyncio.to_thread(_read_piece, path, offset)
-            request = StoreBlobRequest(
-                key=transfer.key,
-                slot=f"{self.peers.name}/{transfer.key.round_number}/{transfer.owner}",
-                transfer_id=transfer.transfer_id,
-                offset=offset,
-                data=memoryview(data),
-                is_last=may_complete and offset + len(data) >= file_size,
-            )
-            return await self.peers.call_endpoint(
-                name, peer_api.STORE_BLOB, request, timeout_seconds=_PIECE_TIMEOUT_SECONDS
-            )
+        """Send the bytes of `path` from `offset` up to at most `end_offset`, or raise `UnavailableError`."""
+        piece = _Piece(transfer, path, offset, max(0, min(end_offset - offset, _MAXIMUM_REQUEST_SIZE)))
+        response = await self._batchers[name].submit_item(piece, size=max(piece.size, _MINIMUM_COUNTED_SIZE))
+        if response.error is not None:
+            raise UnavailableError(f"cannot push blob {transfer.key} to replica {name}: {response.error}")
+        return response
+
+    async def _send_pieces(self, name: str, pieces: list[_Piece]) -> list[StoreBlobResponse]:
+        outcomes = await asyncio.to_thread(list, map(self._read_piece, pieces))
+        request = StorePiecesRequest(pieces=tuple(item for item in outcomes if not isinstance(item, OSError)))
+        response = await self.peers.call_endpoint(
+            name, peer_api.STORE_PIECES, request, timeout_seconds=_REQUEST_TIMEOUT_SECONDS
+        )
+        results = iter(response.results)
+        return [
+            StoreBlobResponse(error=str(item)) if isinstance(item, OSError) else next(results)
+            for item in outcomes
+        ]
+
+    def _read_piece(self, piece: _Piece) -> StoreBlobRequest | OSError:
+        """A forwarded upload's file can have moved into the blob store, which must fail no other piece."""
+        transfer = piece.transfer
+        try:
+            with piece.path.open("rb", buffering=0) as file:
+                data = os.pread(file.fileno(), piece.size, piece.offset)
+        except OSError as error:
+            return error
+        return StoreBlobRequest(
+            key=transfer.key,
+            slot=f"{self.peers.name}/{transfer.key.round_number}/{transfer.owner}",
+            transfer_id=transfer.transfer_id,
+            offset=piece.offset,
+            data=memoryview(data),
+            is_last=piece.offset + piece.size >= transfer.size,
+        )
 
 
 class OutgoingTransfer:
     """One blob on its way to every peer. In each round, a peer keeps only an `owner`'s newest transfer."""
 
-    def __init__(self, sender: Sender, key: BlobKey, *, owner: str) -> None:
+    def __init__(self, sender: Sender, key: BlobKey, *, size: int, owner: str) -> None:
         self.key = key
+        self.size = size
         self.owner = owner
         self.transfer_id = uuid.uuid4().hex
         self._sender = sender
         self._available_size = 0
-        self._due_size = 0
         self._offsets = defaultdict[str, int](int)
         self._forwarding: dict[str, asyncio.Task[None]] = {}
 
-    def forward_prefix(self, path: Path, available_size: int, *, total_size: int) -> None:
-        """Send the first `available_size` bytes of the append-only `path` in the background. Best effort.
-
-        Large pieces cost less CPU. They shrink toward the end, to leave little for `complete_transfer`.
-        """
+    def forward_prefix(self, path: Path, available_size: int) -> None:
+        """Send the first `available_size` bytes of the append-only `path` in the background. Best effort."""
+        assert available_size < self.size, "only a validated blob may be completed"
         self._available_size = available_size
-        missing_size = total_size - available_size
-        self._due_size = min(max(missing_size, MINIMUM_FORWARDED_SIZE), _MAXIMUM_FORWARDED_SIZE)
         for name in self._sender.peers.get_names():
-            if self._is_piece_due(name) and (name not in self._forwarding or self._forwarding[name].done()):
+            if name not in self._forwarding or self._forwarding[name].done():
                 self._forwarding[name] = asyncio.create_task(self._forward_pieces(name, path))
 
     async def complete_transfer(self, name: str, path: Path) -> Acknowledgement:
@@ -84,7 +125,7 @@ class OutgoingTransfer:
         has_restarted = False
         while True:
             offset = self._offsets[name]
-            response = await self._sender.send_piece(name, self, path, offset, may_complete=True)
+            response = await self._sender.send_piece(name, self, path, offset, end_offset=self.size)
             if response.acknowledgement is not None:
                 return response.acknowledgement
             if response.offset <= offset:  # The peer has restarted or dropped the transfer.
@@ -93,14 +134,13 @@ class OutgoingTransfer:
                 has_restarted = True
             self._offsets[name] = response.offset
 
-    def _is_piece_due(self, name: str) -> bool:
-        return self._available_size - self._offsets[name] >= self._due_size
-
     async def _forward_pieces(self, name: str, path: Path) -> None:
         with contextlib.suppress(UnavailableError):
-            while self._is_piece_due(name):
+            while self._offsets[name] < self._available_size:
                 offset = self._offsets[name]
-                response = await self._sender.send_piece(name, self, path, offset, may_complete=False)
+                response = await self._sender.send_piece(
+                    name, self, path, offset, end_offset=self._available_size
+                )
                 self._offsets[name] = response.offset
                 if response.offset <= offset:
                     return
@@ -160,17 +200,6 @@ class Receiver:
             self._blobs.adopt_file(last_piece.key, path)
         finally:
             path.unlink(missing_ok=True)
-
-
-def _read_piece(path: Path, offset: int) -> tuple[bytes, int]:
-    """Return the piece at `offset`, and the size of the file."""
-    try:
-        with path.open("rb", buffering=0) as file:
-            file_size = os.fstat(file.fileno()).st_size
-            size = max(0, min(_MAXIMUM_FORWARDED_SIZE, file_size - offset))
-            return os.pread(file.fileno(), size, offset), file_size
-    except OSError as error:
-        raise UnavailableError(f"cannot read {path}: {error.strerror}") from error
 
 
 def _write_piece(path: Path, piece: StoreBlobRequest) -> None:

@@ -69,7 +69,7 @@ class Election:
             round_age_seconds=self._view.round_age_seconds,
         )
         try:
-            await self._view.commit_transaction(conditions=conditions, puts={LEADER_KEY: encode(record)})
+            await self._view.swap_records(conditions=conditions, puts={LEADER_KEY: encode(record)})
         except UnavailableError as error:
             _logger.warning("cannot write the leader record: %s", error)
         if self.is_leader and not was_leader:

@@ -31,8 +31,19 @@ class StoreBlobResponse(Struct, frozen=True, kw_only=True):
     offset: Count = 0
     """The offset of the next piece."""
     acknowledgement: Acknowledgement | None = None
+    error: str | None = None
+    """Why the piece was refused."""
 
 
-STORE_BLOB = Endpoint("/v1/peer/blobs", StoreBlobRequest, StoreBlobResponse)
+class StorePiecesRequest(Struct, frozen=True, kw_only=True):
+    pieces: tuple[StoreBlobRequest, ...]
+
+
+class StorePiecesResponse(Struct, frozen=True, kw_only=True):
+    results: tuple[StoreBlobResponse, ...]
+    """One for each piece."""
+
+
+STORE_PIECES = Endpoint("/v1/peer/pieces", StorePiecesRequest, StorePiecesResponse)
 GET_STATUS = Endpoint("/v1/peer/status", Empty, ReplicaStatus)
 BLOB_PATH = "/v1/peer/blobs/{key}"

@@ -18,7 +18,7 @@ from mtfed.protocol.listings import Tags
 from mtfed.protocol.masking import REQUIRED_ANSWER_COUNT
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.trust import TrustChain
-from mtfed.runtime.concurrency import create_shared_task
+from mtfed.runtime.concurrency import cancel_tasks, create_shared_task
 from mtfed.storage import records
 from mtfed.storage.metadata import ABSENT, MetadataStore
 from mtfed.storage.records import (
@@ -30,6 +30,7 @@ from mtfed.storage.records import (
 )
 
 RETRY_SECONDS = 0.2
+_RESEND_SECONDS = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -114,7 +115,9 @@ class ClusterView:
         return self._sort_by_revision(records.ANSWER_PREFIX, self.answers)[:REQUIRED_ANSWER_COUNT]
 
     def _sort_by_revision(self, prefix: str, receipts: Mapping[str, Receipt]) -> list[Receipt]:
-        return sorted(receipts.values(), key=lambda receipt: self._key_revisions[prefix + receipt.site_id])
+        """The site's ID orders the receipts of one transaction."""
+        site_ids = sorted(receipts, key=lambda site_id: (self._key_revisions[prefix + site_id], site_id))
+        return [receipts[site_id] for site_id in site_ids]
 
     def select_members(self) -> tuple[dict[str, dict[str, int]], bool]:
         """Return the label counts of the next round's members, and whether that round is masked."""
@@ -189,6 +192,31 @@ class ClusterView:
         )
         await (self.synchronize_revision() if revision is None else self._wait_for_revision(revision))
         return revision is not None
+
+    async def swap_records(
+        self,
+        *,
+        conditions: Mapping[str, int],
+        puts: Mapping[str, bytes],
+        deleted_prefixes: Sequence[str] = (),
+    ) -> bool:
+        """Like `commit_transaction`, but resend the transaction for as long as it has no response.
+
+        etcd loses the proposals that it forwards to a dead leader, and reports that only at the timeout.
+        A key of `puts` must have a condition, so at most one attempt commits. False can mean that one has.
+        """
+        assert conditions.keys() & puts.keys()
+        attempts: list[asyncio.Task[bool]] = []
+        try:
+            while not (finished := [attempt for attempt in attempts if attempt.done()]):
+                commit = self.commit_transaction(
+                    conditions=conditions, puts=puts, deleted_prefixes=deleted_prefixes
+                )
+                attempts.append(asyncio.create_task(commit))
+                await asyncio.wait(attempts, timeout=_RESEND_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+            return finished[0].result()
+        finally:
+            await cancel_tasks(attempts)
 
     async def _read_latest_revision(self) -> None:
         # One read is in flight at a time. All callers that arrive meanwhile share the next one.

@@ -71,12 +71,20 @@ class Aggregator:
                 )
 
     async def add_early(self, record: RoundRecord, receipts: Sequence[Receipt]) -> None:
-        """Add the locally stored updates of the open round `record`, to shorten its `aggregate_round`."""
+        """Add those of `receipts` whose update is stored here, to shorten the round's `aggregate_round`."""
         async with self._lock:
+            if self._get_aggregate(record.round_number, record.is_optimizer_reset) is not None:
+                return
             plan = await self._history.get_plan(record)
             early_sum = self._take_early_sum(await self._history.get_definition(plan.base_version), plan)
+            stored = (
+                receipt
+                for receipt in receipts
+                if not early_sum.contains_update(receipt)
+                and self._replicator.blobs.contains_blob(records.get_update_key(receipt))
+            )
             async with self._repair_on_corruption(receipts):
-                await asyncio.to_thread(early_sum.add_updates, receipts, self._read_payload)
+                await asyncio.to_thread(early_sum.add_updates, stored, self._read_payload)
             self._early_sum = early_sum
 
     async def aggregate_round(

@@ -55,6 +55,7 @@ class RoundCommitter:
     ) -> None:
         conditions |= self._view.get_conditions(records.TRUST_KEY)
         sealed_at = self._view.round_changed_at
+        answer_seconds = time.monotonic() - sealed_at
         result = RoundResult(
             round_number=record.round_number, plan_hash=record.plan_hash, update_count=len(receipts)
         )
@@ -80,9 +81,9 @@ class RoundCommitter:
         except OptimizerStateLostError as error:
             _logger.error("resetting the optimizer in round %d: %s", record.round_number, error)
             reset = replace(record, is_optimizer_reset=True)
-            await self._view.commit_transaction(conditions=conditions, puts={ROUND_KEY: encode(reset)})
+            await self._view.swap_records(conditions=conditions, puts={ROUND_KEY: encode(reset)})
             return
-        aggregation_seconds = time.monotonic() - sealed_at
+        aggregation_seconds = time.monotonic() - sealed_at - answer_seconds
         # Without a plan hash the next round opens at once, at either pace.
         record = replace(record, plan_hash=None) if is_superseded else record
         if committed := await self.commit_result(
@@ -94,6 +95,7 @@ class RoundCommitter:
             details = {
                 "version": (result.version or record.latest).version,
                 "update_count": len(receipts),
+                "answer_seconds": round(answer_seconds, 3),
                 "aggregation_seconds": round(aggregation_seconds, 3),
                 "seal_to_finish_seconds": round(committed.seal_to_finish_seconds, 3),
             }
@@ -142,7 +144,7 @@ class RoundCommitter:
             state=RoundState.FINISHED,
             latest=result.version or record.latest,
         )
-        if not await self._view.commit_transaction(
+        if not await self._view.swap_records(
             conditions=conditions,
             puts={ROUND_KEY: encode(finished), **records.encode_result(result), **puts},
             deleted_prefixes=[records.RECEIPT_PREFIX, records.ANSWER_PREFIX],

@@ -154,7 +154,7 @@ class RoundDriver:
         )
         conditions |= await self._replicator.store_blobs_durably({records.get_plan_key(record): encoded_plan})
         reach_failpoint(Failpoint.OPEN_PLAN_DURABLE, record.round_number)
-        if await view.commit_transaction(conditions=conditions, puts={ROUND_KEY: encode(record)}):
+        if await view.swap_records(conditions=conditions, puts={ROUND_KEY: encode(record)}):
             reach_failpoint(Failpoint.OPEN_WRITTEN, record.round_number)
             _logger.info("opened round %d", record.round_number, extra={"member_count": len(plan.members)})
 
@@ -194,7 +194,7 @@ class RoundDriver:
                 return
         reach_failpoint(Failpoint.SEAL_DECIDED, record.round_number)
         sealed = replace(record, state=RoundState.SEALED)
-        if await view.commit_transaction(conditions=conditions, puts={ROUND_KEY: encode(sealed)}):
+        if await view.swap_records(conditions=conditions, puts={ROUND_KEY: encode(sealed)}):
             reach_failpoint(Failpoint.SEAL_WRITTEN, record.round_number)
 
     def _decide_seal(self, record: RoundRecord, plan: RoundPlan) -> bool:

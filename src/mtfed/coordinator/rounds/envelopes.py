@@ -12,11 +12,13 @@ from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.masking import Envelope
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.site_api import ENVELOPE_WAIT_SECONDS, EnvelopesRequest, EnvelopesResponse
+from mtfed.runtime.concurrency import map_concurrently
 from mtfed.storage import records
 from mtfed.storage.records import RoundState
 
-_MAXIMUM_BATCH_LENGTH = 64
-"""It bounds the updates in memory. A request waits for a quarter of it, so that few remain at the seal."""
+_MINIMUM_BATCH_LENGTH = 16
+"""A request waits for this many envelopes while the round is open."""
+_MAXIMUM_BATCH_LENGTH = 128
 
 
 class EnvelopeRelay:
@@ -34,7 +36,7 @@ class EnvelopeRelay:
         terms = get_held_terms(await self._history.get_plan(view.round), site_id)
         while (
             view.round.state is RoundState.OPEN
-            and len(view.receipts) < request.known_count + _MAXIMUM_BATCH_LENGTH // 4
+            and len(view.receipts) < request.known_count + _MINIMUM_BATCH_LENGTH
             and (remaining_seconds := start_time + ENVELOPE_WAIT_SECONDS - time.monotonic()) > 0
         ):
             await view.wait_for_change(view.revision, remaining_seconds)
@@ -42,9 +44,7 @@ class EnvelopeRelay:
         receipts, end = view.list_receipts_by_revision(), request.known_count + _MAXIMUM_BATCH_LENGTH
         is_complete = view.round.state is RoundState.SEALED and end >= len(receipts)
         index = terms.holder_ids.index(site_id)
-        envelopes = await asyncio.gather(
-            *(self._read_envelope(receipt, index) for receipt in receipts[request.known_count : end])
-        )
+        envelopes = await self._read_envelopes(receipts[request.known_count : end], index)
         return EnvelopesResponse(
             envelopes=tuple(envelopes),
             sealed_set_hash=hash_sealed_set(item.digest for item in receipts) if is_complete else None,
@@ -55,6 +55,16 @@ class EnvelopeRelay:
         if record.round_number != round_number or record.state is RoundState.FINISHED:
             raise RequestError(ErrorCode.LATE, f"round {round_number} is neither open nor sealed")
 
-    async def _read_envelope(self, receipt: Receipt, index: int) -> Envelope:
-        payload = await self._replicator.read_required_blob(records.get_update_key(receipt))
-        return extract_envelopes(receipt, payload)[index]
+    async def _read_envelopes(self, receipts: list[Receipt], index: int) -> list[Envelope]:
+        def read_local_envelope(receipt: Receipt) -> Envelope | None:
+            payload = self._replicator.blobs.get_blob(records.get_update_key(receipt))
+            return None if payload is None else extract_envelopes(receipt, payload)[index]
+
+        async def fetch_envelope(receipt: Receipt) -> Envelope:
+            payload = await self._replicator.read_required_blob(records.get_update_key(receipt))
+            return extract_envelopes(receipt, payload)[index]
+
+        local = await asyncio.to_thread(list, map(read_local_envelope, receipts))
+        missing = [receipt for receipt, envelope in zip(receipts, local, strict=True) if envelope is None]
+        fetched = iter([envelope async for envelope in map_concurrently(fetch_envelope, missing)])
+        return [envelope or next(fetched) for envelope in local]

@@ -10,7 +10,7 @@ from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator
 from mtfed.coordinator.rounds.key_holders import needs_answers
 from mtfed.protocol.errors import RoundRefusedError
-from mtfed.protocol.rounds import Receipt
+from mtfed.protocol.rounds import OutdatedPlanError, Receipt
 from mtfed.storage import records
 from mtfed.storage.records import RoundRecord, RoundState
 
@@ -42,19 +42,24 @@ class RoundFollower:
             if record.state is RoundState.OPEN:
                 await self._aggregator.apply_pending_change(record)
                 await self._add_arriving_updates(record)
-        elif not self._election.is_leader:
+        else:
             await self._aggregate_sealed_round(record)
 
     async def _aggregate_sealed_round(self, record: RoundRecord) -> None:
         view = self._view
-        plan = await self._history.get_plan(record)
+        try:
+            plan = await self._history.get_plan(record)
+        except OutdatedPlanError:
+            return  # The leader refuses the round.
         while view.round is record:
-            receipts, answers = view.get_sorted_receipts(), view.list_first_answers()
+            revision, receipts, answers = view.revision, view.get_sorted_receipts(), view.list_first_answers()
             if not needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers)):
-                with contextlib.suppress(RoundRefusedError):
-                    await self._aggregator.aggregate_round(record, receipts, answers)
+                if not self._election.is_leader:
+                    with contextlib.suppress(RoundRefusedError):
+                        await self._aggregator.aggregate_round(record, receipts, answers)
                 return
-            await view.wait_for_change(view.revision, _BLOB_CHECK_SECONDS)
+            await self._aggregator.add_early(record, receipts)  # While the key holders answer.
+            await view.wait_for_change(revision, _BLOB_CHECK_SECONDS)
 
     async def _add_arriving_updates(self, record: RoundRecord) -> None:
         """Add the updates in batches until the round is sealed, so that few remain to be added then."""

@@ -18,6 +18,7 @@ from mtfed.aggregation.updates import get_update_size, validate_update
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.transfers import OutgoingTransfer
+from mtfed.coordinator.cluster.group_commit import GroupCommitter
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
 from mtfed.protocol.base import encode, hash_bytes
@@ -71,6 +72,7 @@ class Ingest:
         self._replicator = replicator
         self._blobs = replicator.blobs
         self._metrics = metrics
+        self._group_committer = GroupCommitter(view)
         self._uploads: dict[str, _Upload] = {}
         self._locks: dict[str, asyncio.Lock] = {}
         # Threads of its own, which bound the number of whole updates in memory.
@@ -184,7 +186,9 @@ class Ingest:
             self._discard_upload(site_id, upload)
         blobs = self._blobs
         path = blobs.temporary_directory / uuid.uuid4().hex
-        transfer = self._replicator.create_transfer(key, owner=self._RECEIPT_PREFIX + site_id)
+        transfer = self._replicator.create_transfer(
+            key, size=request.size, owner=self._RECEIPT_PREFIX + site_id
+        )
         upload = self._uploads[site_id] = _Upload(key, request.size, path, transfer)
         # An earlier attempt, here or on a peer, may have stored the update without writing the receipt.
         if blobs.contains_blob(key):
@@ -207,7 +211,8 @@ class Ingest:
             self._discard_upload(site_id, upload)
             raise
         upload.offset += len(data)
-        upload.transfer.forward_prefix(upload.path, upload.offset, total_size=upload.size)
+        if upload.offset < upload.size:
+            upload.transfer.forward_prefix(upload.path, upload.offset)
         self._metrics.uploaded_bytes.inc(len(data))
         reach_failpoint(Failpoint.INGEST_PIECE_RECEIVED, upload.key.round_number)
 
@@ -262,8 +267,8 @@ class Ingest:
             return False
         receipt_key = self._RECEIPT_PREFIX + receipt.site_id
         conditions = self._view.get_conditions(ROUND_KEY, receipt_key, records.SITE_PREFIX + receipt.site_id)
-        return await self._view.commit_transaction(
-            conditions=conditions | durability_conditions, puts={receipt_key: encode(receipt)}
+        return await self._group_committer.commit_write(
+            receipt_key, encode(receipt), conditions | durability_conditions
         )
 
 

@@ -59,8 +59,8 @@ class Migrator:
                 "repeat the command",
             )
         if request.migration:
-            conditions |= await self._replicator.store_blob_durably(
-                records.get_migration_key(migration_hash), request.migration
+            conditions |= await self._replicator.store_blobs_durably(
+                {records.get_migration_key(migration_hash): request.migration}
             )
             record = replace(record, migration_hash=migration_hash)
         if not await view.commit_transaction(conditions=conditions, puts={SETTINGS_KEY: encode(record)}):

@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
+from collections.abc import Sequence
 from typing import NoReturn
 
 from mtfed.masking.holder import HeldRound, KeyRing
 from mtfed.protocol import site_api
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
-from mtfed.protocol.masking import KeyOffer, MaskingTerms
+from mtfed.protocol.masking import Envelope, KeyOffer, MaskingTerms
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.client import SiteClient
@@ -54,17 +55,17 @@ class KeyHolding:
     async def _answer_round(self, held_round: HeldRound) -> None:
         client, round_number = self._client, held_round.terms.round_number
         reach_failpoint(Failpoint.HOLDER_NAMED, round_number)
-        sealed_set_hash = None
-        while sealed_set_hash is None:
-            response = await client.call_endpoint(
-                site_api.LIST_ENVELOPES,
-                site_api.EnvelopesRequest(round_number=round_number, known_count=held_round.envelope_count),
-                wait_seconds=site_api.ENVELOPE_WAIT_SECONDS,
-            )
-            if response.envelopes:
-                await asyncio.to_thread(held_round.add_envelopes, response.envelopes)
-                reach_failpoint(Failpoint.HOLDER_ENVELOPES_ADDED, round_number)
-            sealed_set_hash = response.sealed_set_hash
+        response = await self._list_envelopes(round_number, 0)
+        while (sealed_set_hash := response.sealed_set_hash) is None:
+            # The next batch is on its way while this one is added.
+            known_count = held_round.envelope_count + len(response.envelopes)
+            request = asyncio.create_task(self._list_envelopes(round_number, known_count))
+            try:
+                await _add_envelopes(held_round, response.envelopes)
+                response = await request
+            finally:
+                await cancel_tasks([request])
+        await _add_envelopes(held_round, response.envelopes)
         answer = held_round.answer_round(sealed_set_hash)
         payload = encode(answer)
         client.egress.log.append_record(
@@ -85,3 +86,16 @@ class KeyHolding:
             is_resumed=False,
             endpoint=site_api.UPLOAD_ANSWER,
         )
+
+    async def _list_envelopes(self, round_number: int, known_count: int) -> site_api.EnvelopesResponse:
+        return await self._client.call_endpoint(
+            site_api.LIST_ENVELOPES,
+            site_api.EnvelopesRequest(round_number=round_number, known_count=known_count),
+            wait_seconds=site_api.ENVELOPE_WAIT_SECONDS,
+        )
+
+
+async def _add_envelopes(held_round: HeldRound, envelopes: Sequence[Envelope]) -> None:
+    if envelopes:
+        await asyncio.to_thread(held_round.add_envelopes, envelopes)
+        reach_failpoint(Failpoint.HOLDER_ENVELOPES_ADDED, held_round.terms.round_number)
