@@ -125,7 +125,11 @@ async def run_benchmark(arguments: argparse.Namespace) -> None:
 
         def report_round(result: RoundResult) -> None:
             cpu_samples.append(monitor.get_cpu_seconds())
-            print(f"round {result.round_number}: {result.update_count} updates", flush=True)
+            loop_seconds = ", ".join(f"{seconds:.1f}" for seconds in monitor.get_loop_seconds().values())
+            print(
+                f"round {result.round_number}: {result.update_count} updates; loops' CPU: {loop_seconds} s",
+                flush=True,
+            )
 
         tasks = [asyncio.create_task(monitor.run())]
         delay_seconds = arguments.kill_delay_seconds

@@ -1,15 +1,15 @@
 """Blobs that reach a peer in pieces."""
 
+import asyncio
 import os
 
 import pytest
 
 from mtfed.admin.audit import audit_federation
 from mtfed.coordinator.blobs.transfers import Receiver
-from mtfed.coordinator.cluster.peer_api import StoreBlobRequest
+from mtfed.coordinator.cluster.peer_api import Acknowledgement, StoreBlobRequest
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
-from mtfed.protocol.errors import VerificationError
 from mtfed.protocol.settings import CodecSettings
 from mtfed.site.link import LinkEstimator
 from mtfed.storage.blobs import BlobStore
@@ -18,6 +18,7 @@ from tests.coordinator.clusters import get_replica_blob_path, train_until
 
 DATA = os.urandom(30)
 KEY = BlobKey(kind=BlobKind.UPDATE, round_number=5, digest=hash_bytes(DATA))
+ACKNOWLEDGEMENT = Acknowledgement(name="replica-1", incarnation=1)
 
 
 @pytest.fixture
@@ -32,39 +33,56 @@ def create_piece(offset, *, data=DATA, transfer_id="first", slot="a"):
     )
 
 
+async def receive_piece(receiver, piece):
+    """Return the next offset, None for an acknowledgement, or the error."""
+    (response,) = await receiver.receive_pieces([piece], ACKNOWLEDGEMENT)
+    return response.error or (None if response.acknowledgement else response.offset)
+
+
 def count_partial_files(blobs):
     return len(list(blobs.temporary_directory.iterdir()))
 
 
 async def test_blob_is_stored_only_at_its_last_piece_despite_repeats_and_gaps(blobs):
     receiver = Receiver(blobs)
-    offsets = [await receiver.receive_piece(create_piece(offset)) for offset in (0, 20, 10, 0, 10)]
+    offsets = [await receive_piece(receiver, create_piece(offset)) for offset in (0, 20, 10, 0, 10)]
     assert offsets == [10, 10, 20, 20, 20]
     assert not blobs.contains_blob(KEY)
-    assert await receiver.receive_piece(create_piece(20)) is None
+    assert await receive_piece(receiver, create_piece(20)) is None
     assert (blobs.get_blob(KEY), count_partial_files(blobs)) == (DATA, 0)
 
 
 async def test_corrupt_transfer_is_refused_and_does_not_affect_another_of_the_same_key(blobs):
     receiver = Receiver(blobs)
     for offset in (0, 10):
-        await receiver.receive_piece(create_piece(offset))
-        await receiver.receive_piece(create_piece(offset, data=bytes(30), transfer_id="second", slot="b"))
-    assert await receiver.receive_piece(create_piece(20)) is None
-    with pytest.raises(VerificationError):
-        await receiver.receive_piece(create_piece(20, transfer_id="second", slot="b"))
+        await receive_piece(receiver, create_piece(offset))
+        await receive_piece(receiver, create_piece(offset, data=bytes(30), transfer_id="second", slot="b"))
+    corrupt, intact = await receiver.receive_pieces(
+        [create_piece(20, transfer_id="second", slot="b"), create_piece(20)], ACKNOWLEDGEMENT
+    )
+    assert "has hash" in corrupt.error
+    assert (corrupt.acknowledgement, intact.acknowledgement) == (None, ACKNOWLEDGEMENT)
     assert (blobs.get_blob(KEY), count_partial_files(blobs)) == (DATA, 0)
 
 
 async def test_abandoned_transfers_take_one_file_per_slot_until_their_round_finishes(blobs):
     receiver = Receiver(blobs)
     for index in range(20):
-        await receiver.receive_piece(create_piece(0, transfer_id=str(index), slot="ab"[index % 2]))
+        await receive_piece(receiver, create_piece(0, transfer_id=str(index), slot="ab"[index % 2]))
     receiver.discard_transfers(4)
     assert count_partial_files(blobs) == 2
     receiver.discard_transfers(5)
     assert count_partial_files(blobs) == 0
-    assert await receiver.receive_piece(create_piece(10, transfer_id="18")) == 0
+    assert await receive_piece(receiver, create_piece(10, transfer_id="18")) == 0
+
+
+async def test_transfer_has_one_writer_and_leaves_no_file_if_discarded_during_a_write(blobs):
+    receiver = Receiver(blobs)
+    writes = [asyncio.create_task(receive_piece(receiver, create_piece(0))) for _ in range(2)]
+    await asyncio.sleep(0)
+    receiver.discard_transfers(5)
+    assert await asyncio.gather(*writes) == [10, "an earlier piece is still being written"]
+    assert count_partial_files(blobs) == 0
 
 
 async def test_forwarded_updates_are_durable_on_a_bare_majority(start_cluster):

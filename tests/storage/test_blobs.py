@@ -67,15 +67,13 @@ def test_corrupt_blob_is_removed_or_replaced(blobs, read):
     assert read(blobs, KEY)
 
 
-def test_adopt_verifies_and_a_restart_clears_temporary_files(blobs, tmp_path):
+def test_a_file_is_adopted_and_a_restart_clears_temporary_files(blobs, tmp_path):
     path = blobs.temporary_directory / "upload"
     path.write_bytes(DATA[1:])
-    with pytest.raises(VerificationError):
-        blobs.adopt_file(KEY, path)
     BlobStore(tmp_path / "blobs")
     assert list_files(tmp_path) == []
     path.write_bytes(DATA)
-    blobs.adopt_file(KEY, path)
+    blobs.adopt_files({path: KEY})
     assert list_files(tmp_path) == [blobs.get_path(KEY)]
 
 

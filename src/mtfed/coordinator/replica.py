@@ -76,6 +76,8 @@ _COLLECTION_THRESHOLD = 50_000
 """At the default of 700 allocations, the objects of each held request survive into the old generation."""
 _SWITCH_INTERVAL_SECONDS = 0.0005
 """The event loop releases the GIL for each TLS record, and a busy thread keeps it for this long."""
+_READ_BUFFER_SIZE = 2 * 1024**2
+"""A connection delivers at most twice this much in one iteration of the event loop."""
 _IDLE_CONNECTION_SECONDS = 120.0
 _KERNEL_LOAD_TIMEOUT_SECONDS = 3.0
 """Cached kernels load within this time. Compiling them outlasts an administration command's retries."""
@@ -330,6 +332,7 @@ class _Replica:
             auto_decompress=False,
             keepalive_timeout=_IDLE_CONNECTION_SECONDS,
             shutdown_timeout=0.1,
+            read_bufsize=_READ_BUFFER_SIZE,
         )
         await runner.setup()
         address = self._configuration.get_listen_address()

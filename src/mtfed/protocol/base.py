@@ -29,7 +29,7 @@ Fraction = Annotated[float, Meta(ge=0, le=1)]
 
 T = TypeVar("T")
 
-_READ_SIZE = 1 << 18
+_READ_SIZE = 1 << 20
 
 
 class Struct(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

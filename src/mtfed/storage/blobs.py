@@ -5,7 +5,7 @@ import logging
 import os
 import re
 import shutil
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import BinaryIO
 
@@ -17,7 +17,6 @@ from mtfed.protocol.errors import StorageError, VerificationError
 from mtfed.storage.files import (
     create_directory,
     iterate_parts,
-    replace_durably,
     synchronize_path,
     translate_write_errors,
     write_atomically,
@@ -28,7 +27,7 @@ _FILE_NAME = re.compile(r"([0-9]+)-([0-9a-f]{64})")
 
 
 def get_blob_path(directory: Path, key: BlobKey) -> Path:
-    return directory / key.kind / f"{key.round_number}-{key.digest}"
+    return directory / f"{key.kind}/{key.round_number}-{key.digest}"
 
 
 def list_blob_keys(directory: Path, kind: BlobKind) -> list[BlobKey]:
@@ -48,7 +47,7 @@ class BlobStore:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self.temporary_directory = directory / "temporary"
-        """For files that `adopt_file` will move into the store. Emptied at construction."""
+        """For files that `adopt_files` will move into the store. Emptied at construction."""
         shutil.rmtree(self.temporary_directory, ignore_errors=True)
         for path in (self.temporary_directory, *(directory / kind for kind in BlobKind)):
             create_directory(path)
@@ -68,11 +67,18 @@ class BlobStore:
             temporary_directory=self.temporary_directory,
         )
 
-    def adopt_file(self, key: BlobKey, path: Path) -> None:
-        """Like `put_blob`, but move the file `path`, from `temporary_directory`. On an error it remains."""
-        with translate_write_errors(path), path.open("rb") as file:
-            _check_digest(key, hash_file(file))
-        replace_durably(path, self.get_path(key))
+    def adopt_files(self, paths: Mapping[Path, BlobKey]) -> None:
+        """Move files from `temporary_directory` into the store, durably, or raise `StorageError`.
+
+        The caller has verified each one's hash. They share the flush of their directory.
+        """
+        for path, key in paths.items():
+            with translate_write_errors(path):
+                synchronize_path(path)
+                path.replace(self.get_path(key))
+        for kind in {key.kind for key in paths.values()}:
+            with translate_write_errors(self._directory / kind):
+                synchronize_path(self._directory / kind)
 
     def link_blob(self, key: BlobKey) -> bool:
         """Store `key` as a hard link to a blob of the same kind and digest. Return whether there was one."""
@@ -87,7 +93,7 @@ class BlobStore:
     def get_blob(self, key: BlobKey) -> bytes | None:
         """Return the verified blob, or None if it is missing. A corrupt file is removed."""
         try:
-            with self.get_path(key).open("rb") as file:
+            with self.get_path(key).open("rb", buffering=0) as file:
                 data = file.read()
                 return data if self._keep_if_intact(key, file, hash_bytes(data)) else None
         except OSError as error:
@@ -138,9 +144,9 @@ def _verify_parts(key: BlobKey, parts: Iterable[Buffer]) -> Iterator[Buffer]:
     for part in parts:
         hasher.update(memoryview(part).cast("B"))
         yield part
-    _check_digest(key, hasher.hexdigest())
+    check_digest(key, hasher.hexdigest())
 
 
-def _check_digest(key: BlobKey, digest: Digest) -> None:
+def check_digest(key: BlobKey, digest: Digest) -> None:
     if digest != key.digest:
         raise VerificationError(f"the data for blob {key} has hash {digest}")

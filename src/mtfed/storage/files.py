@@ -9,13 +9,13 @@ import sys
 import tempfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import BinaryIO
 
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.errors import ConfigurationError, StorageError
 
 _OPEN_FILE_LIMIT = 10240
 """The highest soft limit that every version of macOS accepts."""
+_MINIMUM_WRITEBACK_SIZE = 512 * 1024
 
 
 def raise_open_file_limit() -> None:
@@ -47,16 +47,31 @@ def synchronize_path(path: Path) -> None:
         os.close(descriptor)
 
 
-def write_with_writeback(file: BinaryIO, data: Buffer) -> None:
-    """Write `data` and start its writeback without waiting, so that a later flush has little left to do.
+def write_range(path: Path, offset: int, data: Buffer) -> None:
+    """Write `data` at `offset` of `path`, which is created if it is missing. It makes nothing durable.
 
-    It makes nothing durable. On Linux, `POSIX_FADV_DONTNEED` submits dirty pages and leaves them cached.
+    Like `read_range` it avoids a file object, whose system calls would each take the GIL from the event loop.
     """
-    offset = file.tell()
-    file.write(data)
-    file.flush()
-    if sys.platform == "linux" and len(data) > 0:
-        os.posix_fadvise(file.fileno(), offset, len(data), os.POSIX_FADV_DONTNEED)
+    with translate_write_errors(path):
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            view, size = memoryview(data), 0
+            while size < len(view):
+                size += os.pwrite(descriptor, view[size:], offset + size)
+            if sys.platform == "linux" and size >= _MINIMUM_WRITEBACK_SIZE:
+                # It submits the dirty pages and leaves them cached, so a later flush has little left to do.
+                os.posix_fadvise(descriptor, offset, size, os.POSIX_FADV_DONTNEED)
+        finally:
+            os.close(descriptor)
+
+
+def read_range(path: Path, offset: int, size: int) -> bytes:
+    """Return `size` bytes from `offset`, or fewer at the end of the file. `size` must be below 2 GiB."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        return os.pread(descriptor, size, offset)
+    finally:
+        os.close(descriptor)
 
 
 def create_directory(path: Path) -> None:

@@ -8,15 +8,13 @@ from collections.abc import Iterable, Mapping
 from mtfed.coordinator.blobs.transfers import OutgoingTransfer, Receiver, Sender
 from mtfed.coordinator.cluster.peer_api import (
     Acknowledgement,
-    StoreBlobRequest,
-    StoreBlobResponse,
     StorePiecesRequest,
     StorePiecesResponse,
 )
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.protocol.base import Buffer, hash_bytes
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.errors import ErrorCode, StorageError, UnavailableError, VerificationError
+from mtfed.protocol.errors import ErrorCode, StorageError, UnavailableError
 from mtfed.runtime.concurrency import create_shared_task
 from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
@@ -40,17 +38,8 @@ class Replicator:
         self._repairs: dict[tuple[BlobKey, bool], asyncio.Task[bool]] = {}
 
     async def receive_pieces(self, request: StorePiecesRequest) -> StorePiecesResponse:
-        acknowledgement = self._create_acknowledgement()
-
-        async def receive_piece(piece: StoreBlobRequest) -> StoreBlobResponse:
-            try:
-                if (offset := await self.receiver.receive_piece(piece)) is not None:
-                    return StoreBlobResponse(offset=offset)
-            except (UnavailableError, VerificationError, OSError) as error:
-                return StoreBlobResponse(error=str(error))
-            return StoreBlobResponse(acknowledgement=acknowledgement)
-
-        return StorePiecesResponse(results=tuple(await asyncio.gather(*map(receive_piece, request.pieces))))
+        results = await self.receiver.receive_pieces(request.pieces, self._create_acknowledgement())
+        return StorePiecesResponse(results=tuple(results))
 
     def create_transfer(self, key: BlobKey, *, size: int, owner: str) -> OutgoingTransfer:
         return OutgoingTransfer(self._sender, key, size=size, owner=owner)

@@ -7,9 +7,9 @@ it has verified the hash and flushed the file. journal/replication-traffic.md ha
 import asyncio
 import contextlib
 import functools
-import os
 import uuid
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,11 +21,12 @@ from mtfed.coordinator.cluster.peer_api import (
     StorePiecesRequest,
 )
 from mtfed.coordinator.cluster.peers import TIMEOUT_SECONDS, Peers
+from mtfed.protocol.base import Digest, hash_bytes, hash_file
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.errors import StorageError, UnavailableError, VerificationError
 from mtfed.runtime.batching import Batcher
-from mtfed.storage.blobs import BlobStore
-from mtfed.storage.files import translate_write_errors, write_with_writeback
+from mtfed.storage.blobs import BlobStore, check_digest
+from mtfed.storage.files import read_range, translate_write_errors, write_range
 
 _MAXIMUM_REQUEST_SIZE = 4 * 1024**2
 _MINIMUM_COUNTED_SIZE = 64 * 1024
@@ -83,8 +84,7 @@ class Sender:
         """A forwarded upload's file can have moved into the blob store, which must fail no other piece."""
         transfer = piece.transfer
         try:
-            with piece.path.open("rb", buffering=0) as file:
-                data = os.pread(file.fileno(), piece.size, piece.offset)
+            data = read_range(piece.path, piece.offset, piece.size)
         except OSError as error:
             return error
         return StoreBlobRequest(
@@ -152,6 +152,8 @@ class _IncomingTransfer:
     transfer_id: str
     path: Path
     offset: int = 0
+    is_writing: bool = False
+    """A request that timed out can still be writing. With one writer, a file cannot change after its hash."""
 
 
 class Receiver:
@@ -161,21 +163,35 @@ class Receiver:
         self._blobs = blobs
         self._transfers: dict[str, _IncomingTransfer] = {}
 
-    async def receive_piece(self, request: StoreBlobRequest) -> int | None:
-        """Return the offset of the next piece, or None once the blob is verified and durable."""
-        if request.offset == 0 and request.is_last:
-            await asyncio.to_thread(self._blobs.put_blob, request.key, request.data)
-            return None
-        transfer = self._get_transfer(request)
-        if request.offset > transfer.offset:
-            return transfer.offset
-        if not request.is_last:
-            await asyncio.to_thread(_write_piece, transfer.path, request)
-            transfer.offset = max(transfer.offset, request.offset + len(request.data))
-            return transfer.offset
-        del self._transfers[request.slot]
-        await asyncio.to_thread(self._store_blob, transfer.path, request)
-        return None
+    async def receive_pieces(
+        self, pieces: Sequence[StoreBlobRequest], acknowledgement: Acknowledgement
+    ) -> list[StoreBlobResponse]:
+        """A piece gets `acknowledgement` once its blob is verified and durable."""
+        responses, writes = {}, {}
+        for index, piece in enumerate(pieces):
+            transfer = self._get_transfer(piece)
+            if transfer.is_writing:
+                responses[index] = StoreBlobResponse(error="an earlier piece is still being written")
+            elif piece.offset > transfer.offset:
+                responses[index] = StoreBlobResponse(offset=transfer.offset)
+            else:
+                transfer.is_writing, writes[index] = True, (transfer, piece)
+                if piece.is_last:
+                    del self._transfers[piece.slot]
+        errors = await asyncio.to_thread(self._write_pieces, writes)
+        for index, (transfer, piece) in writes.items():
+            transfer.is_writing = False
+            if index in errors:
+                responses[index] = StoreBlobResponse(error=errors[index])
+            elif piece.is_last:
+                responses[index] = StoreBlobResponse(acknowledgement=acknowledgement)
+                continue
+            else:
+                transfer.offset = max(transfer.offset, piece.offset + len(piece.data))
+                responses[index] = StoreBlobResponse(offset=transfer.offset)
+            if self._transfers.get(piece.slot) is not transfer:  # It has failed, or was discarded meanwhile.
+                transfer.path.unlink(missing_ok=True)
+        return [responses[index] for index in range(len(pieces))]
 
     def discard_transfers(self, last_round_number: int) -> None:
         """Delete the partial blobs of the rounds up to `last_round_number`."""
@@ -183,27 +199,34 @@ class Receiver:
             if transfer.key.round_number <= last_round_number:
                 self._transfers.pop(slot).path.unlink(missing_ok=True)
 
-    def _get_transfer(self, request: StoreBlobRequest) -> _IncomingTransfer:
-        if (transfer := self._transfers.get(request.slot)) is not None:
-            if transfer.transfer_id == request.transfer_id:
+    def _get_transfer(self, piece: StoreBlobRequest) -> _IncomingTransfer:
+        if (transfer := self._transfers.get(piece.slot)) is not None:
+            if transfer.transfer_id == piece.transfer_id:
                 return transfer
-            self._transfers.pop(request.slot).path.unlink(missing_ok=True)
+            transfer.path.unlink(missing_ok=True)
         path = self._blobs.temporary_directory / uuid.uuid4().hex
-        with translate_write_errors(path):
-            path.touch(mode=0o600)
-        transfer = self._transfers[request.slot] = _IncomingTransfer(request.key, request.transfer_id, path)
+        transfer = self._transfers[piece.slot] = _IncomingTransfer(piece.key, piece.transfer_id, path)
         return transfer
 
-    def _store_blob(self, path: Path, last_piece: StoreBlobRequest) -> None:
+    def _write_pieces(self, writes: dict[int, tuple[_IncomingTransfer, StoreBlobRequest]]) -> dict[int, str]:
+        """Return the errors by index. A transfer's bytes never change, so a repeated write is harmless."""
+        errors, completed = {}, {}
+        for index, (transfer, piece) in writes.items():
+            path = transfer.path
+            try:
+                write_range(path, piece.offset, piece.data)
+                if piece.is_last:
+                    check_digest(piece.key, hash_bytes(piece.data) if piece.offset == 0 else _hash_path(path))
+                    completed[index] = path, piece.key
+            except (StorageError, VerificationError) as error:
+                errors[index] = str(error)
         try:
-            _write_piece(path, last_piece)
-            self._blobs.adopt_file(last_piece.key, path)
-        finally:
-            path.unlink(missing_ok=True)
+            self._blobs.adopt_files(dict(completed.values()))
+        except StorageError as error:
+            errors |= dict.fromkeys(completed, str(error))
+        return errors
 
 
-def _write_piece(path: Path, piece: StoreBlobRequest) -> None:
-    """A transfer's bytes never change, so a repeated or delayed write is harmless. It creates no file."""
-    with translate_write_errors(path), path.open("r+b") as file:
-        file.seek(piece.offset)
-        write_with_writeback(file, piece.data)
+def _hash_path(path: Path) -> Digest:
+    with translate_write_errors(path), path.open("rb", buffering=0) as file:
+        return hash_file(file)

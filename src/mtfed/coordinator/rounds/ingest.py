@@ -31,7 +31,7 @@ from mtfed.protocol.site_api import UploadRequest, UploadResponse
 from mtfed.runtime.concurrency import create_shared_task
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
-from mtfed.storage.files import translate_write_errors, write_with_writeback
+from mtfed.storage.files import read_range, write_range
 from mtfed.storage.records import ROUND_KEY, RoundState
 
 _RECEIPT_WAIT_SECONDS = 2.0
@@ -49,6 +49,8 @@ class _Upload:
     """Holds the first `offset` bytes, until the update moves into the blob store."""
     transfer: OutgoingTransfer
     offset: int = 0
+    is_stored: bool = False
+    """Whether the update is in the blob store, and `path` does not exist."""
     completion: asyncio.Task[Receipt] | None = None
 
 
@@ -192,21 +194,18 @@ class Ingest:
         upload = self._uploads[site_id] = _Upload(key, request.size, path, transfer)
         # An earlier attempt, here or on a peer, may have stored the update without writing the receipt.
         if blobs.contains_blob(key):
-            upload.offset = upload.size
+            upload.offset, upload.is_stored = upload.size, True
         return upload
 
     def _discard_upload(self, site_id: str, upload: _Upload) -> None:
         if self._uploads.get(site_id) is upload and (upload.completion is None or upload.completion.done()):
             del self._uploads[site_id]
-            upload.path.unlink(missing_ok=True)
+            if not upload.is_stored:
+                upload.path.unlink(missing_ok=True)
 
     async def _append_piece(self, site_id: str, upload: _Upload, data: bytes) -> None:
-        def append_to_file() -> None:
-            with translate_write_errors(upload.path), upload.path.open("ab") as file:
-                write_with_writeback(file, data)
-
         try:
-            await asyncio.to_thread(append_to_file)
+            await asyncio.to_thread(write_range, upload.path, upload.offset, data)
         except UnavailableError:
             self._discard_upload(site_id, upload)
             raise
@@ -248,7 +247,9 @@ class Ingest:
         return await self._resolve_closed_upload(site_id, request)
 
     def _read_upload(self, upload: _Upload) -> bytes:
-        payload = upload.path.read_bytes() if upload.path.exists() else self._blobs.get_blob(upload.key)
+        payload = (
+            self._blobs.get_blob(upload.key) if upload.is_stored else read_range(upload.path, 0, upload.size)
+        )
         if payload is None or len(payload) != upload.size or hash_bytes(payload) != upload.key.digest:
             raise RequestError(
                 ErrorCode.DIGEST_MISMATCH, f"the {upload.size} bytes do not have digest {upload.key.digest}"
@@ -256,8 +257,9 @@ class Ingest:
         return payload
 
     def _store_upload(self, upload: _Upload) -> None:
-        if upload.path.exists():
-            self._blobs.adopt_file(upload.key, upload.path)
+        if not upload.is_stored:
+            self._blobs.adopt_files({upload.path: upload.key})
+            upload.is_stored = True
         elif not self._blobs.verify_blob(upload.key):
             raise UnavailableError(f"the local copy of blob {upload.key} is gone")
 
