@@ -45,7 +45,7 @@ class Replicator:
         return OutgoingTransfer(self._sender, key, size=size, owner=owner)
 
     async def store_blobs_durably(self, blobs: Mapping[BlobKey, Buffer]) -> dict[str, int]:
-        """Store `blobs` here and on a majority. Return the conditions of the transaction that refers to them."""
+        """Store `blobs` here and on a majority. Return the conditions of a transaction that names them."""
         await asyncio.gather(*(asyncio.to_thread(self.blobs.put_blob, *item) for item in blobs.items()))
         transfers = [self.create_transfer(key, size=len(data), owner=str(key)) for key, data in blobs.items()]
         conditions: dict[str, int] = {}

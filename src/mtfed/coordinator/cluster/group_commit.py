@@ -28,7 +28,7 @@ class GroupCommitter:
         )
 
     async def commit_write(self, key: str, value: bytes, conditions: dict[str, int]) -> bool:
-        """Like `ClusterView.swap_records` for one `key`, on which no other key's write may have a condition."""
+        """Like `ClusterView.swap_records` for one `key`. No write of another key may depend on it."""
         return await self._batcher.submit_item(_Write(key, value, conditions), size=len(conditions))
 
     async def _commit_writes(self, writes: list[_Write]) -> list[bool]:
