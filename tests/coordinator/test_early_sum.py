@@ -70,8 +70,8 @@ async def test_early_sums_give_the_audited_version_although_one_update_is_corrup
 async def test_replicas_that_rejoin_in_an_open_round_add_its_updates_again(cluster):
     with cluster.breakpoints.arm_breakpoint(
         Failpoint.SITE_TRAINED, lambda _: True
-    ):  # One site keeps the round open.
-        await apply_settings(cluster, minimum_site_count=SITE_COUNT)
+    ):  # One site keeps the round open, by the quorum also once it counts as stalled.
+        await apply_settings(cluster, minimum_site_count=SITE_COUNT, encoder_quorum=SITE_COUNT)
         await cluster.supervise_operation(wait_for_early_sums(cluster), "the early sums")
         # Every replica restarts, so the version comes from a rebuilt sum whichever of them leads.
         for name, replica in cluster.replicas.items():
