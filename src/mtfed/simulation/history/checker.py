@@ -15,13 +15,16 @@ from mtfed.protocol.errors import ErrorCode, VerificationError
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.signing import verify_version
-from mtfed.protocol.site_api import HEARTBEAT, REGISTER_TASKS
+from mtfed.protocol.site_api import HEARTBEAT, LIST_ENVELOPES, REGISTER_TASKS, UPLOAD_ANSWER
 from mtfed.simulation.history.events import Event, FaultChanged, Leak, Request, Response
 from mtfed.simulation.history.masks import check_masks
 from mtfed.simulation.history.observer import Observation
 
 MAXIMUM_VIOLATION_COUNT = 50
 """Per promise."""
+
+_BACKGROUND_PATHS = (HEARTBEAT.path, LIST_ENVELOPES.path, UPLOAD_ANSWER.path)
+"""A site sends each of these one at a time, beside its main loop."""
 
 
 class Violation(Struct, frozen=True, kw_only=True):
@@ -160,7 +163,7 @@ def _check_version_order(events: Sequence[Event]) -> Iterator[str]:
     """The latest version is at least what any client had before the request, and no site goes back."""
     times, highest_versions = [-math.inf], [0]
     site_versions: dict[str, int] = {}
-    versions_at_heartbeat: dict[str, int] = {}
+    versions_at_previous: dict[tuple[str, str], int] = {}
     for event in events:
         if isinstance(event, Response) and event.latest is not None:
             expected = highest_versions[bisect.bisect_left(times, event.request.time) - 1]
@@ -173,15 +176,16 @@ def _check_version_order(events: Sequence[Event]) -> Iterator[str]:
             version, site_version = event.known_version.version, site_versions.get(event.client, 0)
             expected = 0 if _is_concurrent(event) else site_version
             site_versions[event.client] = max(version, site_version)
-            if event.path == HEARTBEAT.path:  # It was created after the previous heartbeat had been sent.
-                expected = versions_at_heartbeat.get(event.client, 0)
-                versions_at_heartbeat[event.client] = site_versions[event.client]
+            if event.path in _BACKGROUND_PATHS:  # It was created after the previous one had been sent.
+                expected = versions_at_previous.get((event.client, event.path), 0)
+                versions_at_previous[event.client, event.path] = site_versions[event.client]
             if version < expected:
                 yield f"{event.client} went back from version {expected} to {version}"
-                site_versions[event.client] = versions_at_heartbeat[event.client] = version
+                site_versions[event.client] = version
+                versions_at_previous |= {(event.client, path): version for path in _BACKGROUND_PATHS}
         elif isinstance(event, FaultChanged) and (event.kind, event.state) == ("lose_state", "started"):
             site_versions |= dict.fromkeys(event.targets, 0)
-            versions_at_heartbeat |= dict.fromkeys(event.targets, 0)
+            versions_at_previous |= {(name, path): 0 for name in event.targets for path in _BACKGROUND_PATHS}
 
 
 def _is_concurrent(request: Request) -> bool:
@@ -190,7 +194,7 @@ def _is_concurrent(request: Request) -> bool:
         return request.requested_version <= request.known_version.version or request.path.endswith(
             "/manifest"
         )
-    return request.is_passive_poll or request.path == HEARTBEAT.path
+    return request.is_passive_poll
 
 
 def _list_member_tasks(events: Sequence[Event]) -> dict[int, dict[str, set[str]]]:
