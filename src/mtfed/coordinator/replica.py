@@ -301,6 +301,7 @@ class _Replica:
             async with asyncio.TaskGroup() as group:
                 tasks = [
                     group.create_task(self._view.follow_changes()),
+                    group.create_task(self._view.confirm_connection()),
                     group.create_task(self._view.notify_disconnections()),
                     group.create_task(self._election.run_election()),
                     group.create_task(self._monitor.monitor_sites()),

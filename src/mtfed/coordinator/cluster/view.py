@@ -92,7 +92,7 @@ class ClusterView:
 
     @property
     def is_connected(self) -> bool:
-        """Whether changes are arriving. The leader's heartbeat is one, so silence means isolation."""
+        """Whether a change has arrived recently, or `confirm_connection` has shown that there was none."""
         return time.monotonic() - self._changed_at < self._timeout_seconds
 
     @property
@@ -167,6 +167,16 @@ class ClusterView:
         if self._next_read is None:
             self._next_read = create_shared_task(self._read_latest_revision())
         await asyncio.shield(self._next_read)
+
+    async def confirm_connection(self) -> NoReturn:
+        """Between rounds the leader's heartbeats are rarer than the timeout. A read needs no flush."""
+        interval_seconds = self._timeout_seconds / 2
+        while True:
+            await asyncio.sleep(max(self._changed_at + interval_seconds - time.monotonic(), RETRY_SECONDS))
+            if time.monotonic() >= self._changed_at + interval_seconds:
+                with contextlib.suppress(UnavailableError):
+                    await self.synchronize_revision()
+                    self._advance_revision(self.revision)
 
     async def notify_disconnections(self) -> NoReturn:
         """Wake the waiters of `round_changed` when changes stop arriving, and when this task is cancelled."""
