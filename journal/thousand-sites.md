@@ -64,3 +64,46 @@ the first site connects, and it changes etcd's failure detection and throughput,
 
 The times of `scenarios/thousand_sites.toml` that release 0.1.0 published are from two runs at `e7eec64`. Its sample of the
 sites' memory during the rounds is from a run at `ca30806`.
+
+## Masked rounds: batches and group commits
+
+The targets were now a p99 sync time of 9 s at 1,000 sites and 7 s at 240, 0.7 s from seal to commit, and 0.01 CPU-seconds per
+site and round. These runs had an otherwise idle 32-core machine, 4 cores and 1 Gbps for each replica, "40m" and emulated sites
+that all end their training at once. [docs/benchmarks.md](../docs/benchmarks.md#many-sites-and-slow-links) has the final figures.
+
+| Phase | Roofline (calculated) | 240 sites | 1,000 sites |
+|---|---|---|---|
+| To the seal | 4.0 s: 0.4 s of encoding, 0.41 MB at 1 Mbps and three round trips. 1,000 updates occupy 1 Gbps for 3.3 s of that | 4.5 s | 5.7 to 6.0 s |
+| The key holders' answers | 0.1 s: two round trips and 0.42 MB at 100 Mbps | 0.21 to 0.25 s | 0.5 to 0.8 s |
+| Aggregation | 0.05 s to hash 160 MB | 0.1 s | 0.12 to 0.16 s |
+| Download and applying | 2.2 s | 2.4 s | 2.5 to 2.7 s |
+
+In the profile no function dominated. The cost was the number of operations: a request to each peer for each piece, a transaction
+for each receipt, and a thread call for each file, even to see whether it exists. Each row below is one run at 1,000 sites, and
+includes the rows above it. The first run on a fresh machine pays for the first touch of its memory. That affects the rows marked
+"cold", and may affect the second, so **the differences between rows are weak evidence**. The parts of a row were not timed alone.
+
+| Change | Sync time in rounds 2 and 3 | CPU-seconds per site and round |
+|---|---|---|
+| The summed round with masks (cold) | 12.2, 11.4 s | 0.0155 |
+| Pieces for a peer share a request, and receipts a transaction, at most every 25 ms. Every piece is forwarded at once. Envelopes are read in one call, and a key holder fetches the next batch while it adds one. The last updates are added while the key holders answer | 11.8, 10.3 s | 0.0142 |
+| A request's pieces are written in one thread call, without file objects, and share the directory's flush. A read buffer of 2 MiB (cold) | 10.2, 10.1 s | 0.0133 |
+| The same code on a warm machine, three runs | 8.9 to 9.7 s | 0.0103 |
+| The same without the limit of 1 Gbps | 8.9, 9.1 s | 0.0091 |
+| Rejected: 4 requests of 1 MiB in flight in place of 6 of 4 MiB, to spare the network's queue (cold) | 11.7, 9.8 s | 0.0133 |
+| Rejected: a slow site sends its update as one piece, so nothing is forwarded early | 10.0, 10.0 s | 0.0102 |
+
+At 240 sites the second row took the CPU time from 0.0171 to 0.0144 s, and the p99 sync time from 7.57 to 7.40 s.
+
+etcd drops a proposal that it has forwarded to a dead leader, and reports that after 5 s. The round's transactions are all
+compare-and-swaps, so they are now sent again every 0.5 s. This was not timed alone. Killing the leader 2 s into the uploads added
+about 3 s in two runs: its sites start their uploads again.
+
+The idle run found a fault. The leader's heartbeats between rounds had been spaced to 7.5 s, but a replica that saw no change for
+6 s called itself cut off and refused polls. It now confirms its connection with a linearizable read. The idle figure, 5.2 to 5.5%
+of a core, is from before that fix, and includes the refused polls.
+
+Still missed: the sync times by 0.2 to 0.6 s, seal to commit at 1,000 sites, the CPU time at 240, and the idle target. Probably the
+key holders lag because 600 slow sites finish within a second, and an envelope is relayed only after its receipt. In round 1 they
+are chosen without a measured link, and slow ones took 4 to 6 s to answer. At 2,000 sites the event loop saturates, and enrollments
+and probes time out, but no update was lost. A second process for the traffic between replicas, which needs only the files, was not built.
