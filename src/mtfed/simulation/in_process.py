@@ -34,9 +34,9 @@ from mtfed.protocol.masking import (
 from mtfed.protocol.rounds import Quorums, Receipt, RoundPlan, UpdateSummary
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import Baseline
-from mtfed.site.anchors import select_anchor_versions
 from mtfed.site.configuration import Policy, ResourceSettings, SiteConfiguration
-from mtfed.site.training import SiteTrainer, apply_policy
+from mtfed.site.rounds.training import SiteTrainer, apply_policy
+from mtfed.site.versions.anchors import select_anchor_versions
 
 ResultTransform = Callable[[str, TrainingResult], TrainingResult]
 """Receives a site's ID and result before encoding, for example to simulate a faulty site."""
@@ -139,15 +139,12 @@ class InProcessFederation:
         self._round_number += 1
         members, is_masked = select_members(
             self._settings,
-            {
-                site_id: counts
-                for site_id, counts in self.label_counts.items()
-                if site_id not in self.suspended_sites
-            },
+            self.label_counts,
             {
                 site_id: trainer.data.admission.masked_only_tasks
                 for site_id, trainer in self._trainers.items()
             },
+            suspended_sites=self.suspended_sites,
             minimum_masked_count=self.minimum_masked_count,
         )
         key_holders = None

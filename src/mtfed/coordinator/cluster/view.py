@@ -18,7 +18,7 @@ from mtfed.protocol.listings import Tags
 from mtfed.protocol.masking import REQUIRED_ANSWER_COUNT
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.trust import TrustChain
-from mtfed.runtime.concurrency import create_shared_task
+from mtfed.runtime.concurrency import cancel_tasks, create_shared_task
 from mtfed.storage import records
 from mtfed.storage.metadata import ABSENT, MetadataStore
 from mtfed.storage.records import (
@@ -30,6 +30,7 @@ from mtfed.storage.records import (
 )
 
 RETRY_SECONDS = 0.2
+_RESEND_SECONDS = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -91,7 +92,7 @@ class ClusterView:
 
     @property
     def is_connected(self) -> bool:
-        """Whether changes are arriving. The leader's heartbeat is one, so silence means isolation."""
+        """Whether a change has arrived recently, or `confirm_connection` has shown that there was none."""
         return time.monotonic() - self._changed_at < self._timeout_seconds
 
     @property
@@ -114,19 +115,19 @@ class ClusterView:
         return self._sort_by_revision(records.ANSWER_PREFIX, self.answers)[:REQUIRED_ANSWER_COUNT]
 
     def _sort_by_revision(self, prefix: str, receipts: Mapping[str, Receipt]) -> list[Receipt]:
-        return sorted(receipts.values(), key=lambda receipt: self._key_revisions[prefix + receipt.site_id])
+        """The site's ID orders the receipts of one transaction."""
+        site_ids = sorted(receipts, key=lambda site_id: (self._key_revisions[prefix + site_id], site_id))
+        return [receipts[site_id] for site_id in site_ids]
 
     def select_members(self) -> tuple[dict[str, dict[str, int]], bool]:
         """Return the label counts of the next round's members, and whether that round is masked."""
-        sites = {
-            site_id: site
-            for site_id, site in self.sites.items()
-            if not (site.is_revoked or site.is_suspended)
-        }
+        sites = {site_id: site for site_id, site in self.sites.items() if not site.is_revoked}
         return select_members(
             self.settings.settings,
             {site_id: site.label_counts for site_id, site in sites.items()},
             {site_id: site.masked_only_tasks for site_id, site in sites.items()},
+            suspended_sites={site_id for site_id, site in sites.items() if site.is_suspended},
+            unregistered_count=sum(not (site.has_registered or site.label_counts) for site in sites.values()),
         )
 
     async def attach_store(self, store: MetadataStore) -> None:
@@ -167,6 +168,16 @@ class ClusterView:
             self._next_read = create_shared_task(self._read_latest_revision())
         await asyncio.shield(self._next_read)
 
+    async def confirm_connection(self) -> NoReturn:
+        """Between rounds the leader's heartbeats are rarer than the timeout. A read needs no flush."""
+        interval_seconds = self._timeout_seconds / 2
+        while True:
+            await asyncio.sleep(max(self._changed_at + interval_seconds - time.monotonic(), RETRY_SECONDS))
+            if time.monotonic() >= self._changed_at + interval_seconds:
+                with contextlib.suppress(UnavailableError):
+                    await self.synchronize_revision()
+                    self._advance_revision(self.revision)
+
     async def notify_disconnections(self) -> NoReturn:
         """Wake the waiters of `round_changed` when changes stop arriving, and when this task is cancelled."""
         try:
@@ -191,6 +202,31 @@ class ClusterView:
         )
         await (self.synchronize_revision() if revision is None else self._wait_for_revision(revision))
         return revision is not None
+
+    async def swap_records(
+        self,
+        *,
+        conditions: Mapping[str, int],
+        puts: Mapping[str, bytes],
+        deleted_prefixes: Sequence[str] = (),
+    ) -> bool:
+        """Like `commit_transaction`, but resend the transaction for as long as it has no response.
+
+        etcd loses the proposals that it forwards to a dead leader, and reports that only at the timeout.
+        A key of `puts` must have a condition, so at most one attempt commits. False can mean that one has.
+        """
+        assert conditions.keys() & puts.keys()
+        attempts: list[asyncio.Task[bool]] = []
+        try:
+            while not (finished := [attempt for attempt in attempts if attempt.done()]):
+                commit = self.commit_transaction(
+                    conditions=conditions, puts=puts, deleted_prefixes=deleted_prefixes
+                )
+                attempts.append(asyncio.create_task(commit))
+                await asyncio.wait(attempts, timeout=_RESEND_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+            return finished[0].result()
+        finally:
+            await cancel_tasks(attempts)
 
     async def _read_latest_revision(self) -> None:
         # One read is in flight at a time. All callers that arrive meanwhile share the next one.

@@ -18,6 +18,7 @@ from mtfed.aggregation.updates import get_update_size, validate_update
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.transfers import OutgoingTransfer
+from mtfed.coordinator.cluster.group_commit import GroupCommitter
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
 from mtfed.protocol.base import encode, hash_bytes
@@ -30,7 +31,7 @@ from mtfed.protocol.site_api import UploadRequest, UploadResponse
 from mtfed.runtime.concurrency import create_shared_task
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
-from mtfed.storage.files import translate_write_errors, write_with_writeback
+from mtfed.storage.files import read_range, write_range
 from mtfed.storage.records import ROUND_KEY, RoundState
 
 _RECEIPT_WAIT_SECONDS = 2.0
@@ -48,6 +49,8 @@ class _Upload:
     """Holds the first `offset` bytes, until the update moves into the blob store."""
     transfer: OutgoingTransfer
     offset: int = 0
+    is_stored: bool = False
+    """Whether the update is in the blob store, and `path` does not exist."""
     completion: asyncio.Task[Receipt] | None = None
 
 
@@ -71,6 +74,7 @@ class Ingest:
         self._replicator = replicator
         self._blobs = replicator.blobs
         self._metrics = metrics
+        self._group_committer = GroupCommitter(view)
         self._uploads: dict[str, _Upload] = {}
         self._locks: dict[str, asyncio.Lock] = {}
         # Threads of its own, which bound the number of whole updates in memory.
@@ -184,30 +188,30 @@ class Ingest:
             self._discard_upload(site_id, upload)
         blobs = self._blobs
         path = blobs.temporary_directory / uuid.uuid4().hex
-        transfer = self._replicator.create_transfer(key, owner=self._RECEIPT_PREFIX + site_id)
+        transfer = self._replicator.create_transfer(
+            key, size=request.size, owner=self._RECEIPT_PREFIX + site_id
+        )
         upload = self._uploads[site_id] = _Upload(key, request.size, path, transfer)
         # An earlier attempt, here or on a peer, may have stored the update without writing the receipt.
         if blobs.contains_blob(key):
-            upload.offset = upload.size
+            upload.offset, upload.is_stored = upload.size, True
         return upload
 
     def _discard_upload(self, site_id: str, upload: _Upload) -> None:
         if self._uploads.get(site_id) is upload and (upload.completion is None or upload.completion.done()):
             del self._uploads[site_id]
-            upload.path.unlink(missing_ok=True)
+            if not upload.is_stored:
+                upload.path.unlink(missing_ok=True)
 
     async def _append_piece(self, site_id: str, upload: _Upload, data: bytes) -> None:
-        def append_to_file() -> None:
-            with translate_write_errors(upload.path), upload.path.open("ab") as file:
-                write_with_writeback(file, data)
-
         try:
-            await asyncio.to_thread(append_to_file)
+            await asyncio.to_thread(write_range, upload.path, upload.offset, data)
         except UnavailableError:
             self._discard_upload(site_id, upload)
             raise
         upload.offset += len(data)
-        upload.transfer.forward_prefix(upload.path, upload.offset, total_size=upload.size)
+        if upload.offset < upload.size:
+            upload.transfer.forward_prefix(upload.path, upload.offset)
         self._metrics.uploaded_bytes.inc(len(data))
         reach_failpoint(Failpoint.INGEST_PIECE_RECEIVED, upload.key.round_number)
 
@@ -243,7 +247,9 @@ class Ingest:
         return await self._resolve_closed_upload(site_id, request)
 
     def _read_upload(self, upload: _Upload) -> bytes:
-        payload = upload.path.read_bytes() if upload.path.exists() else self._blobs.get_blob(upload.key)
+        payload = (
+            self._blobs.get_blob(upload.key) if upload.is_stored else read_range(upload.path, 0, upload.size)
+        )
         if payload is None or len(payload) != upload.size or hash_bytes(payload) != upload.key.digest:
             raise RequestError(
                 ErrorCode.DIGEST_MISMATCH, f"the {upload.size} bytes do not have digest {upload.key.digest}"
@@ -251,8 +257,9 @@ class Ingest:
         return payload
 
     def _store_upload(self, upload: _Upload) -> None:
-        if upload.path.exists():
-            self._blobs.adopt_file(upload.key, upload.path)
+        if not upload.is_stored:
+            self._blobs.adopt_files({upload.path: upload.key})
+            upload.is_stored = True
         elif not self._blobs.verify_blob(upload.key):
             raise UnavailableError(f"the local copy of blob {upload.key} is gone")
 
@@ -262,8 +269,8 @@ class Ingest:
             return False
         receipt_key = self._RECEIPT_PREFIX + receipt.site_id
         conditions = self._view.get_conditions(ROUND_KEY, receipt_key, records.SITE_PREFIX + receipt.site_id)
-        return await self._view.commit_transaction(
-            conditions=conditions | durability_conditions, puts={receipt_key: encode(receipt)}
+        return await self._group_committer.commit_write(
+            receipt_key, encode(receipt), conditions | durability_conditions
         )
 
 
