@@ -133,7 +133,10 @@ def plan_round(
         for task, total in totals.items()
     }
     task_weights = compute_task_weights(
-        effective_counts, event_counts, settings.aggregation.task_weight_exponent
+        effective_counts,
+        event_counts,
+        settings.aggregation.task_weight_exponent,
+        code_count=len(definition.features),
     )
     untrained_tasks = tuple(task for task, head in base.heads.items() if head.is_untrained)
     event_count = math.fsum(event_counts.values())

@@ -13,6 +13,8 @@ from mtfed.protocol.rounds import Receipt, RoundPlan
 MAXIMUM_LABEL_COUNT = 10**8
 HALF_WEIGHT_EVENT_COUNT = 50
 """A task with this many events gets half of the weight that its label count implies."""
+EVENTS_PER_CODE = 0.7
+"""With many codes it needs this many events for each, because rare codes single out its positives."""
 
 DEFAULT_SQUARED_ERROR = 0.1
 """The assumed squared error of a binary task until its sites have reported one."""
@@ -74,15 +76,16 @@ def compute_row_gain(row_ratio: float) -> float:
 
 
 def compute_task_weights(
-    label_counts: Mapping[str, float], event_counts: Mapping[str, float], exponent: float
+    label_counts: Mapping[str, float], event_counts: Mapping[str, float], exponent: float, *, code_count: int
 ) -> dict[str, float]:
     """Return `w_t` for the tasks that have labels: a power of `N_t`, reduced for a task with few events.
 
     Such a task would make the encoder memorize them. Its head still learns from the other tasks' features.
     """
+    half_weight_count = max(HALF_WEIGHT_EVENT_COUNT, EVENTS_PER_CODE * code_count)
     return normalize_weights(
         {
-            task: math.pow(label_counts[task], exponent) / (1 + (HALF_WEIGHT_EVENT_COUNT / event_count) ** 2)
+            task: math.pow(label_counts[task], exponent) / (1 + (half_weight_count / event_count) ** 2)
             for task, event_count in event_counts.items()
         }
     )
