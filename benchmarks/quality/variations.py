@@ -1,4 +1,4 @@
-"""Changes to a loaded cohort: fewer subjects, sites, tasks or labels, and shifted features."""
+"""Changes to a loaded cohort: fewer subjects, tasks or labels, and shifted features."""
 
 import dataclasses
 from collections.abc import Callable
@@ -20,7 +20,6 @@ class DataVariation(Struct, frozen=True, kw_only=True):
     """Each site has every second of its training and validation subjects."""
     is_shifted: bool = False
     """Every third code has the events of another code, at the sites and in the test set."""
-    omits_largest_site: bool = False
     omitted_task: str | None = None
     scarce_task: str | None = None
     """This task keeps at most `SCARCE_LABEL_COUNT` training labels, in equal shares at up to five sites."""
@@ -28,8 +27,6 @@ class DataVariation(Struct, frozen=True, kw_only=True):
 
 def vary_cohort(cohort: Cohort, variation: DataVariation) -> Cohort:
     sites, test, tasks = dict(cohort.sites), cohort.test, dict(cohort.settings.tasks)
-    if variation.omits_largest_site:
-        del sites[max(sites, key=lambda site_id: sites[site_id].training.row_count)]
     if variation.omitted_task:
         del tasks[variation.omitted_task]
     if variation.is_halved:

@@ -87,8 +87,12 @@ def test_task_weights_follow_the_exponent():
 def test_a_task_with_few_positives_has_less_weight_than_one_with_as_many_labels():
     label_counts = dict.fromkeys(TASKS, 2000)
     event_counts = estimate_event_counts(TASKS, label_counts, {"common": 0.2, "rare": 0.001})
-    weights = compute_task_weights(label_counts, event_counts, exponent=1)
+    weights = compute_task_weights(label_counts, event_counts, exponent=1, code_count=10)
     assert 0 < weights["rare"] < weights["common"] / 2
+    assert (
+        compute_task_weights(label_counts, event_counts, exponent=1, code_count=300)["rare"]
+        < weights["rare"] / 2
+    )
 
 
 @pytest.mark.parametrize("task", ["rare", "only_site"])
