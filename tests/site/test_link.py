@@ -31,6 +31,15 @@ def test_only_a_measured_link_is_slow():
     assert [create_link(megabits).is_slow(UPDATE_SIZE) for megabits in (None, 1, 10)] == [False, True, False]
 
 
+def test_a_stalled_piece_does_not_make_a_link_slow():
+    link = create_link(10)
+    link.add_sample(768 * 1024, 25)
+    assert not link.is_slow(UPDATE_SIZE)
+    for _ in range(10):
+        link.add_sample(125_000, 1)
+    assert link.is_slow(UPDATE_SIZE)
+
+
 def test_one_slow_piece_outweighs_many_fast_ones():
     link = create_link(100)
     for _ in range(20):

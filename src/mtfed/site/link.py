@@ -1,5 +1,7 @@
 """The estimate of a site's uplink, and the piece sizes and time limits that follow from it. Pure."""
 
+from collections import deque
+
 from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE
 
 MINIMUM_SAMPLE_SIZE = 32 * 1024
@@ -12,6 +14,7 @@ _ASSUMED_BYTES_PER_SECOND = 125_000.0
 _SAFETY_FACTOR = 1.25
 _SLOW_UPLOAD_SECONDS = 2.0
 """About the time that smaller batches save a large site with the "40m" encoder."""
+_RECENT_SAMPLE_COUNT = 8
 
 
 class LinkEstimator:
@@ -21,12 +24,14 @@ class LinkEstimator:
         self._maximum_bytes_per_second = 125 * (maximum_kilobits_per_second or 10**9)
         self._size = 0.0
         self._seconds = 0.0
+        self._recent_rates: deque[float] = deque(maxlen=_RECENT_SAMPLE_COUNT)
 
     def add_sample(self, size: int, seconds: float) -> None:
         """Record that `size` bytes were sent and acknowledged in `seconds`."""
         if size >= MINIMUM_SAMPLE_SIZE and seconds > 0:
             self._size = _SAMPLE_DECAY * self._size + size
             self._seconds = _SAMPLE_DECAY * self._seconds + seconds
+            self._recent_rates.append(min(size / seconds, self._maximum_bytes_per_second))
 
     @property
     def bytes_per_second(self) -> float:
@@ -57,8 +62,8 @@ class LinkEstimator:
         return size / self.bytes_per_second
 
     def is_slow(self, update_size: int) -> bool:
-        """False until the link is measured."""
-        return self._seconds > 0 and self.get_transfer_seconds(update_size) > _SLOW_UPLOAD_SECONDS
+        """False until the link is measured. The best recent sample counts, because a replica can stall."""
+        return bool(self._recent_rates) and update_size > _SLOW_UPLOAD_SECONDS * max(self._recent_rates)
 
     def get_minimum_seconds(self, size: int) -> float:
         """The time that `size` bytes must take under the operator's bandwidth cap."""
