@@ -106,6 +106,7 @@ def test_sites_with_too_few_subjects_do_not_stop_the_others(tmp_path):
     write_federation(tmp_path)
     # The round outlasts the interval at which the simulator looks for failing sites.
     text = "replica_count = 1\nround_count = 1\nsites = [{ training_seconds = 6 }]"
+    text += "\npolicy.class_minimum_scope = 'site'"  # Otherwise the small sites train under masks.
     result = run_command(
         COMMAND,
         "simulate",
