@@ -59,3 +59,17 @@ rare task then lost .04 to .1. f3ffcb8 has two remedies.
 
 The oscillation was not the cause. The decay is limited by the step's norm, so large steps allowed the full decay, which erased the rare task's
 feature. On real data the weak directions make progress while the sharp ones oscillate, and a lower rate costs that progress.
+
+## Many codes
+
+Half weight at 50 events let the encoder memorize low-prevalence tasks on the hospital cohorts, which have over 230 codes: on one holdout cohort
+`delirium` peaked in round 5 and then lost .02. The half-weight count is now 0.7 per code. Holdout seeds 1 and 2 were used to choose it.
+
+| Half weight at | `hospital`, 24 sites, end | `hospital` seeds 1 and 2: rounds; last worst task | Holdout seeds 1 and 2, worst task at round 12; at the end |
+|---|---|---|---|
+| 50 | +6/-5 | 9, 9; -19, -18 | -32, -34; -36, -40 |
+| **0.7 per code, about 165** | | 10, 10; -14, -14 | -34, -24; -31, -28 |
+| 230 | +8/+1 | | -29, -23 |
+
+It halves the falls and costs one round, but no holdout cohort reaches the target: with less weight, tasks that have a feature of their own learn it too
+slowly. One weight cannot serve both. Not tried: a weight or a prior per task from its validation sums, which would tell memorizing from learning.
