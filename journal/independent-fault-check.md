@@ -4,7 +4,8 @@ The simulator emulates power loss, full disks and partitions, and its checker wa
 This check, an independent review, used real faults on separate machines. It had its own
 clients and checking script, which are tied to those machines and are not in the repository.
 Runs 1 to 3 came before the exact sum and the larger pieces. [Runs 4 to 6](#repeated-after-the-optimizations)
-cover those, and 5 and 6 used the final source of 0.1.0. [Runs 7 to 11](#release-020) cover 0.2.0.
+cover those, and 5 and 6 used the final source of 0.1.0. [Runs 7 to 11](#release-020) cover 0.2.0,
+and [runs 12 to 16](#release-030) 0.3.0.
 
 ## Set-up
 
@@ -280,3 +281,72 @@ differ between the releases by at most 1.8e-7.
 The largest fall of any task in versions 31 to 50 was 0.0028 AUROC (`drug_reaction`), and 0.0027 when the same stored
 state was upgraded to 92db2b1. The minimum per class removed 8 of the 60 pairs of site and task. That left
 `icu_transfer` with one site, so its head stayed stale; `status` said so, and its AUROC still rose.
+
+## Release 0.3.0
+
+An independent check with new scripts, which are not in the repository, covered masking, key holders and cycles.
+
+### Method
+
+3 replicas and 8 real sites ran the small model on a new synthetic cohort, with the default policy and deadline, at about one
+round a second. A wrapper recorded the plaintext of each site's TLS connections, and each update's residues before their masking.
+Each replica's update files were copied every 0.2 s, before retention could delete them. An observer read "latest" from every replica,
+and ran `admin retrain` ten versions after each cycle's end.
+
+In every fifth round one or two key holders were killed, paused for 15 s or copied, at one of their four steps. On one machine replicas
+killed or paused themselves at nine steps, stepped their wall clock by 5 or 30 minutes through libfaketime, or their monotonic
+clock by 10 minutes. On 6 machines they ran `date -s` at those steps. The power losses there hit each replica, all replicas twice, and each of the
+two site machines. The partitions cut off a replica, a replica with half the sites, and half the sites; one was one-way, and one had three sides.
+
+| Promise | Required besides the earlier rules for receipts, downloads, "latest" and fields |
+|---|---|
+| P2 | Every pair of captured answers, combined by the script's own arithmetic, unmasks exactly the sum of the listed updates' recorded residues |
+| P4 | A head is stale exactly below its quorum or the class minimum. Its hash at the sites changes exactly if it is fresh in a training round |
+| P5 | No outbound 8 bytes equal one of a site's about 130,000 subject IDs, event times and pairs of values |
+| P6 | Every round is masked and has one set of terms. Every mask is uniform and new. A key holder has one answer per round, for the listed set, with nothing below its quorum or minimum. No update file, final data directory, log or backup has a window of a recorded segment |
+
+The judging script imports nothing from `mtfed`. It reported each of five edits to run 13's record: the earlier four, and a removed mask. Versions were
+rebuilt only by `mtfed audit`, which passed each time. There were no scripted sites, privacy budgets, migrations or 5 replicas.
+
+### Results
+
+| Run | Commit | Machines | Faults | Versions | Cycles | Acknowledged updates | Answers | Refused rounds | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 12 | c7c3f4a | 1 | 34, of sites | 437 | 21 | 3,328 | 1,235 | 6 | 53 unmasked updates |
+| 13 | c7c3f4a with the fix | 1 | 119 | 141 | 6 | 1,126 | 419 | 6 | 0 |
+| 14 | 2311d5c | 1 | 38, of sites | 223 | 10 | 1,766 | 666 | 6 | 0 |
+| 15 | 10bf1a3 | 1 | 138 | 157 | 7 | 1,290 | 474 | 9 | 0 |
+| 16 | 10bf1a3 | 6 | 132 | 178 | 11 | 1,348 | 526 | 6 | 0 |
+
+Three attempts were not judged: libfaketime broke `time.sleep` in the supervising script, a library was incomplete, and one was
+stopped to restart on newer source.
+
+**Found: rounds without masks in a federation of 8.** A round was masked only if it had 5 members. In run 12 two sites started 20 s
+before the others, and their plain updates reached the replicas' disks. By the same rule, suspending one of 5 sites, or `exclude-absent`,
+unmasked the rest. Now every invited site that is not revoked counts, and such a federation waits for three key holders. Counting
+enrolled sites would not help, because hospitals enroll one by one. Rounds continue unmasked only if exclusions leave fewer than 3 sites with
+a task, so that `exclude-absent` still ends a stall.
+
+Run 14 measured the time that a fault adds to a median round of 0.95 s, once at each step:
+
+| Fault | A site that holds no key | One key holder | Two key holders |
+|---|---|---|---|
+| Killed | 2.6 s | 2.3 to 2.9 s | 2.2 to 3.0 s, and one refused round |
+| Paused for 15 s | 12.4 s | 12.2 to 12.4 s | 12.2 s and one refused round, or 15 s and none |
+| Copied | | Under 0.3 s | Under 0.3 s |
+
+A silent key holder thus misses the target of 3 s, because a round waits for its update as for any site's. Its answer is not awaited: seal to commit took at most
+0.6 s. If two stop after they have answered, the next round still names them, and is the one refused.
+
+Seen and left:
+
+- **A validation round hides no absent site's report.** In runs 13 to 15, all 37 differences between consecutive validation sums that lacked one site equalled that
+  site's segment, bit for bit. None of the 81 between training rounds did. Fresh noise would average out over the many rounds on one
+  model, so the report's [constant noise](validation-reports.md) is its protection.
+- Three refusals in run 15 had no lost key holder. Each followed a jump of the leader's monotonic clock at the seal, which ends its timeouts.
+- A paused key holder's answer can still leave after its round was refused. It is for the listed set.
+- By reading, a restore cannot repeat a round with the same noise, because each epoch has its own round numbers; a test now runs that. A retry draws new
+  seeds or resends the stored bytes. The samples after an implausible sum are as documented; no run opened them.
+
+Two fault tests had become weaker since 0.2.0. The replay of steps again requires each installed version, now with its hash, and a restarted
+replica must learn from its peers when an absent site was last seen.
