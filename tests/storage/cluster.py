@@ -70,6 +70,7 @@ class Replica:
         for name in ("ready", "fired"):
             (self.paths.root / name).unlink(missing_ok=True)
         with (self.paths.root / "log").open("w" if self.process is None else "a") as log:
+            self.log_offset = len(self.read_log())
             self.process = subprocess.Popen(
                 [sys.executable, "-m", "tests.storage.replica_process", self.paths.root, *map(str, options)],
                 cwd=_ROOT,
@@ -213,7 +214,8 @@ class Cluster:
             await asyncio.sleep(0.02)
 
     async def wait_for_log(self, replica, text):
-        await self.wait_until(lambda: text in replica.read_log())
+        """Wait for `text` from the replica's current process. An earlier one may have logged it too."""
+        await self.wait_until(lambda: text in replica.read_log()[replica.log_offset :])
 
     async def try_write(self, replica):
         key = f"data/{next(self._key_numbers)}"

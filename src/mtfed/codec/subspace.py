@@ -87,11 +87,10 @@ def select_shapes(layout: Layout, *, code_count: int, value_count: float) -> dic
         savings = sum(matrix.size - math.prod(limit_shape(matrix, bucket_count)) for matrix in matrices)
         return layout.parameter_count - savings
 
-    # However many codes there are, half of the values remain for the other matrices.
-    limit = max(value_count, min(count_values(MINIMUM_BUCKET_COUNT) + value_count / 2, 2 * value_count))
+    limit, minimum_count = value_count, count_values(MINIMUM_BUCKET_COUNT)
+    if minimum_count >= 0.75 * value_count:  # Many codes must not leave the other matrices without buckets.
+        limit = min(minimum_count + value_count / 2, 2 * value_count)
     counts = range(MINIMUM_BUCKET_COUNT, layout.parameter_count + MINIMUM_BUCKET_COUNT + 1, 32)
-    if count_values(MINIMUM_BUCKET_COUNT) < value_count * 0.75:
-        limit = value_count
     bucket_count = counts[max(bisect.bisect(counts, limit, key=count_values) - 1, 0)]
     shapes = {matrix.name: limit_shape(matrix, bucket_count) for matrix in matrices}
     return {
