@@ -92,14 +92,14 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cohort", type=Path)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--probe-count", type=int, default=48, help="for each number of absences")
+    parser.add_argument("--probe-count", type=int, default=24, help="for each number of absences")
     parser.add_argument("--cycle-count", type=int, default=3)
     parser.add_argument("--minimum-subject-count", type=int, default=Policy().minimum_subject_count)
     parser.add_argument("--encoder-noise", type=float, default=0.0, help="the setting training.encoder_noise")
     parser.add_argument(
         "--single-absence-age",
         type=int,
-        default=11,
+        default=9,
         help="the first single absence; it must be odd to keep the rare task's quorum",
     )
     parser.add_argument("--process-count", type=int, default=1)

@@ -24,6 +24,8 @@ from mtfed.protocol.definition import Definition
 
 _RIDGES = (0.1, 10.0)
 """Each filter is whitened with these ridges, relative to the mean eigenvalue."""
+_INPUT_RIDGES, _OUTPUT_RIDGE = (0.01, 0.3), 0.03
+"""The ridges of `_whiten_factors`."""
 _NEIGHBOR_OFFSETS = (-3, -1, 1, 3)
 """A probe is present at these distances from a round that it misses."""
 
@@ -72,7 +74,8 @@ class Observer:
         scores = RoundScores({}, {site_id: {} for site_id in absent})
         for (name, variant), apply_filter in self._iterate_filters(record):
             total = apply_filter(record.sums).double()
-            scores.common[name, f"{variant}, all rounds"] = (total / total.std()).numpy()
+            committed = apply_filter(record.committed_sums).double()
+            scores.common[name, f"{variant}, all rounds"] = (committed / committed.std()).numpy()
             covariates = [other.sums for other in neighbors] + predictions * name.startswith("head")
             columns = torch.stack([torch.ones_like(total), *map(apply_filter, covariates)], dim=1)
             basis = torch.linalg.qr(columns).Q
@@ -165,6 +168,29 @@ class Observer:
             for name, left, right in zip(names, inputs, gradients, strict=True):
                 factors = signs * self._whiten(left, ridge), self._whiten(right, ridge, is_centered=False)
                 yield ("encoder", f"{name}, {variant}"), create_matrix_filter(*factors, slices[name])
+        for name, left, right in zip(names, inputs, gradients, strict=True):
+            delta = torch.from_numpy(record.committed_sums.encoder[slices[name]]).view(left.shape[1], -1)
+            for ridge in _INPUT_RIDGES:
+                rows, columns = self._whiten_factors(left.detach(), right, delta, ridge)
+                yield (
+                    ("whitened encoder", f"{name}, ridge {ridge}"),
+                    create_matrix_filter(signs * rows, columns, slices[name]),
+                )
+
+    def _whiten_factors(
+        self, inputs: Tensor, gradients: Tensor, delta: Tensor, ridge: float
+    ) -> tuple[Tensor, Tensor]:
+        """Whiten `gradients` with the covariance of `delta`'s columns, which removes the other tasks."""
+        candidates, reference = inputs.tensor_split([len(self.candidates)])
+        scales = (reference != 0).float().mean(0) + 0.01  # They undo the optimizer's rates for rare codes.
+        candidates, gradients = candidates - candidates.mean(0), gradients[: len(candidates)]
+        precision = _invert_covariance(candidates.T.cov() + reference.T.cov(), ridge)
+        delta = delta * scales[:, None]
+        output_precision = _invert_covariance(delta.T @ precision @ delta, _OUTPUT_RIDGE)
+        return (
+            _normalize_weights(candidates @ precision, candidates) * scales,
+            _normalize_weights(gradients @ output_precision, gradients),
+        )
 
     def _whiten(self, rows: Tensor, ridge: float, *, is_centered: bool = True) -> Tensor:
         """Multiply the candidates' rows by the reference's inverse covariance, and normalize them."""
@@ -174,7 +200,16 @@ class Observer:
         covariance = reference.T @ reference
         covariance.diagonal().add_(ridge * covariance.diagonal().mean() + 1e-20)
         weights = torch.cholesky_solve(candidates.T, torch.linalg.cholesky(covariance)).T
-        return weights / (weights * candidates).sum(1, keepdim=True).clamp(min=1e-30).sqrt()
+        return _normalize_weights(weights, candidates)
+
+
+def _invert_covariance(covariance: Tensor, ridge: float) -> Tensor:
+    diagonal = (ridge * covariance.diagonal().mean() + 1e-20) * torch.eye(len(covariance))
+    return torch.linalg.inv((covariance + diagonal).double()).float()
+
+
+def _normalize_weights(weights: Tensor, rows: Tensor) -> Tensor:
+    return weights / (weights * rows).sum(1, keepdim=True).clamp(min=1e-30).sqrt()
 
 
 class _ProductRecorder(TorchFunctionMode):

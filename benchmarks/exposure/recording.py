@@ -42,6 +42,7 @@ class RoundRecord:
     sums: Contribution
     """They include `absent`."""
     absent: dict[str, Contribution]
+    committed_sums: Contribution
 
 
 def record_cycles(
@@ -77,6 +78,9 @@ def record_cycles(
                 },
                 sums=_add_contributions(list(contributions.values())),
                 absent={site_id: contributions[site_id] for site_id in absent_sites},
+                committed_sums=_add_contributions(
+                    [part for site_id, part in contributions.items() if site_id not in absent_sites]
+                ),
             )
             if plan.code is None:
                 if age < single_absence_age + 2 * _SINGLE_ABSENCE_ROUND_COUNT:
