@@ -127,7 +127,7 @@ with the largest difference turns noise into about 5% / 0%.
 `benchmarks.exposure` now sees only sums, and real absences. For each sum it correlates the term that a candidate would add with the
 absent round's sum, after regressing out nearby rounds and a reference population's prediction. The observer is given the updates of the other absent
 probes, and no other site is absent. The targets within a cycle were .65 / .80 for an only positive and .67 / .80 for the rare task, after one / ten
-absences. **The rare task misses both, and at 24 sites the only positive misses the second.** docs/privacy.md has the table.
+absences. **The rare task misses both, and at 24 sites the only positive misses the second.** The last section has the current figures.
 
 We had expected the heads to leak most. With their noise, each head sum gives about .60. The leak is the encoder's `gated_projection`: its
 delta is the sum of error × 448 gate activations along the task's training head, which separates the tasks, and two epochs leave almost no
@@ -173,3 +173,44 @@ sites at round 14, for two or three seeds. The target is -20.
 | 600 events, only below a fifth of the peak rate; below a ninth | -14/-21, -11/-22, -12/-20; -12/-19, -11/-18, -17/-25 |
 
 With the noise, the rare task's exposure at 240 sites still missed its target. So it is the setting `training.encoder_noise`.
+
+## An independent check of the sums
+
+A model that wrote neither the product nor the observer repeated the benchmark on a new cohort (`hospital`, 24 sites, seed 7, "small", one run of
+18 rounds), after tasks with few events got a lower encoder weight. **That observer reached at most the published figures, but a better one adds .09 to .19, and
+the default misses all four targets.** Cells are the combined AUROC after one / seven absences, with 24 / 24 and 137 / 73 targets.
+
+| Observer | Only positive | Rare task |
+|---|---|---|
+| Published before, on another cohort (three cycles; 240 sites with encoder noise) | .66 / .83 (.71 / .94; .56 / .67) | .78 / .94 (.86 / .96; .82 / .87) |
+| The same observer here | .65 / .82 | .78 / .86 |
+| **With `_whiten_factors`**, now in the benchmark | .84 / .94 | .91 / .95 |
+| The same, with `training.encoder_noise = 1` | .70 / .75 | .76 / .81 |
+
+The old filter projected a matrix's sum on the task's own gradient, which lets the other tasks through. The new one whitens that axis with the covariance of
+the round's committed sum. It also has a lower ridge on the input axis, and undoes the optimizer's rates for rare codes. The three were not measured separately.
+
+The next rows are from a script that is not committed. It had a second output ridge, and its folds hold out whole sites.
+
+| Statistics | Only positive | Rare task |
+|---|---|---|
+| All | .83 / .94 | .91 / .95 |
+| Control: non-members as targets, mean of 5 draws | .50 / .52 | .50 / .49 |
+| Without `gated_projection`, old filters only | .64 / .73 | .66 / .70 |
+| **Without `gated_projection`** | .78 / .85 | .83 / .92 |
+| Only `gated_projection` | .72 / .92 | .88 / .92 |
+| Only `input_weight` | .76 / .83 | .78 / .89 |
+| Only `gated_expansion` | .54 / .74 | .77 / .82 |
+| Without the encoder's sum | .67 / .67 | .59 / .62 |
+| Without any use of absences | .67 / .65 | .85 / .75 |
+
+So protecting `gated_projection` alone would satisfy the old observer and not the new one: every matrix of the encoder needs protection. Hiding absences is not
+enough either. The last row reads only committed sums and versions. A version carries the encoder's quantized sum, so a member can probably do the same, which was not measured.
+
+Two faults of the method were found:
+
+- The statistics that need no absence read sums that included the absent probes' updates. With the new filter that gave a false .998 for the only positive. They now read `committed_sums`.
+- The rare task's non-members are drawn after the common task's, so 0.1% of them are positives of the common task, against 5.7% of the targets. Leaving those subjects out
+  changes the row "All" by at most .001, so the draw is unchanged.
+
+Three cycles and 240 sites were not measured with the new filter.
