@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import shutil
 
 import numpy as np
@@ -104,15 +105,11 @@ async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federati
     await federation.wait_for_version(version)
     assert await federation.list_contributors(version) == ["beta"]
     updates = [update for update in list_sent_updates(federation) if update.site_id == "alpha"]
-    updates = [update for update in updates if update.step_scales]  # A validation round spends nothing.
-    segments = [
-        np.frombuffer(update.segments[task], FIXED_POINT_TYPE) for update in updates for task in TASKS
-    ]
-    terms = [
-        parse_terms(decode_fixed_point(segment[:-CHECKSUM_LENGTH]), EMBEDDING_SIZE + 1)
-        for segment in segments
-    ]
-    assert [flatten_terms(entry["validation"]).any() for entry in terms] == [False] * 4
+    assert sum(bool(update.step_scales) for update in updates) == 2  # A validation round spends nothing.
+    for update, task in itertools.product(updates, TASKS):
+        values = decode_fixed_point(np.frombuffer(update.segments[task], FIXED_POINT_TYPE)[:-CHECKSUM_LENGTH])
+        terms = parse_terms(values, EMBEDDING_SIZE + 1 if update.step_scales else None)
+        assert not flatten_terms(terms["validation"]).any()
     assert not (await get_budget_status(site)).has_uncovered_releases
 
 
