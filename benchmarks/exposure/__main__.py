@@ -95,7 +95,7 @@ if __name__ == "__main__":
     parser.add_argument("--probe-count", type=int, default=24, help="for each number of absences")
     parser.add_argument("--cycle-count", type=int, default=3)
     parser.add_argument("--minimum-subject-count", type=int, default=Policy().minimum_subject_count)
-    parser.add_argument("--encoder-noise", type=float, default=0.0, help="the setting training.encoder_noise")
+    parser.add_argument("--encoder-noise", type=float, default=1.0, help="the setting training.encoder_noise")
     parser.add_argument(
         "--single-absence-age",
         type=int,

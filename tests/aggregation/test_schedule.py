@@ -11,7 +11,7 @@ from mtfed.aggregation.planning import create_assignment
 from mtfed.aggregation.schedule import plan_cycle
 from mtfed.codec import UNCHANGED_STEP
 from mtfed.model.training.validation import add_validation_terms
-from mtfed.protocol.learning import CycleReason, TaskSettings, TrainingSettings
+from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import ValidationReport
 from tests.aggregation.federation import DEFINITION, SITE_IDS, TASKS, Federation
@@ -95,10 +95,6 @@ def test_the_encoders_noise_grows_as_the_rate_falls_and_is_shared_by_the_subject
             Federation(label_counts={site_id: {"common": label_count} for site_id in "ab"}),
             [],
         )
-        assert not create_assignment(
-            federation.plan_round(), "a", seconds_remaining=0
-        ).directive.encoder_noise_variances
-        federation.settings = replace(federation.settings, training=TrainingSettings(encoder_noise=1))
         while (plan := federation.plan_round()).code:
             directive = create_assignment(plan, "a", seconds_remaining=0).directive
             variances.append(directive.encoder_noise_variances["common"])

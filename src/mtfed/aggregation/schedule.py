@@ -161,12 +161,13 @@ def compute_encoder_noise(plan: RoundPlan, tasks: Iterable[str]) -> dict[str, fl
     hardly moves the model.
     """
     state, totals = plan.learning_state, plan.total_label_counts
-    if state.cycle is None or plan.code is None or not plan.settings.training.encoder_noise:
+    if state.cycle is None or plan.code is None:
         return {}
     event_counts = estimate_event_counts(plan.settings.tasks, totals, state.squared_errors)
     age = plan.base_version + 1 - state.cycle.base_version
     rate = state.cycle.peak_rate * _compute_annealing(age, math.fsum(event_counts.values()))
-    factor = plan.settings.training.encoder_noise * min(1 / rate - 1, _MAXIMUM_NOISE_FACTOR)
+    strength = plan.settings.training.encoder_noise
+    factor = (1 if strength is UNSET else strength) * min(1 / rate - 1, _MAXIMUM_NOISE_FACTOR)
     return {
         task: factor * min(_NOISE_EVENT_COUNT, _NOISE_EVENT_RATIO * event_counts[task]) / totals[task]
         for task in tasks

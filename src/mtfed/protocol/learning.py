@@ -43,9 +43,9 @@ class TrainingSettings(Struct, frozen=True, kw_only=True):
     anchor_strength: NonNegative = 1.0
     """It scales the loss that keeps a stale head's outputs. 0 turns stale protection off."""
     encoder_noise: NonNegative | UnsetType = UNSET
-    """It scales noise in the encoder's gradient, which at 1 lowers the membership AUROC of a rare task's
-    positives by up to 0.1. It is off by default, because it costs 12 real hospitals 0.01 in the mean score,
-    and their target. Set it if a task's few sites are often absent. See journal/subject-exposure.md."""
+    """It scales the noise in the encoder's gradient. Unset means 1, and keeps earlier records' encoding.
+    0 gains a small federation 0.01 in the mean score, and exposes a rare task's positives. See
+    journal/subject-exposure.md."""
 
 
 class AggregationSettings(Struct, frozen=True, kw_only=True):
