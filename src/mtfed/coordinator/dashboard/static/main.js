@@ -72,7 +72,8 @@ async function refreshHistory(current) {
   renderAffinity(latestView.manifest);
   renderTags(highlights.tags);
   await refreshVersion(current, latestView, highlights.best_versions);
-  if (isFirstRefresh) showAnchor(); // The browser tried this while the sections were empty.
+  // The browser tried this while the sections were empty. A control that the user has reached keeps the focus.
+  if (isFirstRefresh && !document.activeElement.matches("a, button, input, select")) showAnchor();
 }
 
 /** Refreshes run one after another, so an older response never replaces a newer one. */
