@@ -160,7 +160,7 @@ Two further leaks were closed:
 
 In a simulation of one report, more noise in `loss_sum` alone changed nothing (.65 to .64), and in both sums gave .61.
 
-## The encoder's noise is off by default
+## The cost of the encoder's noise
 
 It was tuned on synthetic cohorts, and real data paid for it. Cells are the mean and the worst task's gap to the pooled model, ×1,000, on 12 natural
 sites at round 14, for two or three seeds. The target is -20.
@@ -172,7 +172,9 @@ sites at round 14, for two or three seeds. The target is -20.
 | 200 events, at most the task's | -20/-37, -12/-25, -15/-22 |
 | 600 events, only below a fifth of the peak rate; below a ninth | -14/-21, -11/-22, -12/-20; -12/-19, -11/-18, -17/-25 |
 
-With the noise, the rare task's exposure at 240 sites still missed its target. So it is the setting `training.encoder_noise`.
+With the noise, the rare task's exposure at 240 sites still missed its target. So it became the setting `training.encoder_noise`, at first off.
+It is on by default since the independent check found .91 to .95 without it, and since it proved to regularize: at 120 natural sites the mean went from
+about -15 to -13, and one holdout cohort of two reached the target. 180 sites of ten subjects went from -43 to -62, and 12 sites lost their target.
 
 ## An independent check of the sums
 
