@@ -149,7 +149,7 @@ Each row is one run on `hospital` with 24 sites, with 124 / 90 targets, late sin
 
 Growing noise leaves the early rounds open: at 240 sites, a single absence in rounds 6 to 12 gave .82 combined and .70 from the encoder. It cost
 those sites nothing (mean AUROC .846 at round 16, against .843 without it), but 120 natural sites lost .008 and .010 on two sepsis tasks. The versions'
-outputs alone give about .64, so no noise in late sums reaches .67 for the combination. The default was not measured at 240 sites.
+outputs alone give about .64, so no noise in late sums reaches .67 for the combination. Without the noise, 240 sites were not measured.
 
 Two further leaks were closed:
 
@@ -180,7 +180,7 @@ about -15 to -13, and one holdout cohort of two reached the target. 180 sites of
 
 A model that wrote neither the product nor the observer repeated the benchmark on a new cohort (`hospital`, 24 sites, seed 7, "small", one run of
 18 rounds), after tasks with few events got a lower encoder weight. **That observer reached at most the published figures, but a better one adds .09 to .19, and
-the default misses all four targets.** Cells are the combined AUROC after one / seven absences, with 24 / 24 and 137 / 73 targets.
+without the encoder's noise all four targets are missed.** Cells are the combined AUROC after one / seven absences, with 24 / 24 and 137 / 73 targets.
 
 | Observer | Only positive | Rare task |
 |---|---|---|
