@@ -16,7 +16,9 @@ LARGE_MATRICES = WideEncoder.adapted_names
 
 
 def train_federation(cohort_directory, **options):
-    federation = BenchmarkFederation(Run(encoder="40m", **options), cohort_directory)
+    # With four small sites, the encoder's noise takes half of what the matrices gain over frozen ones.
+    run = Run(encoder="40m", settings={"training": {"encoder_noise": 0}}, **options)
+    federation = BenchmarkFederation(run, cohort_directory)
     assert federation.open_round().code.subspace.shapes.keys() >= set(LARGE_MATRICES)
     for _ in range(6):
         federation.run_round()
