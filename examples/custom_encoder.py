@@ -7,6 +7,9 @@ from mtfed.data.features import BIN_MASKS, BIN_VALUES, SUMMARY_CHANNEL_COUNT
 
 
 class Encoder(nn.Module):
+    # For a change of features.csv: the GRU reads the values of all codes, and then their masks.
+    code_axes = {"series.weight_ih_l0": {"order": "by_channel"}}
+
     def __init__(self, code_count: int, channel_count: int) -> None:
         super().__init__()
         self.summary = nn.Linear(code_count * SUMMARY_CHANNEL_COUNT, 32)

@@ -30,8 +30,25 @@ mapping, and its delta is decoded in the layout in which it was encoded.
 
 ## Finding the mapping
 
-Asking a custom encoder to declare its code axes would exclude those of running federations. The planner builds the
-encoder for one more code, tries four arrangements of each axis that grew, and compares outputs on 28 random rows.
+The planner builds the encoder for one more code, and the axes that grow index the codes. Their shapes do not give their
+order: by code or by channel, and with other entries before or after.
+
+| Option | Verdict |
+|---|---|
+| Try four arrangements, on all tensors at once and then on each, with and without the old constants and with new layers at zero or not. Keep what lowers the error on 28 random rows by 5% | Release 0.2.0; last in `e5f7c64`. It needed no declaration. But where no arrangement preserves outputs, as with attention, it chose by the error of a perturbed model, and could not tell a wrong order from a real change. It could not express entries on both sides of the codes |
+| The module declares every axis | Not built. Every encoder of a running federation would need an edit, also `Flatten` and `Linear` |
+| The module lists the code of each entry | Not built. It is the most general, but needs the module at the old code count too, and is harder to write |
+| Shapes give the axes, the default order is that of `flatten(1)`, and `code_axes` declares any other | Chosen. The comparison of outputs remains as a check |
+
+An undeclared wrong order must not mix up the weights with only a warning. So without `code_axes`, a change of the codes is refused
+if a copied tensor has more than one possible order and the outputs change on rows without an added code. Those rows let an embedding
+table with trailing padding pass. The cost: a transposed input, leading padding, and attention with one output per code now
+need one line. So does the GRU of `examples/custom_encoder.py`, which I had expected to have the default order. The attribute is in no
+hash, so only the administrator's copy of the module changes.
+
+A review had estimated that 250 lines would go. The package went from 478 to 452: the search was about 40 lines, and the declaration's
+checks replaced half of them. The rest chooses initial values, which no declaration of axes settles. A constant is copied
+unless the factory's own value is as good, because a buffer of indexes must not follow its codes a second time.
 
 Zeros for every new entry preserve outputs, but can leave a code without a gradient for good: with a scale for each
 code before a linear layer both factors are zero, and a ReLU has no gradient at zero. So each tensor returns to its

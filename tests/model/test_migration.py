@@ -16,25 +16,20 @@ from mtfed.model.encoders.random_rows import create_random_rows
 from mtfed.model.migration.planning import plan_migration
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import Subspace
-from mtfed.protocol.errors import FormatError
+from mtfed.protocol.errors import ConfigurationError, FormatError
 from mtfed.protocol.learning import TaskSettings
+from tests.model import migrating_encoders
 from tests.model.encoders import Plain
 
-PLAIN, WIDER, ATTENTION, CONSTANTS, LARGE_CONSTANT, IRREGULAR = (
-    f"tests.model.encoders:{name}"
-    for name in ("Plain", "Wider", "Attention", "WithConstants", "WithLargeConstant", "Irregular")
+PLAIN, WIDER, CONSTANTS, LARGE_CONSTANT = (
+    f"tests.model.encoders:{name}" for name in ("Plain", "Wider", "WithConstants", "WithLargeConstant")
 )
-CHANNEL_MAJOR, EMBEDDINGS, SCALED, RECTIFIED, OUTPUT_PER_CODE, SEQUENCE = (
-    f"tests.model.migrating_encoders:{name}"
-    for name in (
-        "ChannelMajor",
-        "CodeEmbeddings",
-        "ScaledCodes",
-        "RectifiedCodes",
-        "OutputPerCode",
-        "CodeSequence",
-    )
+MODULE = migrating_encoders.__name__
+CHANNEL_MAJOR, EMBEDDINGS, SCALED, RECTIFIED, SEQUENCE = (
+    f"{MODULE}:{name}"
+    for name in ("ChannelMajor", "CodeEmbeddings", "ScaledCodes", "RectifiedCodes", "CodeSequence")
 )
+ATTENTION, IRREGULAR = f"{MODULE}:DeclaredAttention", f"{MODULE}:DeclaredIrregular"
 ALL_CODES = "abcdexy"
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -113,7 +108,8 @@ class Federation:
 
 @pytest.mark.parametrize(
     "encoder",
-    ["small", PLAIN, CONSTANTS, LARGE_CONSTANT, CHANNEL_MAJOR, SCALED, RECTIFIED, OUTPUT_PER_CODE],
+    ["small", PLAIN, CONSTANTS, LARGE_CONSTANT, CHANNEL_MAJOR, SCALED, RECTIFIED]
+    + [f"{MODULE}:{name}" for name in ("OutputPerCode", "OutputByChannel", "FrozenCodeWeights")],
 )
 def test_added_reordered_and_removed_codes_preserve_outputs_and_the_pending_change(tmp_path, encoder):
     federation = Federation(tmp_path, encoder)
@@ -153,6 +149,61 @@ def test_outputs_that_cannot_be_preserved_are_reported_and_the_heads_remain(tmp_
     federation = Federation(tmp_path, encoder)
     assert federation.migrate_model(codes).output_error > 0.01
     assert federation.model.heads.keys() == {"sepsis"}
+
+
+@pytest.mark.parametrize(
+    ("name", "tensor"),
+    [("ChannelMajor", "input.weight"), ("CodeEmbeddings", "table.weight"), ("OutputByChannel", "<output>")],
+)
+@pytest.mark.parametrize("codes", ["abcdex", "edcba", "acde"])
+def test_an_undeclared_order_is_refused_instead_of_mixing_up_the_codes(
+    tmp_path, monkeypatch, name, tensor, codes
+):
+    monkeypatch.delattr(getattr(migrating_encoders, name), "code_axes")
+    with pytest.raises(ConfigurationError, match=f"entries of {tensor} are ordered by code.*`code_axes`"):
+        Federation(tmp_path, f"{MODULE}:{name}").migrate_model(codes)
+
+
+def test_the_default_order_needs_no_declaration_although_an_added_code_changes_outputs(tmp_path):
+    federation = Federation(tmp_path, f"{MODULE}:TableWithTrailingPadding")
+    expected = federation.compute_outputs()
+    assert federation.migrate_model("xcabed").output_error > 0.1
+    np.testing.assert_allclose(federation.compute_outputs("abcde"), expected, atol=1e-4)
+
+
+def test_another_encoder_with_the_same_codes_needs_no_declaration(tmp_path):
+    assert Federation(tmp_path, CONSTANTS).migrate_model("abcde", PLAIN).output_error > 0.1
+
+
+@pytest.mark.parametrize(
+    ("code_axes", "message"),
+    [
+        ({"input.weight": {"order": "by_time"}}, "by_time"),
+        ({"input.weight": 1}, "Expected `object`"),
+        ({"input.weight": {"offset": 1}}, "no axis with the codes' entries at offset 1"),
+        ({"input.bias": {}}, "grow with code_count: input.weight$"),
+        ({"unknown": {}}, "names 'unknown'"),
+    ],
+)
+def test_an_invalid_declaration_is_refused(tmp_path, monkeypatch, code_axes, message):
+    monkeypatch.setattr(migrating_encoders.ChannelMajor, "code_axes", code_axes)
+    with pytest.raises(ConfigurationError, match=f"code_axes of encoder.*{message}"):
+        Federation(tmp_path, CHANNEL_MAJOR).migrate_model("abcdex")
+
+
+def test_a_new_residual_branch_preserves_outputs_and_receives_a_gradient(tmp_path):
+    federation = Federation(tmp_path, PLAIN)
+    assert federation.migrate_model("abcdex", f"{MODULE}:ResidualBranch").output_error == 0
+    before = federation.model.encoder
+    federation.take_gradient_step()
+    assert (federation.model.encoder != before)[-16 * 8 - 8 : -8].any()
+
+
+def test_the_example_encoder_declares_its_code_axes(tmp_path):
+    federation = Federation(tmp_path, "examples.custom_encoder:Encoder")
+    expected = federation.compute_outputs()
+    assert federation.migrate_model("xedcba").output_error == 0
+    np.testing.assert_allclose(federation.compute_outputs(), expected, atol=1e-4)
 
 
 def test_an_added_code_keeps_the_architecture_of_format_version_1(tmp_path):

@@ -86,6 +86,7 @@ class BuiltinEncoder(nn.Module, EncoderControls):
     """
 
     preserves_parameters = can_freeze_codes = True
+    code_axes: Mapping[str, object] = {}
 
     def __init__(
         self, code_count: int, *, width: int, filters: _Filters, active_code_count: float = math.inf

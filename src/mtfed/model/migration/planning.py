@@ -1,7 +1,6 @@
 """Creating the migration from a running federation's model to that of an edited federation.toml."""
 
 import math
-from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -20,17 +19,11 @@ from mtfed.codec.migration import (
     mark_unmapped_entries,
 )
 from mtfed.model.definition import create_definition
-from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
+from mtfed.model.encoders.encoder import load_encoder, seed_generators
 from mtfed.model.encoders.encoder_checks import get_tolerance
 from mtfed.model.encoders.random_rows import create_random_rows
-from mtfed.model.migration.tensor_mappings import CodePairs, pair_codes
-from mtfed.model.migration.weight_transfer import (
-    EMBEDDING,
-    ReferenceBatch,
-    TensorChoice,
-    WeightTransfer,
-    list_shapes,
-)
+from mtfed.model.migration.tensor_mappings import EMBEDDING, CodePairs, pair_codes
+from mtfed.model.migration.weight_transfer import ReferenceBatch, TensorChoice, WeightTransfer
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition
@@ -68,11 +61,7 @@ def plan_migration(
         if target.is_pretrained and target.encoder != source.encoder:
             sources = {EMBEDDING: sources[EMBEDDING]}
         transfer = WeightTransfer(
-            encoder,
-            torch.from_numpy(initial_values),
-            sources=sources,
-            codes=codes,
-            sizes_per_code=_measure_sizes_per_code(target, encoder),
+            target, encoder, torch.from_numpy(initial_values), sources=sources, codes=codes
         )
         error = None if reference is None else transfer.minimize_error(reference)
     if target.constants:
@@ -144,20 +133,6 @@ def _evaluate_source(
     source_rows[:, list(codes.target_indexes)] = rows[:, list(codes.target_indexes.values())]
     with encoder.bind_parameters(torch.from_numpy(values)):
         return tensors | encoder.get_constants(), ReferenceBatch(rows, encoder.embed(source_rows))
-
-
-def _measure_sizes_per_code(target: Definition, encoder: Encoder) -> dict[str, Sequence[int]]:
-    """Find the axes that index the codes, by building the encoder for one more code."""
-    try:
-        larger = Encoder(target.encoder, len(target.features) + 1, definition_version=target.format_version)
-    except ConfigurationError:  # The factory supports only one code count.
-        return {}
-    larger_shapes = list_shapes(larger)
-    return {
-        key: [larger_size - size for larger_size, size in zip(larger_shapes[key], shape, strict=True)]
-        for key, shape in list_shapes(encoder).items()
-        if key in larger_shapes and len(larger_shapes[key]) == len(shape)
-    }
 
 
 def _select_fills(

@@ -1,25 +1,30 @@
-"""The ways in which the entries of a tensor can correspond under two feature schemas."""
+"""How the entries of an encoder's tensors correspond under two feature schemas."""
 
-import itertools
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Literal
+
+import msgspec
+import numpy as np
 
 from mtfed.codec.migration import AxisRuns, IndexRun
 from mtfed.data.codes import CodeMatcher
-from mtfed.protocol.definition import FeatureSpec
+from mtfed.model.encoders.encoder import Encoder
+from mtfed.protocol.base import Count, Struct
+from mtfed.protocol.definition import Definition, FeatureSpec
+from mtfed.protocol.errors import ConfigurationError
+
+EMBEDDING = "<output>"
+"""The name of the encoder's output, which is mapped like a tensor so that the heads can follow it."""
 
 
-class Arrangement(NamedTuple):
-    """The order of an axis that has a fixed number of entries for each code, and possibly other entries."""
+class AxisOrder(Struct, frozen=True, kw_only=True):
+    """A value of a module's `code_axes`: the order of an axis that grows with the code count."""
 
-    is_code_major: bool
-    """Whether the entries of one code are adjacent, as after `features.flatten(1)`."""
-    starts_with_codes: bool
-    """It is False if the other entries, such as a class token, precede those of the codes."""
-
-
-ARRANGEMENTS = tuple(itertools.starmap(Arrangement, itertools.product((True, False), repeat=2)))
+    order: Literal["by_code", "by_channel"] = "by_code"
+    """With "by_code", the entries of one code are adjacent, as after `features.flatten(1)`."""
+    offset: Count = 0
+    """The number of other entries, such as a class token, that precede those of the codes."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -42,56 +47,86 @@ def pair_codes(source: Sequence[FeatureSpec], target: Sequence[FeatureSpec]) -> 
     return CodePairs(source_count=len(source), target_count=len(target), target_indexes=target_indexes)
 
 
-def map_tensor(
-    codes: CodePairs,
-    arrangement: Arrangement,
-    *,
-    source_shape: Sequence[int],
-    target_shape: Sequence[int],
-    sizes_per_code: Sequence[int],
-) -> AxisRuns | None:
-    """Return the runs that copy a tensor, or None if it does not fit into `target_shape`.
+class CodeAxes:
+    """The axes of an encoder's tensors that index the codes. The shapes give them, but not their order."""
 
-    `sizes_per_code` has the number of entries by which each axis of the target grows with one more code.
-    """
-    if len(source_shape) != len(target_shape):
-        return None
-    runs = tuple(
-        _map_axis(codes, arrangement, *sizes)
-        for sizes in zip(source_shape, target_shape, sizes_per_code, strict=True)
-    )
-    return runs if all(runs) else None
+    def __init__(self, definition: Definition, encoder: Encoder) -> None:
+        self.shapes = _list_shapes(encoder)
+        self.sizes_per_code = _measure_sizes_per_code(definition, self.shapes)
+        """For each tensor that has such an axis, the number of entries that a code adds to each axis."""
+        self._code_count = len(definition.features)
+        self.is_declared = hasattr(encoder.module, "code_axes")
+        subject = f"code_axes of encoder {definition.encoder!r}"
+        try:
+            self._orders = msgspec.convert(getattr(encoder.module, "code_axes", {}), dict[str, AxisOrder])
+        except msgspec.ValidationError as error:
+            raise ConfigurationError(f"{subject}: {error}") from error
+        for key, order in self._orders.items():
+            other_counts = [other_count for _, other_count in self._list_axes(key)]
+            if order.offset > min(other_counts, default=-1):
+                raise ConfigurationError(
+                    f"{subject} names {key!r}, which has no axis with the codes' entries at offset "
+                    f"{order.offset}; these grow with code_count: {', '.join(self.sizes_per_code)}"
+                )
+
+    def is_ambiguous(self, key: str) -> bool:
+        """Return whether the tensor's runs depend on its `AxisOrder`."""
+        return any(axis != (1, 0) for axis in self._list_axes(key))
+
+    def _list_axes(self, key: str) -> list[tuple[int, int]]:
+        """Return the number of entries per code, and of other entries, on each code axis of a tensor."""
+        sizes = zip(self.sizes_per_code.get(key, ()), self.shapes.get(key, ()), strict=False)
+        return [(per_code, size - per_code * self._code_count) for per_code, size in sizes if per_code]
+
+    def map_tensor(self, key: str, source_shape: Sequence[int], codes: CodePairs) -> AxisRuns | None:
+        """Return the runs that copy a tensor of `source_shape` to tensor `key`, or None if none fit."""
+        shape, order = self.shapes[key], self._orders.get(key, AxisOrder())
+        if len(source_shape) != len(shape):
+            return None
+        axes = zip(source_shape, shape, self.sizes_per_code.get(key, [0] * len(shape)), strict=True)
+        runs = tuple(_map_axis(codes, order, *sizes) for sizes in axes)
+        return runs if all(runs) else None
+
+
+def _list_shapes(encoder: Encoder) -> dict[str, Sequence[int]]:
+    """Return the shapes of the embedding, the trainable tensors and the constants."""
+    tensors = encoder.parameters | encoder.get_constants()
+    return {EMBEDDING: (encoder.layout.head_size - 1,), **{key: tensors[key].shape for key in tensors}}
+
+
+def _measure_sizes_per_code(definition: Definition, shapes: dict[str, Sequence[int]]) -> dict[str, list[int]]:
+    """Compare `shapes` with those of the encoder for one more code."""
+    code_count, version = len(definition.features), definition.format_version
+    try:
+        larger_shapes = _list_shapes(Encoder(definition.encoder, code_count + 1, definition_version=version))
+    except ConfigurationError:  # The factory supports only one code count.
+        return {}
+    return {
+        key: np.subtract(larger_shape, shape).tolist()
+        for key, shape in shapes.items()
+        if (larger_shape := larger_shapes.get(key, shape)) != shape and len(larger_shape) == len(shape)
+    }
 
 
 def _map_axis(
-    codes: CodePairs, arrangement: Arrangement, source_size: int, target_size: int, size_per_code: int
+    codes: CodePairs, order: AxisOrder, source_size: int, target_size: int, size_per_code: int
 ) -> tuple[IndexRun, ...]:
-    source_rest = source_size - size_per_code * codes.source_count
-    target_rest = target_size - size_per_code * codes.target_count
-    if (
-        size_per_code < 0
-        or not 0 <= source_rest <= target_rest
-        or (size_per_code and source_rest != target_rest)
-    ):
+    """Return no runs if the source does not fit. Only an axis without codes can gain other entries."""
+    if not size_per_code:
+        return (IndexRun(0, 0, source_size),) if 0 < source_size <= target_size else ()
+    other_count = source_size - size_per_code * codes.source_count
+    if size_per_code < 0 or not 0 <= other_count == target_size - size_per_code * codes.target_count:
         return ()
 
-    def get_index(code_index: int, entry_index: int, code_count: int) -> int:
-        offset = 0 if arrangement.starts_with_codes else source_rest
-        if arrangement.is_code_major:
-            return offset + code_index * size_per_code + entry_index
-        return offset + entry_index * code_count + code_index
+    def list_indexes(size: int, code_indexes: Iterable[int]) -> list[int]:
+        """Return the indexes of the entries of `code_indexes`, and then those of the other entries."""
+        entries = np.arange(size - other_count) + order.offset
+        by_code = entries.reshape(-1, size_per_code, order="C" if order.order == "by_code" else "F")
+        return [*by_code[list(code_indexes)].ravel().tolist(), *np.delete(np.arange(size), entries).tolist()]
 
-    pairs = [
-        (get_index(source, entry, codes.source_count), get_index(target, entry, codes.target_count))
-        for source, target in codes.target_indexes.items()
-        for entry in range(size_per_code)
-    ]
-    stride = size_per_code if arrangement.starts_with_codes else 0
-    pairs += [
-        (stride * codes.source_count + index, stride * codes.target_count + index)
-        for index in range(source_rest)
-    ]
-    return _merge_runs(sorted(pairs))
+    sources = list_indexes(source_size, codes.target_indexes)
+    targets = list_indexes(target_size, codes.target_indexes.values())
+    return _merge_runs(sorted(zip(sources, targets, strict=True)))
 
 
 def _merge_runs(pairs: Iterable[tuple[int, int]]) -> tuple[IndexRun, ...]:
