@@ -63,3 +63,13 @@ The last tasks are the two nonlinear ones. Not tried: momentum for hashed matric
 rounds.
 
 Hashing an embedding table moves its padding row, because a bucket is shared. Tables that are not hashed keep it.
+
+## The code that resulted
+
+| Segment | Encoding |
+|---|---|
+| Encoder | The coefficients times the site's weight, each tensor divided by its range. They are concatenated, padded to blocks of 4,096, rotated as in a step, and rounded stochastically to 8 bits, or to 16 if all parameters then fit |
+| Task | The record of `aggregation/terms.py`, as 64-bit multiples of `2^-20` |
+
+A tensor's range is 6 times the RMS of its previous sum at 8 bits, and 96 times at 16 bits. A value that overflows wraps around, which the
+inverse rotation turns into white noise. A sum that is nearly uniform refuses the round, and the next plan has a wider range.

@@ -1,5 +1,7 @@
 # The baseline commit
 
+The round that this entry measures was replaced by [training-round](training-round.md), and then by [summed-heads](summed-heads.md) and [additive-code](additive-code.md).
+
 Commit `e71ee8d` is the first at which the main job ran from start to finish. Later work is measured
 against it. Each figure is from one run of `mtfed simulate` with 3 etcd replicas, on 14 cores of an AMD
 EPYC that were shared with other heavy jobs (load average 150 to 370). The scores and byte counts are

@@ -63,3 +63,46 @@ which is now skipped if the upload itself can safely measure the link.
 
 At the 10-minute pace a link could carry over 20 MB, but every step is stored forever. A fifteenth of the round gives 1 bit at 40M
 parameters and 262 GB a year, for any `round_seconds` above a minute.
+
+## The codec of release 0.2.0, by rate
+
+CPU time on one core, as the median of 5. The error is the squared error relative to the
+delta's squared norm, for equal block energies, which is the worst case. Accumulating is per update, in a sum of 64.
+
+| Bits | Size | Error | Encode | Apply and hash a step | Validate | Accumulate |
+|---|---|---|---|---|---|---|
+| 0.02 | 0.10 MB | 65 | 115 ms | 150 ms | 1.0 ms | 1.9 ms |
+| 0.08 | 0.41 MB | 13 | 118 ms | 119 ms | 0.7 ms | 7.9 ms |
+| 0.3 | 1.5 MB | 3.0 | 93 ms | 139 ms | 1.4 ms | 20 ms |
+| 1 | 5.0 MB | 0.58 | 98 ms | 144 ms | 3.3 ms | 18 ms |
+| 2 | 10 MB | 0.13 | 108 ms | 202 ms | 7.6 ms | 15 ms |
+
+## The code that resulted
+
+1. Each quantized tensor is cut into **blocks** of 4,096 values, the last padded with zeros.
+2. Each block gets a **level**, within the byte budget. The levels minimize the delta's relative squared error plus the mean of its
+   tensors' relative squared errors, so small tensors and those with much energy are the most precise. An all-zero block takes
+   one bit, and no other block is omitted.
+3. The block is rotated by two rounds of random signs and a Walsh-Hadamard transform, which makes it nearly
+   Gaussian, even if it has one nonzero value.
+4. The rotated values `y` become integer **symbols** `q`. Below 1 bit, the **section code** sends the index and the sign of the
+   largest of each `M` values, after a further small rotation. From 1 bit on, each value is rounded
+   to an alphabet.
+5. The block's scale is `<y, y> / <y, q>`, rounded stochastically, which makes the decoded block unbiased.
+
+| Level | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Section size `M` | 2,048 | 1,024 | 512 | 256 | 128 | 64 | 32 | 16 | 8 | 4 |
+| Bytes | 3 | 6 | 10 | 18 | 32 | 56 | 96 | 160 | 256 | 384 |
+| `V`: noise over signal energy | 154.8 | 85.4 | 47.5 | 26.6 | 15.0 | 8.5 | 4.81 | 2.71 | 1.52 | 0.864 |
+
+| Level | 10 | 11 | 12 | 13 | 14 | 15 |
+|---|---|---|---|---|---|---|
+| Alphabet, ± | 1 | 0, 1 | 3, 10 | 1, 3, 6 | 3, 9, 15, 22, 29, 38, 48, 64 | 0 to 127 |
+| Symbols per byte | 8 | 5 | 4 | 3 | 2 | 1 |
+| `V` | 0.571 | 0.235 | 0.133 | 0.062 | 0.0096 | 0.0001 |
+
+Biases and norms (**small tensors**) are not rotated. They are rounded stochastically to 4, 8 or 16 bits, or sent as float32 if
+the budget allows. Heads are float32.
+
+The rotation spreads noise over a block, so a delta also lists its all-zero rows, which decode as zero.

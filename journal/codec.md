@@ -78,3 +78,26 @@ the output array, which saves one model-sized allocation in each sum and each st
 
 The fuzzer found one bug, in format 2 before it was committed: a word count of 0 raised
 `UnboundLocalError` in place of `FormatError`.
+
+## The format that resulted
+
+This is delta version 2. Only the stored steps of release 0.1.0 have it. Its blocks divide the concatenation of the quantized tensors,
+and 128 blocks form a chunk. A Tunstall code maps runs of symbols to bytes (words). The decoder adds 0 to each plain, unquantized
+and rotated value.
+
+| Field | Type |
+|---|---|
+| `MTFD`, version, mode, 2 unused bytes, parameter count | 4 bytes, `u8`, `u8`, 2 bytes, `u64` |
+| Mode 0 (plain): every value, and nothing after them | `f32` each |
+| Mode 1 (rotated): the unquantized values | `f32` each |
+| The scale of each block | `f32` each |
+| The word count of each chunk | `u32` each |
+| The radius `r`, from 1 to 127: integers lie in `[-r, r]` | `u8` |
+| The frequencies of 0, ±1, ..., ±`r`, all positive | `u16` each |
+| The words of all chunks | One zstd frame that declares its size |
+
+The frequencies define the dictionary. A symbol's probability is its frequency divided by the sum over
+all `2r + 1` symbols, in binary64. Start with the empty word at index 0, with probability 1. While the
+result has at most 256 words, take the first most probable word of fewer than 64 symbols and extend it
+by each symbol from `-r` to `r`: the first extension replaces it, and the others are appended. The last
+word of a chunk may run past the chunk's end; those symbols are ignored.

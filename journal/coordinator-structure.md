@@ -1,5 +1,7 @@
 # The coordinator's structure
 
+**Partly replaced:** the two failover loops are now one, in `protocol/failover.py`.
+
 **Problem.** The coordinator was one flat directory, and most handlers and jobs took a `Node` that held every component.
 No signature said what a module used, and no rule could order the modules.
 

@@ -55,3 +55,8 @@ latest version no site accepted.
 | Let a retired key sign any version of an earlier epoch | Not built. Its thief could then sign any version under an old epoch, for good |
 | Ask the administrator for the highest version that was ever committed | Not built. After a lost cluster, nobody knows it |
 | **Keep the bound on the network. Accept any former key from a site's own disk or a backup, and let `restore` sign those versions again** | Chosen. Manifests and their hashes do not change, and it also repairs clusters that release 0.2.0 left in this state |
+
+## What a site accepts
+
+A version from the network needs the signing key of its time, or a later one. One from a disk or a backup may have any key of the chain. Replicas present
+each new authority certified by its predecessor, so a site that pins a former one can still connect.

@@ -1,5 +1,7 @@
 # Events that reveal an outcome, and results that are text
 
+**Partly replaced:** [input-check](input-check.md#dates-among-times-of-day) has today's rule for events at 00:00.
+
 **Problem.** Four ordinary exports gave an AUROC of 1.00 or a feature without information, and `site check` reported
 nothing. Each figure below is from 60 subjects and 5 rounds, where nothing to learn scores about 0.74.
 

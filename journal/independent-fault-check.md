@@ -318,6 +318,9 @@ rebuilt only by `mtfed audit`, which passed each time. There were no scripted si
 | 15 | 10bf1a3 | 1 | 138 | 157 | 7 | 1,290 | 474 | 9 | 0 |
 | 16 | 10bf1a3 | 6 | 132 | 178 | 11 | 1,348 | 526 | 6 | 0 |
 
+Run 15 had 37 faults of key holders and other sites, 62 clock jumps, and 39 kills, pauses and rolled-back disks of replicas. Run 16 had 39, 81,
+and 7 power losses, with a wiped and a rolled-back disk, and 5 partitions. All refusals of both were `key_holders_lost`.
+
 Three attempts were not judged: libfaketime broke `time.sleep` in the supervising script, a library was incomplete, and one was
 stopped to restart on newer source.
 

@@ -1,5 +1,7 @@
 # Export and restore after a year of versions
 
+**Partly replaced** by [converged-storage](converged-storage.md): versions with the same model share one snapshot.
+
 **Problem.** One snapshot per doubling of the age made an export's time grow with the version's age. A restore took 631 s,
 with two flushes for each of 315,000 files.
 

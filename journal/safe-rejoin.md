@@ -113,3 +113,43 @@ crashes and consecutive disk faults. It finds no loss in 1,055,763 states with 3
 states with `--replica-count 5 --term-count 1`, where a single election tests the blob rules only.
 `--without RULE` removes one of seven rules, and each time the check prints a trace that loses a committed write. The
 model treats elections as atomic and leaves out membership changes, which only the tests with real etcd cover.
+
+## The protocol
+
+### While the others have a leader
+
+1. **Barrier.** The supervisor waits until the leader has called it, and commits a write through the leader while its own etcd is stopped. A majority
+   without this replica then has every committed entry, so nothing depends on what this disk has forgotten.
+2. A voter **restarts in place** if its log reaches both the index recorded at its last start and the one that the leader has seen it acknowledge.
+3. Any other disk **rejoins as a learner**: it fetches its blobs, discards etcd's data, and is promoted once it has the log. One replica at a
+   time does so, which keeps every quorum a majority of all replicas.
+4. The replica serves once it is a voter, has applied a new write, and has every referenced blob.
+
+The leader calls only the process at the replica's address, so a copy of its directory never passes step 1. A copy that finds another
+process there marks its directory as **fenced**, and never starts again. A replaced replica has an older generation, and exits.
+
+### Without a quorum: cold start
+
+1. Every replica must answer, and members without a quorum stop.
+2. The supervisors agree on a hash of one random ID per start attempt. That proves that all members were stopped at one instant, so no process holds
+   a vote or an acknowledgement that a disk has lost.
+3. **Exactly a majority** starts, including the newest log and the highest term. The first election needs all of them, so the leader has every
+   committed entry. The rest join through the barrier.
+
+A new cluster is founded only if `init` or `restore` has marked every disk, and no log shows that there was ever a leader.
+
+### Voting before catching up
+
+A replica with an empty, old or corrupt disk normally rejoins as a learner, and votes only once it has the
+log and the blobs. In two cases its etcd member votes earlier. Neither can lose a committed write, and the
+replica serves nothing until it has caught up.
+
+| Case | Why it is safe |
+|---|---|
+| The others have a leader, and the disk's log has every entry that the leader has seen it acknowledge. An old copy can pass this check | A majority without this replica has first committed a new write, so it holds every committed entry. The member is then an ordinary slow follower |
+| A cold start. No leader exists to catch up from, and an old disk can be among the majority that starts | Every replica has reported its log. Exactly a majority starts, including the newest log, so the first election needs that member's vote |
+
+### Blobs
+
+Each acknowledgement of a blob carries the replica's incarnation, which the transaction that refers to the blob compares. A starting replica raises its
+incarnation, fetches the referenced blobs, and only then acknowledges again. So a transaction either fails, or commits before the references are read.

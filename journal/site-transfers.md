@@ -1,5 +1,7 @@
 # Timeouts, link estimates and downloads at a site
 
+**Partly replaced** by [additive-code](additive-code.md): an update has one size on any link, so a link estimate no longer selects a rate.
+
 Figures are single runs on loopback through the simulator's link shaper, with 40 ms round trips, on a shared 32-core
 machine under heavy load. The times are bound by the shaped link, not by the CPU. The large payload is 2.1 MB: a
 0.53M-parameter encoder as float32.

@@ -1,5 +1,7 @@
 # 1,000 sites with 0.4 MB updates
 
+**Partly replaced** by [additive-code](additive-code.md): only [the last section](#masked-rounds-batches-and-group-commits) has today's masked updates.
+
 This continues [replica-cpu.md](replica-cpu.md). The targets were a p99 sync time of 15 s, also with a replica that loses a
 quarter of its CPU, and for each replica 0.05 CPU-seconds per site and round, 2% of a core when idle, and 2 GB.
 
@@ -69,7 +71,7 @@ sites' memory during the rounds is from a run at `ca30806`.
 
 The targets were now a p99 sync time of 9 s at 1,000 sites and 7 s at 240, 0.7 s from seal to commit, and 0.01 CPU-seconds per
 site and round. These runs had an otherwise idle 32-core machine, 4 cores and 1 Gbps for each replica, "40m" and emulated sites
-that all end their training at once. [docs/benchmarks.md](../docs/benchmarks.md#many-sites-and-slow-links) has the final figures.
+that all end their training at once.
 
 | Phase | Roofline (calculated) | 240 sites | 1,000 sites |
 |---|---|---|---|
@@ -107,3 +109,21 @@ Still missed: the sync times by 0.2 to 0.6 s, seal to commit at 1,000 sites, the
 key holders lag because 600 slow sites finish within a second, and an envelope is relayed only after its receipt. In round 1 they
 are chosen without a measured link, and slow ones took 4 to 6 s to answer. At 2,000 sites the event loop saturates, and enrollments
 and probes time out, but no update was lost. A second process for the traffic between replicas, which needs only the files, was not built.
+
+### The final runs
+
+These runs are on one 32-core machine, with masks. Each replica has 4 cores and 1 Gbps, and there is no delay between replicas.
+All sites end their training at once. A 1 Mbps site sends 0.41 MB and receives 0.21 MB, which with its waits takes 6.2 s
+(calculated). Every update of a running site was included. Round 1 is left out: no link is measured yet, so a key holder may be
+slow, which added up to 6 s.
+
+| Sites | Runs | p99 sync time | Seal to commit | Of that, key holders | Replica CPU per site and round | Peak memory |
+|---|---|---|---|---|---|---|
+| 240 | 1 | 7.3 s | 0.31 to 0.39 s | 0.21 to 0.25 s | 0.012 to 0.014 s | 0.8 GB |
+| 1,000 | 3 | 9.2, 9.6, 9.2 s | 0.63 to 0.97 s | 0.50 to 0.80 s | 0.009 to 0.012 s | 1.4 GB |
+| 1,000, release 0.2.0 (no masks), alternating with those | 3 | 17.7, 23.4, 15.7 s | 3.5 to 4.7 s | | 0.025 to 0.031 s | 1.7 GB |
+| 2,000 | 1 | 21.0 s | 2.5 s | 2.3 s | 0.015 to 0.016 s | 1.9 GB |
+
+In `peak_1000.toml` with `--kill-round 5 --kill-delay-seconds 2`, the p99 sync time was 9.3 and 9.7 s without a fault, 9.7 s
+with a key holder lost, and 12.7 s with the leader killed during the uploads. Memory peaked at 1.85 GB. An idle replica with 240
+sites used 5% of a core. At 2,000 sites each replica's one event loop is the limit: it needs 17 CPU-seconds per round.

@@ -3,8 +3,8 @@
 ## Release 0.3.0
 
 The goals were 150 s to target with 240 sites, a round of 12 s at the median and 15 s at p99, a sync time of 7 s at p99, and 0.7 s
-from seal to commit. docs/benchmarks.md has the final runs, which are of 5448561. Later commits changed the learning slightly,
-and were not timed. Each configuration ran once, and ec048c8 was not run again on these machines.
+from seal to commit. The final runs are of 5448561, which had no noise in the encoder's gradient and gave tasks with few events
+more weight. Each configuration ran once, and ec048c8 was not run again on these machines.
 
 | Goal | Outcome |
 |---|---|
@@ -15,6 +15,36 @@ and were not timed. Each configuration ran once, and ec048c8 was not run again o
 
 All machines were AMD EPYC virtual machines of family 26, model 2, with AVX-512 BF16. Three federations ran at once on separate
 machines. On the replicas' machines, the scoring of one run overlapped the first rounds of the next. The last runs scored from version 6.
+
+### The final runs
+
+Each column is one run of 20 to 22 rounds, on a cohort that was not used for tuning. Its heading is the variant and the seed.
+
+| | `hospital` 1 | `hospital` 2 | `hospital-holdout` 1 | `default` 1 | `default` 2 | `default` 1, 1,000 sites |
+|---|---|---|---|---|---|---|
+| Sites per machine / its cores | 1 / 1 | 8 / 8 | 1 / 1 | 1 / 1 | 8 / 8 | 16 / 8 |
+| Tasks at target, of 14, from then on | **14** | **14** | 13 | 13 | 13 | 11 |
+| After (version) | **100 s** (9) | **112 s** (9) | 140 s (11) | 177 s (15) | 165 s (14) | 342 s (14) |
+| The same at the default pace (calculated) | 80 min | 80 min | 100 min | 140 min | 130 min | 130 min |
+| The worst task's last margin over its target | +0.010 | +0.011 | -0.010 | -0.001 | -0.003 | -0.011 |
+| Round: median / p99, in s | 10.8 / 15.3 | 10.4 / 16.2 | 11.7 / 20.3 | 10.7 / 16.4 | 10.6 / 15.9 | 22.7 / 37.1 |
+| Sync time: median / p99, in s | 5.7 / 10.8 | 4.4 / 9.2 | 6.2 / 11.3 | 5.8 / 10.0 | 6.3 / 11.9 | 11.5 / 29.4 |
+| Its p99 without rounds 1 and 4 | 7.4 | 6.9 | 7.3 | 6.6 | 7.1 | 29.5 |
+| Seal to commit: median / in round 4, in s | 0.60 / 6.0 | 0.66 / 6.3 | 0.59 / 6.3 | 0.57 / 6.5 | 0.65 / 6.5 | 1.16 / 3.6 |
+| Included | 99.83% | 99.90% | 99.85% | 99.89% | 99.83% | 100% |
+| The busiest replica's CPU per site and round | 0.025 s | 0.031 s | 0.023 s | 0.026 s | 0.026 s | 0.027 s |
+
+A round runs from one commit to the next, and its p99 is the longest one. Inclusion leaves out a crashed site until its next
+assignment; every missing update was that of a site which had just restarted. A site's peak memory was 0.9 GB, and a replica's
+1.0 GB, or 2.0 GB with 1,000 sites. With 240 sites, the median 1 Mbps site sent 0.42 MB and received 0.24 MB per round, including
+TLS and HTTP, and the phases typically took:
+
+| Phase | Seconds |
+|---|---|
+| Download at 1 Mbps | 1.8 |
+| Applying the step and training: the median site / the slowest | 1.4 / 4 to 8 |
+| Upload at 1 Mbps | 3.8; 7.5 with 1,000 sites |
+| Seal to commit | 0.6; 4.2 in round 1, whose key holders are chosen before any link is measured |
 
 ### Runs before the final ones
 

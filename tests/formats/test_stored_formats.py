@@ -1,4 +1,4 @@
-"""What any release has stored must open. If one of these fails, see "Format versions" in docs/protocol.md."""
+"""What any release has stored must open. If a test fails, see "Changing a format" in CONTRIBUTING.md."""
 
 import json
 import tarfile

@@ -19,7 +19,7 @@ app = typer.Typer(help="Put a test cluster under the load of many sites.", no_ar
 
 @app.command("run")
 def run_load(
-    workload_path: Annotated[Path, typer.Argument(metavar="WORKLOAD.toml", help="See docs/benchmarks.md.")],
+    workload_path: Annotated[Path, typer.Argument(metavar="WORKLOAD.toml", help="See docs/simulation.md.")],
     admin_directory: Annotated[Path, typer.Option(help="From `mtfed init`. It has the replicas' addresses.")],
     output_directory: OutputDirectoryOption,
     sites_directory: Annotated[Path | None, typer.Option(help="One MEDS directory per real site.")] = None,

@@ -1,4 +1,4 @@
-"""The decoder of delta format 2, which rebuilds the versions whose steps were stored in it."""
+"""The decoder of delta format 2, in which release 0.1.0 stored its steps. journal/codec.md specifies it."""
 
 import functools
 

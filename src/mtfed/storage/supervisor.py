@@ -1,4 +1,4 @@
-"""Starts one replica's etcd member when that is safe. docs/replication.md describes the protocol."""
+"""Starts one replica's etcd member when that is safe. journal/safe-rejoin.md describes the protocol."""
 
 import asyncio
 import contextlib

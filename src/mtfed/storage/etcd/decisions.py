@@ -1,4 +1,4 @@
-"""Decides when a stopped member may start. Pure; docs/replication.md gives the safety argument.
+"""Decides when a stopped member may start. Pure; journal/safe-rejoin.md gives the safety argument.
 
 Fault model: any number of replicas crash, but at most a minority have a faulty (empty, rolled-back or
 corrupt) disk at one time. A disk is faulty until its replica has rejoined.
