@@ -24,7 +24,7 @@ from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.storage.etcd.disk import MemberDisk, mark_for_bootstrap
 from mtfed.storage.etcd.maintenance import fetch_status
 from mtfed.storage.etcd.membership import Membership
-from mtfed.storage.etcd.process import create_launcher
+from mtfed.storage.etcd.process import EtcdLauncher
 from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.files import write_atomically
 from mtfed.storage.tls import create_client_context
@@ -49,7 +49,7 @@ class Replica:
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=create_client_context(self.paths))
         )
-        launcher = create_launcher(self.paths, configuration, self.disk.etcd_directory)
+        launcher = EtcdLauncher(self.paths, configuration, self.disk.etcd_directory)
         self.gateway = launcher.create_gateway(self.session)
         self.store = EtcdStore(self.gateway)
 

@@ -1,7 +1,7 @@
 """Verified reads of a federation's history, from a running cluster or from a backup."""
 
 import abc
-from collections.abc import Container, Sequence
+from collections.abc import Awaitable, Callable, Container, Sequence
 
 from mtfed import codec
 from mtfed.codec.migration import parse_migration
@@ -16,6 +16,7 @@ from mtfed.protocol.signing import verify_version
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.protocol.trust import TrustRecord
 from mtfed.protocol.validation import BestVersion, VersionValidation
+from mtfed.runtime.concurrency import ResultT, T, map_concurrently
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage.rebuilding import Rebuilder
 from mtfed.storage.records import get_manifest_key, get_step_key
@@ -26,6 +27,8 @@ class Archive(abc.ABC):
 
     def __init__(self, definition_hash: Digest) -> None:
         self.definition_hash = definition_hash
+        self.report_progress: ProgressCallback = ignore_progress
+        """It receives the progress of every long operation on this archive."""
         self._definition: Definition | None = None
         self._trust: TrustRecord | None = None
         self._trust_version = -1
@@ -73,6 +76,16 @@ class Archive(abc.ABC):
     @abc.abstractmethod
     async def list_damaged_blobs(self, verified_keys: Container[BlobKey]) -> list[BlobKey]:
         """Return the temporary blobs that should be retained but cannot be read. Skip `verified_keys`."""
+
+    async def map_items(
+        self, description: str, function: Callable[[T], Awaitable[ResultT]], items: Sequence[T]
+    ) -> list[ResultT]:
+        """Await `function` for several `items` at a time, and report the progress under `description`."""
+        results = []
+        async for result in map_concurrently(function, items):
+            results.append(result)
+            self.report_progress(description, len(results), len(items))
+        return results
 
     async def get_blob(self, key: BlobKey) -> bytes:
         data = await self.find_blob(key)
@@ -157,9 +170,7 @@ class Archive(abc.ABC):
             get_blob=self.get_blob,
         )
 
-    async def fetch_model(
-        self, version: int | None = None, *, report_progress: ProgressCallback = ignore_progress
-    ) -> codec.Model:
+    async def fetch_model(self, version: int | None = None) -> codec.Model:
         """Rebuild `version` from the nearest snapshot below it, verifying the hash after every step."""
         version = (await self.get_version(version)).version
-        return await (await self.create_rebuilder()).rebuild_model(version, report_progress)
+        return await (await self.create_rebuilder()).rebuild_model(version, self.report_progress)

@@ -14,8 +14,6 @@ from mtfed.protocol.errors import (
     VerificationError,
 )
 from mtfed.protocol.manifest import Refusal, RoundResult, SpecificationReference, VersionRecord
-from mtfed.runtime.concurrency import map_concurrently
-from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage import records
 from mtfed.storage.rebuilding import RebuiltVersion
 
@@ -35,11 +33,7 @@ class AuditReport(Struct, frozen=True, kw_only=True):
 
 
 async def audit_federation(
-    archive: Archive,
-    *,
-    first_version: int = 0,
-    last_version: int | None = None,
-    report_progress: ProgressCallback = ignore_progress,
+    archive: Archive, *, first_version: int = 0, last_version: int | None = None
 ) -> AuditReport:
     """Audit the rounds from `first_version` to `last_version` (None: the latest finished round)."""
     first_round = (await archive.get_version(first_version)).round_number
@@ -52,7 +46,7 @@ async def audit_federation(
     versions = [result.version for result in results if result.version is not None]
     expected_versions = await archive.get_versions(first_version, last_record.version)
     parent = await archive.get_version(first_version - 1) if first_version else None
-    audit = _Audit(archive, results, parent, report_progress)
+    audit = _Audit(archive, results, parent)
     audit.violations += invariants.check_round_sequence(results)
     if versions[: len(expected_versions)] != expected_versions:
         audit.violations.append("the rounds' results and the list of versions differ")
@@ -60,13 +54,13 @@ async def audit_federation(
     recomputed_versions = await audit.recompute_retained_versions()
     for key in await archive.list_damaged_blobs(audit.verified_keys):
         audit.violations.append(f"blob {key} is missing or corrupt")
-    update_count = await audit.check_records()
+    await audit.check_records()
     rebuilt_version_count = await audit.rebuild_versions(versions)
     return AuditReport(
         first_version=first_version,
         last_version=max([last_record.version, *(record.version for record in versions)]),
         refused_round_count=len(results) - len(versions),
-        update_count=update_count,
+        update_count=audit.update_count,
         rebuilt_version_count=rebuilt_version_count,
         recomputed_versions=tuple(recomputed_versions),
         violations=tuple(audit.violations),
@@ -75,15 +69,10 @@ async def audit_federation(
 
 class _Audit:
     def __init__(
-        self,
-        archive: Archive,
-        results: Sequence[RoundResult],
-        first_parent: VersionRecord | None,
-        report_progress: ProgressCallback,
+        self, archive: Archive, results: Sequence[RoundResult], first_parent: VersionRecord | None
     ) -> None:
         self._archive = archive
         self._results = results
-        self._report_progress = report_progress
         self._first_parent = first_parent
         self._parents: dict[int, VersionRecord | None] = {}
         """The preceding version of each round, by round number."""
@@ -95,19 +84,15 @@ class _Audit:
         """The reference in each intact manifest, by version."""
         self.violations: list[str] = []
         self.verified_keys: set[BlobKey] = set()
+        self.update_count = 0
 
-    async def check_records(self) -> int:
-        """Check each round's manifest or refusal record, and return the number of updates in them."""
-        update_count = completed_count = 0
-        async for receipt_count, violations in map_concurrently(self._check_record, self._results):
-            result = self._results[completed_count]
+    async def check_records(self) -> None:
+        """Check each round's manifest or refusal record, and count the updates in them."""
+        checks = await self._archive.map_items("Checking manifests", self._check_record, self._results)
+        for result, violations in zip(self._results, checks, strict=True):
             self.violations += [f"{_describe_round(result)}: {violation}" for violation in violations]
-            update_count += receipt_count
-            completed_count += 1
-            self._report_progress("Checking manifests", completed_count, len(self._results))
-        return update_count
 
-    async def _check_record(self, result: RoundResult) -> tuple[int, list[str]]:
+    async def _check_record(self, result: RoundResult) -> list[str]:
         definition = await self._archive.get_definition()
         violations: list[str] = []
         try:
@@ -127,13 +112,14 @@ class _Audit:
                 )
                 round_number, receipts = manifest.round_number, manifest.receipts
         except _MISMATCH_ERRORS as error:
-            return 0, [str(error)]
+            return [str(error)]
         if round_number != result.round_number:
             violations.append(f"the record is that of round {round_number}")
         violations += await asyncio.to_thread(
             list, invariants.check_receipts(definition, receipts, result.round_number)
         )
-        return len(receipts), violations
+        self.update_count += len(receipts)
+        return violations
 
     async def rebuild_versions(self, versions: Sequence[VersionRecord]) -> int:
         """Replay every step up to the first mismatch, and return the number of verified versions."""
@@ -156,7 +142,7 @@ class _Audit:
                 self.violations += [f"version {version}: {violation}" for violation in violations]
                 parent = child
                 rebuilt_count += 1
-                self._report_progress("Rebuilding versions", rebuilt_count, len(versions))
+                self._archive.report_progress("Rebuilding versions", rebuilt_count, len(versions))
         except _MISMATCH_ERRORS as error:
             self.violations.append(f"version {versions[rebuilt_count].version} cannot be rebuilt: {error}")
         return rebuilt_count
@@ -171,7 +157,7 @@ class _Audit:
             try:
                 if (await self._archive.read_manifest(result.version)).is_migration:
                     continue
-                input_keys = await recompute_version(self._archive, result, parent, self._report_progress)
+                input_keys = await recompute_version(self._archive, result, parent)
             except _MISMATCH_ERRORS as error:
                 self.violations.append(f"{_describe_round(result)} cannot be recomputed: {error}")
                 break

@@ -20,8 +20,6 @@ from mtfed.protocol.listings import SiteContribution, extract_contribution, extr
 from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL, RoundResult, VersionRecord
 from mtfed.protocol.trust import TrustRecord
 from mtfed.protocol.validation import BestVersion, VersionValidation
-from mtfed.runtime.concurrency import map_concurrently
-from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore, get_blob_path, list_blob_keys
 from mtfed.storage.files import lock_directory, write_atomically
@@ -131,45 +129,41 @@ def write_backup_metadata(directory: Path, dump: MetadataDump) -> None:
     write_atomically(directory / METADATA_FILE_NAME, [hash_bytes(encoded_dump).encode(), encoded_dump])
 
 
-async def create_backup(
-    client: AdminClient, directory: Path, *, report_progress: ProgressCallback = ignore_progress
-) -> BackupSummary:
+async def create_backup(client: AdminClient, directory: Path) -> BackupSummary:
     """Back up a running cluster into a new `directory`, or update an earlier backup there."""
     with lock_directory(directory):
         dump = await client.dump_metadata()
-        _check_destination(directory, dump)
+        history = OfflineArchive(dump, [])
+        _check_destination(directory, history)
         blobs = BlobStore(directory / BLOB_DIRECTORY_NAME)
-        versions = OfflineArchive(dump, []).versions
         permanent_keys = seed.list_referenced_blobs(dump)
         # Retention may delete the temporary blobs at any time, so they are copied first.
-        temporary_keys = await list_temporary_blobs(client, dump, includes_audit_inputs=True)
-        sizes = await copy_blobs(
-            client, [blobs], required=permanent_keys, optional=temporary_keys, report_progress=report_progress
-        )
+        temporary_keys = await list_temporary_blobs(client, history, includes_audit_inputs=True)
+        sizes = await copy_blobs(client, blobs, required=permanent_keys, optional=temporary_keys)
         write_backup_metadata(directory, dump)
         kept_keys = {*permanent_keys, *temporary_keys}
         for kind in _TEMPORARY_KINDS:
             for key in set(blobs.list_keys(kind)) - kept_keys:
                 blobs.delete_blob(key)
     return BackupSummary(
-        epoch=seed.get_federation(dump).epoch,
-        version=versions[-1].version,
+        epoch=history.federation.epoch,
+        version=history.versions[-1].version,
         copied_blob_count=sum(size > 0 for size in sizes.values()),
         copied_bytes=sum(sizes.values()),
         verified_blob_count=sum(size == 0 for size in sizes.values()),
     )
 
 
-def _check_destination(directory: Path, dump: MetadataDump) -> None:
+def _check_destination(directory: Path, history: OfflineArchive) -> None:
     if not (directory / METADATA_FILE_NAME).exists():
         names = [path.name for path in directory.iterdir() if not path.name.startswith(".")]
         if set(names) - {BLOB_DIRECTORY_NAME, "lost+found"}:
             raise ConfigurationError(f"{directory} is neither empty nor a backup")
         return
     previous = open_backup(directory)
-    if previous.definition_hash != seed.get_federation(dump).definition_hash:
+    if previous.definition_hash != history.definition_hash:
         raise ConfigurationError(f"{directory} is a backup of another federation")
-    manifest_hashes = {record.manifest_hash for record in OfflineArchive(dump, []).versions}
+    manifest_hashes = {record.manifest_hash for record in history.versions}
     for record in previous.versions:
         if record.manifest_hash not in manifest_hashes:
             raise ConfigurationError(
@@ -179,60 +173,44 @@ def _check_destination(directory: Path, dump: MetadataDump) -> None:
 
 
 async def list_temporary_blobs(
-    archive: Archive, dump: MetadataDump, *, includes_audit_inputs: bool = False
+    archive: Archive, history: OfflineArchive, *, includes_audit_inputs: bool = False
 ) -> list[BlobKey]:
     """Return the optimizer state, a pending migration, the two newest snapshots and the checkpoints.
 
-    `includes_audit_inputs` adds what is needed to recompute the latest version.
+    They are those of `history`, whose manifests `archive` has. `includes_audit_inputs` adds what is
+    needed to recompute the latest version.
     """
-    results = [result for result in seed.list_results(dump) if result.version is not None]
-    versions = [result.version for result in results if result.version is not None]
+    versions = history.versions
+    settings = decode(history.dump.entries[records.SETTINGS_KEY], records.SettingsRecord)
     manifest = await archive.read_manifest(versions[-1])
-    keys = [records.get_optimizer_key(manifest)]
-    keys += records.list_settings_blobs(decode(dump.entries[records.SETTINGS_KEY], records.SettingsRecord))
+    keys = [records.get_optimizer_key(manifest), *records.list_settings_blobs(settings)]
     if includes_audit_inputs and manifest.updates:
         keys.append(records.get_optimizer_key(await archive.read_manifest(versions[-2])))
-        keys.append(records.get_plan_key(results[-1]))
+        keys += map(records.get_plan_key, await history.list_rounds(manifest.round_number, 1))
         keys += map(records.get_update_key, manifest.input_receipts)
-    keys += [
-        records.get_snapshot_key(record) for record in versions[SNAPSHOT_INTERVAL::SNAPSHOT_INTERVAL][-2:]
-    ]
+    keys += map(records.get_snapshot_key, versions[SNAPSHOT_INTERVAL::SNAPSHOT_INTERVAL][-2:])
     keys += map(records.get_snapshot_key, versions[CHECKPOINT_INTERVAL::CHECKPOINT_INTERVAL])
     return [key for key in dict.fromkeys(keys) if key is not None]
 
 
 async def copy_blobs(
-    archive: Archive,
-    stores: Sequence[BlobStore],
-    *,
-    required: Sequence[BlobKey],
-    optional: Sequence[BlobKey] = (),
-    report_progress: ProgressCallback = ignore_progress,
+    archive: Archive, store: BlobStore, *, required: Sequence[BlobKey] = (), optional: Sequence[BlobKey]
 ) -> dict[BlobKey, int]:
-    """Copy `optional`, then `required`, into each store that has no intact copy.
+    """Copy `optional`, then `required`, into `store`, unless it has an intact copy.
 
-    Return the bytes read for each blob that the stores now have. A missing `required` blob raises
+    Return the bytes read for each blob that `store` now has. A missing `required` blob raises
     `VerificationError`.
     """
     required_keys = set(required)
-
-    async def copy_blob(key: BlobKey) -> tuple[BlobKey, int | None]:
-        incomplete_stores = [store for store in stores if not await asyncio.to_thread(store.verify_blob, key)]
-        if not incomplete_stores:
-            return key, 0
-        data = await (archive.get_blob(key) if key in required_keys else archive.find_blob(key))
-        if data is None:
-            return key, None
-        for store in incomplete_stores:
-            await asyncio.to_thread(store.put_blob, key, data)
-        return key, len(data)
-
-    keys = [*optional, *required]
     sizes = {}
-    completed_count = 0
-    async for key, size in map_concurrently(copy_blob, keys):
-        completed_count += 1
-        if size is not None:
-            sizes[key] = size
-        report_progress("Copying blobs", completed_count, len(keys))
+
+    async def copy_blob(key: BlobKey) -> None:
+        read_blob = archive.get_blob if key in required_keys else archive.find_blob
+        if await asyncio.to_thread(store.verify_blob, key):
+            sizes[key] = 0
+        elif (data := await read_blob(key)) is not None:
+            await asyncio.to_thread(store.put_blob, key, data)
+            sizes[key] = len(data)
+
+    await archive.map_items("Copying blobs", copy_blob, [*optional, *required])
     return sizes

@@ -1,7 +1,6 @@
 """The administration directory, which holds a federation's addresses and all of its root secrets."""
 
 import secrets
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
@@ -45,49 +44,22 @@ class AdminConfiguration(Struct, frozen=True, kw_only=True):
         raise ConfigurationError(f"there is no replica {name!r}; the replicas are {known_names}")
 
 
-@dataclass(frozen=True)
 class AdminDirectory:
-    root: Path
-
-    @property
-    def configuration(self) -> Path:
-        return self.root / "admin.toml"
-
-    @property
-    def ca_certificate(self) -> Path:
-        return self.root / "ca.pem"
-
-    @property
-    def ca_key(self) -> Path:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self.configuration = root / "admin.toml"
+        self.ca_certificate = root / "ca.pem"
+        self.ca_key = root / "ca.key"
         """The CA's certificate followed by its private key. No replica has a copy."""
-        return self.root / "ca.key"
-
-    @property
-    def signing_key(self) -> Path:
+        self.signing_key = root / "signing.key"
         """The raw Ed25519 key that signs versions."""
-        return self.root / "signing.key"
-
-    @property
-    def token(self) -> Path:
+        self.token = root / "token"
         """The administration token, as one line of text."""
-        return self.root / "token"
-
-    @property
-    def revocation_directory(self) -> Path:
-        return self.root / "revocations"
-
-    @property
-    def invitation_directory(self) -> Path:
-        return self.root / "invitations"
-
-    @property
-    def trust_chain(self) -> Path:
-        return self.root / "trust.msgpack"
-
-    @property
-    def dashboard_certificate(self) -> Path:
+        self.revocation_directory = root / "revocations"
+        self.invitation_directory = root / "invitations"
+        self.trust_chain = root / "trust.msgpack"
+        self.dashboard_certificate = root / "dashboard-ca.pem"
         """The CA, constrained to the replicas' hosts, for browsers."""
-        return self.root / "dashboard-ca.pem"
 
     def read_configuration(self) -> AdminConfiguration:
         if not self.configuration.is_file():

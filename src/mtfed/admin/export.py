@@ -6,7 +6,6 @@ from mtfed import codec
 from mtfed.admin.archive import Archive
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.manifest import VersionRecord
-from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage.files import write_atomically
 
 
@@ -17,7 +16,6 @@ async def export_version(
     tag: str | None = None,
     output_directory: Path | None = None,
     snapshot_path: Path | None = None,
-    report_progress: ProgressCallback = ignore_progress,
 ) -> VersionRecord:
     """Rebuild and verify `version`, that of `tag` or the latest, and write it to each given destination.
 
@@ -29,7 +27,7 @@ async def export_version(
     if version is not None and tag is not None:
         raise ConfigurationError("give either a version or a tag")
     record = await archive.get_version(version if tag is None else await archive.get_tagged_version(tag))
-    model = await archive.fetch_model(record.version, report_progress=report_progress)
+    model = await archive.fetch_model(record.version)
     if output_directory is not None:
         from mtfed.model.inference.export import export_model  # Imports PyTorch.
 

@@ -9,8 +9,6 @@ from mtfed.admin.client import AdminClient, validate_new_name
 from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.site_api import Invitation
-from mtfed.runtime.concurrency import map_concurrently
-from mtfed.runtime.progress import ProgressCallback
 from mtfed.storage.files import create_directory, write_atomically
 
 _COLUMN_SEPARATORS = frozenset(',;\t"')
@@ -43,9 +41,7 @@ def assign_paths(site_ids: Iterable[str], output_directory: Path) -> dict[str, P
     return {site_id: output_directory / f"{site_id}.invitation.json" for site_id in spellings.values()}
 
 
-async def write_invitations(
-    client: AdminClient, paths: Mapping[str, Path], report_progress: ProgressCallback
-) -> None:
+async def write_invitations(client: AdminClient, paths: Mapping[str, Path]) -> None:
     """Invite each site in `paths`. No site is invited if one of the paths holds another file."""
     for site_id, path in paths.items():
         if path.exists() and _read_invited_site(path) != site_id:
@@ -57,10 +53,7 @@ async def write_invitations(
     async def write_invitation(site_id: str) -> None:
         write_atomically(paths[site_id], format_json(await client.invite_site(site_id)))
 
-    written_count = 0
-    async for _ in map_concurrently(write_invitation, paths):
-        written_count += 1
-        report_progress("Inviting", written_count, len(paths))
+    await client.map_items("Inviting", write_invitation, list(paths))
 
 
 def _read_invited_site(path: Path) -> str | None:

@@ -12,8 +12,6 @@ from mtfed.protocol.listings import SiteContribution
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.protocol.validation import BestVersion, ValidationSummary
-from mtfed.runtime.concurrency import map_concurrently
-from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 
 class ListedVersion(VersionRecord, frozen=True, kw_only=True):
@@ -27,11 +25,7 @@ class ListedVersion(VersionRecord, frozen=True, kw_only=True):
 
 
 async def list_versions(
-    archive: Archive,
-    versions: range,
-    *,
-    best_versions: Mapping[str, BestVersion],
-    report_progress: ProgressCallback = ignore_progress,
+    archive: Archive, versions: range, *, best_versions: Mapping[str, BestVersion]
 ) -> list[ListedVersion]:
     tags = await archive.get_tags()
     (first_record,) = await archive.list_versions(versions.start, 1)
@@ -53,31 +47,23 @@ async def list_versions(
             for record in await archive.list_versions(first_version, version_count)
         ]
 
-    return await _read_pages(read_page, versions, report_progress)
+    return await _read_pages(archive, read_page, versions)
 
 
-async def list_site_contributions(
-    archive: Archive, site_id: str, *, report_progress: ProgressCallback = ignore_progress
-) -> list[SiteContribution]:
+async def list_site_contributions(archive: Archive, site_id: str) -> list[SiteContribution]:
     """Return the update of `site_id` in every version that contains one."""
     if site_id not in await archive.list_site_ids():
         raise ConfigurationError(f"site {site_id} was never invited; `mtfed status --sites` lists the IDs")
     versions = range((await archive.get_latest()).version + 1)
-    return await _read_pages(partial(archive.list_contributions, site_id), versions, report_progress)
+    return await _read_pages(archive, partial(archive.list_contributions, site_id), versions)
 
 
 async def _read_pages(
-    read_page: Callable[[int, int], Awaitable[Sequence[T]]],
-    versions: range,
-    report_progress: ProgressCallback,
+    archive: Archive, read_page: Callable[[int, int], Awaitable[Sequence[T]]], versions: range
 ) -> list[T]:
-    page_starts = versions[::MAXIMUM_VERSION_COUNT]
-    items: list[T] = []
-    page_count = 0
-    async for page in map_concurrently(
-        lambda start: read_page(start, min(MAXIMUM_VERSION_COUNT, versions.stop - start)), page_starts
-    ):
-        items += page
-        page_count += 1
-        report_progress("Reading manifests", page_count, len(page_starts))
-    return items
+    pages = await archive.map_items(
+        "Reading manifests",
+        lambda start: read_page(start, min(MAXIMUM_VERSION_COUNT, versions.stop - start)),
+        versions[::MAXIMUM_VERSION_COUNT],
+    )
+    return [item for page in pages for item in page]

@@ -29,19 +29,12 @@ from mtfed.storage.seed import write_genesis
 
 
 def initialize_cluster(
-    federation_path: Path,
-    output_directory: Path,
-    *,
-    addresses: Sequence[ReplicaAddress],
-    metadata_store: MetadataStoreKind | None = None,
+    federation_path: Path, output_directory: Path, *, addresses: Sequence[ReplicaAddress]
 ) -> AdminConfiguration:
-    """Write `output_directory`/admin and one directory per replica, none of which may exist yet.
-
-    `metadata_store` defaults to SQLite for one replica and to etcd for more.
-    """
+    """Write `output_directory`/admin and one directory per replica, none of which may exist yet."""
     from mtfed.model.definition import create_definition  # Imports PyTorch.
 
-    metadata_store = select_metadata_store(addresses, metadata_store)
+    metadata_store = select_metadata_store(addresses)
     federation = read_toml(federation_path, FederationConfiguration)
     names = [ADMIN_DIRECTORY_NAME, *(address.name for address in addresses)]
     signing_key = Ed25519PrivateKey.generate()
@@ -124,14 +117,10 @@ def rotate_certificates(
     return [paths.certificate for paths in targets]
 
 
-def select_metadata_store(
-    addresses: Sequence[ReplicaAddress], metadata_store: MetadataStoreKind | None
-) -> MetadataStoreKind:
-    """Validate the shape of a new cluster, and return `metadata_store` or its default."""
+def select_metadata_store(addresses: Sequence[ReplicaAddress]) -> MetadataStoreKind:
+    """Validate the shape of a new cluster, and return its kind of metadata store."""
     validate_addresses(addresses)
-    if metadata_store == "sqlite" and len(addresses) > 1:
-        raise ConfigurationError(f"the SQLite metadata store supports 1 replica, not {len(addresses)}")
-    return metadata_store or ("sqlite" if len(addresses) == 1 else "etcd")
+    return "sqlite" if len(addresses) == 1 else "etcd"
 
 
 def write_replica_directory(

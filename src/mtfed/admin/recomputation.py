@@ -18,14 +18,11 @@ from mtfed.protocol.errors import RequestError, RoundRefusedError, VerificationE
 from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.rounds import OutdatedPlanError, Receipt, RoundPlan, decode_plan
-from mtfed.runtime.progress import ProgressCallback
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.records import get_optimizer_key, get_plan_key, get_update_key
 
 
-async def recompute_version(
-    archive: Archive, result: RoundResult, parent: VersionRecord, report_progress: ProgressCallback
-) -> list[BlobKey]:
+async def recompute_version(archive: Archive, result: RoundResult, parent: VersionRecord) -> list[BlobKey]:
     """Return the inputs that reproduce the version, or none if one is gone or its plan is outdated.
 
     Raise `VerificationError` if they give another manifest. The inputs are first copied to a temporary
@@ -36,16 +33,11 @@ async def recompute_version(
     definition = await archive.read_definition(manifest)
     parent_manifest = await archive.read_manifest(parent)
     optimizer_key = None if manifest.is_optimizer_reset else get_optimizer_key(parent_manifest)
-    keys = [
-        key
-        for key in (get_plan_key(result), optimizer_key, *map(get_update_key, manifest.input_receipts))
-        if key
-    ]
+    update_keys = map(get_update_key, manifest.input_receipts)
+    keys = [key for key in (get_plan_key(result), optimizer_key, *update_keys) if key]
     with tempfile.TemporaryDirectory(prefix="mtfed-audit-") as directory:
         inputs = BlobStore(Path(directory))
-        sizes = await copy_blobs(
-            archive, [inputs], required=[], optional=keys, report_progress=report_progress
-        )
+        sizes = await copy_blobs(archive, inputs, optional=keys)
         if sizes.keys() != set(keys):
             return []
 
@@ -64,7 +56,7 @@ async def recompute_version(
                 plan=plan,
                 parent_manifest=parent_manifest,
                 parent_hash=parent.manifest_hash,
-                parent=await archive.fetch_model(parent.version, report_progress=report_progress),
+                parent=await archive.fetch_model(parent.version),
                 optimizer_state=inputs.get_path(optimizer_key).read_bytes() if optimizer_key else None,
                 receipts=manifest.receipts,
                 answers=manifest.answers or (),

@@ -27,7 +27,6 @@ from mtfed.protocol.errors import ConfigurationError, VerificationError
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.signing import sign_version, verify_stored_version, verify_version
 from mtfed.protocol.trust import TrustRecord
-from mtfed.runtime.concurrency import map_concurrently
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore
@@ -54,7 +53,6 @@ async def restore_cluster(
     addresses: Sequence[ReplicaAddress] = (),
     minimum_epoch: int = 1,
     is_drill: bool = False,
-    report_progress: ProgressCallback = ignore_progress,
 ) -> AdminConfiguration:
     """Write the replica directories of a new epoch, and point admin.toml at them.
 
@@ -71,7 +69,7 @@ async def restore_cluster(
         configuration = replace(
             previous,
             epoch=max(minimum_epoch, previous.epoch + 1, archive.federation.epoch + 1),
-            metadata_store=select_metadata_store(addresses, None) if addresses else previous.metadata_store,
+            metadata_store=select_metadata_store(addresses) if addresses else previous.metadata_store,
             replicas=tuple(addresses) or previous.replicas,
         )
         trust_chain = admin.read_trust_chain()
@@ -98,7 +96,7 @@ async def restore_cluster(
                 stores.append(BlobStore(paths.blob_directory))
                 for key, data in new_blobs.items():
                     stores[-1].put_blob(key, data)
-            await _copy_history(archive, stores, report_progress)
+            await _copy_history(archive, stores)
             if is_drill:
                 drill = AdminDirectory(staging_directory / ADMIN_DIRECTORY_NAME)
                 for path in (admin.ca_certificate, admin.token):
@@ -141,12 +139,10 @@ async def _renew_signatures(
     return MetadataDump(entries=entries)
 
 
-async def _copy_history(
-    archive: OfflineArchive, stores: Sequence[BlobStore], report_progress: ProgressCallback
-) -> None:
+async def _copy_history(archive: OfflineArchive, stores: Sequence[BlobStore]) -> None:
     """Copy the blobs into the new, staged `stores`. One flush at the end replaces two for each file."""
     required_keys = dict.fromkeys(seed.list_referenced_blobs(archive.dump))
-    keys = [*required_keys, *await list_temporary_blobs(archive, archive.dump)]
+    keys = [*required_keys, *await list_temporary_blobs(archive, archive)]
 
     def copy_batch(start: int) -> None:
         for key in keys[start : start + _COPY_BATCH_LENGTH]:
@@ -157,7 +153,7 @@ async def _copy_history(
                 raise VerificationError(f"blob {key} is missing or corrupt")
 
     for start in range(0, len(keys), _COPY_BATCH_LENGTH):
-        report_progress("Copying blobs", start, len(keys))
+        archive.report_progress("Copying blobs", start, len(keys))
         await asyncio.to_thread(copy_batch, start)
     await asyncio.to_thread(os.sync)
 
@@ -187,10 +183,8 @@ async def open_survivors(
             raise ConfigurationError("the directories belong to different federations")
         blob_directories = [directory for archive in archives for directory in archive.blob_directories]
         newest = OfflineArchive(max(reversed(archives), key=_measure_progress).dump, blob_directories)
-        yield Recovery(
-            archive=await _drop_incomplete_rounds(newest, report_progress),
-            recorded_version=newest.versions[-1].version,
-        )
+        newest.report_progress = report_progress
+        yield Recovery(await _drop_incomplete_rounds(newest), recorded_version=newest.versions[-1].version)
 
 
 def _measure_progress(archive: OfflineArchive) -> tuple[int, int, int]:
@@ -199,9 +193,7 @@ def _measure_progress(archive: OfflineArchive) -> tuple[int, int, int]:
     return current.last_finished_round, current.round_number, receipt_count
 
 
-async def _drop_incomplete_rounds(
-    archive: OfflineArchive, report_progress: ProgressCallback
-) -> OfflineArchive:
+async def _drop_incomplete_rounds(archive: OfflineArchive) -> OfflineArchive:
     """Truncate the history before the first round that lacks a blob.
 
     A commit needs its blobs on a majority only, so a survivor may hold the metadata without them.
@@ -210,17 +202,12 @@ async def _drop_incomplete_rounds(
     async def has_blobs(result: RoundResult) -> bool:
         return all([await archive.find_blob(key) is not None for key in records.list_result_blobs(result)])
 
-    complete_count = 0
-    async for is_complete in map_concurrently(has_blobs, archive.results):
-        if not is_complete:
-            break
-        complete_count += 1
-        report_progress("Verifying blobs", complete_count, len(archive.results))
-    if complete_count == len(archive.results):
+    is_complete = await archive.map_items("Verifying blobs", has_blobs, archive.results)
+    if all(is_complete):
         return archive
-    if complete_count == 0:
+    kept_results = archive.results[: is_complete.index(False)]
+    if not kept_results:
         raise VerificationError("the manifest of version 0 is missing or corrupt; add --backup")
-    kept_results = archive.results[:complete_count]
     entries = {
         key: value
         for key, value in archive.dump.entries.items()

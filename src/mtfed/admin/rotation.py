@@ -20,7 +20,7 @@ from mtfed.admin.directory import AdminDirectory, create_token, get_pending_path
 from mtfed.protocol import trust
 from mtfed.protocol.base import Digest, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, Service
-from mtfed.protocol.endpoint import Empty
+from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.trust import TrustChain, TrustRecord
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
@@ -63,19 +63,18 @@ async def rotate_authority(
     """Replace the CA and every replica's certificate. Each replica restarts twice, one at a time."""
     async with _start_rotation(admin_directory) as rotation:
         await rotation.require_all_replicas()
+        rotation.client.report_progress = report_progress
         admin = rotation.admin
         pem = _prepare_secret(admin.ca_key, lambda: admin.read_authority().create_successor().serialize_pem())
         successor = CertificateAuthority.parse_pem(pem)
         certificate = successor.serialize_certificate()
         if rotation.current.ca_certificate != certificate.decode():
-            await rotation.install_ca_file(
-                admin.read_trusted_certificates(), "Adding the new CA", report_progress
-            )
+            await rotation.install_ca_file(admin.read_trusted_certificates(), "Adding the new CA")
             for address in rotation.addresses:
                 await rotation.install_file(address, "certificate", successor.issue_certificate(address))
             await rotation.publish_record(replace(rotation.current, ca_certificate=certificate.decode()))
         await rotation.synchronize_replicas()
-        await rotation.install_ca_file(certificate, "Removing the former CA", report_progress)
+        await rotation.install_ca_file(certificate, "Removing the former CA")
         write_atomically(admin.ca_certificate, certificate, mode=0o644)
         replace_durably(get_pending_path(admin.ca_key), admin.ca_key)
         admin.write_dashboard_certificate()
@@ -138,7 +137,7 @@ class _Rotation:
     async def require_all_replicas(self) -> None:
         for address in self.addresses:
             try:
-                await self._fetch_status(address)
+                await self._call_replica(address, trust.GET_TRUST, Empty())
             except UnavailableError as error:
                 raise UnavailableError(
                     f"{address.name} must receive a new key; start or replace it, then try again: {error}"
@@ -149,7 +148,7 @@ class _Rotation:
         self.admin.write_trust_chain(self._chain)
         for address in self.addresses:
             with contextlib.suppress(UnavailableError):
-                await self._fetch_status(address, timeout_seconds=0)
+                await self._call_replica(address, trust.GET_TRUST, Empty(), timeout_seconds=0)
 
     async def publish_record(self, record: TrustRecord) -> None:
         record = replace(record, generation=self._chain.generation + 1)
@@ -171,15 +170,12 @@ class _Rotation:
             replica_name=address.name, generation=self._chain.generation, file=file, contents=contents
         )
         signature = self._find_authority(self.current).sign_statement(request.create_statement())
-        async with self._connect_replica(address) as client:
-            await client.call_endpoint(trust.INSTALL_FILE, replace(request, signature=signature))
+        await self._call_replica(address, trust.INSTALL_FILE, replace(request, signature=signature))
 
-    async def install_ca_file(
-        self, contents: bytes, description: str, report_progress: ProgressCallback
-    ) -> None:
+    async def install_ca_file(self, contents: bytes, description: str) -> None:
         """Replace each replica's ca.pem, and wait until it has restarted before going on to the next."""
         for index, address in enumerate(self.addresses):
-            report_progress(description, index, len(self.addresses))
+            self.client.report_progress(description, index, len(self.addresses))
             await self.require_all_replicas()  # Otherwise a restart could cost the quorum.
             await self.install_file(address, "ca_certificate", contents)
             await self._wait_for_restart(address, hash_bytes(contents))
@@ -188,7 +184,7 @@ class _Rotation:
         deadline = time.monotonic() + _RESTART_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             try:
-                if (await self._fetch_status(address)).ca_file_hash == ca_file_hash:
+                if (await self._call_replica(address, trust.GET_TRUST, Empty())).ca_file_hash == ca_file_hash:
                     return
                 message = f"{address.name} has not loaded its new ca.pem; see its alerts"
             except UnavailableError as error:
@@ -204,13 +200,14 @@ class _Rotation:
             f"{self.admin.ca_key} has been rotated; use the administration directory that rotated it"
         )
 
-    def _connect_replica(self, address: ReplicaAddress, *, timeout_seconds: float = 15.0) -> AdminClient:
-        return AdminClient(
-            self.admin.root, urls=[address.get_url(Service.API)], timeout_seconds=timeout_seconds
-        )
-
-    async def _fetch_status(
-        self, address: ReplicaAddress, *, timeout_seconds: float = 15.0
-    ) -> trust.TrustStatus:
-        async with self._connect_replica(address, timeout_seconds=timeout_seconds) as client:
-            return await client.call_endpoint(trust.GET_TRUST, Empty())
+    async def _call_replica(
+        self,
+        address: ReplicaAddress,
+        endpoint: Endpoint[RequestT, ResponseT],
+        request: RequestT,
+        *,
+        timeout_seconds: float = 15.0,
+    ) -> ResponseT:
+        urls = [address.get_url(Service.API)]
+        async with AdminClient(self.admin.root, urls=urls, timeout_seconds=timeout_seconds) as client:
+            return await client.call_endpoint(endpoint, request)

@@ -4,12 +4,15 @@ The administration modules are imported inside the functions, which keeps `mtfed
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import functools
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from contextlib import asynccontextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from mtfed.cli.output import show_progress
 from mtfed.protocol.base import T
 
 if TYPE_CHECKING:
@@ -35,26 +38,31 @@ ReplicasOption = Annotated[
 ]
 
 
+def make_synchronous(command: Callable[..., Coroutine[Any, Any, None]]) -> Callable[..., None]:
+    """Typer calls only synchronous functions."""
+    return functools.wraps(command)(lambda **options: asyncio.run(command(**options)))
+
+
 def run_with_client(admin_directory: Path, operation: "Callable[[AdminClient], Awaitable[T]]") -> T:
+    """Run `operation`, which prints nothing, on the cluster, and show its progress."""
     from mtfed.admin.client import AdminClient
 
     async def run_operation() -> T:
         async with AdminClient(admin_directory) as client:
-            return await operation(client)
+            with show_progress() as client.report_progress:
+                return await operation(client)
 
     return asyncio.run(run_operation())
 
 
-def run_with_archive(
-    admin_directory: Path, backup_directory: Path | None, operation: "Callable[[Archive], Awaitable[T]]"
-) -> T:
-    """Run `operation` on the backup if `backup_directory` is set, and otherwise on the cluster."""
+@asynccontextmanager
+async def open_archive(admin_directory: Path, backup_directory: Path | None) -> AsyncIterator["Archive"]:
+    """Yield the backup if `backup_directory` is set, and otherwise the cluster."""
     from mtfed.admin.backup import open_backup
+    from mtfed.admin.client import AdminClient
 
-    if backup_directory is None:
-        return run_with_client(admin_directory, operation)
-
-    async def run_operation() -> T:
-        return await operation(open_backup(backup_directory))
-
-    return asyncio.run(run_operation())
+    if backup_directory is not None:
+        yield open_backup(backup_directory)
+    else:
+        async with AdminClient(admin_directory) as client:
+            yield client

@@ -8,8 +8,14 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, ReplicasOption, run_with_client
-from mtfed.cli.output import OutputDirectoryOption, print_line, print_table, print_warning, show_progress
+from mtfed.cli.access import (
+    DEFAULT_ADMIN_DIRECTORY,
+    AdminDirectoryOption,
+    ReplicasOption,
+    make_synchronous,
+    run_with_client,
+)
+from mtfed.cli.output import OutputDirectoryOption, print_line, print_table, print_warning
 from mtfed.protocol.cluster import ReplicaAddress, Service
 from mtfed.protocol.configuration import FederationConfiguration, read_toml
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
@@ -24,6 +30,7 @@ app = typer.Typer(help="Manage the sites and the settings of a running federatio
 
 FederationArgument = Annotated[Path, typer.Argument(metavar="FEDERATION.toml", show_default=False)]
 SiteArgument = Annotated[str, typer.Argument(metavar="SITE", help="The site's ID.", show_default=False)]
+TagArgument = Annotated[str, typer.Argument(help="The tag's name, such as `clinical`.", show_default=False)]
 
 
 def initialize_federation(
@@ -94,8 +101,7 @@ def invite_sites(
         if len(paths) > 1:
             raise ConfigurationError(f"--output takes one site, not {len(paths)}; use --output-directory")
         paths = dict.fromkeys(paths, output_directory / output_path)
-    with show_progress() as report_progress:
-        run_with_client(admin_directory, lambda client: write_invitations(client, paths, report_progress))
+    run_with_client(admin_directory, lambda client: write_invitations(client, paths))
     site_id, path = next(iter(paths.items()))
     if len(paths) == 1:
         print_line(
@@ -158,18 +164,19 @@ def exclude_absent_sites(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_D
 
 
 @app.command("apply")
-def apply_settings(
+@make_synchronous
+async def apply_settings(
     federation_path: FederationArgument,
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show the changes.")] = False,
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Put an edited federation.toml and features.csv in force from the next round, with new quorums."""
     from mtfed.admin.changes import check_fixed_keys, has_model_change, list_changes
+    from mtfed.admin.client import AdminClient
 
     federation = read_toml(federation_path, FederationConfiguration)
     settings = federation.get_settings()
-
-    async def compare_and_apply(client: "AdminClient") -> None:
+    async with AdminClient(admin_directory) as client:
         status = await client.get_status()
         manifest = await client.get_manifest(status.latest.version)
         definition = await client.read_definition(manifest)
@@ -201,8 +208,6 @@ def apply_settings(
             if migration:
                 print_line("The model changes in a version of its own, as soon as no round is open.")
 
-    run_with_client(admin_directory, compare_and_apply)
-
 
 async def _plan_migration(
     client: "AdminClient", federation: FederationConfiguration, definition: Definition, manifest: Manifest
@@ -220,3 +225,23 @@ async def _plan_migration(
             f"a site declines every round until it has {encoder} installed and as permitted_encoder"
         )
     return change.step
+
+
+@app.command("tag")
+def tag_version(
+    tag: TagArgument,
+    version: Annotated[int, typer.Argument(min=0, max=10**12, metavar="VERSION", show_default=False)],
+    allows_move: Annotated[bool, typer.Option("--move", help="Move the tag if it already exists.")] = False,
+    admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
+) -> None:
+    """Name a version. Every site keeps a tagged version, and can export it by that name."""
+    run_with_client(admin_directory, lambda client: client.set_tag(tag, version, allows_move=allows_move))
+    print_line(f"Tagged version {version} as {tag}.")
+    print_line(f"`mtfed export` and `mtfed site export` select it with --tag {shlex.quote(tag)}.")
+
+
+@app.command("untag")
+def delete_tag(tag: TagArgument, admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY) -> None:
+    """Delete a tag. Its version stays exportable by number."""
+    version = run_with_client(admin_directory, lambda client: client.delete_tag(tag))
+    print_line(f"Deleted tag {tag}, which named version {version}.")

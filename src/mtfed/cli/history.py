@@ -5,12 +5,19 @@ from typing import Annotated
 
 import typer
 
-from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, BackupOption, run_with_archive
+from mtfed.cli.access import (
+    DEFAULT_ADMIN_DIRECTORY,
+    AdminDirectoryOption,
+    BackupOption,
+    make_synchronous,
+    open_archive,
+)
 from mtfed.cli.output import JsonOption, print_json, print_line, print_warning, show_progress
 from mtfed.protocol.errors import ConfigurationError, VerificationError
 
 
-def export_version(
+@make_synchronous
+async def export_version(
     version: Annotated[int | None, typer.Option(min=0, show_default="the latest")] = None,
     tag: Annotated[str | None, typer.Option(help="Export the version that `mtfed admin tag` named.")] = None,
     output_directory: Annotated[
@@ -27,26 +34,19 @@ def export_version(
 
     if output_directory is None and snapshot_path is None:
         raise ConfigurationError("give --output-directory, --snapshot or both")
-    with show_progress() as report_progress:
-        record = run_with_archive(
-            admin_directory,
-            backup_directory,
-            lambda archive: export.export_version(
-                archive,
-                version,
-                tag=tag,
-                output_directory=output_directory,
-                snapshot_path=snapshot_path,
-                report_progress=report_progress,
-            ),
-        )
+    async with open_archive(admin_directory, backup_directory) as archive:
+        with show_progress() as archive.report_progress:
+            record = await export.export_version(
+                archive, version, tag=tag, output_directory=output_directory, snapshot_path=snapshot_path
+            )
     destinations = " and ".join(str(path) for path in (output_directory, snapshot_path) if path is not None)
     print_line(f"Wrote version {record.version} (model hash {record.model_hash}) to {destinations}.")
     if record.stale_tasks:
         print_warning(f"these heads are stale in version {record.version}: {', '.join(record.stale_tasks)}")
 
 
-def audit_history(
+@make_synchronous
+async def audit_history(
     first_version: Annotated[int, typer.Option(min=0, help="The first version to audit.")] = 0,
     last_version: Annotated[
         int | None, typer.Option(min=0, help="The last version to audit.", show_default="the latest")
@@ -61,17 +61,9 @@ def audit_history(
     """
     from mtfed.admin.audit import audit_federation
 
-    with show_progress() as report_progress:
-        report = run_with_archive(
-            admin_directory,
-            backup_directory,
-            lambda archive: audit_federation(
-                archive,
-                first_version=first_version,
-                last_version=last_version,
-                report_progress=report_progress,
-            ),
-        )
+    async with open_archive(admin_directory, backup_directory) as archive:
+        with show_progress() as archive.report_progress:
+            report = await audit_federation(archive, first_version=first_version, last_version=last_version)
     if as_json:
         print_json(report)
     else:

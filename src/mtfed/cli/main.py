@@ -20,7 +20,6 @@ from mtfed.cli import (
     simulation,
     site,
     status,
-    tags,
     versions,
 )
 from mtfed.cli.output import print_error
@@ -38,8 +37,6 @@ app = typer.Typer(
 app.add_typer(simulation.app)
 app.command("init")(admin.initialize_federation)
 app.add_typer(coordinator.app, name="coordinator")
-admin.app.command("tag")(tags.tag_version)
-admin.app.command("untag")(tags.delete_tag)
 app.add_typer(admin.app, name="admin")
 app.add_typer(site.app, name="site")
 data.app.command("import")(data_import.import_data)

@@ -1,6 +1,8 @@
-"""`mtfed coordinator rotate-authority | rotate-signing-key | rotate-token`."""
+"""`mtfed coordinator rotate-certificates | rotate-authority | rotate-signing-key | rotate-token`."""
 
 import asyncio
+from pathlib import Path
+from typing import Annotated
 
 import typer
 
@@ -10,6 +12,32 @@ from mtfed.cli.output import print_line, show_progress
 app = typer.Typer()
 
 _COPY_ADVICE = "Replace every other copy of {}, the offline one included."
+
+
+@app.command("rotate-certificates")
+def rotate_replica_certificates(
+    output_directory: Annotated[
+        Path, typer.Option(help="Receives NAME/tls/replica.pem for each replica.", show_default=False)
+    ],
+    names: Annotated[list[str] | None, typer.Argument(help="Replica names.", show_default="all")] = None,
+    validity_days: Annotated[int | None, typer.Option(min=1, max=3650, show_default="730")] = None,
+    admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
+) -> None:
+    """Issue new TLS certificates and keys. A running replica loads its new tls/replica.pem by itself."""
+    from mtfed.admin.certificates import REPLICA_VALIDITY_DAYS
+    from mtfed.admin.provisioning import rotate_certificates
+
+    paths = rotate_certificates(
+        admin_directory,
+        output_directory,
+        replica_names=names or [],
+        validity_days=validity_days or REPLICA_VALIDITY_DAYS,
+    )
+    for path in paths:
+        print_line(f"Wrote {path}")
+    print_line(
+        "For a replica on another host, copy its file over tls/replica.pem there. No restart is needed."
+    )
 
 
 @app.command("rotate-authority")

@@ -8,7 +8,13 @@ from msgspec.structs import replace
 from rich import filesize
 from rich.cells import cell_len
 
-from mtfed.cli.access import DEFAULT_ADMIN_DIRECTORY, AdminDirectoryOption, BackupOption, run_with_archive
+from mtfed.cli.access import (
+    DEFAULT_ADMIN_DIRECTORY,
+    AdminDirectoryOption,
+    BackupOption,
+    make_synchronous,
+    open_archive,
+)
 from mtfed.cli.output import (
     JsonOption,
     create_console,
@@ -35,7 +41,8 @@ _SCORE_WIDTH = 7
 _METRIC_COLUMNS = ("Score", "Loss", "Predicted/observed", "Sites")
 
 
-def show_versions(
+@make_synchronous
+async def show_versions(
     version: Annotated[int | None, typer.Argument(min=0, help="Show the contents of this version.")] = None,
     site_id: Annotated[
         str | None, typer.Option("--site", help="List the versions that contain this site's updates.")
@@ -51,22 +58,17 @@ def show_versions(
 
     if sum(selection is not None for selection in (version, site_id, task)) > 1:
         raise ConfigurationError("give only one of a version, --site and --task")
-
-    async def print_selection(archive: "Archive") -> None:
+    async with open_archive(admin_directory, backup_directory) as archive:
         if version is not None and as_json:
             print_json(await archive.get_manifest(version))
         elif version is not None:
             await _print_version(archive, version)
         elif site_id is not None:
-            with show_progress() as report_progress:
-                contributions = await listings.list_site_contributions(
-                    archive, site_id, report_progress=report_progress
-                )
+            with show_progress() as archive.report_progress:
+                contributions = await listings.list_site_contributions(archive, site_id)
             (print_json if as_json else _print_contributions)(contributions[-(limit or 0) :])
         else:
             await _print_listing(archive, task=task, limit=limit, as_json=as_json)
-
-    run_with_archive(admin_directory, backup_directory, print_selection)
 
 
 async def _print_listing(archive: "Archive", *, task: str | None, limit: int | None, as_json: bool) -> None:
@@ -75,12 +77,9 @@ async def _print_listing(archive: "Archive", *, task: str | None, limit: int | N
     latest = await archive.get_latest()
     version_count = limit or (latest.version + 1 if as_json else _DEFAULT_ROW_COUNT)
     best_versions = await archive.find_best_versions()
-    with show_progress() as report_progress:
+    with show_progress() as archive.report_progress:
         versions = await listings.list_versions(
-            archive,
-            range(latest.version + 1)[-version_count:],
-            best_versions=best_versions,
-            report_progress=report_progress,
+            archive, range(latest.version + 1)[-version_count:], best_versions=best_versions
         )
     if task is not None:
         known_tasks = sorted({*(await archive.read_manifest(latest)).settings.tasks, *best_versions})

@@ -14,7 +14,7 @@ from mtfed.protocol.errors import ConfigurationError, FormatError, UnavailableEr
 from mtfed.storage import sqlite
 from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.membership import KEY_PREFIX
-from mtfed.storage.etcd.process import create_launcher
+from mtfed.storage.etcd.process import EtcdLauncher
 from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.etcd.wal import commit_log
 from mtfed.storage.files import translate_write_errors
@@ -57,7 +57,7 @@ async def _read_etcd_copy(
     commit_index = max(log.last_index, minimum_commit_index)
     with tempfile.TemporaryDirectory(prefix="mtfed-dump-") as directory:
         copy = Path(directory) / "etcd"
-        launcher = create_launcher(paths, replace(configuration, listen_host="127.0.0.1"), copy)
+        launcher = EtcdLauncher(paths, replace(configuration, listen_host="127.0.0.1"), copy)
         with translate_write_errors(copy):
             shutil.copytree(disk.etcd_directory, copy, ignore=shutil.ignore_patterns("*.tmp"))
             commit_log(copy, log, commit_index)  # --force-new-cluster discards the uncommitted entries.

@@ -20,7 +20,7 @@ from mtfed.storage.etcd.gateway import Gateway
 from mtfed.storage.etcd.maintenance import fetch_cluster_version
 from mtfed.storage.etcd.member import RunningMember
 from mtfed.storage.etcd.membership import Membership, check_generation, promote_learner
-from mtfed.storage.etcd.process import create_launcher, describe_cluster, get_member_name
+from mtfed.storage.etcd.process import EtcdLauncher, describe_cluster, get_member_name
 from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.metadata import MetadataStore
 
@@ -59,7 +59,7 @@ class EtcdSupervisor:
         self._disk = MemberDisk(paths)
         self._exchange = ReportExchange(configuration, get_addresses, session)
         self._address = self._exchange.own_address
-        self._launcher = create_launcher(paths, configuration, self._disk.etcd_directory)
+        self._launcher = EtcdLauncher(paths, configuration, self._disk.etcd_directory)
         self._gateway = self._launcher.create_gateway(session)
         self._has_unusable_data = False
         self.start_failure: str | None = None

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import dataclasses
 import logging
 import socket
 from collections.abc import AsyncIterator, Mapping
@@ -34,16 +33,17 @@ _LINE_SIZE_LIMIT = 1 << 24
 _WILDCARD_TO_LOOPBACK = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 
-@dataclasses.dataclass(frozen=True, kw_only=True)
 class EtcdLauncher:
     """Starts the etcd member of one replica."""
 
-    executable: Path
-    paths: ReplicaPaths
-    etcd_directory: Path
-    address: ReplicaAddress
-    """The advertised address."""
-    listen_address: ReplicaAddress
+    def __init__(
+        self, paths: ReplicaPaths, configuration: ReplicaConfiguration, etcd_directory: Path
+    ) -> None:
+        self.executable = require_etcd()
+        self.paths, self.etcd_directory = paths, etcd_directory
+        self.address = configuration.get_own_address()
+        """The advertised address."""
+        self.listen_address = configuration.get_listen_address()
 
     def create_gateway(self, session: aiohttp.ClientSession) -> Gateway:
         """Connect to the member directly, not through its advertised address."""
@@ -141,18 +141,6 @@ class EtcdProcess:
             line = data.decode(errors="replace").rstrip()
             _logger.debug("etcd: %s", line)
             self.output.add_line(line)
-
-
-def create_launcher(
-    paths: ReplicaPaths, configuration: ReplicaConfiguration, etcd_directory: Path
-) -> EtcdLauncher:
-    return EtcdLauncher(
-        executable=require_etcd(),
-        paths=paths,
-        etcd_directory=etcd_directory,
-        address=configuration.get_own_address(),
-        listen_address=configuration.get_listen_address(),
-    )
 
 
 def get_member_name(address: ReplicaAddress) -> str:
