@@ -66,7 +66,7 @@ while the garbage collector saw no new objects and malloc's used bytes were flat
 the power-loss journal kept each path in a set. It is now installed only in scenarios with a disk fault, and
 the block count is flat from round 1,200 on (557,685, then 557,677 at round 1,800).
 
-docs/guarantees.md has the current figures.
+docs/benchmarks.md has the current figures.
 
 ## The relay hid a paused replica
 
@@ -82,4 +82,4 @@ learner's start until it resumes; that was not reproduced.
 The first campaign (commit `5b5c3d4`, seeds 1 to 16) had 1,824 faults and 18,633 updates, with no violation
 and no refused round. Two of the checker's rules were then found to be weaker than intended, and restored.
 The campaign was therefore repeated at `076f9ed` with new seeds: 1,140 faults and 14,043 updates, with the
-same result. `docs/guarantees.md` has the latest figures.
+same result. `docs/benchmarks.md` has the latest figures.

@@ -1,4 +1,4 @@
-"""docs/codec.md in plain NumPy. It shares no code with `mtfed.codec`."""
+"""The formats and the arithmetic of docs/codec.md, in plain NumPy. It shares no code with `mtfed.codec`."""
 
 import io
 import struct
