@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from mtfed.codec import block_kernels, delta_version_2, kernels
 from mtfed.codec.framing import Reader, encode_bitmap, get_bitmap_size
-from mtfed.codec.geometry import BLOCK_SIZE, Chunk, Geometry, Vector, check_finite, check_shape, get_geometry
+from mtfed.codec.geometry import BLOCK_SIZE, Chunk, Geometry, Vector, convert_vector, get_geometry
 from mtfed.codec.hash_stream import generate_dither, generate_sign_bits, generate_site_signs, read_hash_stream
 from mtfed.codec.kernels import Bytes
 from mtfed.codec.levels import CODE_TABLES, LEVEL_SIZES, ZERO_LEVEL, allocate_levels
@@ -46,20 +46,14 @@ def encode_delta(
     Raises `FormatError` if `delta` has the wrong shape or a non-finite value.
     """
     geometry = get_geometry(layout)
-    check_shape(delta, geometry.parameter_count, "the encoder delta")
-    delta = kernels.get_read_only_view(np.ascontiguousarray(delta, np.float32))
-    if bits == UNCOMPRESSED_BITS:
-        check_finite(delta, "the encoder delta")
-        if not delta.any():
-            return _encode_header(geometry, _ZERO_MODE)
-        return b"".join([_encode_header(geometry, _PLAIN_MODE), delta.data])
     budget, width = get_block_budget(geometry, bits), select_value_width(geometry, bits)
+    delta = kernels.get_read_only_view(convert_vector(delta, geometry.parameter_count, "the encoder delta"))
+    if not delta.any():
+        return _encode_header(geometry, _ZERO_MODE)
+    if bits == UNCOMPRESSED_BITS:
+        return b"".join([_encode_header(geometry, _PLAIN_MODE), delta.data])
     energies = _measure_energies(geometry, delta, thread_count)
     unquantized = geometry.unquantized.gather(delta)
-    if not math.isfinite(total_energy := energies.sum() + kernels.sum_squares(unquantized)):
-        raise FormatError("the encoder delta has a non-finite value")
-    if total_energy == 0:
-        return _encode_header(geometry, _ZERO_MODE)
 
     weights = _weigh_blocks(geometry, energies)
     row_masks = encode_row_masks(geometry, delta, budget=budget)

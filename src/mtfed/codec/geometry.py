@@ -68,12 +68,8 @@ class Matrix:
     values: slice
     row_count: int
 
-    @property
-    def shape(self) -> tuple[int, int]:
-        return self.row_count, (self.values.stop - self.values.start) // self.row_count
-
     def get_rows(self, vector: Vector) -> Vector:
-        return vector[self.values].reshape(self.shape)
+        return vector[self.values].reshape(self.row_count, -1)
 
 
 @dataclass(frozen=True)

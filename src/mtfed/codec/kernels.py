@@ -1,4 +1,4 @@
-"""The Numba kernels of the rotation and of elementwise arithmetic.
+"""The Numba kernels of the rotation and of sums.
 
 Their floating-point operations and the order of those are part of the format (docs/codec.md). Never
 enable `fastmath`: it permits reassociation and fused multiply-add. The kernels do no bounds checking,
@@ -89,22 +89,11 @@ def invert_rotation(values: Vector, sign_bits: Bytes) -> None:
         _multiply_signs(block, sign_bits[2 * start :], np.float32(1))
 
 
-def add_scaled(destination: Vector, factor: float, source: Vector) -> None:
-    """`destination += float32(factor) * source`, with two roundings. The sizes must be equal."""
-    _add_scaled(destination, np.float32(factor), get_read_only_view(source))
-
-
 def get_read_only_view(values: Vector) -> Vector:
     """Numba compiles once per combination of array flags."""
     view = values.view()
     view.flags.writeable = False
     return view
-
-
-@compile_kernel
-def _add_scaled(destination: Vector, factor: np.float32, source: Vector) -> None:
-    for index in range(destination.size):
-        destination[index] += factor * source[index]
 
 
 @compile_kernel

@@ -10,8 +10,6 @@ from numpy.typing import NDArray
 
 from mtfed.codec.framing import Reader, encode_bitmap, get_bitmap_size
 from mtfed.codec.geometry import Geometry, Vector
-from mtfed.codec.kernels import get_read_only_view
-from mtfed.runtime.compilation import compile_kernel
 
 RowMasks = Mapping[int, NDArray[np.bool_]]
 """Whether each row is zero, by index in `Geometry.matrices`."""
@@ -19,10 +17,10 @@ RowMasks = Mapping[int, NDArray[np.bool_]]
 
 def encode_row_masks(geometry: Geometry, delta: Vector, *, budget: int) -> bytes:
     """Encode the masks that have a zero row, smallest first, within an eighth of `budget` bytes."""
-    masks, maximum_size, delta = {}, budget // 8, get_read_only_view(delta)
+    masks, maximum_size = {}, budget // 8
     for index, matrix in sorted(enumerate(geometry.matrices), key=lambda item: item[1].row_count):
         size = get_bitmap_size(matrix.row_count)
-        if size <= maximum_size and (mask := _find_zero_rows(matrix.get_rows(delta))).any():
+        if size <= maximum_size and (mask := np.asarray(~matrix.get_rows(delta).any(axis=1))).any():
             masks[index] = mask
             maximum_size -= size
     has_mask = np.array([index in masks for index in range(len(geometry.matrices))], np.bool_)
@@ -37,14 +35,3 @@ def read_row_masks(reader: Reader, geometry: Geometry) -> RowMasks:
 def clear_masked_rows(geometry: Geometry, masks: RowMasks, delta: Vector) -> None:
     for index, mask in masks.items():
         geometry.matrices[index].get_rows(delta)[mask] = 0
-
-
-@compile_kernel
-def _find_zero_rows(rows: Vector) -> NDArray[np.bool_]:
-    mask = np.ones(len(rows), np.bool_)
-    for row_index in range(len(rows)):
-        for value in rows[row_index]:
-            if value != 0:
-                mask[row_index] = False
-                break
-    return mask

@@ -9,10 +9,10 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from mtfed.codec import kernels
 from mtfed.codec.delta import decode_delta, encode_delta
 from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import Vector, check_finite, convert_vector
+from mtfed.codec.kernels import sum_squares
 from mtfed.codec.migration import (
     MIGRATION_PREAMBLE,
     Migration,
@@ -208,7 +208,8 @@ def _apply_version_1_step(layout: Layout, parent: Model, reader: Reader, thread_
     heads = reader.read_heads(header.tasks, layout.head_size)
     for task, head in heads.items():
         parent_head = convert_vector(get_head(layout, parent, task), layout.head_size, f"head {task!r}")
-        kernels.add_scaled(head, header.head_decay, parent_head)
+        with np.errstate(over="ignore"):
+            head += np.float32(header.head_decay) * parent_head
         check_finite(head, f"head {task!r} after the step")
     factors = tuple(header.encoder_decay if tensor.is_quantized else 1.0 for tensor in layout.tensors)
     change = _ChangeHeader(sign_seed=header.sign_seed, parent_factors=factors)
@@ -239,9 +240,8 @@ def compile_kernels() -> None:
     """Compile or load every kernel now. It starts no thread, so the process can fork afterwards."""
     layout = Layout(tensors=(TensorSpec(name="weight", shape=(1,), is_quantized=True),), head_size=1)
     values = np.ones(1, np.float32)
-    kernels.add_scaled(
-        decode_delta(layout, encode_delta(layout, values, sign_seed=b"", bits=1), sign_seed=b""), 1, values
-    )
+    decode_delta(layout, encode_delta(layout, values, sign_seed=b"", bits=1), sign_seed=b"")
+    sum_squares(values)
     add_coefficients(layout, Subspace(), values, values, [1.0])
     residues = encode_rotated(values, sign_seed=b"", dtype=np.dtype("<u1"), generator=np.random.default_rng())
     decode_rotated(residues, sign_seed=b"", value_count=1)

@@ -18,7 +18,7 @@ from mtfed.codec.buffers import allocate_vector
 from mtfed.codec.geometry import CHUNK_SIZE, Vector, check_shape
 from mtfed.codec.hash_stream import read_hash_stream
 from mtfed.codec.kernels import get_read_only_view
-from mtfed.codec.parallel import open_thread_pool
+from mtfed.codec.parallel import run_tasks
 from mtfed.protocol.definition import Layout, Subspace, TensorSpec
 from mtfed.protocol.errors import FormatError
 from mtfed.runtime.compilation import compile_kernel
@@ -157,9 +157,9 @@ def add_coefficients(
             chunk = slice(start * width, (start + row_count) * width)
             arrays = result[indexes][chunk], parent[indexes][chunk], get_read_only_view(buckets)
             tasks.append((*arrays, rows.weights, start, np.float32(factor)))
-    with open_thread_pool(thread_count, result.size // CHUNK_SIZE) as map_tasks:
-        if any(list(map_tasks(lambda arguments: _add_buckets(*arguments), tasks))):
-            raise FormatError("the encoder after the step has a non-finite value")
+    thread_count = min(thread_count, result.size // CHUNK_SIZE)
+    if any(run_tasks(lambda arguments: _add_buckets(*arguments), tasks, thread_count=thread_count)):
+        raise FormatError("the encoder after the step has a non-finite value")
     return result
 
 

@@ -151,7 +151,7 @@ class BuiltinEncoder(nn.Module, EncoderControls):
         bound: float = 0.0,
         is_quantized: bool = False,
     ) -> nn.Parameter:
-        """Register a placeholder without storage. `Encoder.bind` supplies the values."""
+        """Register a placeholder without storage. `Encoder.bind_parameters` supplies the values."""
         self.specs[name] = TensorSpec(name=name, shape=shape, is_quantized=is_quantized, initial_bound=bound)
         self.step_scales[name] = step_scale
         parameter = nn.Parameter(torch.zeros(()).expand(shape))
