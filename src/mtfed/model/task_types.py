@@ -19,22 +19,9 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from mtfed.data.label_scale import STANDARDIZED_LABEL_LIMIT
-from mtfed.model.metrics import Values, compute_calibration_error, compute_curve_areas, count_pairs
-from mtfed.model.noise import KeyedNoise
+from mtfed.model.metrics import Values, compute_calibration_error, compute_curve_areas
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationMetrics
-
-
-@dataclass(frozen=True)
-class ValidationRows:
-    """The labelled validation rows of one task at one site."""
-
-    outputs: Values
-    labels: Values
-    weights: Values
-    """They add up to `subject_count`."""
-    subject_indexes: NDArray[np.intp]
-    subject_count: int
 
 
 @dataclass(frozen=True)
@@ -43,8 +30,6 @@ class TaskType(ABC):
 
     maximum_curvature: ClassVar[float]
     """The upper bound of `compute_curvatures`."""
-    noise_scales: ClassVar[Mapping[str, float]]
-    """The standard deviation of the constant noise in each field of a `ValidationReport`."""
 
     @abstractmethod
     def scale_labels(self, labels: Tensor) -> Tensor:
@@ -95,28 +80,11 @@ class TaskType(ABC):
     @abstractmethod
     def _score_rows(self, outputs: Values, labels: Values) -> ValidationMetrics: ...
 
-    @abstractmethod
-    def compute_sums(self, rows: ValidationRows, subject_noise: KeyedNoise | None) -> dict[str, float]:
-        """Return the sums of a `ValidationReport`, in which each row's term is bounded.
-
-        With `subject_noise`, each subject's labels are randomized first, and the sums are unbiased
-        estimates of those without it.
-        """
-
 
 class BinaryTask(TaskType):
     maximum_curvature = 0.25
-    noise_scales = {
-        "label_sum": 0.5,
-        "prediction_sum": 0.75,
-        "loss_sum": 4.0,
-        "pair_sum": 0.5,
-        "concordance_sum": 0.5,
-    }
     _REFERENCE_SQUARED_ERROR = 0.15
     """A task with this squared error has loss scale 1, and a rarer outcome has a higher one."""
-    _REPORTED_LOGIT_LIMIT = 10.0
-    _MAXIMUM_FLIP_PROBABILITY = 0.2
 
     def scale_labels(self, labels: Tensor) -> Tensor:
         return labels
@@ -156,37 +124,9 @@ class BinaryTask(TaskType):
             calibration_error=compute_calibration_error(self.convert_outputs(outputs), labels),
         )
 
-    def compute_sums(self, rows: ValidationRows, subject_noise: KeyedNoise | None) -> dict[str, float]:
-        targets = rows.labels if subject_noise is None else self._randomize_labels(rows, subject_noise)
-        logits = torch.tensor(rows.outputs).clamp(-self._REPORTED_LOGIT_LIMIT, self._REPORTED_LOGIT_LIMIT)
-        pair_weight, concordance = count_pairs(rows.outputs, targets, rows.weights, rows.subject_indexes)
-        other_subject_count = max(rows.subject_count - 1, 1)
-        return {
-            "label_sum": float(rows.weights @ targets),
-            "prediction_sum": float(rows.weights @ self.compute_means(logits).numpy()),
-            "loss_sum": float(rows.weights @ self.compute_losses(logits, torch.tensor(targets)).numpy()),
-            "pair_sum": pair_weight / other_subject_count,
-            "concordance_sum": concordance / other_subject_count,
-        }
-
-    def _randomize_labels(self, rows: ValidationRows, subject_noise: KeyedNoise) -> Values:
-        """Apply randomized response to each subject, and remove its bias.
-
-        The expected number of flips is about one plus half of the minority class, so that at any
-        prevalence a substantial fraction of that class's apparent members are not members.
-        """
-        positive_count = float(rows.weights @ rows.labels)
-        minority_count = min(positive_count, rows.subject_count - positive_count)
-        probability = min((1 + minority_count / 2) / rows.subject_count, self._MAXIMUM_FLIP_PROBABILITY)
-        is_flipped = subject_noise.draw_uniform()[rows.subject_indexes] < probability
-        return (np.where(is_flipped, 1 - rows.labels, rows.labels) - probability) / (1 - 2 * probability)
-
 
 class RegressionTask(TaskType):
     maximum_curvature = 1.0
-    noise_scales = {"label_sum": 1.0, "prediction_sum": 1.0, "loss_sum": 1.0, "squared_label_sum": 4.0}
-    _REPORTED_VALUE_LIMIT = 5.0
-    _LABEL_NOISE_SCALE = 0.5
     _REFERENCE_SQUARED_ERROR = 0.7
     """A task with this squared error has loss scale 1."""
     _MINIMUM_DISPERSION = 0.3
@@ -225,21 +165,6 @@ class RegressionTask(TaskType):
             r2=max(float(1 - np.mean(errors**2) / variance), -1e30) if variance > 0 else None,
             mean_absolute_error=min(float(np.abs(errors).mean()), 1e30),
         )
-
-    def compute_sums(self, rows: ValidationRows, subject_noise: KeyedNoise | None) -> dict[str, float]:
-        limit = self._REPORTED_VALUE_LIMIT
-        targets = self.scale_labels(torch.tensor(rows.labels)).numpy().clip(-limit, limit)
-        outputs = rows.outputs.clip(-limit, limit)
-        noise_variance = 0.0
-        if subject_noise is not None:
-            targets += self._LABEL_NOISE_SCALE * subject_noise.draw_normal()[rows.subject_indexes]
-            noise_variance = self._LABEL_NOISE_SCALE**2
-        return {
-            "label_sum": float(rows.weights @ targets),
-            "prediction_sum": float(rows.weights @ outputs),
-            "loss_sum": float(rows.weights @ (np.square(outputs - targets) - noise_variance)),
-            "squared_label_sum": float(rows.weights @ (np.square(targets) - noise_variance)),
-        }
 
 
 _TASK_TYPES: Mapping[str, type[TaskType]] = {"binary": BinaryTask, "regression": RegressionTask}

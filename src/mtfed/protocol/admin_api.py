@@ -18,6 +18,7 @@ from mtfed.protocol.site_api import DeclineReason, ExcludedTasks, MiscalibratedT
 
 MAXIMUM_ROUND_COUNT = 1000
 MAXIMUM_MIGRATION_SIZE = 2 * 1024**3
+_LISTED_NAME_COUNT = 8
 
 SiteOutcome = Literal[
     "absent", "outdated", "uploaded", "declined", "stalled", "behind", "late", "included", "active"
@@ -202,10 +203,10 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     retraining_count: Count = 0
 
 
-def format_names(names: Sequence[str], *, maximum_count: int = 8) -> str:
+def format_names(names: Sequence[str]) -> str:
     """Join the first names for a status line or an alert, and count the others."""
-    omitted_count = len(names) - maximum_count
-    return ", ".join(names[:maximum_count]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
+    omitted_count = len(names) - _LISTED_NAME_COUNT
+    return ", ".join(names[:_LISTED_NAME_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
 
 
 INVITE = Endpoint("/v1/admin/invite", InviteRequest, RegistryResponse)

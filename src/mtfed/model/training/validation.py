@@ -13,8 +13,9 @@ from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.metrics import Values
 from mtfed.model.noise import KeyedNoise, derive_key
-from mtfed.model.task_types import ValidationRows, create_task_type
+from mtfed.model.task_types import create_task_type
 from mtfed.model.training.sampling import compute_row_weights
+from mtfed.model.training.validation_sums import NOISE_SCALES, ValidationRows, compute_sums
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import SUM_NAMES, Baseline, ValidationReport
 
@@ -82,14 +83,14 @@ def create_validation_report(
     )
     task_type = create_task_type(task)
     if noise_key is None:
-        sums = task_type.compute_sums(rows, None)
+        sums = compute_sums(task_type, rows, None)
     else:
-        sums = task_type.compute_sums(rows, KeyedNoise(derive_key(noise_key, "subjects"), subjects))
+        sums = compute_sums(task_type, rows, KeyedNoise(derive_key(noise_key, "subjects"), subjects))
         indexes = np.arange(len(sums))
         constant = KeyedNoise(derive_key(noise_key, "constant"), indexes).draw_normal()
         varying = KeyedNoise(derive_key(noise_key, "varying", outputs.tobytes()), indexes).draw_normal()
         for name, offset in zip(sums, constant + _VARYING_NOISE_FRACTION * varying, strict=True):
-            sums[name] += task_type.noise_scales[name] * float(offset)
+            sums[name] += NOISE_SCALES[task.type][name] * float(offset)
     return ValidationReport(subject_count=len(subjects), is_perturbed=noise_key is not None, **sums)
 
 
