@@ -106,7 +106,9 @@ def rotate_certificates(
     admin = AdminDirectory(admin_directory)
     configuration = admin.read_configuration()
     authority = admin.read_authority()
-    addresses = [configuration.get_replica(name) for name in replica_names] or configuration.replicas
+    addresses = [
+        configuration.get_replica(name) for name in dict.fromkeys(replica_names)
+    ] or configuration.replicas
     targets = {ReplicaPaths(output_directory / address.name): address for address in addresses}
     for paths in targets:
         is_in_use = paths.ca_certificate.exists()

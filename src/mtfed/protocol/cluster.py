@@ -2,7 +2,6 @@
 
 import enum
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -82,55 +81,25 @@ class ReplicaConfiguration(Struct, frozen=True, kw_only=True):
         return replace(address, host=self.listen_host, port=self.listen_port or address.port)
 
 
-@dataclass(frozen=True)
 class ReplicaPaths:
     """The files in a replica's directory. Everything outside `data_directory` is configuration."""
 
-    root: Path
-
-    @property
-    def configuration(self) -> Path:
-        return self.root / "replica.toml"
-
-    @property
-    def ca_certificate(self) -> Path:
-        return self.root / "tls" / "ca.pem"
-
-    @property
-    def certificate(self) -> Path:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self.configuration = root / "replica.toml"
+        self.ca_certificate = root / "tls" / "ca.pem"
+        self.certificate = root / "tls" / "replica.pem"
         """The replica's certificate followed by its private key, so that one rename rotates both."""
-        return self.root / "tls" / "replica.pem"
-
-    @property
-    def signing_key(self) -> Path:
+        self.signing_key = root / "tls" / "signing.key"
         """The federation's raw Ed25519 private key."""
-        return self.root / "tls" / "signing.key"
-
-    @property
-    def next_signing_key(self) -> Path:
+        self.next_signing_key = root / "tls" / "signing.key.new"
         """The key that replaces `signing_key` once its rotation is published."""
-        return self.root / "tls" / "signing.key.new"
-
-    @property
-    def trust_chain(self) -> Path:
-        return self.root / "tls" / "trust.msgpack"
-
-    @property
-    def data_directory(self) -> Path:
-        return self.root / "data"
-
-    @property
-    def blob_directory(self) -> Path:
-        return self.data_directory / "blobs"
-
-    @property
-    def seed(self) -> Path:
+        self.trust_chain = root / "tls" / "trust.msgpack"
+        self.data_directory = root / "data"
+        self.blob_directory = self.data_directory / "blobs"
+        self.seed = self.data_directory / "seed.msgpack"
         """The `MetadataDump` that a new cluster starts from."""
-        return self.data_directory / "seed.msgpack"
-
-    @property
-    def metadata_directory(self) -> Path:
-        return self.data_directory / "metadata"
+        self.metadata_directory = self.data_directory / "metadata"
 
 
 class BlobKind(enum.StrEnum):

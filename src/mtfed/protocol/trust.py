@@ -18,7 +18,7 @@ from mtfed.protocol.endpoint import Empty, Endpoint
 SIGNATURE_ALGORITHM = ec.ECDSA(hashes.SHA256())
 
 InstalledFile = Literal["ca_certificate", "certificate", "next_signing_key"]
-"""The name of a property of `ReplicaPaths`."""
+"""The name of an attribute of `ReplicaPaths`."""
 
 
 class RetiredKey(Struct, frozen=True, kw_only=True):

@@ -209,11 +209,9 @@ class LocalCluster:
         return [member.control for members in (self.replicas, self.sites) for member in members.values()]
 
     def check_processes(self) -> None:
-        processes: Mapping[str, ChildProcess]
-        for processes in (self.replicas, self.sites):
-            for name, process in processes.items():
-                if process.has_crashed:
-                    raise SimulationError(f"{name} exited unexpectedly; {describe_log(process.log_path)}")
+        for member in (*self.replicas.values(), *self.sites.values()):
+            if member.has_crashed:
+                raise SimulationError(f"{member.name} exited unexpectedly; {describe_log(member.log_path)}")
 
     def _create_control(self, name: str, *, is_site: bool) -> Control:
         directory = self.directory / ("sites" if is_site else "replicas") / name

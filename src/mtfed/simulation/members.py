@@ -26,18 +26,27 @@ class SiteOptions:
     policy: Policy = field(default_factory=Policy)
 
 
-class Replica(ChildProcess):
+class Member(ChildProcess):
+    """A replica or a site, whose entry point is in `module_name`."""
+
     def __init__(
-        self, launcher: Launcher, arguments: ReplicaArguments, *, address: ReplicaAddress, admin: AdminClient
+        self, launcher: Launcher, module_name: str, arguments: ReplicaArguments | SiteArguments
     ) -> None:
         self.control = arguments.control
+        self.name = self.control.name
         super().__init__(
             launcher,
-            function=f"{REPLICA_MODULE}:run_process",
+            function=f"{module_name}:run_process",
             argument=arguments,
             log_path=self.control.log_path,
         )
-        self.name = address.name
+
+
+class Replica(Member):
+    def __init__(
+        self, launcher: Launcher, arguments: ReplicaArguments, *, address: ReplicaAddress, admin: AdminClient
+    ) -> None:
+        super().__init__(launcher, REPLICA_MODULE, arguments)
         self.address = address
         self.url = address.get_url(Service.API)
         self.paths = ReplicaPaths(Path(arguments.directory))
@@ -49,16 +58,9 @@ def list_api_ports(replicas: Iterable[Replica]) -> frozenset[int]:
     return frozenset(replica.address.port + Service.API for replica in replicas)
 
 
-class Site(ChildProcess):
+class Site(Member):
     def __init__(self, launcher: Launcher, arguments: SiteArguments) -> None:
-        self.control = arguments.control
-        super().__init__(
-            launcher,
-            function=f"{SITE_MODULE}:run_process",
-            argument=arguments,
-            log_path=self.control.log_path,
-        )
-        self.name = self.control.name
+        super().__init__(launcher, SITE_MODULE, arguments)
         self.arguments = arguments
         self.state = SiteState(arguments.state_directory)
 

@@ -22,26 +22,13 @@ DEFAULT_SITE_COUNT = 24
 _OWNERSHIP_FILE_NAME = "created-by-mtfed-simulate"
 
 
-@dataclass(frozen=True)
 class Workspace:
-    root: Path
-
-    @property
-    def report_path(self) -> Path:
-        return self.root / "report.json"
-
-    @property
-    def history_path(self) -> Path:
-        return self.root / "history.jsonl"
-
-    @property
-    def model_directory(self) -> Path:
-        return self.root / "model"
-
-    @property
-    def run_directory(self) -> Path:
+    def __init__(self, root: Path) -> None:
+        self.report_path = root / "report.json"
+        self.history_path = root / "history.jsonl"
+        self.model_directory = root / "model"
+        self.run_directory = root / "run"
         """The replicas' and sites' directories and logs."""
-        return self.root / "run"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -66,7 +53,7 @@ def open_workspace(output_directory: Path, scenario: Scenario) -> Iterator[Works
         workspace.run_directory,
     )
     inputs = [scenario.federation, *(msgspec.structs.astuple(scenario.data) if scenario.data else ())]
-    with lock_directory(workspace.root):
+    with lock_directory(output_directory.absolute()):
         for path in outputs:
             if path.exists() and not ownership_path.exists():
                 raise ConfigurationError(

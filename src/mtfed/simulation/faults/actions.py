@@ -11,7 +11,7 @@ import psutil
 
 from mtfed.protocol.cluster import BlobKind
 from mtfed.simulation.faults.injection import Injection, set_switches, wait_unless_finished
-from mtfed.simulation.members import Replica, Site, list_api_ports
+from mtfed.simulation.members import Member, Replica, list_api_ports
 from mtfed.simulation.processes.disk import drop_unflushed_data
 
 _CORRUPTED_BLOB_COUNT = 4
@@ -29,7 +29,7 @@ async def _stop_processes(injection: Injection) -> AsyncIterator[None]:
         await process.start()
 
 
-async def _pause_process(process: Replica | Site) -> None:
+async def _pause_process(process: Member) -> None:
     process.pause()
     while process.is_running and psutil.Process(process.pid).status() != psutil.STATUS_STOPPED:
         await asyncio.sleep(0.005)

@@ -12,7 +12,7 @@ from typing import Any, Literal
 from mtfed.simulation.cluster import LocalCluster
 from mtfed.simulation.faults.specification import Fault
 from mtfed.simulation.history.events import FaultChanged, append_event
-from mtfed.simulation.members import Replica, Site
+from mtfed.simulation.members import Member, Replica, Site
 from mtfed.simulation.processes.breakpoints import Hold
 from mtfed.simulation.processes.control import SimulatorStep, Switches
 
@@ -36,7 +36,7 @@ async def wait_unless_finished(awaitable: Awaitable[Any], run_end: asyncio.Futur
 
 
 @contextlib.contextmanager
-def set_switches(processes: Sequence[Replica | Site], **changes: object) -> Iterator[None]:
+def set_switches(processes: Sequence[Member], **changes: object) -> Iterator[None]:
     """Change fields of the processes' `Switches` for the duration of the block."""
     for process in processes:
         process.control.update_switches(**changes)
@@ -65,7 +65,7 @@ class Injection:
     detail: str = ""
 
     @property
-    def processes(self) -> list[Replica | Site]:
+    def processes(self) -> list[Member]:
         return [*(self.replicas or self.sites)]
 
     @property

@@ -23,7 +23,7 @@ from mtfed.simulation.faults.specification import (
     is_ingest_step,
     is_site_step,
 )
-from mtfed.simulation.members import list_api_ports
+from mtfed.simulation.members import Member, list_api_ports
 from mtfed.simulation.processes.control import Arrival, SimulatorStep
 from mtfed.simulation.scenario import Scenario, check_names
 
@@ -69,7 +69,7 @@ class FaultInjector:
         self._announce = announce
         self._generator = random.Random(scenario.seed)
         self._run_end: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._busy: set[object] = set()
+        self._busy: set[Member] = set()
         self.start_time = 0.0
         self.injections: list[Injection] = []
         self.unfired_faults: list[Fault] = []
