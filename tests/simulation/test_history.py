@@ -3,7 +3,14 @@
 import pytest
 
 from mtfed.protocol.base import hash_bytes
-from mtfed.protocol.site_api import DOWNLOAD_PATH, HEARTBEAT, POLL, KnownVersion
+from mtfed.protocol.site_api import (
+    DOWNLOAD_PATH,
+    HEARTBEAT,
+    LIST_ENVELOPES,
+    POLL,
+    UPLOAD_ANSWER,
+    KnownVersion,
+)
 from mtfed.simulation.history.checker import _check_fetches, _check_version_order
 from mtfed.simulation.history.events import Request
 from mtfed.simulation.history.exchanges import MessageParser, describe_request, describe_response
@@ -13,20 +20,9 @@ from mtfed.storage.records import get_manifest_key
 MANIFEST_PATH = DOWNLOAD_PATH.format(version=0, artifact="manifest")
 
 
-@pytest.mark.parametrize(
-    ("requests", "violation_count"),
-    [
-        ([(HEARTBEAT.path, 1), (POLL.path, 2), (HEARTBEAT.path, 1), (HEARTBEAT.path, 2)], 0),
-        ([(POLL.path, 2), (MANIFEST_PATH, 1), (POLL.path, 2)], 0),
-        ([(POLL.path, 2), (HEARTBEAT.path, 1), (HEARTBEAT.path, 1)], 1),
-        ([(HEARTBEAT.path, 2), (HEARTBEAT.path, 1)], 1),
-        ([(HEARTBEAT.path, 2), (POLL.path, 1)], 1),
-        ([(MANIFEST_PATH, 2), (POLL.path, 1)], 1),
-        ([(POLL.path, 2), (MANIFEST_PATH, 1), (POLL.path, 1)], 1),
-    ],
-)
-def test_only_a_request_that_was_overtaken_may_name_an_older_version(requests, violation_count):
-    events = [
+def create_requests(requests):
+    """`requests` has the path and the known version of each request."""
+    return [
         Request(
             client="site",
             time=index,
@@ -38,7 +34,32 @@ def test_only_a_request_that_was_overtaken_may_name_an_older_version(requests, v
         )
         for index, (path, version) in enumerate(requests)
     ]
-    assert len(list(_check_version_order(events))) == violation_count
+
+
+@pytest.mark.parametrize("path", [HEARTBEAT.path, LIST_ENVELOPES.path, UPLOAD_ANSWER.path])
+def test_a_background_request_may_be_overtaken_only_since_its_predecessor(path):
+    def list_violations(*requests):
+        return list(_check_version_order(create_requests(requests)))
+
+    expected = ["site went back from version 2 to 1"]
+    assert list_violations((path, 1), (POLL.path, 2), (path, 1), (path, 2)) == []
+    assert list_violations((POLL.path, 2), (path, 1), (path, 1)) == expected
+    assert list_violations((POLL.path, 2), (path, 2), (POLL.path, 3), (path, 1)) == expected
+    assert list_violations((path, 2), (path, 1)) == expected
+    assert list_violations((path, 2), (POLL.path, 1)) == expected
+    assert list_violations((POLL.path, 2), (path, 1), (POLL.path, 1)) == expected
+
+
+@pytest.mark.parametrize(
+    ("requests", "violation_count"),
+    [
+        ([(POLL.path, 2), (MANIFEST_PATH, 1), (POLL.path, 2)], 0),
+        ([(MANIFEST_PATH, 2), (POLL.path, 1)], 1),
+        ([(POLL.path, 2), (MANIFEST_PATH, 1), (POLL.path, 1)], 1),
+    ],
+)
+def test_only_a_request_that_was_overtaken_may_name_an_older_version(requests, violation_count):
+    assert len(list(_check_version_order(create_requests(requests)))) == violation_count
 
 
 def create_partial_response(byte_range, body):
