@@ -4,6 +4,7 @@ import shutil
 
 from mtfed.protocol.base import decode
 from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.manifest import Refusal
 from mtfed.protocol.rounds import Update
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import ClusterOptions
@@ -12,7 +13,9 @@ from mtfed.simulation.history.events import AnswerSent, UpdateSent, read_history
 from mtfed.simulation.history.masks import list_unmasked_segments
 from mtfed.simulation.runner import run_simulation
 from mtfed.simulation.scenario import Scenario
+from mtfed.storage.records import get_refusal_key
 from tests.admin.commands import accept_epoch, run_command, run_replicas, train_until
+from tests.cluster import pooling_every_task
 from tests.cluster.broken_builds import sending_garbage
 from tests.cluster.scenarios import read_scenario, run_without_violation
 
@@ -37,6 +40,17 @@ async def test_losing_two_key_holders_costs_only_that_round(tmp_path):
     refusals = {item.round_number: item.refusal_reason for item in report.rounds if item.refusal_reason}
     assert refusals == {2: RefusalReason.KEY_HOLDERS_LOST}
     assert report.committed_version_count == 4
+
+
+async def test_a_round_below_the_class_minimum_is_withheld_and_repeated_at_once(start_cluster):
+    options = ClusterOptions(replica_modules=[pooling_every_task.__name__])
+    settings = {"minimum_site_count": 5, "pace": "fixed", "round_seconds": 3600}
+    cluster = await start_cluster(site_count=5, options=options, **settings)
+    await cluster.wait_for_version(1)
+    refused, committed = await cluster.admin.get_rounds(1)
+    refusal = decode(await cluster.admin.get_blob(get_refusal_key(refused)), Refusal)
+    assert refusal.reason is RefusalReason.BELOW_CLASS_MINIMUM
+    assert committed.version.stale_tasks
 
 
 async def test_the_first_sites_of_a_larger_federation_wait_for_their_masks(start_cluster, small_cohort):

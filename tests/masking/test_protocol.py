@@ -30,7 +30,7 @@ def create_key_holder(site_id, offer):
 
 
 class Round:
-    def __init__(self, key_rings=None, round_number=1):
+    def __init__(self, key_rings=None, round_number=1, pooled_tasks=()):
         self.key_rings = key_rings or {site_id: KeyRing("test", site_id) for site_id in SITE_KEYS}
         self.terms = MaskingTerms(
             round_number=round_number,
@@ -40,6 +40,7 @@ class Round:
                 for site_id, ring in self.key_rings.items()
             ),
             segments=SEGMENTS,
+            pooled_tasks=pooled_tasks,
         )
         self.holders = [ring.accept_terms(self.terms) for ring in self.key_rings.values()]
         self.residues, self.masked, self.envelopes = {}, {}, {}
@@ -172,6 +173,15 @@ def test_the_class_minimum_applies_to_the_sum_without_the_largest_count(sites, i
     answer = masked_round.request_answer(1)
     assert answer.shares.keys() == ({"", "common"} if is_released else {""})
     assert answer.tasks_below_minimum == (() if is_released else ("common",))
+
+
+@pytest.mark.parametrize(("pooled_tasks", "expected"), [(("common",), {"", "common"}), (("rare",), set())])
+def test_nothing_is_released_if_a_pooled_task_misses_the_minimum(pooled_tasks, expected):
+    masked_round = Round(pooled_tasks=pooled_tasks)
+    for _ in range(4):
+        masked_round.add_site({"common": 11, "rare": 3})
+    answer = masked_round.request_answer(0)
+    assert (answer.shares.keys(), answer.tasks_below_minimum) == (expected, ("rare",))
 
 
 def test_a_site_trusts_only_three_distinct_signed_keys_and_quorums_above_one():

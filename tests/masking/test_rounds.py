@@ -89,6 +89,48 @@ def test_a_head_below_the_alliances_minimum_is_stale_and_stops_training_the_enco
     assert get_loss_weight() > 0
 
 
+def create_relabelled_pair(directory, positive_counts):
+    """Return two federations in which other subjects are the rare task's positives at the small sites."""
+    sites, relabelled_sites = create_sites(positive_counts), create_sites(positive_counts)
+    for site, count in zip(relabelled_sites.values(), positive_counts, strict=True):
+        labels = site.training.labels["rare"]
+        labels[~np.isnan(labels)] = np.roll(labels[~np.isnan(labels)], 12 * (count < 11))
+    return create_federation(directory, sites), create_federation(directory, relabelled_sites)
+
+
+@pytest.mark.parametrize(
+    ("positive_counts", "refused_round_count"),
+    [([3, 2, 2, 1, 0, 0], 0), ([12, 3, 3, 0, 0], 0), ([1] * 8 + [0] * 6, 1)],
+)
+def test_labels_below_the_alliances_minimum_change_no_version(positive_counts, refused_round_count, tmp_path):
+    federation, relabelled = create_relabelled_pair(tmp_path, positive_counts)
+    for version in (1, 2, 3):
+        manifest = federation.run_round()
+        assert manifest.model_hash == relabelled.run_round().model_hash
+        assert (manifest.round_number, manifest.stale_tasks) == (version + refused_round_count, ("rare",))
+
+
+@pytest.mark.parametrize(
+    ("positive_counts", "absent_count", "refused_round_count"),
+    [([9, 9, 2, 0, 0, 0], 1, 0), ([6, 6, 6, 5, 0, 0], 1, 0), ([6, 6, 6, 5, 0, 0], 2, 1)],
+)
+def test_only_several_absences_can_make_the_key_holders_withhold_a_round(
+    positive_counts, absent_count, refused_round_count, tmp_path
+):
+    federation = create_federation(tmp_path, create_sites(positive_counts))
+    federation.run_round()
+    manifest = federation.run_round(absent_sites=[f"site-{index}" for index in range(absent_count)])
+    assert manifest.round_number == 2 + refused_round_count
+
+
+@pytest.mark.parametrize("positive_counts", [[6, 6, 6, 5, 0, 0], [1] * 14])
+def test_small_sites_train_the_encoder_once_the_sum_is_known_or_likely_to_suffice(positive_counts, tmp_path):
+    federation = create_federation(tmp_path, create_sites(positive_counts))
+    assert ("rare" in federation.open_round().masking.pooled_tasks) == (len(positive_counts) == 14)
+    federation.run_round()
+    assert "rare" in federation.open_round().masking.pooled_tasks
+
+
 @pytest.mark.parametrize("policy", [Policy(class_minimum_scope="site"), Policy(minimum_subject_count=12)])
 def test_a_hospital_can_keep_the_minimum_for_itself(policy, tmp_path):
     sites = create_sites([12, 12, 3, 3, 3])

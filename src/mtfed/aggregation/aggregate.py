@@ -158,6 +158,9 @@ def aggregate_round(
     learning_state = replace(
         _advance_training_state(plan, sums, fresh_heads),
         cycle=advance_cycle(plan, sums.tasks, {task: sum(counts[task].values()) for task in counts}),
+        class_margins=UNSET
+        if release.robust_tasks is UNSET
+        else {task: task in release.robust_tasks for task, sites in task_sites.items() if sites},
         removed_heads={
             task: version for task, version in changed_versions.items() if task not in plan.settings.tasks
         },

@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 
 from mtfed.codec.residues import Residues
 from mtfed.masking.holder import hash_sealed_set
@@ -11,6 +12,7 @@ from mtfed.masking.samples import get_sample_size
 from mtfed.masking.shares import combine_shares, get_share_size, parse_share
 from mtfed.protocol.base import Buffer, decode
 from mtfed.protocol.errors import (
+    ClassMinimumError,
     ErrorCode,
     FaultySiteError,
     FormatError,
@@ -31,6 +33,7 @@ class Release:
 
     mask_sums: dict[str, Residues] = field(default_factory=dict)
     tasks_below_minimum: frozenset[str] = frozenset()
+    robust_tasks: tuple[str, ...] | UnsetType = UNSET
     mask_samples: dict[str, dict[str, Residues]] = field(default_factory=dict)
     """By site and segment."""
 
@@ -100,6 +103,8 @@ def combine_answers(
     if unreadable_sites := set.intersection(*(set(answer.unreadable_sites) for answer in answers)):
         raise FaultySiteError(unreadable_sites, "the key holders cannot decrypt the envelope")
     below_minimum = frozenset(task for answer in answers for task in answer.tasks_below_minimum)
+    if exposed_tasks := below_minimum.intersection(terms.pooled_tasks):
+        raise ClassMinimumError(exposed_tasks)
     names = {ENCODER_SEGMENT, *tasks} - below_minimum
     for answer in answers:
         if not names <= answer.shares.keys():
@@ -120,6 +125,7 @@ def combine_answers(
             for name in names
         },
         tasks_below_minimum=below_minimum,
+        robust_tasks=answers[0].robust_tasks,
         mask_samples={
             receipt.site_id: {
                 name: combine_segment(name, (answer.samples[receipt.site_id] for answer in answers))

@@ -31,6 +31,7 @@ from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
     KEY_HOLDER_COUNT,
+    MAXIMUM_CLASS_COUNT,
     MINIMUM_MASKED_SITE_COUNT,
     KeyHolders,
     MaskingTerms,
@@ -121,10 +122,14 @@ def plan_round(
     label_counts: Mapping[str, Mapping[str, int]],
     previous_quorums: Quorums | None,
     previous_refusal: RefusalReason | None = None,
+    tasks_below_minimum: Collection[str] = (),
     retraining_count: int = 0,
     key_holders: KeyHolders | None = None,
 ) -> RoundPlan:
-    """Freeze a round on top of `base`. It is masked if it has `key_holders`. See `select_members`."""
+    """Freeze a round on top of `base`. It is masked if it has `key_holders`. See `select_members`.
+
+    `tasks_below_minimum` has the tasks of every `ClassMinimumError` since `base`.
+    """
     capped_counts = cap_label_counts(select_label_counts(settings, label_counts), settings.aggregation)
     totals = {task: sum(counts.get(task, 0) for counts in capped_counts.values()) for task in settings.tasks}
     event_counts = estimate_event_counts(settings.tasks, totals, base.learning_state.squared_errors)
@@ -159,12 +164,16 @@ def plan_round(
         )
     quorums = compute_quorums(settings, capped_counts, previous_quorums)
     site_counts = Counter(task for counts in capped_counts.values() for task in counts)
+    # Until the key holders have answered for a task, each site is assumed to have one subject in a class.
+    margins = {task: count - 2 >= MAXIMUM_CLASS_COUNT for task, count in site_counts.items()}
+    margins |= (base.learning_state.class_margins or {}) | dict.fromkeys(tasks_below_minimum, False)
     masking = None
     if key_holders is not None:
         masking = MaskingTerms(
             round_number=round_number,
             base_model_hash=base.model_hash,
             key_holders=key_holders,
+            pooled_tasks=tuple(task for task in sorted(site_counts) if code and margins[task]),
             opens_samples=has_overflowed,
             segments={
                 name: SegmentTerms(

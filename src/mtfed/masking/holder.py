@@ -82,7 +82,8 @@ class HeldRound:
             for name, sites in self._classes.items()
             if len(sites) >= self.terms.segments[name].quorum and name not in below_minimum
         }
-        if ENCODER_SEGMENT not in released or self._unreadable_sites:
+        has_exposed_labels = not set(below_minimum).isdisjoint(self.terms.pooled_tasks)
+        if ENCODER_SEGMENT not in released or has_exposed_labels or self._unreadable_sites:
             released.clear()
         first_sums, second_sums = self._sums
         return Answer(
@@ -99,6 +100,7 @@ class HeldRound:
                 if released
             },
             tasks_below_minimum=below_minimum,
+            robust_tasks=tuple(task for task in tasks if _has_margin(task, self._classes[task])),
             unreadable_sites=tuple(sorted(self._unreadable_sites)),
         )
 
@@ -111,6 +113,11 @@ def _meets_minimum(task: str, sites: Sequence[ClassCounts]) -> bool:
     counts = [site.counts.get(task, 0) for site in sites]
     shared_count = sum(counts) - max(counts)
     return all(max(count, shared_count) >= site.minimum for count, site in zip(counts, sites, strict=True))
+
+
+def _has_margin(task: str, sites: Sequence[ClassCounts]) -> bool:
+    counts = sorted(site.counts.get(task, 0) for site in sites)
+    return sum(counts[:-2]) >= max(site.minimum for site in sites)
 
 
 class KeyRing:

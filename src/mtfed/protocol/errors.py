@@ -126,6 +126,7 @@ class RefusalReason(enum.StrEnum):
     IMPLAUSIBLE_SUM = "implausible_sum"
     FAULTY_SITE = "faulty_site"
     KEY_HOLDERS_LOST = "key_holders_lost"
+    BELOW_CLASS_MINIMUM = "below_class_minimum"
     UNRECOVERABLE_UPDATE = "unrecoverable_update"
     RESTORED = "restored"
     OUTDATED_PLAN = "outdated_plan"
@@ -143,6 +144,15 @@ class RoundRefusedError(MtfedError):
     def __init__(self, reason: RefusalReason, message: str) -> None:
         super().__init__(message)
         self.reason = reason
+
+
+class ClassMinimumError(RoundRefusedError):
+    """The key holders released no sum, because the pooled `tasks` miss the class minimum."""
+
+    def __init__(self, tasks: Iterable[str]) -> None:
+        self.tasks = frozenset(tasks)
+        message = f"the sites of {', '.join(sorted(self.tasks))} have too few subjects in a class"
+        super().__init__(RefusalReason.BELOW_CLASS_MINIMUM, message)
 
 
 class FaultySiteError(RoundRefusedError):

@@ -162,6 +162,8 @@ class LearningState(Struct, frozen=True, kw_only=True):
     """The mean over all sites' rows."""
     expected_rms: tuple[Positive, ...] | UnsetType = UNSET
     """See `UplinkCode`."""
+    class_margins: dict[Name, bool] | UnsetType = UNSET
+    """After a masked round, whether each task that had an update is in `Answer.robust_tasks`."""
 
     def get_task(self, task: str) -> TaskState:
         return (self.tasks or {}).get(task, TaskState())

@@ -59,6 +59,9 @@ class MaskingTerms(Struct, frozen=True, kw_only=True):
     base_model_hash: Digest
     key_holders: KeyHolders
     segments: dict[SegmentName, SegmentTerms]
+    pooled_tasks: tuple[Name, ...] = ()
+    """The tasks on which a site below its class minimum trains the encoder. If the sum of one of them misses
+    the minimum, no segment is released."""
     opens_samples: bool = False
     """See `mtfed.masking.samples`."""
 
@@ -99,9 +102,11 @@ class Answer(Struct, frozen=True, kw_only=True):
     round_number: PositiveCount
     sealed_set_hash: Digest
     shares: dict[SegmentName, memoryview]
-    """It has only the segments that meet their quorum and their class minimum."""
+    """It has only the segments that meet their quorum and their class minimum. See `pooled_tasks`."""
     samples: dict[Name, dict[SegmentName, bytes]] = {}
     """By site, the shares of the masks' samples in those segments, if the terms open samples."""
     tasks_below_minimum: tuple[Name, ...]
+    robust_tasks: tuple[Name, ...] = ()
+    """The tasks that would meet the class minimum without any one of their sites."""
     unreadable_sites: tuple[Name, ...]
     """The sites whose envelope is invalid. If there is one, the answer has no share."""

@@ -24,7 +24,7 @@ from mtfed.protocol.learning import LearningState, TrainingDirective
 from mtfed.protocol.masking import MaskingTerms, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
 
-PLAN_VERSION: Final = 4
+PLAN_VERSION: Final = 5
 """An unfinished round whose plan has an earlier version is refused."""
 
 
@@ -50,7 +50,7 @@ class UplinkCode(Struct, frozen=True, kw_only=True):
 class RoundPlan(Struct, frozen=True, kw_only=True):
     """Everything that is frozen when a round opens."""
 
-    format_version: Literal[4] = PLAN_VERSION
+    format_version: Literal[5] = PLAN_VERSION
     """It identifies the arithmetic of aggregation."""
     required_capabilities: CapabilityBits = BASELINE_CAPABILITIES
     """A site that lacks one of these is told to upgrade, and the round does not wait for it."""

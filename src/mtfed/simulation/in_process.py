@@ -22,7 +22,7 @@ from mtfed.model.definition import create_definition
 from mtfed.protocol.base import Buffer, encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
+from mtfed.protocol.errors import ClassMinimumError, FaultySiteError, RefusalReason, RoundRefusedError
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import (
     KEY_HOLDER_COUNT,
@@ -104,6 +104,7 @@ class InProcessFederation:
         self.retraining_count = 0
         """Raising it starts a cycle, as `mtfed admin retrain` does."""
         self._refusal_reason: RefusalReason | None = None
+        self._tasks_below_minimum: set[str] = set()
         self._settings = settings
         self._site_configuration = SiteConfiguration(
             data_directory=Path(),
@@ -161,6 +162,7 @@ class InProcessFederation:
             key_holders=key_holders,
             previous_quorums=self._quorums,
             previous_refusal=self._refusal_reason,
+            tasks_below_minimum=self._tasks_below_minimum,
             retraining_count=self.retraining_count,
         )
         self._quorums = plan.quorums
@@ -186,7 +188,10 @@ class InProcessFederation:
             for site_id in plan.members
             if site_id not in absent_sites
         }
-        return self.commit_round(plan, payloads)
+        try:
+            return self.commit_round(plan, payloads)
+        except ClassMinimumError:  # A cluster also opens the next round at once.
+            return self.run_round(absent_sites=absent_sites, transform_result=transform_result)
 
     def commit_round(
         self, plan: RoundPlan, payloads: Mapping[str, bytes], *, thread_count: int = 1
@@ -214,8 +219,9 @@ class InProcessFederation:
         except RoundRefusedError as error:
             self._refusal_reason = error.reason
             self.suspended_sites.update(error.site_ids if isinstance(error, FaultySiteError) else ())
+            self._tasks_below_minimum.update(error.tasks if isinstance(error, ClassMinimumError) else ())
             raise
-        self._refusal_reason = None
+        self._refusal_reason, self._tasks_below_minimum = None, set()
         models = {version: self.anchors[task] for task, version in self._anchor_versions.items()}
         models[self.manifest.version] = self.model
         self._anchor_versions = select_anchor_versions(

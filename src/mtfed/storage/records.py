@@ -89,6 +89,8 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     """The generation from which `quorums` were computed."""
     is_optimizer_reset: bool = False
     """Orders every replica to aggregate this round without the parent's optimizer state."""
+    tasks_below_minimum: tuple[Name, ...] = ()
+    """The tasks of every `ClassMinimumError` since `latest`."""
 
     @property
     def last_finished_round(self) -> int:

@@ -16,7 +16,7 @@ from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator, OptimizerStateLostError
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
+from mtfed.protocol.errors import ClassMinimumError, FaultySiteError, RefusalReason, RoundRefusedError
 from mtfed.protocol.manifest import Refusal, RoundResult, VersionRecord
 from mtfed.protocol.rounds import OutdatedPlanError, Receipt
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
@@ -67,6 +67,11 @@ class RoundCommitter:
             is_superseded = True
             refusal = RoundRefusedError(RefusalReason.OUTDATED_PLAN, str(error))
             result, blobs = self._prepare_refusal(result, receipts, refusal)
+        except ClassMinimumError as error:
+            is_superseded = True
+            result, blobs = self._prepare_refusal(result, receipts, error)
+            tasks = error.tasks.union(record.tasks_below_minimum)
+            record = replace(record, tasks_below_minimum=tuple(sorted(tasks)))
         except RoundRefusedError as error:
             has_new_settings = record.settings_generation != self._view.settings.generation
             is_superseded = has_new_settings or error.reason is RefusalReason.KEY_HOLDERS_LOST
@@ -143,6 +148,7 @@ class RoundCommitter:
             round_number=result.round_number,
             state=RoundState.FINISHED,
             latest=result.version or record.latest,
+            tasks_below_minimum=() if result.version else record.tasks_below_minimum,
         )
         if not await self._view.swap_records(
             conditions=conditions,

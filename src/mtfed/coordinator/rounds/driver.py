@@ -140,6 +140,7 @@ class RoundDriver:
             label_counts=label_counts,
             previous_quorums=previous.quorums if has_same_settings else None,
             previous_refusal=refusal_reason,
+            tasks_below_minimum=previous.tasks_below_minimum,
             key_holders=key_holders,
             retraining_count=settings.retraining_count or 0,
         )
@@ -151,6 +152,7 @@ class RoundDriver:
             plan_hash=hash_bytes(encoded_plan),
             quorums=plan.quorums,
             settings_generation=settings.generation,
+            tasks_below_minimum=previous.tasks_below_minimum,
         )
         conditions |= await self._replicator.store_blobs_durably({records.get_plan_key(record): encoded_plan})
         reach_failpoint(Failpoint.OPEN_PLAN_DURABLE, record.round_number)

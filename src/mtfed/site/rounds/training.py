@@ -191,6 +191,9 @@ class SiteTrainer:
                 DeclineReason.POLICY,
                 f"the policy and the data admit none of the assigned tasks {sorted(assigned_weights)}",
             )
+        if assignment.masking is not None:  # The key holders guard the encoder's sum only for pooled tasks.
+            unpooled_tasks = self.data.admission.masked_only_tasks.difference(assignment.masking.pooled_tasks)
+            loss_weights |= dict.fromkeys(loss_weights.keys() & unpooled_tasks, 0.0)
         delays_round = has_slow_link and assignment.is_continuous
         inputs = LocalRound(
             round_number=assignment.round_number,
