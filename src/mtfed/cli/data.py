@@ -16,6 +16,7 @@ from mtfed.cli.output import (
     show_progress,
 )
 from mtfed.data.schema import DEFAULT_CODE_COUNT, format_features, write_features
+from mtfed.protocol.base import format_json
 from mtfed.storage.files import write_atomically
 
 app = typer.Typer(help="Create, convert and describe datasets.", no_args_is_help=True)
@@ -116,13 +117,13 @@ def _print_next_step(output_directory: Path, site_count: int) -> None:
 @app.command("summarize")
 def summarize_data(directory: MedsArgument, output: OutputFileOption = None) -> None:
     """Write a site's shareable summary for `data schema`: rounded counts and scalings of its common codes."""
-    from mtfed.data.summary import format_summary, summarize_site
+    from mtfed.data.summary import summarize_site
 
     summary = summarize_site(directory)
     if output is None:
-        typer.echo(format_summary(summary), nl=False)
+        typer.echo(format_json(summary), nl=False)
     else:
-        write_atomically(output, format_summary(summary), mode=0o644)
+        write_atomically(output, format_json(summary), mode=0o644)
         print_line(f"Wrote {len(summary.codes)} codes to {output}. Review the file before you share it.")
 
 

@@ -132,10 +132,6 @@ def find_common_unit(values: pl.DataFrame, minimum_subject_count: int = 1) -> st
     return " ".join(name.split()) if count >= minimum_subject_count else None
 
 
-def format_summary(summary: SiteSummary) -> bytes:
-    return msgspec.json.format(msgspec.json.encode(summary)) + b"\n"
-
-
 def read_summary(path: Path) -> SiteSummary:
     try:
         return msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=SiteSummary)

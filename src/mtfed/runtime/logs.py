@@ -14,7 +14,7 @@ class _LogFormatter(MsgspecFormatter):
         return escape_control_characters(super().jsonify_log_record(entry))
 
 
-def configure_logging(level: int = logging.INFO) -> None:
+def configure_logging() -> None:
     """Write the fields that are passed as `extra` beside the time, level, logger and message."""
     handler = logging.StreamHandler()
     handler.setFormatter(
@@ -25,4 +25,4 @@ def configure_logging(level: int = logging.INFO) -> None:
             json_default=str,
         )
     )
-    logging.basicConfig(level=level, handlers=[handler], force=True)
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)

@@ -35,16 +35,22 @@ def translate_write_errors(path: Path) -> Iterator[None]:
         raise StorageError(f"cannot write {path}: {error.strerror or error}") from error
 
 
+@contextlib.contextmanager
+def _open_descriptor(path: Path, flags: int = os.O_RDONLY) -> Iterator[int]:
+    descriptor = os.open(path, flags, 0o600)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
 def synchronize_path(path: Path) -> None:
     """Flush a file's contents, or a directory's entries, to the storage device."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
+    with _open_descriptor(path) as descriptor:
         if sys.platform == "darwin":
             fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)  # There, fsync stops at the device's cache.
         else:
             os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def write_range(path: Path, offset: int, data: Buffer) -> None:
@@ -52,26 +58,19 @@ def write_range(path: Path, offset: int, data: Buffer) -> None:
 
     Like `read_range` it avoids a file object, whose system calls would each take the GIL from the event loop.
     """
-    with translate_write_errors(path):
-        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
-        try:
-            view, size = memoryview(data), 0
-            while size < len(view):
-                size += os.pwrite(descriptor, view[size:], offset + size)
-            if sys.platform == "linux" and size >= _MINIMUM_WRITEBACK_SIZE:
-                # It submits the dirty pages and leaves them cached, so a later flush has little left to do.
-                os.posix_fadvise(descriptor, offset, size, os.POSIX_FADV_DONTNEED)
-        finally:
-            os.close(descriptor)
+    with translate_write_errors(path), _open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+        view, size = memoryview(data), 0
+        while size < len(view):
+            size += os.pwrite(descriptor, view[size:], offset + size)
+        if sys.platform == "linux" and size >= _MINIMUM_WRITEBACK_SIZE:
+            # It submits the dirty pages and leaves them cached, so a later flush has little left to do.
+            os.posix_fadvise(descriptor, offset, size, os.POSIX_FADV_DONTNEED)
 
 
 def read_range(path: Path, offset: int, size: int) -> bytes:
     """Return `size` bytes from `offset`, or fewer at the end of the file. `size` must be below 2 GiB."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
+    with _open_descriptor(path) as descriptor:
         return os.pread(descriptor, size, offset)
-    finally:
-        os.close(descriptor)
 
 
 def create_directory(path: Path) -> None:
@@ -135,12 +134,9 @@ def lock_directory(path: Path) -> Iterator[None]:
     The lock needs no disk space, and the kernel releases it when the process dies.
     """
     create_directory(path)
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
+    with _open_descriptor(path) as descriptor:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise ConfigurationError(f"{path} is in use by another mtfed process") from None
         yield
-    finally:
-        os.close(descriptor)

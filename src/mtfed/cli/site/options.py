@@ -16,13 +16,6 @@ StateDirectoryOption = Annotated[
         envvar="MTFED_STATE_DIRECTORY", help="The directory with site.toml, the key and the models."
     ),
 ]
-TagOption = Annotated[
-    str | None, typer.Option(help="Use the version that has this tag.", show_default="the site's version")
-]
-SharedOption = Annotated[
-    bool,
-    typer.Option("--shared", help="Use the federation's heads, without adapting them to this site's data."),
-]
 
 
 def limit_threads(state_directory: Path) -> None:

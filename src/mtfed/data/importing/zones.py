@@ -9,20 +9,16 @@ from mtfed.data.meds import TimeZoneCheck
 from mtfed.protocol.base import format_json
 
 
-class ZoneTracker:
+class ZoneTracker(TimeZoneCheck):
     def __init__(self, directory: Path, *, has_zoned_columns: bool) -> None:
-        self._check = TimeZoneCheck()
+        super().__init__()
         self._record = read_record(directory / IMPORT_FILE, ZoneRecord)
         self.is_recorded = self._record is not None
         if has_zoned_columns:
-            self._check.observe_column(f"the data in {directory}", has_zone=True)
+            self.observe_column(f"the data in {directory}", has_zone=True)
         if self._record:
             has_zone = self._record.utc_offset_seconds is not None
-            self._check.observe_column(f"an earlier import into {directory}", has_zone=has_zone)
-
-    @property
-    def has_zone(self) -> bool:
-        return self._check.has_zone
+            self.observe_column(f"an earlier import into {directory}", has_zone=has_zone)
 
     @property
     def utc_offset(self) -> timedelta:
@@ -31,7 +27,7 @@ class ZoneTracker:
 
     def observe_offset(self, description: str, offset: timedelta | None) -> None:
         """Raise `DataError` if some times have a zone and others have none."""
-        self._check.observe_column(description, has_zone=offset is not None)
+        self.observe_column(description, has_zone=offset is not None)
         seconds = None if offset is None else int(offset.total_seconds())
         self._record = self._record or ZoneRecord(utc_offset_seconds=seconds)
 
