@@ -79,3 +79,4 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [input-check](input-check.md) | New files of each kind that was misread or refused |
 | | [new-user-check](new-user-check.md) | Setting up a federation from the manual alone |
 | | [design-review](design-review.md) | Layout, names, duplicated logic and stored formats |
+| | [source-size](source-size.md) | What could be removed from the source, and what could not |
