@@ -74,5 +74,6 @@ class EmbeddingEncoder(nn.Module):
     def forward(self, features: Tensor) -> Tensor:
         values, masks = features[..., BIN_VALUES].flatten(1), features[..., BIN_MASKS].flatten(1)
         levels = ((values / VALUE_LIMIT + 1) * (_LEVEL_COUNT / 2)).long().clamp(0, _LEVEL_COUNT - 1)
-        hidden = self.table(levels + _LEVEL_COUNT * torch.arange(values.shape[1]), per_sample_weights=masks)
+        offsets = torch.arange(values.shape[1], device=features.device)
+        hidden = self.table(levels + _LEVEL_COUNT * offsets, per_sample_weights=masks)
         return hidden + self.block(hidden)
