@@ -1,12 +1,13 @@
 """A site's CPU time in each phase of a round, on one core. See journal/wide-encoder.md.
 
-python -m benchmarks.speed.training COHORT_DIRECTORY [--encoder 40m] [--quantiles 0 0.5 1]
+python -m benchmarks.speed.training COHORT_DIRECTORY [--encoder 40m] [--upload-seconds 3.5]
 
 `NUMBA_CPU_NAME=generic` selects the portable path of "40m", and also slows the codec's kernels.
 """
 
 import argparse
 import contextlib
+import functools
 import pkgutil
 import statistics
 import time
@@ -26,6 +27,7 @@ from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy
+from mtfed.site.rounds.training import SiteTrainer
 
 PHASES = {
     "Pending change": "mtfed.model.training.trainer:compute_training_encoder",
@@ -80,20 +82,21 @@ def read_resident_megabytes(field: str) -> float:
     return int(Path("/proc/self/status").read_text().split(f"{field}:")[1].split()[0]) / 1024
 
 
-def measure_site(cohort: Cohort, site_id: str, repeat_count: int) -> list[str]:
+def measure_site(cohort: Cohort, site_id: str, repeat_count: int, upload_seconds: float | None) -> list[str]:
     dataset, layout = cohort.sites[site_id], cohort.definition.layout
     tasks = {name: task for name, task in cohort.settings.tasks.items() if name in dataset.training.labels}
     federation = InProcessFederation(
         cohort.definition,
         cohort.initial_model,
-        settings=msgspec.structs.replace(cohort.settings, tasks=tasks),
+        settings=msgspec.structs.replace(cohort.settings, tasks=tasks, pace="continuous"),
         datasets={site_id: dataset},
         policy=Policy(minimum_subject_count=0, permitted_encoder=cohort.definition.encoder),
     )
     plan = federation.open_round()
     step, seconds = create_step(cohort, plan), defaultdict[str, list[float]](list)
     federation.model = codec.apply_step(layout, cohort.initial_model, step)
-    with time_phases(seconds):
+    run_round = functools.partialmethod(SiteTrainer.run_round, upload_seconds=upload_seconds)
+    with time_phases(seconds), mock.patch.object(SiteTrainer, "run_round", run_round):
         for _ in range(1 + repeat_count):
             Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
             start, megabytes = time.process_time(), read_resident_megabytes("VmRSS")
@@ -114,14 +117,15 @@ if __name__ == "__main__":
     parser.add_argument("--encoder", default="40m")
     parser.add_argument("--quantiles", type=float, nargs="+", default=[0, 0.5, 1], help="of the sites' sizes")
     parser.add_argument("--repeat-count", type=int, default=3)
+    parser.add_argument("--upload-seconds", type=float, help="apply the row budget of a link this slow")
     options = parser.parse_args()
     loaded = load_cohort(options.cohort_directory, encoder=options.encoder)
     site_ids = sorted(loaded.sites, key=lambda site_id: loaded.sites[site_id].training.row_count)
     print_table(
         ["Training + validation rows", *PHASES, "Total", "Peak MiB added"],
         [
-            measure_site(loaded, site_ids[round(quantile * (len(site_ids) - 1))], options.repeat_count)
-            for quantile in options.quantiles
+            measure_site(loaded, site_ids[index], options.repeat_count, options.upload_seconds)
+            for index in (round(quantile * (len(site_ids) - 1)) for quantile in options.quantiles)
         ],
         title=f"{loaded.definition.layout.parameter_count:,} parameters (median CPU seconds)",
     )

@@ -27,17 +27,17 @@ def test_a_small_transfer_leaves_the_link_unknown():
     assert link.kilobits_per_second is None
 
 
-def test_only_a_measured_link_is_slow():
-    assert [create_link(megabits).is_slow(UPDATE_SIZE) for megabits in (None, 1, 10)] == [False, True, False]
+def test_only_a_measured_link_takes_time_from_the_row_budget():
+    assert [create_link(megabits).get_best_seconds(500_000) for megabits in (None, 1, 10)] == [0, 4, 0.4]
 
 
 def test_a_stalled_piece_does_not_make_a_link_slow():
     link = create_link(10)
     link.add_sample(768 * 1024, 25)
-    assert not link.is_slow(UPDATE_SIZE)
+    assert link.get_best_seconds(500_000) == 0.4
     for _ in range(10):
         link.add_sample(125_000, 1)
-    assert link.is_slow(UPDATE_SIZE)
+    assert link.get_best_seconds(500_000) == 4
 
 
 def test_one_slow_piece_outweighs_many_fast_ones():

@@ -1,5 +1,6 @@
 """The estimate of a site's uplink, and the piece sizes and time limits that follow from it. Pure."""
 
+import math
 from collections import deque
 
 from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE
@@ -12,8 +13,6 @@ _LONG_PIECE_SECONDS = 5.0
 _SAMPLE_DECAY = 0.6
 _ASSUMED_BYTES_PER_SECOND = 125_000.0
 _SAFETY_FACTOR = 1.25
-_SLOW_UPLOAD_SECONDS = 2.0
-"""About the time that smaller batches save a large site with the "40m" encoder."""
 _RECENT_SAMPLE_COUNT = 8
 
 
@@ -61,9 +60,9 @@ class LinkEstimator:
     def get_transfer_seconds(self, size: float) -> float:
         return size / self.bytes_per_second
 
-    def is_slow(self, update_size: int) -> bool:
-        """False until the link is measured. The best recent sample counts, because a replica can stall."""
-        return bool(self._recent_rates) and update_size > _SLOW_UPLOAD_SECONDS * max(self._recent_rates)
+    def get_best_seconds(self, size: int) -> float:
+        """Use the best recent sample, because a replica can stall. Return 0 until the link is measured."""
+        return size / max(self._recent_rates, default=math.inf)
 
     def get_minimum_seconds(self, size: int) -> float:
         """The time that `size` bytes must take under the operator's bandwidth cap."""

@@ -33,6 +33,8 @@ class HeadRows:
     weights: Tensor
     """Over the federation, a subject's weights add up to 1 on average. Every row counts equally."""
     subject_indexes: Rows
+    subject_fraction: float = 1.0
+    """The fraction of the site's subjects for which the sample stands."""
 
 
 def compute_head_terms(task: str, base: Model, directive: TrainingDirective, rows: HeadRows) -> Doubles:

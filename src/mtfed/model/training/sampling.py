@@ -19,13 +19,13 @@ EPOCH_COUNT = 2.0
 """A round's steps cover the site's rows this many times, within the limits of the batch size."""
 MAXIMUM_BATCH_FACTOR = 8
 """The largest batch is this multiple of `batch_size`."""
-REDUCED_BATCH_FACTOR = 3
-"""It replaces `MAXIMUM_BATCH_FACTOR` at a site that would delay the round. See journal/time-to-target.md."""
 MAXIMUM_HEAD_SUBJECT_COUNT = 4096
 """A site with more subjects draws about this many for the heads' terms."""
 HEAD_ROWS_PER_SUBJECT = 4
 """The expected number of a subject's rows in a head's sample, besides the rows of a rare class."""
 
+_RARE_CLASS_SUBJECT_COUNT = 128
+"""A reduced head sample keeps about this many subjects of each class, or all that the class has."""
 _MINIMUM_TASK_SHARE = 0.05
 """A task's rows are drawn as if it had at least this fraction of the loss weights."""
 
@@ -134,34 +134,43 @@ class RowSampler:
     def get_row_ratio(self, task: str) -> float:
         return sum(len(label_class.rows) for label_class in self.classes[task]) / self.subject_counts[task]
 
+    def estimate_head_row_count(self) -> float:
+        """Return the approximate size of a whole head sample for all tasks."""
+        row_count = min(self.dataset.row_count, HEAD_ROWS_PER_SUBJECT * (self._subject_indexes.max() + 1))
+        return float(self.head_subject_fraction * row_count)
+
     def draw_head_sample(
-        self, row_ratios: Mapping[str, float], generator: np.random.Generator, minimum_subject_count: int
+        self,
+        row_ratios: Mapping[str, float],
+        generator: np.random.Generator,
+        minimum_subject_count: int,
+        fraction: float = 1.0,
     ) -> Sample:
         """Return distinct rows for the heads' terms. A task's weights estimate its rows over its row ratio.
 
-        `row_ratios` has the federation's rows per subject for each task, or 0 for the site's own.
+        `row_ratios` has the federation's rows per subject for each task, or 0 for the site's own. A
+        `fraction` of the sample stands for that fraction of the subjects: larger weights would be clipped.
         """
         subject_draws = generator.random(self.dataset.row_count)[self._subject_indexes]
-        is_included, row_draws = (
-            subject_draws < self.head_subject_fraction,
-            generator.random(len(subject_draws)),
-        )
+        row_draws = generator.random(len(subject_draws))
         tasks, selections = row_ratios, []
         for task, row_ratio in row_ratios.items():
             row_ratio = row_ratio or self.get_row_ratio(task)
-            probabilities = np.zeros(self.dataset.row_count)
             row_budget = HEAD_ROWS_PER_SUBJECT * self.subject_counts[task] / len(self.classes[task])
-            inclusions, is_added = np.zeros_like(probabilities), np.zeros(self.dataset.row_count, bool)
+            inclusions, is_drawn = np.zeros(self.dataset.row_count), np.zeros(self.dataset.row_count, bool)
             for label_class in self.classes[task]:
-                probabilities[label_class.rows] = probability = min(row_budget / len(label_class.rows), 1)
-                inclusions[label_class.rows] = inclusion = self.head_subject_fraction * probability
+                rows, probability = label_class.rows, min(row_budget / len(label_class.rows), 1)
+                class_fraction = min(max(fraction, _RARE_CLASS_SUBJECT_COUNT / label_class.subject_count), 1)
+                subject_fraction = class_fraction * self.head_subject_fraction
+                is_drawn[rows] = (subject_draws[rows] < subject_fraction) & (row_draws[rows] < probability)
+                inclusions[rows] = inclusion = subject_fraction * probability
                 if inclusion < 1:  # The additions do not depend on the other draws, so they leave no bias.
                     count = min(max(minimum_subject_count, 1), label_class.subject_count)
                     added_rows, added_probabilities = label_class.draw_subjects(count, generator)
-                    is_added[added_rows] = True
-                    inclusions[label_class.rows] += (1 - inclusion) * added_probabilities
-            rows = np.flatnonzero(is_added | is_included & (row_draws < probabilities))
-            selections.append((rows, self.head_subject_fraction / (row_ratio * inclusions[rows])))
+                    is_drawn[added_rows] = True
+                    inclusions[rows] += (1 - inclusion) * added_probabilities
+            rows = np.flatnonzero(is_drawn)
+            selections.append((rows, fraction * self.head_subject_fraction / (row_ratio * inclusions[rows])))
         all_rows = np.unique(np.concatenate([rows for rows, _ in selections]))
         sample = Sample(all_rows, np.zeros((len(all_rows), len(tasks)), np.float32))
         for index, (rows, weights) in enumerate(selections):
@@ -176,7 +185,7 @@ class RowSampler:
         step_count: int,
         minimum_batch_size: int,
         minimum_subject_count: int,
-        batch_factor: int = MAXIMUM_BATCH_FACTOR,
+        batch_size_limit: float = math.inf,
     ) -> Batches:
         """Draw the rows of all steps, in proportion to their weight in the loss."""
         total_weight = math.fsum(loss_weights.values()) or 1.0
@@ -186,7 +195,7 @@ class RowSampler:
         probabilities /= probabilities.sum()
         effective_row_count = 1 / float(probabilities @ probabilities)
         batch_size = max(round(EPOCH_COUNT * effective_row_count / step_count), minimum_batch_size)
-        batch_size = min(batch_size, batch_factor * minimum_batch_size)
+        batch_size = int(min(batch_size, MAXIMUM_BATCH_FACTOR * minimum_batch_size, batch_size_limit))
         requirements = [
             (label_class, min(minimum_subject_count, label_class.subject_count))
             for task in (loss_weights if minimum_subject_count else ())

@@ -1,5 +1,6 @@
 """One site's work in one round: validation, each head's terms, and local steps for the encoder."""
 
+import contextlib
 import math
 import time
 from collections.abc import Callable, Mapping, MutableMapping
@@ -25,13 +26,8 @@ from mtfed.model.training.head_terms import HeadRows, compute_head_terms
 from mtfed.model.training.heads import LocalTask, TrainingHeads
 from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
 from mtfed.model.training.rare_codes import TrainingFeatures
-from mtfed.model.training.sampling import (
-    MAXIMUM_BATCH_FACTOR,
-    Rows,
-    RowSampler,
-    SiteScale,
-    compute_site_scale,
-)
+from mtfed.model.training.row_budget import RowBudget
+from mtfed.model.training.sampling import Rows, RowSampler, SiteScale, compute_site_scale
 from mtfed.model.training.targets import compute_targets, scale_labels
 from mtfed.model.training.validation import add_validation_terms, validate_model
 from mtfed.protocol.definition import Definition, Subspace
@@ -59,8 +55,8 @@ class LocalRound:
     """For each stale task, the version whose outputs the site keeps."""
     baselines: MutableMapping[str, Baseline] = field(default_factory=dict)
     """The site's only state between rounds. The trainer updates it."""
-    batch_factor: int = MAXIMUM_BATCH_FACTOR
-    """The largest batch is this multiple of the directive's `batch_size`."""
+    target_time: float = math.inf
+    """A large site draws fewer rows, so as to finish at about this `time.monotonic`."""
     deadline: float = math.inf
     """After this `time.monotonic`, no step starts unless the subject minimum needs it."""
     report_progress: Callable[[], None] = lambda: None
@@ -92,7 +88,7 @@ class _EmbeddingCache:
 
 
 class LocalTrainer:
-    """Trains on one site's data. It keeps no state, and no copy of the model, between rounds.
+    """Trains on one site's data. Between rounds it keeps its measured speed, and no copy of the model.
 
     `secret_seed` and the round determine the rows that it draws and its noise, so the coordinator knows
     neither. Unless the round is masked, each class of each task trains on at least `minimum_subject_count`
@@ -114,6 +110,7 @@ class LocalTrainer:
         self._encoder.controls.compile_kernels(self._encoder.device)
         self._dataset = dataset
         self._sampler = RowSampler(dataset.training)
+        self._row_budget = RowBudget()
         self._features = TrainingFeatures(self._encoder, dataset.training, minimum_subject_count)
         self._secret_seed = secret_seed
         self._minimum_subject_count = minimum_subject_count
@@ -132,13 +129,20 @@ class LocalTrainer:
             seed_generators(torch_seed, encoder.device),
             encoder.report_batches(inputs.report_progress),
             encoder.use_fast_kernels(),
+            contextlib.ExitStack() as stack,
         ):
             if self._reports_metrics:
                 self._add_validation_terms(inputs, tasks)
             if subspace is None:
                 return result
             cache = _EmbeddingCache(encoder, inputs.base, self._features)
-            samples = self._draw_head_rows(inputs, generator, cache)
+            limits = self._row_budget.select_limits(
+                inputs.target_time - time.monotonic(),
+                inputs.directive.training,
+                self._sampler.estimate_head_row_count(),
+            )
+            stack.enter_context(self._row_budget.measure_speed(encoder.module))
+            samples = self._draw_head_rows(inputs, generator, cache, limits.head_fraction)
             local_tasks = [self._create_task(inputs, name, rows) for name, rows in samples.items()]
             scale = compute_site_scale(
                 max(self._sampler.subject_counts[name] for name in tasks), inputs.directive.training
@@ -149,7 +153,9 @@ class LocalTrainer:
                 embedding_norm=inputs.directive.embedding_norm,
                 local_fraction=scale.local_fraction,
             )
-            coefficients, step_scales = self._train_encoder(inputs, subspace, scale, heads, generator, cache)
+            coefficients, step_scales = self._train_encoder(
+                inputs, subspace, scale, heads, generator, cache, limits.batch_size
+            )
         for index, (name, rows) in enumerate(samples.items()):
             self._add_training_terms(inputs, name, rows, local_tasks[index], heads.heads[index], tasks[name])
             if self._minimum_subject_count:
@@ -180,7 +186,7 @@ class LocalTrainer:
                 )
 
     def _draw_head_rows(
-        self, inputs: LocalRound, generator: np.random.Generator, cache: _EmbeddingCache
+        self, inputs: LocalRound, generator: np.random.Generator, cache: _EmbeddingCache, fraction: float
     ) -> dict[str, HeadRows]:
         directive, dataset, minimum = (
             inputs.directive,
@@ -188,13 +194,14 @@ class LocalTrainer:
             self._get_class_minimum(inputs),
         )
         row_ratios = {name: directive.get_task_state(name).row_ratio for name in directive.loss_weights}
-        sample = self._sampler.draw_head_sample(row_ratios, generator, minimum)
+        sample = self._sampler.draw_head_sample(row_ratios, generator, minimum, fraction)
         embeddings = cache.embed_rows(sample.rows)
         targets = compute_targets(self._sampler, inputs.base, directive, sample, embeddings, minimum)
         samples = {}
         for index, name in enumerate(directive.loss_weights):
             rows = np.flatnonzero(sample.weights[:, index])
             samples[name] = HeadRows(
+                subject_fraction=fraction * self._sampler.head_subject_fraction,
                 embeddings=embeddings[rows],
                 targets=targets[rows, index],
                 weights=torch.from_numpy(sample.weights[rows, index]),
@@ -235,7 +242,7 @@ class LocalTrainer:
         terms: Terms,
     ) -> None:
         layout, base, directive = self._encoder.layout, inputs.base, inputs.directive
-        subject_count = self._sampler.subject_counts[name] * self._sampler.head_subject_fraction
+        subject_count = self._sampler.subject_counts[name] * rows.subject_fraction
         outputs = rows.embeddings @ task.training_head[:-1] + task.training_head[-1]
         squared_errors = task.task_type.compute_gradients(outputs, rows.targets).square()
         squared_errors.clamp_(max=task.error_limit**2)
@@ -255,6 +262,7 @@ class LocalTrainer:
         heads: TrainingHeads,
         generator: np.random.Generator,
         cache: _EmbeddingCache,
+        batch_size_limit: float,
     ) -> tuple[Vector, tuple[float, ...]]:
         """Train a copy of the encoder together with `heads`. Return its coefficients and step scales."""
         encoder, base, directive = self._encoder, inputs.base, inputs.directive
@@ -268,7 +276,7 @@ class LocalTrainer:
             step_count=settings.step_count,
             minimum_batch_size=settings.batch_size,
             minimum_subject_count=minimum,
-            batch_factor=inputs.batch_factor,
+            batch_size_limit=batch_size_limit,
         )
         rows, weights = batches.sample.rows, torch.from_numpy(batches.sample.weights)
         targets = (

@@ -113,7 +113,7 @@ class Participation:
                 time_limit_seconds=self._client.link.get_training_seconds(
                     update_size, deadline - time.monotonic()
                 ),
-                has_slow_link=self._client.link.is_slow(update_size),
+                upload_seconds=self._client.link.get_best_seconds(update_size),
                 report_progress=functools.partial(self._report_batch, assignment.round_number),
             )
             reach_failpoint(Failpoint.SITE_TRAINED, assignment.round_number)

@@ -15,7 +15,6 @@ from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
 from mtfed.data.label_scale import find_misscaled_tasks
 from mtfed.masking.envelopes import list_protected_tasks
-from mtfed.model.training.sampling import MAXIMUM_BATCH_FACTOR, REDUCED_BATCH_FACTOR
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import DataMismatchError, MtfedError, StorageError, VerificationError
@@ -28,6 +27,12 @@ from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger, open_ledg
 from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_privately
 from mtfed.site.rounds.bounds import bound_result
 from mtfed.site.state import SiteState
+
+TARGET_ROUND_SECONDS = 8.0
+"""At continuous pace, a site aims to download, train and upload in this time. At 1 Mbps, the transfers of
+the "40m" encoder take 5 s of it."""
+_TRANSFER_FACTOR = 1.5
+"""A step has about half the size of an update."""
 
 _logger = logging.getLogger(__name__)
 
@@ -171,12 +176,13 @@ class SiteTrainer:
         anchors: Mapping[str, Model] = {},
         baselines: MutableMapping[str, Baseline] | None = None,
         time_limit_seconds: float = math.inf,
-        has_slow_link: bool = False,
+        upload_seconds: float | None = None,
         report_progress: Callable[[], None] = lambda: None,
     ) -> TrainingResult:
         """Train those tasks of `assignment` that the policy admits.
 
-        At continuous pace, a site that `has_slow_link` limits its batches, because the round waits for it.
+        At continuous pace the round waits for the site, which therefore draws only as many rows as its
+        speed and `upload_seconds` allow. Without `upload_seconds`, the result depends on no measured speed.
         """
         import torch
 
@@ -194,7 +200,9 @@ class SiteTrainer:
         if assignment.masking is not None:  # The key holders guard the encoder's sum only for pooled tasks.
             unpooled_tasks = self.data.admission.masked_only_tasks.difference(assignment.masking.pooled_tasks)
             loss_weights |= dict.fromkeys(loss_weights.keys() & unpooled_tasks, 0.0)
-        delays_round = has_slow_link and assignment.is_continuous
+        target_seconds = math.inf
+        if assignment.is_continuous and upload_seconds is not None:
+            target_seconds = TARGET_ROUND_SECONDS - _TRANSFER_FACTOR * upload_seconds
         inputs = LocalRound(
             round_number=assignment.round_number,
             base=base,
@@ -204,7 +212,7 @@ class SiteTrainer:
             baselines={} if baselines is None else baselines,
             directive=msgspec.structs.replace(assignment.directive, loss_weights=loss_weights),
             anchors=anchors,
-            batch_factor=REDUCED_BATCH_FACTOR if delays_round else MAXIMUM_BATCH_FACTOR,
+            target_time=time.monotonic() + target_seconds,
             deadline=time.monotonic() + time_limit_seconds,
             report_progress=report_progress,
         )

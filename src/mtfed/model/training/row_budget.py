@@ -1,0 +1,60 @@
+"""How many rows a site trains on when a round waits for it. See journal/time-to-target.md."""
+
+import contextlib
+import math
+import time
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import torch
+from torch import Tensor, nn
+
+from mtfed.protocol.learning import TrainingSettings
+
+MINIMUM_BATCH_FACTOR = 2
+"""No budget limits a batch to less than this multiple of `batch_size`."""
+MINIMUM_HEAD_ROW_COUNT = 1024
+"""No budget limits the heads' sample to fewer rows."""
+_TRAINING_ROW_COST = 3
+"""A row of a local step takes about as long as the embeddings of this many rows."""
+_RECENT_ROUND_COUNT = 3
+
+
+@dataclass(frozen=True)
+class RowLimits:
+    head_fraction: float = 1.0
+    batch_size: float = math.inf
+
+
+class RowBudget:
+    """Divides a time between the encoder's batches and the heads' sample. The batches shrink first."""
+
+    def __init__(self) -> None:
+        self._seconds_per_row: deque[float] = deque(maxlen=_RECENT_ROUND_COUNT)
+
+    @contextlib.contextmanager
+    def measure_speed(self, module: nn.Module) -> Iterator[None]:
+        """Divide the time of the block by the rows that pass through `module` in it."""
+        start_time, row_counts = time.monotonic(), []
+
+        def count_rows(_module: nn.Module, inputs: tuple[Tensor, ...]) -> None:
+            row_counts.append(len(inputs[0]) * (_TRAINING_ROW_COST if torch.is_grad_enabled() else 1))
+
+        with module.register_forward_pre_hook(count_rows):
+            yield
+        self._seconds_per_row.append((time.monotonic() - start_time) / sum(row_counts))
+
+    def select_limits(self, seconds: float, settings: TrainingSettings, head_row_count: float) -> RowLimits:
+        """The first round has no limits. Later the fastest recent one counts, because a process can stall."""
+        if not self._seconds_per_row:
+            return RowLimits()
+        row_limit = seconds / min(self._seconds_per_row)
+        # The targets of a batch need its embeddings too.
+        batch_cost = (_TRAINING_ROW_COST + 1) * max(settings.step_count, 1)
+        minimum_size = MINIMUM_BATCH_FACTOR * settings.batch_size
+        head_row_limit = max(row_limit - batch_cost * minimum_size, MINIMUM_HEAD_ROW_COUNT)
+        return RowLimits(
+            head_fraction=min(head_row_limit / head_row_count, 1.0),
+            batch_size=max((row_limit - head_row_count) / batch_cost, minimum_size),
+        )

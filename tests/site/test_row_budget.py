@@ -1,0 +1,99 @@
+"""A large site with a slow link or a slow CPU trains on fewer rows, but only if a round would wait for it."""
+
+import time
+from collections import Counter
+
+import numpy as np
+import pytest
+import torch
+
+from mtfed.aggregation.planning import create_assignment
+from mtfed.model.training.row_budget import MINIMUM_HEAD_ROW_COUNT, RowBudget, RowLimits
+from mtfed.model.training.sampling import RowSampler
+from mtfed.protocol.learning import TrainingSettings
+from mtfed.protocol.settings import Settings
+from mtfed.simulation.in_process import InProcessFederation
+from mtfed.site.configuration import Policy, SiteConfiguration
+from mtfed.site.rounds.training import TARGET_ROUND_SECONDS, SiteTrainer, apply_policy
+from tests.learning.cohort import TASKS, Cohort
+from tests.model.training_setup import create_dataset, define_federation
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+
+
+def run_two_rounds(directory, *, pace, subject_count, upload_seconds, first_round_delay=0):
+    """Return each round's result, and its rows by whether they have a gradient."""
+    definition, model = define_federation(directory)
+    sites, settings = Cohort(subject_count, seed=1).split_sites(2), Settings(tasks=TASKS, pace=pace)
+    plan = InProcessFederation(definition, model, settings=settings, datasets=sites).open_round()
+    data = apply_policy(Policy(), sites["site-0"], TASKS, secret_seed=bytes(32))
+    trainer = SiteTrainer(SiteConfiguration(data_directory=directory), definition, data)
+    assignment, rounds = create_assignment(plan, "site-0", seconds_remaining=100), []
+
+    def count_rows(_, inputs):
+        row_counts[torch.is_grad_enabled()] += len(inputs[0])
+        if not rounds and torch.is_grad_enabled():
+            time.sleep(first_round_delay / settings.training.step_count)
+
+    trainer._trainer._encoder.module.register_forward_pre_hook(count_rows)
+    for _ in range(2):
+        row_counts = Counter()
+        rounds.append((trainer.run_round(model, assignment, upload_seconds=upload_seconds), row_counts))
+    return rounds
+
+
+@pytest.mark.parametrize(
+    "cause",
+    [{"upload_seconds": 60}, {"upload_seconds": 5, "first_round_delay": TARGET_ROUND_SECONDS / 2}],
+    ids=["slow link", "slow CPU"],
+)
+def test_a_slow_large_site_trains_on_fewer_rows_in_the_same_direction(cause, tmp_path):
+    (full, full_counts), (result, counts) = run_two_rounds(
+        tmp_path, pace="continuous", subject_count=3000, **cause
+    )
+    assert counts[True] < 0.4 * full_counts[True]
+    assert counts[False] < 0.6 * full_counts[False]
+    assert np.corrcoef(result.coefficients, full.coefficients)[0, 1] > 0.4
+    for task, terms in result.tasks.items():
+        assert terms["subject_count"] < 0.5 * full.tasks[task]["subject_count"]
+        means = (item["head"]["norm_sum"] / item["subject_count"] for item in (terms, full.tasks[task]))
+        assert next(means) == pytest.approx(next(means), rel=0.4)
+
+
+@pytest.mark.parametrize(
+    ("pace", "subject_count", "upload_seconds"),
+    [("continuous", 200, 60), ("fixed", 3000, 60), ("continuous", 3000, None)],
+    ids=["small site", "fixed pace", "in process"],
+)
+def test_other_sites_send_the_same_update_at_any_speed(pace, subject_count, upload_seconds, tmp_path):
+    (first, _), (second, _) = run_two_rounds(
+        tmp_path, pace=pace, subject_count=subject_count, upload_seconds=upload_seconds
+    )
+    assert first.coefficients.tobytes() == second.coefficients.tobytes()
+    assert first.tasks == second.tasks
+
+
+def test_the_batches_shrink_before_the_head_sample_and_a_stall_changes_neither():
+    budget, settings = RowBudget(), TrainingSettings()
+    assert budget.select_limits(0, settings, 4096) == RowLimits()
+    budget._seconds_per_row.extend([1 / 1024, 1.0])
+    assert [budget.select_limits(seconds, settings, 4096) for seconds in (9, 6.5, 4.5, -1)] == [
+        RowLimits(1, 128),
+        RowLimits(1, 64),
+        RowLimits(0.5, 64),
+        RowLimits(MINIMUM_HEAD_ROW_COUNT / 4096, 64),
+    ]
+
+
+def test_a_reduced_head_sample_keeps_the_rare_class_and_the_prevalence():
+    dataset = create_dataset(4000)
+    dataset.labels["level"][:] = dataset.subject_ids < 40
+    sampler, weight_sums = RowSampler(dataset), []
+    for generator in np.random.default_rng(0).spawn(50):
+        sample = sampler.draw_head_sample({"level": 1}, generator, 11, 0.25)
+        is_positive = dataset.labels["level"][sample.rows] == 1
+        assert is_positive.sum() == 40
+        assert len(sample.rows) < 1200
+        assert sample.weights.max() <= 1  # The bound on a subject's term would clip a larger weight.
+        weight_sums.append([sample.weights[is_positive].sum(), sample.weights[~is_positive].sum()])
+    assert np.mean(weight_sums, axis=0) == pytest.approx([0.25 * 40, 0.25 * 3960], rel=0.02)
