@@ -238,3 +238,38 @@ async def test_a_site_whose_updates_name_another_base_is_shown_as_failing(start_
     federation.start_site(await federation.enroll_site())
     status = await wait_for_outcome(federation, "alpha", "declined")
     assert (status.decline_reason, status.is_contributing) == ("wrong_base_model", False)
+
+
+@pytest.mark.usefixtures("endless_cycle")
+@pytest.mark.parametrize(
+    ("pace", "round_seconds", "phase"),
+    [("fixed", 600, "downloading"), ("fixed", 2, "catching_up"), ("continuous", 600, "catching_up")],
+)
+async def test_a_round_waits_for_a_catch_up_only_if_that_postpones_no_round(
+    start_federation, pace, round_seconds, phase
+):
+    federation = await start_federation(last_version=3)
+    online = await federation.enroll_site()
+    federation.start_site(online)
+    await wait_for_installation(online, 3)
+    await federation.apply_settings(pace=pace, round_seconds=round_seconds)
+    is_released = asyncio.Event()
+
+    async def block_old_step(exchange, forward):
+        if exchange.path.endswith("/1/step"):
+            await is_released.wait()
+        return await forward()
+
+    async def has_phase():
+        return (await get_site_status(federation.admin, "beta")).phase == phase
+
+    federation.proxy.intercept = block_old_step
+    federation.start_site(await federation.enroll_site("beta"))
+    await wait_until(has_phase)
+    await federation.apply_settings(pace="continuous", round_seconds=600, last_version=4)  # It opens a round.
+    await wait_until(lambda: read_activity(online).rounds[0].round_number == 4)
+    if phase == "catching_up":
+        await federation.wait_for_version(4)
+    is_released.set()
+    await federation.wait_for_version(4)
+    assert ("beta" in await federation.list_contributors(4)) == (phase == "downloading")

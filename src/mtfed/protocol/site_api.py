@@ -205,6 +205,8 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     excluded_tasks: ExcludedTasks = {}
     masked_only_tasks: TaskNames = ()
     miscalibrated_tasks: MiscalibratedTasks = {}
+    catch_up_seconds: NonNegative = 0.0
+    """Rounds can wait this long for a site that is far behind, without postponing the next round."""
 
 
 def get_registration(response: FederationResponse | PollResponse) -> RegisterTasksRequest:

@@ -79,6 +79,7 @@ class _SiteLoop:
         self._previous_lag = math.inf
         self._futile_pass_count = 0
         """The catch-up passes that ended no nearer to the latest version, since the site last kept pace."""
+        self._behind_since = math.inf
         self._failure_count = 0
         self._failure: DeclineError | None = None
         """The error that last ended the loop, until the site holds the latest version again."""
@@ -163,7 +164,7 @@ class _SiteLoop:
             if is_outdated or not self._store.has_version(response.latest):
                 return True
         else:
-            self._previous_lag, self._futile_pass_count = math.inf, 0
+            self._previous_lag, self._futile_pass_count, self._behind_since = math.inf, 0, math.inf
         assert self._store.loaded is not None
         if self._store.loaded.model.specification != federation.specification:
             return False  # The site trains only with the specification that the version's signature covers.
@@ -182,15 +183,15 @@ class _SiteLoop:
 
     async def _advance_or_decline(self, response: PollResponse) -> None:
         try:
-            await self._advance_version(response.latest)
+            await self._advance_version(response.latest, response.catch_up_seconds)
         except StorageError as error:
             if (assignment := response.assignment) is not None:
                 decline = DeclineError(DeclineReason.DISK_FULL, str(error))
                 await self._participation.decline_round(assignment.epoch, assignment.round_number, decline)
             raise
 
-    async def _advance_version(self, latest: VersionRecord) -> None:
-        """Rounds wait for a site that is catching up only if it gains nothing on them otherwise.
+    async def _advance_version(self, latest: VersionRecord, catch_up_seconds: float) -> None:
+        """After `catch_up_seconds`, rounds wait for a site only if it gains nothing on them otherwise.
 
         They then wait for as long as it gains. If that does not help either, it asks half as often each time.
         """
@@ -199,10 +200,9 @@ class _SiteLoop:
             0 if lag <= 1 else self._futile_pass_count + (lag >= self._previous_lag != math.inf)
         )
         is_awaited = lag <= 1 or self._futile_pass_count.bit_count() == 1
-        self._progress.enter_phase(
-            Phase.DOWNLOADING if is_awaited else Phase.CATCHING_UP,
-            f"the download of version {latest.version}",
-        )
+        self._behind_since = math.inf if lag <= 1 else min(self._behind_since, time.monotonic())
+        self._progress.enter_phase(Phase.DOWNLOADING, f"the download of version {latest.version}")
+        self._progress.awaited_until = math.inf if is_awaited else self._behind_since + catch_up_seconds
         self._previous_lag = math.inf
         await self._catch_up.advance_version(latest)
         if lag > 1:

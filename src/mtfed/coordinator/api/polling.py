@@ -85,12 +85,13 @@ class Polling:
         self._check_access(site.site_id)
         assignment = await self._find_assignment(site, request.handled_round)
         masking = None if assignment else await self._find_held_terms(site)
+        federation = view.settings.settings
         return PollResponse(
             latest=view.round.latest,
             assignment=assignment,
             masking=masking,
             masked_only_tasks=view.sites[site.site_id].masked_only_tasks,
-            task_names=tuple(view.settings.settings.tasks),
+            task_names=tuple(federation.tasks),
             label_counts=view.sites[site.site_id].label_counts,
             excluded_tasks=view.sites[site.site_id].excluded_tasks,
             miscalibrated_tasks=view.sites[site.site_id].miscalibrated_tasks,
@@ -98,6 +99,7 @@ class Polling:
             tags=view.tags.versions,
             trust_generation=view.trust.generation,
             expected_idle_seconds=self._get_expected_idle_seconds(),
+            catch_up_seconds=federation.deadline_seconds if federation.pace == "fixed" else 0.0,
         )
 
     async def _find_held_terms(self, site: AuthenticatedSite) -> MaskingTerms | None:

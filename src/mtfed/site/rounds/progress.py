@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 import time
 from collections import defaultdict
@@ -33,6 +34,8 @@ class PhaseTracker:
         self.phase = Phase.IDLE
         self.closed_round = 0
         """The highest round that is known to accept no more updates."""
+        self.awaited_until = math.inf
+        """After this `time.monotonic`, a download is reported as a catch-up, for which no round waits."""
         self._subject = ""
         self._progress_time = time.monotonic()
         self._longest_batch_seconds = 0.0
@@ -128,8 +131,9 @@ class PhaseTracker:
                     await client.wait_before_retry(failure_count)
 
     async def _send_heartbeat(self, client: SiteClient, url: str) -> None:
+        is_behind = self.phase is Phase.DOWNLOADING and time.monotonic() >= self.awaited_until
         request = HeartbeatRequest(
-            phase=Phase.STALLED if self.is_stalled else self.phase,
+            phase=Phase.STALLED if self.is_stalled else Phase.CATCHING_UP if is_behind else self.phase,
             closed_round=self.closed_round,
             uplink_kilobits_per_second=client.link.kilobits_per_second,
         )
