@@ -22,7 +22,7 @@ from mtfed.protocol.errors import ConfigurationError, RequestError, UnavailableE
 from mtfed.protocol.signing import sign_version, verify_version
 from mtfed.simulation.ports import HOST
 from mtfed.site.client import connect_site
-from mtfed.site.versions.retained import RetainedFiles
+from mtfed.site.versions.retained import RetainedVersion
 from mtfed.storage.records import encode_result
 from tests.admin.commands import (
     accept_epoch,
@@ -133,7 +133,7 @@ async def test_a_rotation_after_a_restore_leaves_the_later_versions_usable(start
         await run_command("coordinator", "backup", "--output-directory", tmp_path / "older")
         await train_until(cluster, 4)
         await run_command("admin", "tag", "clinical", 4)
-        await cluster.wait_until(RetainedFiles(state).tagged.get_version(1, 4).read_record, "the tag")
+        await cluster.wait_until(RetainedVersion(state, "tagged", 1, 4).read_record, "the tag")
         await run_command("coordinator", "backup", "--output-directory", tmp_path / "newer")
         await cluster.replicas["replica-1"].kill()
 

@@ -32,7 +32,7 @@ from mtfed.site.commands.audit import audit_site
 from mtfed.site.commands.check import check_site
 from mtfed.site.commands.dry_run import perform_dry_run
 from mtfed.site.commands.export import export_site_version
-from mtfed.site.versions.retained import RetainedFiles
+from mtfed.site.versions.retained import RetainedVersion
 from mtfed.storage.files import write_atomically
 from mtfed.storage.records import get_step_key
 from tests.formats.sample import run_in_background
@@ -121,8 +121,8 @@ async def test_added_codes_preserve_predictions_and_reach_offline_and_new_sites(
     assert "snapshot" not in {record.source for record in list_installations(offline.state)}
     await assert_valid_history(cluster.admin, migration_versions=[4, 7])
     for state in (offline.state, cluster.sites["new"].state):
-        await wait_until(RetainedFiles(state).installed.get_version(1, 8).read_record)
-        await wait_until(RetainedFiles(state).tagged.get_version(1, 2).read_record)
+        await wait_until(RetainedVersion(state, "installed", 1, 8).read_record)
+        await wait_until(RetainedVersion(state, "tagged", 1, 2).read_record)
         for tag, code_count in (("clinical", len(features) - 8), (None, len(features) + 300)):
             export_site_version(state.directory, tmp_path / "site-export", tag=tag)
             assert len(load_export(tmp_path / "site-export").definition.features) == code_count
@@ -160,7 +160,7 @@ async def test_a_leader_that_fails_at_any_step_of_a_migration_commits_it_once(st
     state = cluster.sites["site-000"].state
     await wait_for_installation(state, 17)
     await cluster.admin.set_tag("clinical", 16)
-    await wait_until(RetainedFiles(state).tagged.get_version(1, 16).read_record)
+    await wait_until(RetainedVersion(state, "tagged", 1, 16).read_record)
     downloads = await assert_promises_hold(cluster)
     assert any(download.artifact == "snapshot" and download.offset for download in downloads)
 

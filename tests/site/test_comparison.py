@@ -9,7 +9,7 @@ import pytest
 
 from mtfed.site.commands.comparison import compare_models
 from mtfed.site.configuration import Policy
-from mtfed.site.versions.retained import RetainedFiles
+from mtfed.site.versions.retained import RetainedVersion
 from tests.site.federation import wait_until, write_dataset, write_labels
 from tests.support.commands import invoke_successfully
 
@@ -17,7 +17,7 @@ from tests.support.commands import invoke_successfully
 async def run_site_until(federation, version, **options):
     state = await federation.enroll_site(**options)
     federation.start_site(state)
-    await wait_until(RetainedFiles(state).installed.get_version(1, version).read_record)
+    await wait_until(RetainedVersion(state, "installed", 1, version).read_record)
     await federation.stop_site(state)
     return state
 

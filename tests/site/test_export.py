@@ -11,13 +11,13 @@ import mtfed
 from mtfed.admin.export import export_version
 from mtfed.protocol.errors import ConfigurationError, DataError, UnavailableError, VerificationError
 from mtfed.site.configuration import Policy
-from mtfed.site.versions.retained import RetainedFiles
+from mtfed.site.versions.retained import RetainedVersion, list_retained_versions
 from tests.site.federation import list_installations, wait_for_installation, wait_until, write_labels
 from tests.support.commands import invoke_successfully
 
 
-async def wait_for_retention(versions, version):
-    await wait_until(lambda: versions.get_version(1, version).read_record())
+async def wait_for_retention(state, kind, version):
+    await wait_until(RetainedVersion(state, kind, 1, version).read_record)
 
 
 async def check_export(federation, state, *, tag=None):
@@ -44,7 +44,7 @@ async def test_a_site_exports_while_it_trains(start_federation):
         await wait_for_installation(state, version + 1)
         previous_version, version = version, await check_export(federation, state)
         assert version > previous_version
-    assert len(list(RetainedFiles(state).installed.directory.iterdir())) <= 2
+    assert len(list((state.retained_directory / "installed").iterdir())) <= 2
 
 
 async def test_the_default_export_adapts_the_allowed_heads_and_says_so(start_federation, tmp_path):
@@ -52,7 +52,7 @@ async def test_the_default_export_adapts_the_allowed_heads_and_says_so(start_fed
     state = await federation.enroll_site(policy=Policy(allowed_tasks=("sepsis",)))
     for site in (state, await federation.enroll_site("beta")):
         federation.start_site(site)
-    await wait_for_retention(RetainedFiles(state).installed, 1)
+    await wait_for_retention(state, "installed", 1)
     await federation.stop_site(state)
     write_labels(tmp_path / "alpha-data", "sepsis", 300, positive_interval=10)
     files = {path: path.read_bytes() for path in state.directory.rglob("*") if path.is_file()}
@@ -79,7 +79,7 @@ async def test_a_missing_manifest_delays_no_round_and_leaves_the_previous_versio
     federation = await start_federation()
     state = await federation.enroll_site()
     federation.start_site(state)
-    await wait_for_retention(RetainedFiles(state).installed, 1)
+    await wait_for_retention(state, "installed", 1)
 
     async def refuse_manifests(exchange, forward):
         return web.Response(status=503) if exchange.path.endswith("manifest") else await forward()
@@ -107,9 +107,9 @@ async def test_a_corrupt_file_is_refused_and_replaced_at_the_next_start(start_fe
     federation = await start_federation()
     state = await federation.enroll_site()
     federation.start_site(state)
-    await wait_for_retention(RetainedFiles(state).installed, 1)
+    await wait_for_retention(state, "installed", 1)
     await federation.stop_site(state)
-    retained = RetainedFiles(state).installed.get_version(1, 1)
+    retained = RetainedVersion(state, "installed", 1, 1)
     record, path = retained.read_record(), retained.directory / file_name
     path.write_bytes(path.read_bytes()[::-1])
     with pytest.raises(VerificationError, match=file_name):
@@ -124,11 +124,10 @@ async def test_a_site_rebuilds_tagged_versions_without_delaying_its_rounds(start
     federation = await start_federation(last_version=20)
     state = await federation.enroll_site()
     federation.start_site(state)
-    tagged = RetainedFiles(state).tagged
     await wait_for_installation(state, 20)
     for tag, version in (("clinical", 3), ("newest", 20)):
         await federation.admin.set_tag(tag, version)
-        await wait_for_retention(tagged, version)
+        await wait_for_retention(state, "tagged", version)
         assert await check_export(federation, state, tag=tag) == version
 
     is_requested, is_released = asyncio.Event(), asyncio.Event()
@@ -148,7 +147,8 @@ async def test_a_site_rebuilds_tagged_versions_without_delaying_its_rounds(start
     with pytest.raises(UnavailableError, match="version 12"):
         await check_export(federation, state, tag="clinical")
     is_released.set()
-    await wait_until(lambda: [record.version for record in tagged.list_records(1)] == [20, 12])
+    await wait_until(lambda: len(list_retained_versions(state, "tagged", 1)) == 2)
+    assert [item.read_record().version for item in list_retained_versions(state, "tagged", 1)] == [20, 12]
 
     await federation.stop_site(state)
     assert [await check_export(federation, state, tag=tag) for tag in ("clinical", "newest", None)] == [
@@ -169,7 +169,7 @@ async def test_a_new_site_fetches_an_old_tag_from_a_snapshot_in_segments(start_f
     await federation.admin.set_tag("clinical", 65)
     state = await federation.enroll_site("beta")
     federation.start_site(state)
-    await wait_for_retention(RetainedFiles(state).tagged, 65)
+    await wait_for_retention(state, "tagged", 65)
     assert await check_export(federation, state, tag="clinical") == 65
     ranges = [
         item.headers.get("Range") for item in federation.proxy.exchanges if item.path.endswith("/64/snapshot")

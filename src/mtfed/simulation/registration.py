@@ -4,7 +4,6 @@ import asyncio
 from pathlib import Path
 
 from mtfed.protocol import site_api
-from mtfed.protocol.endpoint import Empty
 from mtfed.site.client import connect_site
 from mtfed.site.rounds.training import PermittedData, load_permitted_data
 from mtfed.site.state import SiteState
@@ -14,7 +13,7 @@ async def register_tasks(state_directory: Path) -> PermittedData:
     """Send the label counts that the enrolled site in `state_directory` would send when it first runs."""
     state = SiteState(state_directory)
     async with connect_site(state) as client:
-        federation = await client.call_endpoint(site_api.GET_FEDERATION, Empty())
+        federation = await client.get_federation()
         data = await asyncio.to_thread(
             load_permitted_data,
             state,

@@ -44,6 +44,8 @@ _MAXIMUM_TIMEOUT_SECONDS = 30.0
 _PROBE_STAGGER_SECONDS = 0.25
 _FAILBACK_SECONDS = 15.0
 _MINIMUM_SEGMENT_SIZE = 64 * 1024
+_IDLE_SEGMENT_SIZE = 128 * 1024
+"""At most this many bytes of a background download are in flight when a round starts."""
 _MAXIMUM_MANIFEST_SIZE = 64 * 1024**2
 _EMPTY_PROBE = ProbeRequest(padding=b"", response_size=0)
 _logger = logging.getLogger(__name__)
@@ -52,7 +54,6 @@ _logger = logging.getLogger(__name__)
 class SiteClient(Failover):
     """Retries each operation over the replicas until it succeeds or is refused permanently."""
 
-    maximum_segment_size = 2**62
     minimum_retry_count = 1
     """A command tries its other key even if there is only one replica."""
 
@@ -71,14 +72,27 @@ class SiteClient(Failover):
         self.link = LinkEstimator(maximum_kilobits_per_second=egress.network.maximum_kilobits_per_second)
         self.timeout_seconds = _BASE_TIMEOUT_SECONDS
         """Grows while requests time out, so that an overloaded cluster is not flooded with retries."""
-        self._segment_size = self.maximum_segment_size
+        self._segment_size = self._maximum_segment_size = 2**62
         """Bounds each download request once a response was slow to begin: some proxies buffer it whole."""
         self.on_transfer_progress: Callable[[], None] = lambda: None
         self.on_trust_verified: Callable[[SiteTrust], None] = lambda _: None
         self.create_key_offer: Callable[[], KeyOffer | None] = lambda: None
         self.on_masking_terms: Callable[[MaskingTerms], None] = lambda _: None
         self._read_identity = read_identity
+        self._parent = self
+        self._is_idle: asyncio.Event | None = None
         self._expected_round_time = self._start_time = self._release_time = time.monotonic()
+
+    def create_background_client(self, is_idle: asyncio.Event | None = None) -> "SiteClient":
+        """Return a client that starts at this one's replica, and whose failures do not move this one.
+
+        With `is_idle`, it downloads in segments, and starts a request only while that event is set.
+        """
+        client = SiteClient(self.egress, retries_forever=False)
+        client._parent, client._is_idle = self, is_idle
+        if is_idle is not None:
+            client._segment_size = client._maximum_segment_size = _IDLE_SEGMENT_SIZE
+        return client
 
     def set_urls(self, urls: Sequence[str]) -> None:
         self.urls = self._rank_urls(urls) or self.urls
@@ -109,8 +123,11 @@ class SiteClient(Failover):
             self.on_trust_verified(SiteTrust(record=egress.trust, enrollment_proof=response.enrollment_proof))
         generation = egress.trust.generation if egress.trust else 0
         if isinstance(response, PollResponse) and response.trust_generation > generation:
-            await self.call_endpoint(site_api.GET_FEDERATION, Empty())
+            await self.get_federation()
         return response
+
+    async def get_federation(self) -> site_api.FederationResponse:
+        return await self.call_endpoint(site_api.GET_FEDERATION, Empty())
 
     async def poll_coordinator(self, *, handled_round: int) -> PollResponse:
         """Wait for a version or an assignment.
@@ -145,9 +162,12 @@ class SiteClient(Failover):
         self, definition: Definition, first_version: int, count: int
     ) -> list[VersionRecord]:
         """Return the verified records of `count` committed versions."""
-        request = VersionsRequest(first_version=first_version, version_count=count)
-        records = list((await self.call_endpoint(site_api.LIST_VERSIONS, request)).versions)
-        if [record.version for record in records] != list(range(first_version, first_version + count)):
+        versions, records = range(first_version, first_version + count), list[VersionRecord]()
+        for start in versions[:: site_api.MAXIMUM_VERSION_COUNT]:
+            page_size = min(versions.stop - start, site_api.MAXIMUM_VERSION_COUNT)
+            request = VersionsRequest(first_version=start, version_count=page_size)
+            records += (await self.call_endpoint(site_api.LIST_VERSIONS, request)).versions
+        if [record.version for record in records] != list(versions):
             raise VerificationError(f"a replica did not list the {count} versions from {first_version}")
         for record in records:
             verify_version(definition, record, self.egress.trust)
@@ -189,7 +209,7 @@ class SiteClient(Failover):
                     self._segment_size = _MINIMUM_SEGMENT_SIZE
                 raise
             if first_byte_time - start_time < _BASE_TIMEOUT_SECONDS / 4 and self._segment_size < size:
-                self._segment_size = min(2 * self._segment_size, self.maximum_segment_size)
+                self._segment_size = min(2 * self._segment_size, self._maximum_segment_size)
             if actual_digest not in (None, digest):
                 path.unlink()
                 raise VerificationError(
@@ -228,6 +248,9 @@ class SiteClient(Failover):
             )
 
     async def retry_operation(self, operation: Callable[[str], Awaitable[T]]) -> T:
+        if self._is_idle is not None:
+            await self._is_idle.wait()
+        self.urls, self.url = self._parent.urls, self._parent.url
         result = await super().retry_operation(operation)
         self.timeout_seconds = max(_BASE_TIMEOUT_SECONDS, 0.8 * self.timeout_seconds)
         return result

@@ -1,5 +1,6 @@
 """site.toml, which only the site's operator writes. Nothing that the coordinator sends can change it."""
 
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -8,6 +9,7 @@ from msgspec import Meta
 from mtfed.protocol.base import Count, Name, PositiveCount, Struct
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.site.privacy_budget import PrivacyBudget
 
@@ -33,6 +35,9 @@ class Policy(Struct, frozen=True, kw_only=True):
 
     def allows_task(self, task: str) -> bool:
         return self.allowed_tasks is None or task in self.allowed_tasks
+
+    def select_tasks(self, tasks: Mapping[str, TaskSettings]) -> dict[str, TaskSettings]:
+        return {name: task for name, task in tasks.items() if self.allows_task(name)}
 
     def check_encoder(self, definition: Definition) -> None:
         permitted = self.permitted_encoder or ()

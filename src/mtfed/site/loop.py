@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from mtfed.codec import compile_kernels
 from mtfed.protocol import site_api
-from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, StorageError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
 from mtfed.protocol.rounds import Assignment
@@ -129,7 +128,7 @@ class _SiteLoop:
     async def _synchronize_federation(self) -> FederationResponse:
         """Fetch the federation: at the start, after a failure and when its tasks or model change."""
         self._progress.enter_phase(Phase.CONNECTING, "the coordinator")
-        federation = await self._client.call_endpoint(site_api.GET_FEDERATION, Empty())
+        federation = await self._client.get_federation()
         verify_definition(self._client.egress.identity, federation.definition)
         check_epoch(self._state.read_epoch(), federation.epoch)
         if federation.epoch != self._epoch:

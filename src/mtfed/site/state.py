@@ -1,6 +1,5 @@
 """The files of a site's state directory. Each has one writer, and is replaced atomically."""
 
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal, Self
 
@@ -106,69 +105,26 @@ def read_recomputable_file(path: Path, value_type: type[T]) -> T | None:
         return None
 
 
-@dataclass(frozen=True)
 class SiteState:
-    directory: Path
-
-    @property
-    def configuration_path(self) -> Path:
-        return self.directory / "site.toml"
-
-    @property
-    def identity_path(self) -> Path:
-        return self.directory / "identity" / "identity.msgpack"
-
-    @property
-    def definition_path(self) -> Path:
-        return self.directory / "identity" / "definition.msgpack"
-
-    @property
-    def epoch_path(self) -> Path:
-        return self.directory / "identity" / "epoch.msgpack"
-
-    @property
-    def secret_seed_path(self) -> Path:
-        return self.directory / "identity" / "seed.msgpack"
-
-    @property
-    def ledger_path(self) -> Path:
-        return self.directory / "privacy" / "ledger.msgpack"
-
-    @property
-    def trust_path(self) -> Path:
-        return self.directory / "identity" / "trust.msgpack"
-
-    @property
-    def urls_path(self) -> Path:
-        return self.directory / "urls.msgpack"
-
-    @property
-    def installed_version_path(self) -> Path:
-        return self.directory / "version.msgpack"
-
-    @property
-    def pending_update_path(self) -> Path:
-        return self.directory / "update.msgpack"
-
-    @property
-    def baselines_path(self) -> Path:
-        return self.directory / "baselines.msgpack"
-
-    @property
-    def activity_path(self) -> Path:
-        return self.directory / "activity.msgpack"
-
-    @property
-    def model_directory(self) -> Path:
-        return self.directory / "models"
-
-    @property
-    def download_directory(self) -> Path:
-        return self.directory / "downloads"
-
-    @property
-    def cache_directory(self) -> Path:
-        return self.directory / "cache"
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.configuration_path = directory / "site.toml"
+        self.identity_path = directory / "identity" / "identity.msgpack"
+        self.definition_path = directory / "identity" / "definition.msgpack"
+        self.epoch_path = directory / "identity" / "epoch.msgpack"
+        self.secret_seed_path = directory / "identity" / "seed.msgpack"
+        self.ledger_path = directory / "privacy" / "ledger.msgpack"
+        self.trust_path = directory / "identity" / "trust.msgpack"
+        self.urls_path = directory / "urls.msgpack"
+        self.installed_version_path = directory / "version.msgpack"
+        self.pending_update_path = directory / "update.msgpack"
+        self.baselines_path = directory / "baselines.msgpack"
+        self.activity_path = directory / "activity.msgpack"
+        self.model_directory = directory / "models"
+        self.download_directory = directory / "downloads"
+        self.cache_directory = directory / "cache"
+        self.retained_directory = directory / "retained"
+        self.tags_path = directory / "retained" / "tags.msgpack"
 
     def write_file(self, path: Path, value: Struct) -> None:
         """Write a file of the running site, whose `VersionStore` removes the leftovers of a crash."""

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.manifest import Manifest, VersionRecord
-from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.egress_log import read_records
@@ -53,17 +52,14 @@ async def audit_site(
         log = summarize_log(read_records(state_directory))
         if first_version is None:
             first_version = 1 if log.first_version is None else log.first_version + 1
-        for start in range(first_version, last_version + 1, MAXIMUM_VERSION_COUNT):
-            count = min(MAXIMUM_VERSION_COUNT, last_version + 1 - start)
-            for record in await client.list_versions(definition, start, count):
-                manifest = await _fetch_manifest(client, record)
-                if any(receipt.site_id == site_id for receipt in manifest.receipts):
-                    included_versions.append(record.version)
-                if discrepancy := compare_manifest(site_id, manifest, log):
-                    discrepancies.append(f"version {record.version} {discrepancy}")
-                report_progress(
-                    "Manifests", record.version + 1 - first_version, last_version + 1 - first_version
-                )
+        records = await client.list_versions(definition, first_version, last_version + 1 - first_version)
+        for index, record in enumerate(records, start=1):
+            manifest = await _fetch_manifest(client, record)
+            if any(receipt.site_id == site_id for receipt in manifest.receipts):
+                included_versions.append(record.version)
+            if discrepancy := compare_manifest(site_id, manifest, log):
+                discrepancies.append(f"version {record.version} {discrepancy}")
+            report_progress("Manifests", index, len(records))
     return SiteAuditReport(
         first_version=first_version,
         last_version=last_version,

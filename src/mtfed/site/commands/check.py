@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from mtfed.protocol import site_api
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.endpoint import PROTOCOL_VERSION, Empty
+from mtfed.protocol.endpoint import PROTOCOL_VERSION
 from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
 from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE, FederationResponse, ProbeRequest
 from mtfed.site.client import SiteClient, connect_site
@@ -51,7 +51,7 @@ async def check_site(state_directory: Path) -> AsyncIterator[CheckResult]:
             return
         client.url = client.urls[0]
         try:
-            federation = await client.call_endpoint(site_api.GET_FEDERATION, Empty())
+            federation = await client.get_federation()
         except MtfedError as error:
             code = error.code if isinstance(error, RequestError) else ErrorCode.UNAVAILABLE
             fix = _IDENTITY_FIXES.get(code, "ask the administrator to look at `mtfed status`")

@@ -51,7 +51,7 @@ def compare_models(
     directory, device = configuration.data_directory, configuration.resources.device
     predictor = Predictor(export, device=device, report_progress=report_progress)
     requested = predictor.select_tasks(task_names)
-    allowed = {name: task for name, task in requested.items() if configuration.policy.allows_task(name)}
+    allowed = configuration.policy.select_tasks(requested)
 
     dataset = load_site_dataset(directory, features=definition.features, tasks=allowed)
     split = HELD_OUT_SPLIT if HELD_OUT_SPLIT in MedsReader(directory).read_splits()["split"] else TUNING_SPLIT

@@ -8,17 +8,15 @@ from mtfed.aggregation.aggregate import create_genesis_manifest
 from mtfed.aggregation.planning import create_assignment, plan_round
 from mtfed.aggregation.terms import describe_scalars
 from mtfed.codec import Model, create_initial_model
-from mtfed.protocol import site_api
 from mtfed.protocol.base import Struct, decode
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
-from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.settings import Settings
-from mtfed.protocol.site_api import DeclineReason, ExclusionReason
+from mtfed.protocol.site_api import ExclusionReason
 from mtfed.site.client import connect_site
-from mtfed.site.rounds.training import DeclineError, SiteTrainer, load_permitted_data
+from mtfed.site.rounds.training import SiteTrainer, load_permitted_data
 from mtfed.site.state import SiteState
 
 
@@ -45,7 +43,7 @@ async def perform_dry_run(state_directory: Path) -> tuple[DryRun, bytes]:
     """Return the preview and the encoded update. The only request that it sends asks for the task list."""
     state = SiteState(state_directory)
     async with connect_site(state) as client:
-        federation = await client.call_endpoint(site_api.GET_FEDERATION, Empty())
+        federation = await client.get_federation()
     return await asyncio.to_thread(
         _create_update, state, federation.get_latest_definition(), federation.tasks
     )
@@ -61,10 +59,7 @@ def _create_update(
     # The preview has no masks, so that it can be read, but it has the tasks of a masked round.
     admission = replace(data.admission, masked_only_tasks=set())
     trainer = SiteTrainer(configuration, definition, replace(data, admission=admission))
-    if not data.label_counts:
-        raise DeclineError(
-            DeclineReason.POLICY, "the policy and the data admit no task; run `mtfed site check`"
-        )
+    data.check_has_task()
     base, settings = _create_model(definition), Settings(tasks=tasks)
     plan = plan_round(
         definition=definition,

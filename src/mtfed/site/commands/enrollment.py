@@ -11,7 +11,6 @@ from msgspec.structs import asdict, replace
 from mtfed.protocol import site_api
 from mtfed.protocol.base import Struct, encode, hash_bytes
 from mtfed.protocol.configuration import format_toml
-from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError
 from mtfed.protocol.site_api import (
     EnrollRequest,
@@ -86,7 +85,7 @@ async def accept_epoch(state_directory: Path, epoch: int) -> None:
     state = SiteState(state_directory)
     async with connect_site(state) as client:
         try:
-            federation = await client.call_endpoint(site_api.GET_FEDERATION, Empty())
+            federation = await client.get_federation()
         except RequestError as error:
             proof = state.read_trust().enrollment_proof
             if error.code is not ErrorCode.UNAUTHORIZED or proof is None:

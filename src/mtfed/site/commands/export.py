@@ -46,11 +46,7 @@ def read_shared_export(state: SiteState, *, tag: str | None) -> Export:
 
 def _load_adaptation_dataset(configuration: SiteConfiguration, export: Export) -> SiteDataset:
     """Bypass the running site's feature cache, which may be that of another version's schema."""
-    tasks = {
-        name: task
-        for name, task in export.manifest.settings.tasks.items()
-        if configuration.policy.allows_task(name)
-    }
+    tasks = configuration.policy.select_tasks(export.manifest.settings.tasks)
     try:
         return load_site_dataset(
             configuration.data_directory, features=export.definition.features, tasks=tasks

@@ -76,6 +76,11 @@ class PermittedData:
     def label_counts(self) -> dict[str, int]:
         return self.admission.label_counts
 
+    def check_has_task(self) -> None:
+        if not self.label_counts:
+            message = "the policy and the data admit no task; run `mtfed site check`"
+            raise DeclineError(DeclineReason.POLICY, message)
+
 
 def load_permitted_data(
     state: SiteState,
@@ -92,7 +97,7 @@ def load_permitted_data(
     dataset = load_site_dataset(
         configuration.data_directory,
         features=definition.features,
-        tasks={name: task for name, task in tasks.items() if configuration.policy.allows_task(name)},
+        tasks=configuration.policy.select_tasks(tasks),
         cache_directory=state.cache_directory,
     )
     ledger = open_ledger(state, configuration.policy.privacy_budget, is_preview=is_preview)
@@ -293,9 +298,6 @@ class TrainerCache:
                 self._result = error
         if isinstance(self._result, DeclineError):
             raise DeclineError(self._result.reason, str(self._result))
-        assert self._result is not None and self.admission is not None
-        if not self.admission.label_counts:
-            raise DeclineError(
-                DeclineReason.POLICY, "the policy and the data admit no task; run `mtfed site check`"
-            )
+        assert self._result is not None
+        self._result.data.check_has_task()
         return self._result

@@ -3,20 +3,20 @@
 Only the running site writes them. A reader takes no lock, and verifies everything that it reads.
 """
 
+import contextlib
 import time
-from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 from mtfed.codec import Model, parse_model
 from mtfed.protocol.base import Count, Digest, Name, PositiveCount, Struct, decode, hash_bytes, hash_file
-from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError, UnavailableError, VerificationError
 from mtfed.protocol.manifest import Manifest, VersionRecord
 from mtfed.protocol.signing import verify_stored_version
-from mtfed.protocol.trust import TrustRecord
 from mtfed.site.state import SiteState, read_recomputable_file
 from mtfed.site.versions.store import read_installed_version
+
+Kind = Literal["installed", "tagged"]
 
 _RETENTION_TIMEOUT_SECONDS = 3.0
 """How long a reader waits for the running site to retain a version that it has just installed."""
@@ -30,23 +30,15 @@ class AnnouncedTags(Struct, frozen=True, kw_only=True):
     versions: dict[Name, Count]
 
 
-@dataclass(frozen=True)
 class RetainedVersion:
-    """A directory named `<epoch>-<version>`. Its record is written last."""
+    """The directory `retained/<kind>/<epoch>-<version>`. Its record is written last."""
 
-    directory: Path
-
-    @property
-    def record_path(self) -> Path:
-        return self.directory / "record.msgpack"
-
-    @property
-    def manifest_path(self) -> Path:
-        return self.directory / "manifest.msgpack"
-
-    @property
-    def snapshot_path(self) -> Path:
-        return self.directory / "snapshot"
+    def __init__(self, state: SiteState, kind: Kind, epoch: int, version: int) -> None:
+        self._state, self.version = state, version
+        self.directory = state.retained_directory / kind / f"{epoch}-{version}"
+        self.record_path = self.directory / "record.msgpack"
+        self.manifest_path = self.directory / "manifest.msgpack"
+        self.snapshot_path = self.directory / "snapshot"
 
     def read_record(self) -> VersionRecord | None:
         return read_recomputable_file(self.record_path, VersionRecord)
@@ -60,57 +52,35 @@ class RetainedVersion:
             return False
         return self.read_record() == record and hashes == (record.manifest_hash, record.model_hash)
 
-    def read_contents(self, definition: Definition, trust: TrustRecord | None) -> tuple[Manifest, Model]:
+    def read_contents(self) -> tuple[Manifest, Model]:
         """Return the verified version. Raise `FileNotFoundError` if the directory is incomplete."""
-        record = self.read_record()
+        record, definition = self.read_record(), self._state.read_definition()
         if record is None:
             raise FileNotFoundError(self.record_path)
-        verify_stored_version(definition, record, trust)
+        verify_stored_version(definition, record, self._state.read_trust().record)
         manifest = decode(_read_verified_file(self.manifest_path, record.manifest_hash), Manifest)
-        return manifest, parse_model(
-            definition.layout, _read_verified_file(self.snapshot_path, record.model_hash)
-        )
+        snapshot = _read_verified_file(self.snapshot_path, record.model_hash)
+        return manifest, parse_model(definition.layout, snapshot)
 
 
-@dataclass(frozen=True)
-class RetainedVersions:
-    """A directory of `RetainedVersion`s."""
-
-    directory: Path
-
-    def get_version(self, epoch: int, version: int) -> RetainedVersion:
-        return RetainedVersion(self.directory / f"{epoch}-{version}")
-
-    def list_records(self, epoch: int) -> list[VersionRecord]:
-        """Return the records of the complete versions of the accepted `epoch`, newest first."""
-        records = (RetainedVersion(path).read_record() for path in self.directory.glob(f"{epoch}-*"))
-        return sorted(filter(None, records), key=lambda record: -record.version)
-
-
-class RetainedFiles:
-    def __init__(self, state: SiteState) -> None:
-        directory = state.directory / "retained"
-        self.installed = RetainedVersions(directory / "installed")
-        self.tagged = RetainedVersions(directory / "tagged")
-        self.tags_path = directory / "tags.msgpack"
+def list_retained_versions(state: SiteState, kind: Kind, epoch: int) -> list[RetainedVersion]:
+    """Return the versions of `epoch`, complete or not, newest first."""
+    names = (path.name.partition("-")[2] for path in (state.retained_directory / kind).glob(f"{epoch}-*"))
+    versions = sorted(map(int, filter(str.isdecimal, names)), reverse=True)
+    return [RetainedVersion(state, kind, epoch, version) for version in versions]
 
 
 def read_retained_version(state: SiteState, *, tag: str | None = None) -> tuple[Manifest, Model]:
     """Return the version that has `tag`, or else the newest installed version whose manifest is here."""
-    definition, epoch, files = state.read_definition(), state.read_epoch(), RetainedFiles(state)
-    deadline = time.monotonic() + _RETENTION_TIMEOUT_SECONDS
+    epoch, deadline = state.read_epoch(), time.monotonic() + _RETENTION_TIMEOUT_SECONDS
     while True:
-        has_timed_out = time.monotonic() > deadline
-        version = _get_installed_version(state, epoch) if tag is None else _resolve_tag(files, epoch, tag)
-        candidates = [files.installed.get_version(epoch, version), files.tagged.get_version(epoch, version)]
+        has_timed_out, version = time.monotonic() > deadline, _select_version(state, epoch, tag)
+        candidates = [RetainedVersion(state, kind, epoch, version) for kind in get_args(Kind)]
         if has_timed_out and tag is None:
-            records = files.installed.list_records(epoch)
-            candidates += [files.installed.get_version(epoch, record.version) for record in records]
+            candidates += list_retained_versions(state, "installed", epoch)
         for candidate in candidates:
-            try:
-                return candidate.read_contents(definition, state.read_trust().record)
-            except FileNotFoundError:
-                continue  # The running site has not completed it, or has just replaced it.
+            with contextlib.suppress(FileNotFoundError):  # It is incomplete, or has just been replaced.
+                return candidate.read_contents()
         if has_timed_out:
             raise UnavailableError(
                 f"the site has not yet downloaded all files of version {version}; it does so in the "
@@ -119,15 +89,12 @@ def read_retained_version(state: SiteState, *, tag: str | None = None) -> tuple[
         time.sleep(0.02)
 
 
-def _get_installed_version(state: SiteState, epoch: int) -> int:
-    installed = read_installed_version(state, epoch)
-    if installed is None:
+def _select_version(state: SiteState, epoch: int, tag: str | None) -> int:
+    if tag is None:
+        if installed := read_installed_version(state, epoch):
+            return installed.record.version
         raise ConfigurationError(f"the site in {state.directory} has no version yet; start `mtfed site run`")
-    return installed.record.version
-
-
-def _resolve_tag(files: RetainedFiles, epoch: int, tag: str) -> int:
-    announced = read_recomputable_file(files.tags_path, AnnouncedTags)
+    announced = read_recomputable_file(state.tags_path, AnnouncedTags)
     versions = announced.versions if announced and announced.epoch == epoch else {}
     if tag not in versions:
         raise ConfigurationError(

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Literal
 
 from mtfed.codec import Model, iterate_snapshot_parts, parse_model
@@ -161,6 +162,9 @@ class VersionStore(ModelStore):
     async def wait_until_saved(self) -> None:
         if self._save_task is not None:
             await asyncio.shield(self._save_task)
+
+    def get_model_path(self, record: VersionRecord) -> Path:
+        return self._blobs.get_path(create_model_key(record.version, record.model_hash))
 
     def load_anchors(self) -> dict[str, Model]:
         """Return the anchor of each stale task, if the site still has it. Blocks."""
