@@ -26,6 +26,8 @@ from mtfed.site.records import InstallRecord
 
 ROUND_SECONDS = 600
 MISSED_VERSION_COUNT = 144
+ONLINE_SITES = ("online-1", "online-2", "online-3")
+"""A masked round needs three key holders."""
 SLOW_LINK = Link(
     uplink_kilobits_per_second=1000, downlink_kilobits_per_second=1000, round_trip_milliseconds=40
 )
@@ -76,13 +78,13 @@ async def run_benchmark(directory: Path, *, version: int, start_seconds: Sequenc
     empty_sites = [site_id for site_id in delays if site_id.startswith("empty")]
     last_installed_version = version - MISSED_VERSION_COUNT
     async with (
-        run_link_shaper(dict.fromkeys(("online", *delays), Link())) as shaper,
+        run_link_shaper(dict.fromkeys((*ONLINE_SITES, *delays), Link())) as shaper,
         run_benchmark_cluster(
             directory,
             replica_count=1,
             pace="continuous",
-            encoder_quorum=1,
-            minimum_site_count=1,
+            encoder_quorum=2,
+            minimum_site_count=2,
             last_version=1,
             training=TrainingSettings(step_count=1),
         ) as cluster,
@@ -92,7 +94,7 @@ async def run_benchmark(directory: Path, *, version: int, start_seconds: Sequenc
             site_id: SiteOptions(data_directory=data_directories[index], proxy_url=proxy_url)
             for index, (site_id, proxy_url) in enumerate(shaper.proxy_urls.items())
         }
-        await cluster.add_sites({site_id: options[site_id] for site_id in ("online", *offline_sites)})
+        await cluster.add_sites({site_id: options[site_id] for site_id in (*ONLINE_SITES, *offline_sites)})
         await run_until_version(cluster, last_installed_version)
         await cluster.wait_until(
             lambda: all(
@@ -121,7 +123,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--version", type=int, default=159, help="the version at which the sites start")
-    parser.add_argument("--start-seconds", type=float, nargs="+", default=[20, 400], help="at most 3 values")
+    parser.add_argument("--start-seconds", type=float, nargs="+", default=[20, 400], help="at most 2 values")
     arguments = parser.parse_args()
     asyncio.run(
         run_benchmark(

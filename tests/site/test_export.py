@@ -147,6 +147,7 @@ async def test_a_site_rebuilds_tagged_versions_without_delaying_its_rounds(start
     with pytest.raises(UnavailableError, match="version 12"):
         await check_export(federation, state, tag="clinical")
     is_released.set()
+    await wait_for_retention(state, "tagged", 12)
     await wait_until(lambda: len(list_retained_versions(state, "tagged", 1)) == 2)
     assert [item.read_record().version for item in list_retained_versions(state, "tagged", 1)] == [20, 12]
 
