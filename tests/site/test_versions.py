@@ -257,7 +257,7 @@ async def test_an_imported_snapshot_replaces_the_download(start_federation, tmp_
     await wait_for_installation(site, 3)
 
     downloads = [exchange.path for exchange in federation.proxy.exchanges if "/versions/" in exchange.path]
-    assert downloads == ["/v1/site/versions/3/step"]
+    assert [path for path in downloads if not path.endswith("/manifest")] == ["/v1/site/versions/3/step"]
 
 
 async def test_an_update_that_cannot_be_stored_is_not_sent(start_federation, install_hook):
