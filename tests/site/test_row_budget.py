@@ -51,7 +51,7 @@ def test_a_slow_large_site_trains_on_fewer_rows_in_the_same_direction(cause, tmp
     (full, full_counts), (result, counts) = run_two_rounds(
         tmp_path, pace="continuous", subject_count=3000, **cause
     )
-    assert counts[True] < 0.4 * full_counts[True]
+    assert counts[True] < 0.45 * full_counts[True]
     assert counts[False] < 0.6 * full_counts[False]
     assert np.corrcoef(result.coefficients, full.coefficients)[0, 1] > 0.4
     for task, terms in result.tasks.items():
@@ -77,11 +77,11 @@ def test_the_batches_shrink_before_the_head_sample_and_a_stall_changes_neither()
     budget, settings = RowBudget(), TrainingSettings()
     assert budget.select_limits(0, settings, 4096) == RowLimits()
     budget._seconds_per_row.extend([1 / 1024, 1.0])
-    assert [budget.select_limits(seconds, settings, 4096) for seconds in (9, 6.5, 4.5, -1)] == [
+    assert [budget.select_limits(seconds, settings, 4096) for seconds in (9, 7.75, 5.75, -1)] == [
         RowLimits(1, 128),
-        RowLimits(1, 64),
-        RowLimits(0.5, 64),
-        RowLimits(MINIMUM_HEAD_ROW_COUNT / 4096, 64),
+        RowLimits(1, 96),
+        RowLimits(0.5, 96),
+        RowLimits(MINIMUM_HEAD_ROW_COUNT / 4096, 96),
     ]
 
 

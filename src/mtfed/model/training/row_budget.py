@@ -12,8 +12,8 @@ from torch import Tensor, nn
 
 from mtfed.protocol.learning import TrainingSettings
 
-MINIMUM_BATCH_FACTOR = 2
-"""No budget limits a batch to less than this multiple of `batch_size`."""
+MINIMUM_BATCH_FACTOR = 3
+"""No budget limits a batch to less than this multiple of `batch_size`. A factor of 2 cost rounds."""
 MINIMUM_HEAD_ROW_COUNT = 1024
 """No budget limits the heads' sample to fewer rows."""
 _TRAINING_ROW_COST = 3
