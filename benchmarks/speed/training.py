@@ -96,6 +96,8 @@ def measure_site(cohort: Cohort, site_id: str, repeat_count: int, upload_seconds
     step, seconds = create_step(cohort, plan), defaultdict[str, list[float]](list)
     federation.model = codec.apply_step(layout, cohort.initial_model, step)
     run_round = functools.partialmethod(SiteTrainer.run_round, upload_seconds=upload_seconds)
+    members = dict.fromkeys(cohort.sites, plan.members[site_id])  # Their count determines the target time.
+    plan = msgspec.structs.replace(plan, members=members)
     with time_phases(seconds), mock.patch.object(SiteTrainer, "run_round", run_round):
         for _ in range(1 + repeat_count):
             Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.

@@ -6,6 +6,7 @@ from collections import Counter
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
 from mtfed.aggregation.planning import create_assignment
 from mtfed.model.training.row_budget import MINIMUM_HEAD_ROW_COUNT, RowBudget, RowLimits
@@ -14,21 +15,21 @@ from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.settings import Settings
 from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.configuration import Policy, SiteConfiguration
-from mtfed.site.rounds.training import TARGET_ROUND_SECONDS, SiteTrainer, apply_policy
+from mtfed.site.rounds.training import SiteTrainer, apply_policy
 from tests.learning.cohort import TASKS, Cohort
 from tests.model.training_setup import create_dataset, define_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
 
-def run_two_rounds(directory, *, pace, subject_count, upload_seconds, first_round_delay=0):
+def run_two_rounds(directory, *, pace, subject_count, upload_seconds, first_round_delay=0, **changes):
     """Return each round's result, and its rows by whether they have a gradient."""
     definition, model = define_federation(directory)
     sites, settings = Cohort(subject_count, seed=1).split_sites(2), Settings(tasks=TASKS, pace=pace)
     plan = InProcessFederation(definition, model, settings=settings, datasets=sites).open_round()
     data = apply_policy(Policy(), sites["site-0"], TASKS, secret_seed=bytes(32))
     trainer = SiteTrainer(SiteConfiguration(data_directory=directory), definition, data)
-    assignment, rounds = create_assignment(plan, "site-0", seconds_remaining=100), []
+    assignment, rounds = replace(create_assignment(plan, "site-0", seconds_remaining=100), **changes), []
 
     def count_rows(_, inputs):
         row_counts[torch.is_grad_enabled()] += len(inputs[0])
@@ -44,7 +45,7 @@ def run_two_rounds(directory, *, pace, subject_count, upload_seconds, first_roun
 
 @pytest.mark.parametrize(
     "cause",
-    [{"upload_seconds": 60}, {"upload_seconds": 5, "first_round_delay": TARGET_ROUND_SECONDS / 2}],
+    [{"upload_seconds": 600}, {"upload_seconds": 0.1, "first_round_delay": 4, "target_seconds": 1}],
     ids=["slow link", "slow CPU"],
 )
 def test_a_slow_large_site_trains_on_fewer_rows_in_the_same_direction(cause, tmp_path):
@@ -62,8 +63,8 @@ def test_a_slow_large_site_trains_on_fewer_rows_in_the_same_direction(cause, tmp
 
 @pytest.mark.parametrize(
     ("pace", "subject_count", "upload_seconds"),
-    [("continuous", 200, 60), ("fixed", 3000, 60), ("continuous", 3000, None)],
-    ids=["small site", "fixed pace", "in process"],
+    [("continuous", 200, 600), ("continuous", 3000, 4), ("fixed", 3000, 600), ("continuous", 3000, None)],
+    ids=["small site", "small federation", "fixed pace", "in process"],
 )
 def test_other_sites_send_the_same_update_at_any_speed(pace, subject_count, upload_seconds, tmp_path):
     (first, _), (second, _) = run_two_rounds(

@@ -40,6 +40,10 @@ from mtfed.protocol.masking import (
 from mtfed.protocol.rounds import Assignment, Member, Quorums, RoundPlan
 from mtfed.protocol.settings import Settings
 
+_TARGET_SECONDS = 8.0
+"""At 1 Mbps, the transfers of the "40m" encoder take 5 s of it."""
+_LARGE_MEMBER_COUNT = 100
+"""Fewer members get proportionally more time, because each one's rows matter (journal/time-to-target.md)."""
 MINIMUM_HEAD_QUORUM = 2
 MAXIMUM_HEAD_QUORUM = 30
 
@@ -229,6 +233,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         task: 0.0 if task in plan.untrained_tasks else share
         for task, share in normalize_weights(shares).items()
     }
+    target_seconds = _TARGET_SECONDS * max(_LARGE_MEMBER_COUNT / len(plan.members), 1)
     return Assignment(
         epoch=plan.epoch,
         round_number=plan.round_number,
@@ -238,7 +243,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         code=plan.code,
         task_shares=shares,
         clip_factor=plan.settings.aggregation.clip_factor,
-        is_continuous=plan.settings.pace == "continuous",
+        target_seconds=target_seconds if plan.settings.pace == "continuous" else None,
         masking=plan.masking,
         directive=TrainingDirective(
             training=plan.settings.training,

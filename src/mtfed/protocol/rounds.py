@@ -114,8 +114,8 @@ class Assignment(Struct, frozen=True, kw_only=True):
     """The weight of the site's encoder delta is the sum of the shares of the tasks in its update."""
     directive: TrainingDirective
     clip_factor: Positive = 3.0
-    is_continuous: bool = False
-    """Whether the next round opens as soon as this one is finished."""
+    target_seconds: Positive | None = None
+    """At continuous pace, the time in which the site should download, train and upload."""
     masking: MaskingTerms | None = None
 
 

@@ -28,9 +28,6 @@ from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_priv
 from mtfed.site.rounds.bounds import bound_result
 from mtfed.site.state import SiteState
 
-TARGET_ROUND_SECONDS = 8.0
-"""At continuous pace, a site aims to download, train and upload in this time. At 1 Mbps, the transfers of
-the "40m" encoder take 5 s of it."""
 _TRANSFER_FACTOR = 1.5
 """A step has about half the size of an update."""
 
@@ -206,8 +203,8 @@ class SiteTrainer:
             unpooled_tasks = self.data.admission.masked_only_tasks.difference(assignment.masking.pooled_tasks)
             loss_weights |= dict.fromkeys(loss_weights.keys() & unpooled_tasks, 0.0)
         target_seconds = math.inf
-        if assignment.is_continuous and upload_seconds is not None:
-            target_seconds = TARGET_ROUND_SECONDS - _TRANSFER_FACTOR * upload_seconds
+        if assignment.target_seconds is not None and upload_seconds is not None:
+            target_seconds = assignment.target_seconds - _TRANSFER_FACTOR * upload_seconds
         inputs = LocalRound(
             round_number=assignment.round_number,
             base=base,
