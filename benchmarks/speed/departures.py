@@ -14,7 +14,7 @@ from benchmarks.speed.cluster import run_benchmark_cluster
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import LocalCluster
 
-FAULTS = ("none", "crash", "shutdown", "silence")
+FAULTS = ("none", "crash", "shutdown", "silence", "silence of a key holder")
 STEPS = (Failpoint.SITE_ASSIGNED, Failpoint.SITE_TRAINED, Failpoint.SITE_UPDATE_STORED)
 
 
@@ -29,8 +29,10 @@ async def wait_for_sites(cluster: LocalCluster) -> None:
         await asyncio.sleep(0.2)
 
 
-async def time_round(cluster: LocalCluster, site_id: str, fault: str, step: Failpoint) -> float:
+async def time_round(cluster: LocalCluster, fault: str, step: Failpoint) -> float:
     """Run one round, and return the time from the fault to the seal."""
+    answers = (await cluster.admin.get_manifest(cluster.latest_version)).answers
+    site_id = answers[0].site_id if "key holder" in fault else max(cluster.sites)
     site, version = cluster.sites[site_id], cluster.latest_version + 1
     await wait_for_sites(cluster)
     with cluster.breakpoints.arm_breakpoint(step, lambda arrival: arrival.name == site_id) as hold:
@@ -39,7 +41,7 @@ async def time_round(cluster: LocalCluster, site_id: str, fault: str, step: Fail
         )
         await hold
         fault_time = time.time()
-        if fault == "silence":
+        if fault.startswith("silence"):
             site.pause()
         elif fault != "none":
             await (site.kill() if fault == "crash" else site.stop())
@@ -62,8 +64,7 @@ async def run_benchmark(directory: Path) -> None:
         await cluster.wait_for_version(1)
         print("seconds from the fault to the seal, at", ", ".join(STEPS))
         for fault in FAULTS:
-            trials = zip(cluster.sites, STEPS, strict=False)
-            seconds = [await time_round(cluster, site_id, fault, step) for site_id, step in trials]
+            seconds = [await time_round(cluster, fault, step) for step in STEPS]
             print(f"{fault}:", *(f"{value:.1f}" for value in seconds), flush=True)
 
 

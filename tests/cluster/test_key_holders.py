@@ -1,5 +1,6 @@
 """P6 against real processes. `run_simulation` checks the masks and the answers of every round."""
 
+import asyncio
 import shutil
 
 from mtfed.protocol.base import decode
@@ -11,13 +12,17 @@ from mtfed.simulation.cluster import ClusterOptions
 from mtfed.simulation.faults.specification import Fault, FaultKind
 from mtfed.simulation.history.events import AnswerSent, UpdateSent, read_history
 from mtfed.simulation.history.masks import list_unmasked_segments
+from mtfed.simulation.members import SiteOptions
+from mtfed.simulation.network.link import Link
+from mtfed.simulation.network.shaper import run_link_shaper
 from mtfed.simulation.runner import run_simulation
 from mtfed.simulation.scenario import Scenario
 from mtfed.storage.records import get_refusal_key
 from tests.admin.commands import accept_epoch, run_command, run_replicas, train_until
 from tests.cluster import pooling_every_task
-from tests.cluster.broken_builds import sending_garbage
+from tests.cluster.broken_builds import answering_wrongly, sending_garbage
 from tests.cluster.scenarios import read_scenario, run_without_violation
+from tests.coordinator.clusters import apply_settings
 
 
 async def test_p6_losing_one_key_holder_at_any_step_refuses_no_round(tmp_path):
@@ -53,6 +58,38 @@ async def test_a_round_below_the_class_minimum_is_withheld_and_repeated_at_once(
     assert committed.version.stale_tasks
 
 
+async def test_the_first_round_has_the_key_holders_with_the_fastest_links(start_cluster, small_cohort):
+    cluster = await start_cluster(minimum_site_count=6, last_version=1)
+    paths = sorted((small_cohort / "sites").iterdir())[:6]
+    links = {path.name: Link(uplink_kilobits_per_second=200 if path in paths[:3] else None) for path in paths}
+    async with run_link_shaper(links) as shaper:
+        async with cluster.hold_rounds():
+            await cluster.add_sites(
+                {
+                    path.name: SiteOptions(data_directory=path, proxy_url=shaper.proxy_urls[path.name])
+                    for path in paths
+                }
+            )
+            while not all(site.phase == "idle" for site in (await cluster.admin.get_status()).sites):
+                await asyncio.sleep(0.2)
+        await cluster.wait_for_version(1)
+    answers = (await cluster.admin.get_manifest(1)).answers
+    assert {answer.site_id for answer in answers} < {path.name for path in paths[3:]}
+
+
+async def test_a_round_continues_without_a_paused_key_holder_before_it_counts_as_absent(start_cluster):
+    cluster = await start_cluster(site_count=6, minimum_site_count=6, last_version=1)
+    await cluster.wait_for_version(1)
+    with cluster.breakpoints.arm_breakpoint(Failpoint.HOLDER_NAMED, lambda _: True) as hold:
+        await apply_settings(cluster, last_version=2)
+        holder = cluster.sites[(await hold).arrival.name]
+        holder.pause()
+    await cluster.wait_for_version(2)
+    outcomes = {site.site_id: site.outcome for site in (await cluster.admin.get_status()).sites}
+    holder.resume()
+    assert outcomes == dict.fromkeys(cluster.sites, "included") | {holder.name: "stalled"}
+
+
 async def test_the_first_sites_of_a_larger_federation_wait_for_their_masks(start_cluster, small_cohort):
     cluster = await start_cluster(minimum_site_count=2, last_version=1)
     paths = sorted((small_cohort / "sites").iterdir())[:5]
@@ -84,6 +121,22 @@ async def test_a_restore_repeats_no_round_and_the_running_key_holders_continue(s
         repeated = await cluster.admin.get_manifest(2)
     assert (repeated.epoch, repeated.parent_hash, len(repeated.answers)) == (2, lost.parent_hash, 2)
     assert repeated.round_number > lost.round_number and repeated.model_hash != lost.model_hash
+
+
+async def test_a_wrong_answer_refuses_no_round_and_names_its_key_holder(start_cluster, small_cohort):
+    options = ClusterOptions(site_modules=[answering_wrongly.__name__])
+    cluster = await start_cluster(options=options, minimum_site_count=3, last_version=1)
+    paths = sorted((small_cohort / "sites").iterdir())[:5]
+    for path in paths:
+        await cluster.admin.invite_site(path.name)
+    await cluster.add_sites({path.name: path for path in paths[:3]})  # Each of them is a key holder.
+    await cluster.wait_for_version(1)
+    manifest = await cluster.admin.get_manifest(1)
+    assert manifest.round_number == 1
+    assert {answer.site_id for answer in manifest.answers} == {"site-000", "site-002"}
+    (replica,) = (await cluster.admin.get_status()).replicas
+    (alert,) = replica.alerts
+    assert f"wrong answer, and are avoided: {answering_wrongly.SITE_ID} in round 1" in alert
 
 
 async def test_a_site_that_sends_masked_garbage_is_suspended_until_it_enrolls_again(start_cluster):

@@ -18,5 +18,5 @@ def prepare_fork():
 
     @wrap_attribute(Election, "_write_heartbeat")
     async def write_heartbeat(original, election, conditions):
-        if election._name != "replica-3":
+        if election._peers.name != "replica-3":
             await original(election, conditions)

@@ -65,6 +65,8 @@ def test_a_round_waits_while_two_key_holders_have_answered_or_still_have_their_k
     sites.record_poll("b", now=20, instance_id=2)
     assert not can_answer(holders, (), sites.table, create_context(20))
     assert can_answer(holders, ("c",), sites.table, create_context(20))
+    assert not can_answer(holders, ("a", "c"), sites.table, create_context(20))
+    assert can_answer(holders, ("b", "c"), sites.table, create_context(20))
 
 
 def test_a_key_holder_that_gives_wrong_answers_is_soon_avoided():

@@ -78,6 +78,17 @@ def test_sites_spread_evenly_over_the_replicas_and_over_the_survivors():
     assert len(counts) == 6 and all(70 < count < 130 for count in counts.values())
 
 
+def test_slow_responses_shrink_the_pieces_only_after_a_failure():
+    link = LinkEstimator()
+    for _ in range(20):
+        link.add_sample(187_500, 10)
+    sizes = [
+        link.get_piece_size(acknowledged_size=0, unsent_size=UPDATE_SIZE, has_failed=has_failed)
+        for has_failed in (False, True)
+    ]
+    assert sizes == [187_500, 32 * 1024]
+
+
 def test_pieces_start_short_then_grow_and_end_short():
     link, sizes = create_link(1), []
     while (unsent_size := 2_840_000 - sum(sizes)) > 0:

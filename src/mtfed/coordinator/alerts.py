@@ -9,6 +9,7 @@ _logger = logging.getLogger(__name__)
 
 class AlertKind(enum.StrEnum):
     AGGREGATE_MISMATCH = "aggregate_mismatch"
+    KEY_HOLDER = "key_holder"
     LOST_BLOB = "lost_blob"
     CERTIFICATE = "certificate"
     AUTHORITY = "authority"

@@ -159,15 +159,15 @@ class _Replica:
 
         self._view = view = ClusterView(timeout_seconds=2 * timeout_seconds)
         self._credentials = credentials = Credentials(paths, configuration, view)
+        self._peers = peers = Peers(paths, configuration, session)
         self._election = election = Election(
             view,
-            name=configuration.name,
+            peers,
             timeout_seconds=timeout_seconds,
             get_idle_seconds=lambda: round_logic.get_idle_seconds(
                 view.round, view.settings, age_seconds=view.round_age_seconds
             ),
         )
-        self._peers = peers = Peers(paths, configuration, session)
         self._health = health = ReplicaHealth(paths, view, peers, election, credentials, alerts)
 
         self._replicator = replicator = Replicator(BlobStore(paths.blob_directory), peers)
@@ -207,6 +207,7 @@ class _Replica:
             monitor,
             committer,
             migrator,
+            aggregator.holder_history,
         )
         self._create_maintenance = functools.partial(
             Maintenance,

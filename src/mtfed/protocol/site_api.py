@@ -25,6 +25,8 @@ SIGNATURE_HEADER = "Mtfed-Signature"
 
 MAXIMUM_PIECE_SIZE = 768 * 1024
 """Keeps each request under the 1 MiB body limit of common proxies."""
+SLOWEST_BYTES_PER_SECOND = 12_500
+"""A transfer times out below this rate even if its replica answers, because its connection is dead."""
 MAXIMUM_WAIT_SECONDS = 25.0
 MAXIMUM_VERSION_COUNT = 256
 HEARTBEAT_SECONDS = 3.0
@@ -180,6 +182,7 @@ class PollRequest(Struct, frozen=True, kw_only=True):
     wait_seconds: Annotated[float, Meta(ge=0, le=MAXIMUM_WAIT_SECONDS)]
     key_offer: KeyOffer | None = None
     """It lets a plan name the process as a key holder."""
+    uplink_kilobits_per_second: PositiveCount | None = None
 
 
 PASSIVE_POLL = PollRequest(handled_round=10**12, wait_seconds=0.0)

@@ -31,7 +31,14 @@ from mtfed.protocol.failover import Failover
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.masking import KeyOffer, MaskingTerms
 from mtfed.protocol.signing import verify_version
-from mtfed.protocol.site_api import Artifact, PollRequest, PollResponse, ProbeRequest, VersionsRequest
+from mtfed.protocol.site_api import (
+    SLOWEST_BYTES_PER_SECOND,
+    Artifact,
+    PollRequest,
+    PollResponse,
+    ProbeRequest,
+    VersionsRequest,
+)
 from mtfed.protocol.trust import follow_chain
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.site.egress import Egress
@@ -47,6 +54,7 @@ _MINIMUM_SEGMENT_SIZE = 64 * 1024
 _IDLE_SEGMENT_SIZE = 128 * 1024
 """At most this many bytes of a background download are in flight when a round starts."""
 _MAXIMUM_MANIFEST_SIZE = 64 * 1024**2
+_LINK_PROBE_SIZE = 64 * 1024
 _EMPTY_PROBE = ProbeRequest(padding=b"", response_size=0)
 _logger = logging.getLogger(__name__)
 
@@ -135,6 +143,8 @@ class SiteClient(Failover):
         A silent replica is noticed only after the wait, which is therefore short during a round and ends
         when the next one is due. It grows while no round comes, which bounds the load of idle sites.
         """
+        if (key_offer := self.create_key_offer()) and self.link.kilobits_per_second is None:
+            await self._measure_uplink()
         seconds_to_round = self._expected_round_time - time.monotonic()
         wait_seconds = min(
             self.timeout_seconds / 2 + max(seconds_to_round, -seconds_to_round / 4),
@@ -143,7 +153,10 @@ class SiteClient(Failover):
             site_api.MAXIMUM_WAIT_SECONDS,
         )
         request = PollRequest(
-            handled_round=handled_round, wait_seconds=wait_seconds, key_offer=self.create_key_offer()
+            handled_round=handled_round,
+            wait_seconds=wait_seconds,
+            key_offer=key_offer,
+            uplink_kilobits_per_second=self.link.kilobits_per_second,
         )
         response = await self.call_endpoint(site_api.POLL, request, wait_seconds=wait_seconds)
         if terms := response.assignment.masking if response.assignment else response.masking:
@@ -151,6 +164,20 @@ class SiteClient(Failover):
         if response.expected_idle_seconds is not None:
             self._expected_round_time = time.monotonic() + response.expected_idle_seconds
         return response
+
+    async def _measure_uplink(self) -> None:
+        """Key holders are chosen by their links, also for the first round."""
+        request = ProbeRequest(
+            padding=bytes(min(_LINK_PROBE_SIZE, self.link.maximum_burst_size)), response_size=0
+        )
+
+        async def send_probe(url: str) -> None:
+            start_time = time.monotonic()
+            timeout_seconds = self.timeout_seconds + len(request.padding) / SLOWEST_BYTES_PER_SECOND
+            await self.egress.call_endpoint(url, site_api.PROBE, request, timeout_seconds=timeout_seconds)
+            self.link.add_sample(len(request.padding), time.monotonic() - start_time)
+
+        await self.retry_operation(send_probe)
 
     async def get_latest(self, definition: Definition) -> VersionRecord:
         """Return the verified record of the latest version, without asking for an assignment."""

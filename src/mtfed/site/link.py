@@ -47,13 +47,17 @@ class LinkEstimator:
         """The most that one request may send or ask for, as socket buffers fill regardless of the cap."""
         return max(MINIMUM_SAMPLE_SIZE, int(_SHORT_PIECE_SECONDS * self._maximum_bytes_per_second))
 
-    def get_piece_size(self, *, acknowledged_size: int, unsent_size: int) -> int:
+    def get_piece_size(self, *, acknowledged_size: int, unsent_size: int, has_failed: bool = False) -> int:
         """Pieces grow with `acknowledged_size`, the bytes since the last failure, and shrink at the end.
 
         The receipt waits until the last piece has been forwarded to a peer, so that one should be short.
+        A busy replica lowers the estimate too, and smaller pieces would add to its load. So until the upload
+        `has_failed`, the short piece is that of the best recent sample, and at least that of 1 Mbps.
         """
         seconds = self.get_transfer_seconds(min(3 * acknowledged_size, 2 * unsent_size / 3))
         size = min(max(seconds, _SHORT_PIECE_SECONDS), _LONG_PIECE_SECONDS) * self.bytes_per_second
+        if not has_failed:
+            size = max(size, _SHORT_PIECE_SECONDS * max([_ASSUMED_BYTES_PER_SECOND, *self._recent_rates]))
         size = min(int(size), MAXIMUM_PIECE_SIZE, self.maximum_burst_size)
         return max(MINIMUM_SAMPLE_SIZE, size)
 

@@ -46,7 +46,9 @@ class Polling:
     async def answer_poll(self, site: AuthenticatedSite, request: PollRequest) -> PollResponse:
         if request.handled_round == PASSIVE_POLL.handled_round:
             return await self._wait_for_change(site, request)
-        self._monitor.record_request(site, Phase.IDLE, poll=request)
+        self._monitor.record_request(
+            site, Phase.IDLE, poll=request, uplink_kilobits_per_second=request.uplink_kilobits_per_second
+        )
         try:
             return await self._wait_for_change(site, request)
         finally:
@@ -84,12 +86,12 @@ class Polling:
         await view.synchronize_revision(since=arrival_time)
         self._check_access(site.site_id)
         assignment = await self._find_assignment(site, request.handled_round)
-        masking = None if assignment else await self._find_held_terms(site)
+        masking = await self._find_held_terms(site)
         federation = view.settings.settings
         return PollResponse(
             latest=view.round.latest,
             assignment=assignment,
-            masking=masking,
+            masking=None if assignment else masking,
             masked_only_tasks=view.sites[site.site_id].masked_only_tasks,
             task_names=tuple(federation.tasks),
             label_counts=view.sites[site.site_id].label_counts,
@@ -103,12 +105,16 @@ class Polling:
         )
 
     async def _find_held_terms(self, site: AuthenticatedSite) -> MaskingTerms | None:
-        """Return the terms of the unfinished round, if the site is one of its key holders."""
+        """Return the terms of the unfinished round, if the site is one of its key holders, to be sent."""
         terms = None
         if self._view.round.state is not RoundState.FINISHED:
             with contextlib.suppress(OutdatedPlanError):
                 terms = (await self._history.get_plan(self._view.round)).masking
-        return terms if terms is not None and site.site_id in terms.holder_ids else None
+        if terms is None or site.site_id not in terms.holder_ids:
+            return None
+        if terms.key_holders[terms.holder_ids.index(site.site_id)].instance_id == site.caller.instance_id:
+            self._monitor.watch_key_holder(site, terms.round_number)
+        return terms
 
     async def _find_plan(self, site: AuthenticatedSite, handled_round: int) -> RoundPlan | None:
         """Return the plan of the open round, if the site has yet to answer it."""

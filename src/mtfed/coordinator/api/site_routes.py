@@ -228,6 +228,7 @@ class SiteRoutes:
     async def _list_envelopes(
         self, site: AuthenticatedSite, request: site_api.EnvelopesRequest
     ) -> site_api.EnvelopesResponse:
+        self._monitor.watch_key_holder(site, request.round_number, is_serving=True)
         return await self._relay.list_envelopes(site.site_id, request)
 
     async def _receive_answer(

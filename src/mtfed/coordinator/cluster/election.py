@@ -1,12 +1,13 @@
 """Choosing the replica that drives rounds. Two leaders at once cost duplicate work, never safety."""
 
-import asyncio
 import logging
+import math
 import random
 import time
 from collections.abc import Callable
 from typing import NoReturn
 
+from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.base import encode
 from mtfed.protocol.errors import UnavailableError
@@ -19,21 +20,29 @@ _logger = logging.getLogger(__name__)
 
 
 class Election:
-    """The leader keeps rewriting `LEADER_KEY`. When it is unchanged for the timeout, a follower takes it."""
+    """The leader keeps rewriting `LEADER_KEY`. When it is unchanged for the timeout, a follower takes it.
+
+    The connections of a process that exits close at once, and then a follower does not wait.
+    """
 
     def __init__(
-        self, view: ClusterView, *, name: str, timeout_seconds: float, get_idle_seconds: Callable[[], float]
+        self,
+        view: ClusterView,
+        peers: Peers,
+        *,
+        timeout_seconds: float,
+        get_idle_seconds: Callable[[], float],
     ) -> None:
         """`get_idle_seconds` returns the time until the next scheduled round, or 0 without a schedule."""
         self._get_idle_seconds = get_idle_seconds
         self._view = view
-        self._name = name
+        self._peers = peers
         self._timeout_seconds = timeout_seconds
         self._resigned_until = 0.0
 
     @property
     def is_leader(self) -> bool:
-        return self._view.leader is not None and self._view.leader.name == self._name
+        return self._view.leader is not None and self._view.leader.name == self._peers.name
 
     def resign_leadership(self) -> None:
         """Stop the heartbeats for long enough that another replica can take over."""
@@ -55,16 +64,25 @@ class Election:
             if is_idle:
                 maximum_seconds = _MAXIMUM_IDLE_TIMEOUT_FACTOR * timeout_seconds
                 timeout_seconds = max(timeout_seconds, min(self._get_idle_seconds(), maximum_seconds))
-            is_vacant = self._view.leader is None or now - changed_at >= timeout_seconds
+            is_vacant = self._has_leader_exited() or now - changed_at >= timeout_seconds
             is_due = self.is_leader and (not is_idle or now - changed_at >= timeout_seconds / 4)
             if (is_due or is_vacant) and now >= self._resigned_until:
                 await self._write_heartbeat(conditions)
-            await asyncio.sleep(random.uniform(0.8, 1.0) * self._timeout_seconds / _HEARTBEATS_PER_TIMEOUT)
+            interval_seconds = random.uniform(0.8, 1.0) * self._timeout_seconds / _HEARTBEATS_PER_TIMEOUT
+            await self._peers.peer_disconnected.wait(interval_seconds)
+
+    def _has_leader_exited(self) -> bool:
+        """An old disconnection does not count, so a firewall between two replicas causes no flapping."""
+        if (leader := self._view.leader) is None:
+            return True
+        return (
+            time.monotonic() - self._peers.disconnected_at.get(leader.name, -math.inf) < self._timeout_seconds
+        )
 
     async def _write_heartbeat(self, conditions: dict[str, int]) -> None:
         was_leader = self.is_leader
         record = LeaderRecord(
-            name=self._name,
+            name=self._peers.name,
             round_number=self._view.round.round_number,
             round_age_seconds=self._view.round_age_seconds,
         )

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 import aiohttp
 
 from mtfed.coordinator.cluster import peer_api
+from mtfed.coordinator.cluster.view import Signal
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.client import call_endpoint, fetch_bytes
 from mtfed.protocol.cluster import (
@@ -39,6 +40,9 @@ class Peers:
         if self.name not in self._addresses:
             raise ConfigurationError(f"{paths.configuration}: name {self.name!r} is not among `replicas`")
         self._failed_at: dict[str, float] = {}
+        self.disconnected_at: dict[str, float] = {}
+        """When a connection to a peer first closed or was refused, since its last response."""
+        self.peer_disconnected = Signal()
         # A cold start has no metadata to read, so the addresses of replacements are also kept on disk.
         self._address_path = paths.data_directory / "addresses.v1.msgpack"
         if self._address_path.exists():
@@ -82,9 +86,13 @@ class Peers:
     ) -> ResponseT:
         url = self._addresses[name].get_url(Service.PEER)
         try:
-            return await call_endpoint(self._session, url, endpoint, request, timeout_seconds=timeout_seconds)
+            response = await call_endpoint(
+                self._session, url, endpoint, request, timeout_seconds=timeout_seconds
+            )
         except (RequestError, UnavailableError) as error:
             raise self._record_failure(name, error) from error
+        self.disconnected_at.pop(name, None)
+        return response
 
     async def fetch_blob(self, name: str, key: BlobKey) -> bytes | ErrorCode:
         """Return the peer's copy, unverified. If it has none, return `NOT_FOUND` or `NOT_CAUGHT_UP`."""
@@ -100,6 +108,9 @@ class Peers:
 
     def _record_failure(self, name: str, error: Exception) -> UnavailableError:
         self._failed_at[name] = time.monotonic()
+        if isinstance(error.__cause__, aiohttp.ClientConnectionError) and name not in self.disconnected_at:
+            self.disconnected_at[name] = time.monotonic()
+            self.peer_disconnected.notify_waiters()
         return UnavailableError(f"replica {name}: {error}")
 
     def _merge_addresses(self, addresses: Iterable[ReplicaAddress]) -> bool:

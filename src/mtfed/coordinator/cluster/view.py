@@ -15,7 +15,6 @@ from mtfed.protocol.base import T, decode
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.errors import MetadataStoreError, UnavailableError
 from mtfed.protocol.listings import Tags
-from mtfed.protocol.masking import REQUIRED_ANSWER_COUNT
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.trust import TrustChain
 from mtfed.runtime.concurrency import cancel_tasks, create_shared_task
@@ -110,9 +109,8 @@ class ClusterView:
     def list_receipts_by_revision(self) -> list[Receipt]:
         return self._sort_by_revision(records.RECEIPT_PREFIX, self.receipts)
 
-    def list_first_answers(self) -> list[Receipt]:
-        """Return the answers that unmask the sealed round. Every replica selects the same ones."""
-        return self._sort_by_revision(records.ANSWER_PREFIX, self.answers)[:REQUIRED_ANSWER_COUNT]
+    def list_answers_by_revision(self) -> list[Receipt]:
+        return self._sort_by_revision(records.ANSWER_PREFIX, self.answers)
 
     def _sort_by_revision(self, prefix: str, receipts: Mapping[str, Receipt]) -> list[Receipt]:
         """The site's ID orders the receipts of one transaction."""

@@ -6,6 +6,7 @@ and to be ready for a failover.
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass, replace
 
@@ -16,10 +17,12 @@ from mtfed.codec import Model, compute_training_encoder
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.rounds.key_holders import ANSWER_REFUSAL_REASONS, KeyHolderHistory
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError, StorageError, UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, VersionRecord
+from mtfed.protocol.masking import REQUIRED_ANSWER_COUNT
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.storage import records
 from mtfed.storage.rebuilding import RebuiltVersion
@@ -51,6 +54,7 @@ class Aggregator:
         self._replicator = replicator
         self._alerts = alerts
         self._thread_count = thread_count
+        self.holder_history = KeyHolderHistory()
         self._lock = asyncio.Lock()
         """One computation at a time: each holds several copies of the model."""
         self._version: _Version | None = None
@@ -97,12 +101,32 @@ class Aggregator:
             parent = await self._load_version(record.latest)
             if parent.lacks_optimizer_state and not record.is_optimizer_reset:
                 parent = await self._recover_optimizer_state(parent)
-            plan = await self._history.get_plan(record)
             self._aggregate = None
-            self._aggregate = await self._compute_aggregate(
-                parent, plan, receipts, answers, record.is_optimizer_reset
-            )
+            self._aggregate = await self._aggregate_with_any_pair(parent, record, receipts, answers)
+            message = self.holder_history.describe_wrong_answers(record.round_number)
+            self._alerts.update_alert(AlertKind.KEY_HOLDER, message)
             return self._aggregate
+
+    async def _aggregate_with_any_pair(
+        self, parent: _Version, record: RoundRecord, receipts: Sequence[Receipt], answers: Sequence[Receipt]
+    ) -> Aggregate:
+        """Use the first pair of `answers` that succeeds. If it is not the first, the third one is wrong."""
+        plan, errors = await self._history.get_plan(record), list[RoundRefusedError]()
+        for pair in itertools.combinations(answers, min(len(answers), REQUIRED_ANSWER_COUNT)):
+            try:
+                aggregate = await self._compute_aggregate(
+                    parent, plan, receipts, pair, record.is_optimizer_reset
+                )
+            except RoundRefusedError as error:
+                if error.reason not in ANSWER_REFUSAL_REASONS:
+                    raise
+                errors.append(error)
+                continue
+            for answer in answers if errors else ():
+                if answer not in pair:
+                    self.holder_history.record_wrong_answer(answer.site_id, record.round_number, errors[0])
+            return aggregate
+        raise errors[0]
 
     async def advance_to_version(self, record: VersionRecord) -> None:
         """Load the committed version `record`, and store its optimizer state and any snapshot of it."""

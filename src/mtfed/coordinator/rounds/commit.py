@@ -14,6 +14,7 @@ from mtfed.coordinator.cluster.credentials import Credentials
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator, OptimizerStateLostError
+from mtfed.coordinator.rounds.key_holders import ANSWER_REFUSAL_REASONS
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import ClassMinimumError, FaultySiteError, RefusalReason, RoundRefusedError
@@ -52,7 +53,10 @@ class RoundCommitter:
         conditions: dict[str, int],
         receipts: Sequence[Receipt],
         answers: Sequence[Receipt],
-    ) -> None:
+        *,
+        expects_answer: bool,
+    ) -> bool:
+        """Return False, and record nothing, if `expects_answer` and one of `answers` may be wrong."""
         conditions |= self._view.get_conditions(records.TRUST_KEY)
         sealed_at = self._view.round_changed_at
         answer_seconds = time.monotonic() - sealed_at
@@ -73,6 +77,8 @@ class RoundCommitter:
             tasks = error.tasks.union(record.tasks_below_minimum)
             record = replace(record, tasks_below_minimum=tuple(sorted(tasks)))
         except RoundRefusedError as error:
+            if expects_answer and error.reason in ANSWER_REFUSAL_REASONS:
+                return False
             has_new_settings = record.settings_generation != self._view.settings.generation
             is_superseded = has_new_settings or error.reason is RefusalReason.KEY_HOLDERS_LOST
             result, blobs = self._prepare_refusal(result, receipts, error)
@@ -87,7 +93,7 @@ class RoundCommitter:
             _logger.error("resetting the optimizer in round %d: %s", record.round_number, error)
             reset = replace(record, is_optimizer_reset=True)
             await self._view.swap_records(conditions=conditions, puts={ROUND_KEY: encode(reset)})
-            return
+            return True
         aggregation_seconds = time.monotonic() - sealed_at - answer_seconds
         # Without a plan hash the next round opens at once, at either pace.
         record = replace(record, plan_hash=None) if is_superseded else record
@@ -105,6 +111,7 @@ class RoundCommitter:
                 "seal_to_finish_seconds": round(committed.seal_to_finish_seconds, 3),
             }
             _logger.info("%s round %d", outcome, record.round_number, extra=details)
+        return True
 
     def prepare_version(
         self, result: RoundResult, parent: VersionRecord, aggregate: Aggregate

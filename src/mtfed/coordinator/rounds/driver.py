@@ -30,7 +30,7 @@ from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.masking import KeyHolders
-from mtfed.protocol.rounds import OutdatedPlanError, RoundPlan
+from mtfed.protocol.rounds import OutdatedPlanError, Receipt, RoundPlan
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
@@ -56,6 +56,7 @@ class RoundDriver:
         monitor: SiteMonitor,
         committer: RoundCommitter,
         migrator: Migrator,
+        holder_history: KeyHolderHistory,
     ) -> None:
         self._configuration = configuration
         self._view = view
@@ -67,7 +68,8 @@ class RoundDriver:
         self._committer = committer
         self._migrator = migrator
         self._wait_times = round_logic.WaitTimes()
-        self._holder_history = KeyHolderHistory()
+        self._holder_history = holder_history
+        self._refused_answers: list[Receipt] | None = None
         self._awaited_sites: set[str] = set()
         self._next_check_time = 0.0
 
@@ -172,21 +174,24 @@ class RoundDriver:
     async def _finish_round(self, record: RoundRecord, conditions: dict[str, int]) -> None:
         view = self._view
         # A receipt requires the open round's revision, so these are the receipts at the seal.
-        receipts, answers = view.get_sorted_receipts(), view.list_first_answers()
+        receipts, answers = view.get_sorted_receipts(), view.list_answers_by_revision()
+        expects_answer = False
         with contextlib.suppress(OutdatedPlanError):
             plan = await self._history.get_plan(record)
-            self._holder_history.last_terms = plan.masking
+            self._holder_history.last_terms = terms = plan.masking
             waited_seconds = time.monotonic() - max(view.round_changed_at, view.outage_ended_at)
-            if (
-                plan.masking is not None
-                and needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers))
-                and can_answer(
-                    plan.masking.key_holders, view.answers, self._monitor.table, self._monitor.get_context()
+            if terms is not None and waited_seconds < compute_answer_timeout(terms):
+                answered_sites, monitor = [answer.site_id for answer in answers], self._monitor
+                expects_answer = can_answer(
+                    terms.key_holders, answered_sites, monitor.table, monitor.get_context()
                 )
-                and waited_seconds < compute_answer_timeout(plan.masking)
-            ):
+            is_short = needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers))
+            if expects_answer and (is_short or answers == self._refused_answers):
                 return
-        await self._committer.finish_round(record, conditions, receipts, answers)
+        if not await self._committer.finish_round(
+            record, conditions, receipts, answers, expects_answer=expects_answer
+        ):
+            self._refused_answers = answers
 
     async def _seal_round(self, record: RoundRecord, conditions: dict[str, int]) -> None:
         view = self._view

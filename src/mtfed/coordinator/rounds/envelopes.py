@@ -19,6 +19,8 @@ from mtfed.storage.records import RoundState
 _MINIMUM_BATCH_LENGTH = 16
 """A request waits for this many envelopes while the round is open."""
 _MAXIMUM_BATCH_LENGTH = 128
+_AWAITED_HOLDER_WAIT_SECONDS = 0.5
+"""Until a key holder has sent its own update, its requests tell `SiteMonitor` that it is running."""
 
 
 class EnvelopeRelay:
@@ -34,10 +36,11 @@ class EnvelopeRelay:
             await view.synchronize_revision()
         self._require_unfinished(request.round_number)
         terms = get_held_terms(await self._history.get_plan(view.round), site_id)
+        wait_seconds = ENVELOPE_WAIT_SECONDS if site_id in view.receipts else _AWAITED_HOLDER_WAIT_SECONDS
         while (
             view.round.state is RoundState.OPEN
             and len(view.receipts) < request.known_count + _MINIMUM_BATCH_LENGTH
-            and (remaining_seconds := start_time + ENVELOPE_WAIT_SECONDS - time.monotonic()) > 0
+            and (remaining_seconds := start_time + wait_seconds - time.monotonic()) > 0
         ):
             await view.wait_for_change(view.revision, remaining_seconds)
         self._require_unfinished(request.round_number)

@@ -52,7 +52,11 @@ class RoundFollower:
         except OutdatedPlanError:
             return  # The leader refuses the round.
         while view.round is record:
-            revision, receipts, answers = view.revision, view.get_sorted_receipts(), view.list_first_answers()
+            revision, receipts, answers = (
+                view.revision,
+                view.get_sorted_receipts(),
+                view.list_answers_by_revision(),
+            )
             if not needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers)):
                 if not self._election.is_leader:
                     with contextlib.suppress(RoundRefusedError):

@@ -7,7 +7,8 @@ from collections.abc import Collection, Iterator, Mapping
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
 from mtfed.masking.envelopes import verify_key_holder
 from mtfed.masking.shares import get_share_size
-from mtfed.protocol.errors import RefusalReason, VerificationError
+from mtfed.protocol.admin_api import format_names
+from mtfed.protocol.errors import RefusalReason, RoundRefusedError, VerificationError
 from mtfed.protocol.masking import (
     KEY_HOLDER_COUNT,
     REQUIRED_ANSWER_COUNT,
@@ -16,23 +17,39 @@ from mtfed.protocol.masking import (
     MaskingTerms,
 )
 from mtfed.protocol.rounds import RoundPlan
-from mtfed.protocol.site_api import Phase
+from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND, Phase
 
 _FAST_KILOBITS_PER_SECOND = 20_000
 """An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
 _FAILOVER_SECONDS = 30.0
-_SLOWEST_BYTES_PER_SECOND = 12_500
 _AVOIDED_ROUND_COUNTS = {RefusalReason.KEY_HOLDERS_LOST: 1, RefusalReason.IMPLAUSIBLE_SUM: 1000}
-"""A wrong answer makes the sum implausible, and nothing shows which of the two it was."""
+"""A wrong answer makes the sum implausible, and only a third answer shows which of the two it was."""
+ANSWER_REFUSAL_REASONS = (*_AVOIDED_ROUND_COUNTS, RefusalReason.FAULTY_SITE)
+"""One wrong answer can cause these, so another pair of answers may succeed."""
 
 
 class KeyHolderHistory:
-    """The key holders of the refused rounds that one leader has seen. They may have been the cause."""
+    """The key holders of the failed aggregations that one replica has seen. They may have been the cause."""
 
     def __init__(self) -> None:
         self.last_terms: MaskingTerms | None = None
         self._suspects: list[tuple[int, str]] = []
         """The last round that avoids a site, and the site."""
+        self._wrong_answers: dict[str, tuple[int, str]] = {}
+        """By site, the last round that avoids it, and the description of its answer."""
+
+    def record_wrong_answer(self, site_id: str, round_number: int, error: RoundRefusedError) -> None:
+        last_round = round_number + _AVOIDED_ROUND_COUNTS[RefusalReason.IMPLAUSIBLE_SUM]
+        self._suspects.append((last_round, site_id))
+        self._wrong_answers[site_id] = (last_round, f"{site_id} in round {round_number} ({error})")
+
+    def describe_wrong_answers(self, round_number: int) -> str | None:
+        descriptions = [
+            text for last_round, text in self._wrong_answers.values() if last_round >= round_number
+        ]
+        if not descriptions:
+            return None
+        return f"key holders gave a wrong answer, and are avoided: {format_names(descriptions)}"
 
     def record_outcome(self, round_number: int, reason: RefusalReason | None) -> None:
         terms, self.last_terms = self.last_terms, None
@@ -96,13 +113,13 @@ def needs_answers(plan: RoundPlan, *, receipt_count: int, answer_count: int) -> 
 
 def compute_answer_timeout(terms: MaskingTerms) -> float:
     """Return how long a sealed round waits for key holders that run: for a failover, and a very slow link."""
-    return _FAILOVER_SECONDS + sum(map(get_share_size, terms.segments.values())) / _SLOWEST_BYTES_PER_SECOND
+    return _FAILOVER_SECONDS + sum(map(get_share_size, terms.segments.values())) / SLOWEST_BYTES_PER_SECOND
 
 
 def can_answer(
     holders: KeyHolders, answered_sites: Collection[str], table: LivenessTable, context: RoundContext
 ) -> bool:
-    """Whether enough of `holders` have answered, or still run the process that has the key."""
+    """Whether another answer can come from a process that has its key, and make enough answers in all."""
     running = {
         (process.site_id, process.instance_id)
         for process in table.list_processes(holder.site_id for holder in holders)
@@ -112,4 +129,5 @@ def can_answer(
         holder.site_id in answered_sites or (holder.site_id, holder.instance_id) in running
         for holder in holders
     )
-    return count >= REQUIRED_ANSWER_COUNT or context.is_recovering
+    possible_count = KEY_HOLDER_COUNT if context.is_recovering else count
+    return possible_count >= max(REQUIRED_ANSWER_COUNT, len(answered_sites) + 1)

@@ -31,6 +31,8 @@ _BACKOFF_FACTORS = (2, 8, 32, 128)
 _CATCH_UP_PHASES = (Phase.IDLE, Phase.DOWNLOADING, Phase.CATCHING_UP)
 _MAXIMUM_TRANSFER_SECONDS = 30.0
 _ASSUMED_KILOBITS_PER_SECOND = 1000
+_UNQUEUED_KILOBITS_PER_SECOND = 4000
+"""On a slower link a request can wait for over a second behind a piece of an upload."""
 _MAXIMUM_INSTANCE_COUNT = 3
 _DUPLICATE_OVERLAP_SECONDS = 5.0
 """The last request of a process that has exited can arrive this long after its successor's first."""
@@ -169,17 +171,23 @@ class LivenessTable:
 
     def start_timeout(self, site_id: str, instance_id: int, now: float, *, is_disconnected: bool) -> None:
         """Record that the poll has been answered, or that the connection of the last request has closed."""
-        previous = self._sites.get(site_id, {}).get(instance_id)
-        if previous is not None and previous.observer_id == self.observer_id and not previous.is_disconnected:
+        previous = self._find_observed_process(site_id, instance_id)
+        if previous and not previous.is_disconnected:
             changed = replace(previous, timeout_started_at=now, is_disconnected=is_disconnected)
             if changed.expires_at < previous.expires_at:
                 self._change_process(changed, sequence=next(self._sequences))
 
     def end_transfer(self, site_id: str, instance_id: int, now: float) -> None:
         """Record that the connection of the last transfer has closed."""
-        previous = self._sites.get(site_id, {}).get(instance_id)
-        if previous and previous.observer_id == self.observer_id and previous.transfer_ends_at > now:
+        previous = self._find_observed_process(site_id, instance_id)
+        if previous and previous.transfer_ends_at > now:
             self._change_process(previous, transfer_ends_at=now, sequence=next(self._sequences))
+
+    def record_silence(self, site_id: str, instance_id: int) -> None:
+        """Record that a key holder has stopped asking for envelopes. Its next request undoes this."""
+        previous = self._find_observed_process(site_id, instance_id)
+        if previous and (previous.uplink_kilobits_per_second or 0) >= _UNQUEUED_KILOBITS_PER_SECOND:
+            self._change_process(previous, phase=Phase.STALLED, sequence=next(self._sequences))
 
     def record_delivery(self, caller: Caller, round_number: int) -> None:
         if (previous := self._find_instance(caller)) and previous.delivered_round < round_number:
@@ -288,6 +296,11 @@ class LivenessTable:
                 backoff=max(own.backoff, other.backoff, key=lambda backoff: backoff.missed_round),
             )
         )
+
+    def _find_observed_process(self, site_id: str, instance_id: int) -> ProcessRecord | None:
+        """Return the process, if this replica has received its last request."""
+        process = self._sites.get(site_id, {}).get(instance_id)
+        return process if process and process.observer_id == self.observer_id else None
 
     def _find_instance(self, caller: Caller) -> ProcessRecord | None:
         """A request without a known instance is attributed to the process that was seen last."""

@@ -23,6 +23,8 @@ from mtfed.protocol.site_api import Caller, DeclineReason, Phase, PollRequest
 from mtfed.storage.records import RoundState
 
 _OPEN_ROUND_INTERVAL_SECONDS = 0.25
+_SILENT_CHECK_COUNT = 10
+"""For a key holder. Unlike a time, a count does not include a pause of this replica."""
 _IDLE_INTERVAL_SECONDS = 3.0
 _RETRY_SECONDS = 1.0
 _RELEASE = importlib.metadata.version("mtfed")
@@ -64,6 +66,8 @@ class SiteMonitor:
         self._peers = peers
         self._connections: dict[tuple[str, int], web.RequestHandler] = {}
         self._transfer_connections: dict[tuple[str, int], web.RequestHandler] = {}
+        self._key_holder_checks: dict[tuple[str, int, int], int] = {}
+        """The checks since the last request for envelopes, by site, instance and round."""
         self._unreported_sites: dict[str, set[str]] = {name: set() for name in peers.get_names()}
         self._unreachable_peers: set[str] = set()
         self._checked = Signal()
@@ -117,6 +121,25 @@ class SiteMonitor:
         if self._connections.get(key) is site.connection:
             self.table.start_timeout(*key, time.monotonic(), is_disconnected=False)
 
+    def watch_key_holder(
+        self, site: AuthenticatedSite, round_number: int, *, is_serving: bool = False
+    ) -> None:
+        """Once it has its terms, a key holder `is_serving`: it keeps asking for envelopes until the seal."""
+        key = (site.site_id, site.caller.instance_id, round_number)
+        if is_serving or key not in self._key_holder_checks:
+            self._key_holder_checks[key] = 0
+
+    def _check_key_holders(self) -> None:
+        view = self._view
+        for key, count in list(self._key_holder_checks.items()):
+            site_id, instance_id, round_number = key
+            self._key_holder_checks[key] = count + 1
+            is_open = view.round.round_number == round_number and view.round.state is RoundState.OPEN
+            if not is_open or site_id in view.receipts:
+                del self._key_holder_checks[key]
+            elif count == _SILENT_CHECK_COUNT:
+                self.table.record_silence(site_id, instance_id)
+
     def check_capabilities(self, site: AuthenticatedSite, required: int) -> None:
         """Refuse a site that is too old, with a code that every release knows and shows to its operator."""
         if required & ~site.caller.capabilities:
@@ -150,6 +173,7 @@ class SiteMonitor:
                 self.table.end_transfer(*key, time.monotonic())
             for key in _remove_closed_connections(self._connections):
                 self.table.start_timeout(*key, time.monotonic(), is_disconnected=True)
+            self._check_key_holders()
             changed_sites = self.table.take_changed_sites()
             for site_ids in self._unreported_sites.values():
                 site_ids |= changed_sites

@@ -10,13 +10,11 @@ from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.endpoint import Endpoint
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError, VerificationError
 from mtfed.protocol.rounds import Receipt
-from mtfed.protocol.site_api import UploadRequest, UploadResponse
+from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND, UploadRequest, UploadResponse
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.client import SiteClient, is_timeout
 
-_SLOWEST_BYTES_PER_SECOND = 12_500
-"""A piece times out below this rate even if its replica answers, because its connection is dead."""
 _INGEST_TIMEOUT_SECONDS = 60.0
 _MAXIMUM_ATTEMPT_COUNT = 5
 """Bounds the returns to a replica without progress there, the probes of each, and the digest mismatches."""
@@ -59,7 +57,7 @@ class _Upload:
         self.receipt: Receipt | None = None
         self.offset = None if is_resumed else 0
         """The offset that the receiver expects. After a failure it is unknown."""
-        self._has_sent_last_piece = False
+        self._has_failed = self._has_sent_last_piece = False
         self._receiver_url: str | None = None
         """The replica that has the pieces sent so far."""
         self._acknowledged_size = 0
@@ -74,7 +72,7 @@ class _Upload:
         offset, self.offset = self.offset, None
         try:
             if offset is None:
-                self._acknowledged_size = 0
+                self._acknowledged_size, self._has_failed = 0, True
                 url, response = await self._find_receiver(url)
             else:
                 response = UploadResponse(offset=offset)
@@ -120,7 +118,7 @@ class _Upload:
         if unsent_size <= 0:
             return await self._wait_for_receipt(url)
         size = self._client.link.get_piece_size(
-            acknowledged_size=self._acknowledged_size, unsent_size=unsent_size
+            acknowledged_size=self._acknowledged_size, unsent_size=unsent_size, has_failed=self._has_failed
         )
         self._has_sent_last_piece |= size >= unsent_size
         response = await self._send_piece(url, offset, self._payload[offset : offset + size])
@@ -180,7 +178,7 @@ class _Upload:
         Socket buffers and proxies hide a request's progress, so silence alone does not distinguish a
         degraded link from a dead replica.
         """
-        timeout_seconds = 2 * self._client.timeout_seconds + len(request.data) / _SLOWEST_BYTES_PER_SECOND
+        timeout_seconds = 2 * self._client.timeout_seconds + len(request.data) / SLOWEST_BYTES_PER_SECOND
         call = asyncio.create_task(
             self._client.egress.call_endpoint(url, self._endpoint, request, timeout_seconds=timeout_seconds)
         )
