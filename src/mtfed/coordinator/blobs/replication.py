@@ -1,9 +1,9 @@
 """Making blobs durable on a majority of the replicas, and reading them from any."""
 
 import asyncio
-import itertools
 import logging
 from collections.abc import Iterable, Mapping
+from pathlib import Path
 
 from mtfed.coordinator.blobs.transfers import OutgoingTransfer, Receiver, Sender
 from mtfed.coordinator.cluster.peer_api import (
@@ -41,13 +41,16 @@ class Replicator:
         results = await self.receiver.receive_pieces(request.pieces, self._create_acknowledgement())
         return StorePiecesResponse(results=tuple(results))
 
-    def create_transfer(self, key: BlobKey, *, size: int, owner: str) -> OutgoingTransfer:
-        return OutgoingTransfer(self._sender, key, size=size, owner=owner)
+    def create_transfer(self, key: BlobKey, path: Path, *, size: int, owner: str) -> OutgoingTransfer:
+        return OutgoingTransfer(self._sender, key, path, size=size, owner=owner)
 
     async def store_blobs_durably(self, blobs: Mapping[BlobKey, Buffer]) -> dict[str, int]:
         """Store `blobs` here and on a majority. Return the conditions of a transaction that names them."""
         await asyncio.gather(*(asyncio.to_thread(self.blobs.put_blob, *item) for item in blobs.items()))
-        transfers = [self.create_transfer(key, size=len(data), owner=str(key)) for key, data in blobs.items()]
+        transfers = [
+            self.create_transfer(key, self.blobs.get_path(key), size=len(data), owner=str(key))
+            for key, data in blobs.items()
+        ]
         conditions: dict[str, int] = {}
         for blob_conditions in await asyncio.gather(*map(self.replicate_blob, transfers)):
             # If a replica rejoined between two acknowledgements, the older one must fail the transaction.
@@ -61,6 +64,7 @@ class Replicator:
         The result is the conditions, on the acknowledging replicas' incarnations, of any transaction
         that refers to the blob. If one of them has rejoined since, its disk may lack the blob.
         """
+        transfer.path = self.blobs.get_path(transfer.key)
         acknowledgements = [self._create_acknowledgement()]
         pending = {asyncio.create_task(self._push_blob(name, transfer)) for name in self._peers.get_names()}
         for push in pending:
@@ -96,9 +100,7 @@ class Replicator:
 
     async def repair_blobs(self, keys: Iterable[BlobKey], *, verifies_hash: bool = True) -> list[BlobKey]:
         """Fetch the blobs that are missing here or, if `verifies_hash`, corrupt. Return the lost ones."""
-        if not verifies_hash:  # One call in a thread, because a round has a key for each site.
-            keys = await asyncio.to_thread(list, itertools.filterfalse(self.blobs.contains_blob, list(keys)))
-        remaining_keys = iter(keys)
+        remaining_keys = (key for key in list(keys) if verifies_hash or not self.blobs.contains_blob(key))
         lost_keys = []
         errors = []
 
@@ -145,7 +147,7 @@ class Replicator:
     async def _push_blob(self, name: str, transfer: OutgoingTransfer) -> Acknowledgement | UnavailableError:
         try:
             async with asyncio.timeout(_PUSH_TIMEOUT_SECONDS):
-                return await transfer.complete_transfer(name, self.blobs.get_path(transfer.key))
+                return await transfer.complete_transfer(name)
         except UnavailableError as error:
             return error
         except TimeoutError:

@@ -25,6 +25,7 @@ from mtfed.protocol.base import Digest, hash_bytes, hash_file
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import StorageError, UnavailableError, VerificationError
 from mtfed.runtime.batching import Batcher
+from mtfed.runtime.concurrency import process_cached_files
 from mtfed.storage.blobs import BlobStore, check_digest
 from mtfed.storage.files import read_range, translate_write_errors, write_range
 
@@ -39,7 +40,6 @@ _REQUEST_TIMEOUT_SECONDS = 4 * TIMEOUT_SECONDS
 @dataclass(frozen=True)
 class _Piece:
     transfer: "OutgoingTransfer"
-    path: Path
     offset: int
     size: int
 
@@ -59,17 +59,19 @@ class Sender:
         }
 
     async def send_piece(
-        self, name: str, transfer: "OutgoingTransfer", path: Path, offset: int, *, end_offset: int
+        self, name: str, transfer: "OutgoingTransfer", offset: int, *, end_offset: int
     ) -> StoreBlobResponse:
-        """Send the bytes of `path` from `offset` up to at most `end_offset`, or raise `UnavailableError`."""
-        piece = _Piece(transfer, path, offset, max(0, min(end_offset - offset, _MAXIMUM_REQUEST_SIZE)))
+        """Send the bytes from `offset` up to at most `end_offset`, or raise `UnavailableError`."""
+        piece = _Piece(transfer, offset, max(0, min(end_offset - offset, _MAXIMUM_REQUEST_SIZE)))
         response = await self._batchers[name].submit_item(piece, size=max(piece.size, _MINIMUM_COUNTED_SIZE))
         if response.error is not None:
             raise UnavailableError(f"cannot push blob {transfer.key} to replica {name}: {response.error}")
         return response
 
     async def _send_pieces(self, name: str, pieces: list[_Piece]) -> list[StoreBlobResponse]:
-        outcomes = await asyncio.to_thread(list, map(self._read_piece, pieces))
+        outcomes = await process_cached_files(
+            lambda: list(map(self._read_piece, pieces)), [piece.transfer.size for piece in pieces]
+        )
         request = StorePiecesRequest(pieces=tuple(item for item in outcomes if not isinstance(item, OSError)))
         response = await self.peers.call_endpoint(
             name, peer_api.STORE_PIECES, request, timeout_seconds=_REQUEST_TIMEOUT_SECONDS
@@ -81,10 +83,10 @@ class Sender:
         ]
 
     def _read_piece(self, piece: _Piece) -> StoreBlobRequest | OSError:
-        """A forwarded upload's file can have moved into the blob store, which must fail no other piece."""
+        """An upload's file can just be moving into the blob store, which must fail no other piece."""
         transfer = piece.transfer
         try:
-            data = read_range(piece.path, piece.offset, piece.size)
+            data = read_range(transfer.path, piece.offset, piece.size)
         except OSError as error:
             return error
         return StoreBlobRequest(
@@ -100,7 +102,9 @@ class Sender:
 class OutgoingTransfer:
     """One blob on its way to every peer. In each round, a peer keeps only an `owner`'s newest transfer."""
 
-    def __init__(self, sender: Sender, key: BlobKey, *, size: int, owner: str) -> None:
+    def __init__(self, sender: Sender, key: BlobKey, path: Path, *, size: int, owner: str) -> None:
+        self.path = path
+        """The file that has the bytes. It is read when a piece leaves the queue."""
         self.key = key
         self.size = size
         self.owner = owner
@@ -110,22 +114,22 @@ class OutgoingTransfer:
         self._offsets = defaultdict[str, int](int)
         self._forwarding: dict[str, asyncio.Task[None]] = {}
 
-    def forward_prefix(self, path: Path, available_size: int) -> None:
+    def forward_prefix(self, available_size: int) -> None:
         """Send the first `available_size` bytes of the append-only `path` in the background. Best effort."""
         assert available_size < self.size, "only a validated blob may be completed"
         self._available_size = available_size
         for name in self._sender.peers.get_names():
             if name not in self._forwarding or self._forwarding[name].done():
-                self._forwarding[name] = asyncio.create_task(self._forward_pieces(name, path))
+                self._forwarding[name] = asyncio.create_task(self._forward_pieces(name))
 
-    async def complete_transfer(self, name: str, path: Path) -> Acknowledgement:
+    async def complete_transfer(self, name: str) -> Acknowledgement:
         """Send the rest of the whole blob in `path`, or raise `UnavailableError`."""
         if name in self._forwarding:
             await self._forwarding[name]
         has_restarted = False
         while True:
             offset = self._offsets[name]
-            response = await self._sender.send_piece(name, self, path, offset, end_offset=self.size)
+            response = await self._sender.send_piece(name, self, offset, end_offset=self.size)
             if response.acknowledgement is not None:
                 return response.acknowledgement
             if response.offset <= offset:  # The peer has restarted or dropped the transfer.
@@ -134,13 +138,11 @@ class OutgoingTransfer:
                 has_restarted = True
             self._offsets[name] = response.offset
 
-    async def _forward_pieces(self, name: str, path: Path) -> None:
+    async def _forward_pieces(self, name: str) -> None:
         with contextlib.suppress(UnavailableError):
             while self._offsets[name] < self._available_size:
                 offset = self._offsets[name]
-                response = await self._sender.send_piece(
-                    name, self, path, offset, end_offset=self._available_size
-                )
+                response = await self._sender.send_piece(name, self, offset, end_offset=self._available_size)
                 self._offsets[name] = response.offset
                 if response.offset <= offset:
                     return

@@ -24,6 +24,7 @@ from mtfed.protocol.errors import RefusalReason, RoundRefusedError, StorageError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, Manifest, VersionRecord
 from mtfed.protocol.masking import REQUIRED_ANSWER_COUNT
 from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.runtime.concurrency import process_cached_files
 from mtfed.storage import records
 from mtfed.storage.rebuilding import RebuiltVersion
 from mtfed.storage.records import RoundRecord
@@ -81,14 +82,17 @@ class Aggregator:
                 return
             plan = await self._history.get_plan(record)
             early_sum = self._take_early_sum(await self._history.get_definition(plan.base_version), plan)
-            stored = (
+            stored = [
                 receipt
                 for receipt in receipts
                 if not early_sum.contains_update(receipt)
                 and self._replicator.blobs.contains_blob(records.get_update_key(receipt))
-            )
+            ]
             async with self._repair_on_corruption(receipts):
-                await asyncio.to_thread(early_sum.add_updates, stored, self._read_payload)
+                await process_cached_files(
+                    lambda: early_sum.add_updates(stored, self._read_payload),
+                    [receipt.size for receipt in stored],
+                )
             self._early_sum = early_sum
 
     async def aggregate_round(

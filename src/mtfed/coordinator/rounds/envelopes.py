@@ -1,6 +1,5 @@
 """Forwarding each update's envelope to the round's key holders, while the updates arrive."""
 
-import asyncio
 import time
 
 from mtfed.aggregation.answers import extract_envelopes, get_held_terms
@@ -12,7 +11,7 @@ from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.masking import Envelope
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.site_api import ENVELOPE_WAIT_SECONDS, EnvelopesRequest, EnvelopesResponse
-from mtfed.runtime.concurrency import map_concurrently
+from mtfed.runtime.concurrency import map_concurrently, process_cached_files
 from mtfed.storage import records
 from mtfed.storage.records import RoundState
 
@@ -67,7 +66,9 @@ class EnvelopeRelay:
             payload = await self._replicator.read_required_blob(records.get_update_key(receipt))
             return extract_envelopes(receipt, payload)[index]
 
-        local = await asyncio.to_thread(list, map(read_local_envelope, receipts))
+        local = await process_cached_files(
+            lambda: list(map(read_local_envelope, receipts)), [receipt.size for receipt in receipts]
+        )
         missing = [receipt for receipt, envelope in zip(receipts, local, strict=True) if envelope is None]
         fetched = iter([envelope async for envelope in map_concurrently(fetch_envelope, missing)])
         return [envelope or next(fetched) for envelope in local]

@@ -1,5 +1,6 @@
 """Keeping a replica's aggregator at the current round, whether or not the replica is the leader."""
 
+import asyncio
 import contextlib
 
 from mtfed.coordinator.blobs.history import History
@@ -78,5 +79,6 @@ class RoundFollower:
                 added_count += BATCH_LENGTH  # One batch at a time, because a seal waits for this call.
                 await self._aggregator.add_early(record, list(stored.values())[:added_count])
                 self._metrics.early_updates.inc(BATCH_LENGTH)
+                await asyncio.sleep(0)  # Small updates are added without suspending.
             else:
                 await view.wait_for_change(view.revision, _BLOB_CHECK_SECONDS)

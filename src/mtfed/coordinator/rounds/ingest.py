@@ -28,7 +28,7 @@ from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.rounds import Receipt, RoundPlan, UpdateSummary
 from mtfed.protocol.signing import create_update_statement, verify_signature
 from mtfed.protocol.site_api import UploadRequest, UploadResponse
-from mtfed.runtime.concurrency import create_shared_task
+from mtfed.runtime.concurrency import create_shared_task, process_cached_files
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.files import read_range, write_range
@@ -189,7 +189,7 @@ class Ingest:
         blobs = self._blobs
         path = blobs.temporary_directory / uuid.uuid4().hex
         transfer = self._replicator.create_transfer(
-            key, size=request.size, owner=self._RECEIPT_PREFIX + site_id
+            key, path, size=request.size, owner=self._RECEIPT_PREFIX + site_id
         )
         upload = self._uploads[site_id] = _Upload(key, request.size, path, transfer)
         # An earlier attempt, here or on a peer, may have stored the update without writing the receipt.
@@ -211,7 +211,7 @@ class Ingest:
             raise
         upload.offset += len(data)
         if upload.offset < upload.size:
-            upload.transfer.forward_prefix(upload.path, upload.offset)
+            upload.transfer.forward_prefix(upload.offset)
         self._metrics.uploaded_bytes.inc(len(data))
         reach_failpoint(Failpoint.INGEST_PIECE_RECEIVED, upload.key.round_number)
 
@@ -221,8 +221,10 @@ class Ingest:
         validate_payload = self._create_validator(
             await self._history.get_definition(plan.base_version), plan, site_id
         )
-        summary = await asyncio.get_running_loop().run_in_executor(
-            self._validation_executor, lambda: validate_payload(self._read_upload(upload))
+        summary = await process_cached_files(
+            lambda: validate_payload(self._read_upload(upload)),
+            [upload.size],
+            executor=self._validation_executor,
         )
         reach_failpoint(Failpoint.INGEST_VALIDATED, plan.round_number)
         await asyncio.to_thread(self._store_upload, upload)
