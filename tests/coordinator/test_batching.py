@@ -15,7 +15,7 @@ from mtfed.storage.sqlite import SqliteStore
 
 @pytest.fixture
 async def view(tmp_path):
-    view = ClusterView(timeout_seconds=60)
+    view = ClusterView(timeout_seconds=60, minimum_extension_seconds=30)
     async with SqliteStore(tmp_path / "metadata") as store:
         await view.attach_store(store)
         task = asyncio.create_task(view.follow_changes())

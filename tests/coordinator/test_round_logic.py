@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from mtfed.coordinator.cluster import schedule
 from mtfed.coordinator.rounds import round_logic
 from mtfed.protocol.learning import LearningState, TaskSettings
 from mtfed.protocol.rounds import Member, Quorums, RoundPlan
@@ -59,9 +60,7 @@ def test_seal_decision(receipt_count, awaited_count, has_outdated_quorums, age_s
 
 @pytest.mark.parametrize(("age_seconds", "expected"), [(0, 85), (80, 5), (85, 300), (384, 1), (999, 0)])
 def test_seconds_remaining_include_the_minimum_extension_after_the_deadline(age_seconds, expected):
-    remaining = round_logic.get_seconds_remaining(
-        PLAN, age_seconds=age_seconds, minimum_extension_seconds=300
-    )
+    remaining = schedule.get_seconds_remaining(PLAN, age_seconds=age_seconds, minimum_extension_seconds=300)
     assert remaining == expected
 
 
@@ -78,14 +77,12 @@ def test_seconds_remaining_include_the_minimum_extension_after_the_deadline(age_
 )
 def test_open_decision(changes, is_paused, age_seconds, expected):
     record = SettingsRecord(settings=replace(SETTINGS, **changes), is_paused=is_paused)
-    assert round_logic.get_seconds_to_next_round(FINISHED_ROUND, record, age_seconds=age_seconds) == expected
+    assert schedule.get_seconds_to_next_round(FINISHED_ROUND, record, age_seconds=age_seconds) == expected
 
 
 def test_first_round_of_an_epoch_opens_at_once():
     restored = replace(FINISHED_ROUND, plan_hash=None)
-    assert (
-        round_logic.get_seconds_to_next_round(restored, SettingsRecord(settings=SETTINGS), age_seconds=0) == 0
-    )
+    assert schedule.get_seconds_to_next_round(restored, SettingsRecord(settings=SETTINGS), age_seconds=0) == 0
 
 
 @pytest.mark.parametrize(
@@ -93,4 +90,4 @@ def test_first_round_of_an_epoch_opens_at_once():
 )
 def test_only_the_wait_for_a_scheduled_round_needs_no_leader(changes, expected):
     record = SettingsRecord(settings=SETTINGS, **changes)
-    assert round_logic.get_idle_seconds(FINISHED_ROUND, record, age_seconds=40) == expected
+    assert schedule.get_idle_seconds(FINISHED_ROUND, record, age_seconds=40) == expected

@@ -42,7 +42,6 @@ async def catch_up_replica(
     earlier acknowledgement from this replica, so the references that are read afterwards include every
     blob that depends on one.
     """
-    view = view
     replicator.incarnation = None
     await _seed_store(store, paths.seed, has_peers=bool(peers.get_names()))
     await view.attach_store(store)
@@ -68,9 +67,7 @@ async def catch_up_replica(
         await replicator.repair_blobs([records.get_plan_key(record), *update_keys])
     await repair.repair_history(first_verified_round=record.round_number - _VERIFIED_ROUND_COUNT)
     await history.load_definition()
-    credentials.get_signing_key(
-        history.definition
-    )  # A replica with the wrong key stops now, and not at its first commit.
+    credentials.get_signing_key(history.definition)  # A wrong key stops the replica now, not at a commit.
     replicator.incarnation = incarnation
     _logger.info("caught up", extra={"incarnation": incarnation, "version": record.latest.version})
 

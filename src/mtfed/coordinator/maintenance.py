@@ -5,6 +5,7 @@ import contextlib
 import logging
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
 from typing import NoReturn
 
 from mtfed.coordinator.alerts import AlertKind, Alerts
@@ -34,37 +35,26 @@ _RETRY_SECONDS = 1.0
 _logger = logging.getLogger(__name__)
 
 
+@dataclass
 class Maintenance:
-    def __init__(
-        self,
-        view: ClusterView,
-        peers: Peers,
-        election: Election,
-        replicator: Replicator,
-        history: History,
-        listings: Listings,
-        repair: BlobRepair,
-        retention: BlobRetention,
-        ingests: Sequence[Ingest],
-        follower: RoundFollower,
-        alerts: Alerts,
-    ) -> None:
-        self._view = view
-        self._peers = peers
-        self._election = election
-        self._replicator = replicator
-        self._history = history
-        self._listings = listings
-        self._repair = repair
-        self._retention = retention
-        self._ingests = ingests
-        self._follower = follower
-        self._alerts = alerts
+    _view: ClusterView
+    _peers: Peers
+    _election: Election
+    _replicator: Replicator
+    _history: History
+    _listings: Listings
+    _repair: BlobRepair
+    _retention: BlobRetention
+    _ingests: Sequence[Ingest]
+    _follower: RoundFollower
+    _alerts: Alerts
+
+    def __post_init__(self) -> None:
         self._next_repaired_round = max(
-            0, view.round.last_finished_round - view.settings.settings.retained_round_count + 1
+            0, self._view.round.last_finished_round - self._view.settings.settings.retained_round_count + 1
         )
         self._pruned_snapshot_index = -1
-        self._compactable_revision = view.revision
+        self._compactable_revision = self._view.revision
 
     async def run_jobs(self) -> None:
         async with asyncio.TaskGroup() as tasks:

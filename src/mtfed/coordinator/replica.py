@@ -48,7 +48,6 @@ from mtfed.coordinator.dashboard.source import ReplicaSource
 from mtfed.coordinator.joining import catch_up_replica
 from mtfed.coordinator.maintenance import Maintenance, monitor_host, monitor_supervisor
 from mtfed.coordinator.metrics import Metrics
-from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.aggregator import Aggregator
 from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.coordinator.rounds.driver import RoundDriver
@@ -157,22 +156,18 @@ class _Replica:
         self._alerts = alerts = Alerts()
         self._metrics = metrics = Metrics()
 
-        self._view = view = ClusterView(timeout_seconds=2 * timeout_seconds)
+        self._view = view = ClusterView(
+            timeout_seconds=2 * timeout_seconds,
+            minimum_extension_seconds=configuration.minimum_extension_seconds,
+        )
         self._credentials = credentials = Credentials(paths, configuration, view)
         self._peers = peers = Peers(paths, configuration, session)
-        self._election = election = Election(
-            view,
-            peers,
-            timeout_seconds=timeout_seconds,
-            get_idle_seconds=lambda: round_logic.get_idle_seconds(
-                view.round, view.settings, age_seconds=view.round_age_seconds
-            ),
-        )
+        self._election = election = Election(view, peers, timeout_seconds=timeout_seconds)
         self._health = health = ReplicaHealth(paths, view, peers, election, credentials, alerts)
 
         self._replicator = replicator = Replicator(BlobStore(paths.blob_directory), peers)
         history = History(view, replicator)
-        listings = Listings(history, replicator.blobs, replicator)
+        listings = Listings(history, replicator)
         repair = BlobRepair(view, history, replicator, alerts)
         retention = BlobRetention(view, history, replicator)
 
@@ -224,17 +219,7 @@ class _Replica:
             alerts,
         )
 
-        extension_seconds = configuration.minimum_extension_seconds
-        self._status = status = StatusReporter(
-            view,
-            history,
-            peers,
-            election,
-            monitor,
-            health,
-            alerts,
-            minimum_extension_seconds=extension_seconds,
-        )
+        self._status = status = StatusReporter(view, history, peers, election, monitor, health, alerts)
         authorize = functools.partial(authorize_admin, health, credentials)
         self._peer_routes = create_peer_routes(health, replicator, monitor)
         self._api_routes = [
@@ -249,10 +234,9 @@ class _Replica:
                 ingest,
                 answer_ingest,
                 metrics,
-                minimum_extension_seconds=extension_seconds,
             ).create_routes(),
             *AdminRoutes(
-                view, history, replicator, listings, monitor, migrator, status, authorize=authorize
+                view, history, replicator, listings, monitor, migrator, status, authorize
             ).create_routes(),
             *create_trust_routes(paths, configuration, view, history, credentials, authorize=authorize),
             *create_health_routes(health, view, election, credentials, alerts, metrics),

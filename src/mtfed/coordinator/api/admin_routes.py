@@ -1,6 +1,7 @@
 """The handlers of `mtfed.protocol.admin_api`."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from aiohttp import web
 
@@ -24,27 +25,16 @@ from mtfed.storage import records
 from mtfed.storage.records import RoundRecord
 
 
+@dataclass
 class AdminRoutes:
-    def __init__(
-        self,
-        view: ClusterView,
-        history: History,
-        replicator: Replicator,
-        listings: Listings,
-        monitor: SiteMonitor,
-        migrator: Migrator,
-        status: StatusReporter,
-        *,
-        authorize: Callable[[web.Request], None],
-    ) -> None:
-        self._view = view
-        self._history = history
-        self._replicator = replicator
-        self._listings = listings
-        self._monitor = monitor
-        self._migrator = migrator
-        self._status = status
-        self._authorize = authorize
+    _view: ClusterView
+    _history: History
+    _replicator: Replicator
+    _listings: Listings
+    _monitor: SiteMonitor
+    _migrator: Migrator
+    _status: StatusReporter
+    _authorize: Callable[[web.Request], None]
 
     def create_routes(self) -> list[web.RouteDef]:
         authorize = self._authorize

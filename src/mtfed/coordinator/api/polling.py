@@ -1,17 +1,16 @@
 """The requests that a replica holds open: polls for a version or an assignment, and heartbeats."""
 
-import contextlib
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from mtfed.aggregation.planning import create_assignment
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
-from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
 from mtfed.protocol.masking import MaskingTerms
-from mtfed.protocol.rounds import Assignment, OutdatedPlanError, RoundPlan
+from mtfed.protocol.rounds import Assignment, RoundPlan
 from mtfed.protocol.site_api import (
     HEARTBEAT_SECONDS,
     PASSIVE_POLL,
@@ -24,24 +23,14 @@ from mtfed.protocol.site_api import (
 from mtfed.storage.records import RoundState
 
 
+@dataclass
 class Polling:
-    def __init__(
-        self,
-        view: ClusterView,
-        history: History,
-        monitor: SiteMonitor,
-        peers: Peers,
-        *,
-        check_access: Callable[[str], None],
-        minimum_extension_seconds: float,
-    ) -> None:
-        """`check_access(site_id)` raises if the site is revoked or this replica cannot serve it."""
-        self._view = view
-        self._history = history
-        self._monitor = monitor
-        self._peers = peers
-        self._check_access = check_access
-        self._minimum_extension_seconds = minimum_extension_seconds
+    _view: ClusterView
+    _history: History
+    _monitor: SiteMonitor
+    _peers: Peers
+    _check_access: Callable[[str], None]
+    """Takes a site's ID, and raises if the site is revoked or this replica cannot serve it."""
 
     async def answer_poll(self, site: AuthenticatedSite, request: PollRequest) -> PollResponse:
         if request.handled_round == PASSIVE_POLL.handled_round:
@@ -106,10 +95,9 @@ class Polling:
 
     async def _find_held_terms(self, site: AuthenticatedSite) -> MaskingTerms | None:
         """Return the terms of the unfinished round, if the site is one of its key holders, to be sent."""
-        terms = None
-        if self._view.round.state is not RoundState.FINISHED:
-            with contextlib.suppress(OutdatedPlanError):
-                terms = (await self._history.get_plan(self._view.round)).masking
+        record = self._view.round
+        plan = None if record.state is RoundState.FINISHED else await self._history.find_plan(record)
+        terms = plan.masking if plan else None
         if terms is None or site.site_id not in terms.holder_ids:
             return None
         if terms.key_holders[terms.holder_ids.index(site.site_id)].instance_id == site.caller.instance_id:
@@ -129,11 +117,7 @@ class Polling:
     async def _find_assignment(self, site: AuthenticatedSite, handled_round: int) -> Assignment | None:
         if (plan := await self._find_plan(site, handled_round)) is None:
             return None
-        seconds_remaining = round_logic.get_seconds_remaining(
-            plan,
-            age_seconds=self._view.round_age_seconds,
-            minimum_extension_seconds=self._minimum_extension_seconds,
-        )
+        seconds_remaining = self._view.get_seconds_remaining(plan)
         return create_assignment(plan, site.site_id, seconds_remaining=seconds_remaining)
 
     def _get_expected_idle_seconds(self) -> float | None:
@@ -142,6 +126,4 @@ class Polling:
             return 0.0
         if view.round.quorums is None:  # The first round waits for its sites.
             return None
-        return round_logic.get_seconds_to_next_round(
-            view.round, view.settings, age_seconds=view.round_age_seconds
-        )
+        return view.get_seconds_to_next_round()

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 from typing import get_args
 
 from aiohttp import web
@@ -36,44 +37,25 @@ _PATHS_OF_ANY_EPOCH = (site_api.GET_FEDERATION.path, site_api.HEARTBEAT.path)
 """Through these a site learns of a new epoch, and says that it has not accepted it."""
 
 
+@dataclass
 class SiteRoutes:
-    def __init__(
-        self,
-        health: ReplicaHealth,
-        view: ClusterView,
-        history: History,
-        replicator: Replicator,
-        peers: Peers,
-        credentials: Credentials,
-        monitor: SiteMonitor,
-        ingest: Ingest,
-        answer_ingest: AnswerIngest,
-        metrics: Metrics,
-        *,
-        minimum_extension_seconds: float,
-    ) -> None:
-        self._health = health
-        self._view = view
-        self._history = history
-        self._replicator = replicator
-        self._peers = peers
-        self._credentials = credentials
-        self._monitor = monitor
-        self._ingest = ingest
-        self._answer_ingest = answer_ingest
-        self._relay = EnvelopeRelay(view, history, replicator)
-        self._metrics = metrics
-        self._authenticator = SiteAuthenticator(view, credentials.federation_id)
-        self._read_latest_blob = alru_cache(maxsize=2)(replicator.read_required_blob)
+    _health: ReplicaHealth
+    _view: ClusterView
+    _history: History
+    _replicator: Replicator
+    _peers: Peers
+    _credentials: Credentials
+    _monitor: SiteMonitor
+    _ingest: Ingest
+    _answer_ingest: AnswerIngest
+    _metrics: Metrics
+
+    def __post_init__(self) -> None:
+        self._relay = EnvelopeRelay(self._view, self._history, self._replicator)
+        self._authenticator = SiteAuthenticator(self._view, self._credentials.federation_id)
+        self._read_latest_blob = alru_cache(maxsize=2)(self._replicator.read_required_blob)
         """Every site asks for the latest step and manifest at once, while the disk is busiest."""
-        self._polling = Polling(
-            view,
-            history,
-            monitor,
-            peers,
-            check_access=self._check_access,
-            minimum_extension_seconds=minimum_extension_seconds,
-        )
+        self._polling = Polling(self._view, self._history, self._monitor, self._peers, self._check_access)
 
     def create_routes(self) -> list[web.RouteDef]:
         download_path = site_api.DOWNLOAD_PATH.format(
@@ -166,17 +148,18 @@ class SiteRoutes:
     async def _get_federation(self, site: AuthenticatedSite, _: Empty) -> site_api.FederationResponse:
         await self._synchronize_view(site)
         specification = await self._history.get_specification(self._view.round.latest.version)
+        record = self._view.sites[site.site_id]
         return site_api.FederationResponse(
             epoch=self._view.federation.epoch,
             definition=self._history.definition,
             specification=specification,
             tasks=self._view.settings.settings.tasks,
-            label_counts=self._view.sites[site.site_id].label_counts,
-            excluded_tasks=self._view.sites[site.site_id].excluded_tasks,
-            masked_only_tasks=self._view.sites[site.site_id].masked_only_tasks,
-            miscalibrated_tasks=self._view.sites[site.site_id].miscalibrated_tasks,
-            has_registered=bool(self._view.sites[site.site_id].has_registered),
-            budget_spending=self._view.sites[site.site_id].budget_spending,
+            label_counts=record.label_counts,
+            excluded_tasks=record.excluded_tasks,
+            masked_only_tasks=record.masked_only_tasks,
+            miscalibrated_tasks=record.miscalibrated_tasks,
+            has_registered=bool(record.has_registered),
+            budget_spending=record.budget_spending,
             urls=self._peers.list_api_urls(),
             unix_time=time.time(),
             trust_chain=self._view.trust,

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
+from dataclasses import dataclass
 from typing import NoReturn
 
 from mtfed.aggregation.planning import compute_quorums
@@ -29,34 +30,22 @@ from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.learning import Cycle
-from mtfed.protocol.rounds import OutdatedPlanError, RoundPlan
+from mtfed.protocol.rounds import RoundPlan
 from mtfed.storage.records import RoundRecord, RoundState, SettingsRecord
 
 _PEER_TIMEOUT_SECONDS = 1.0
 _ALERT_INTERVAL_SECONDS = 15.0
 
 
+@dataclass
 class StatusReporter:
-    def __init__(
-        self,
-        view: ClusterView,
-        history: History,
-        peers: Peers,
-        election: Election,
-        monitor: SiteMonitor,
-        health: ReplicaHealth,
-        alerts: Alerts,
-        *,
-        minimum_extension_seconds: float,
-    ) -> None:
-        self._view = view
-        self._history = history
-        self._peers = peers
-        self._election = election
-        self._monitor = monitor
-        self._health = health
-        self._alerts = alerts
-        self._minimum_extension_seconds = minimum_extension_seconds
+    _view: ClusterView
+    _history: History
+    _peers: Peers
+    _election: Election
+    _monitor: SiteMonitor
+    _health: ReplicaHealth
+    _alerts: Alerts
 
     async def get_cluster_status(self) -> ClusterStatus:
         with self._health.translate_store_errors():
@@ -74,7 +63,7 @@ class StatusReporter:
             task: await self._history.get_commit_time(head.changed_version)
             for task, head in manifest.heads.items()
         }
-        plan = await _find_plan(self._history, record)
+        plan = await self._history.find_plan(record)
         refused_round_count, refusal_reason = await self._history.describe_refusals(record)
         is_current = view.round.round_number == record.round_number
         context = dataclasses.replace(self._monitor.get_context(), round_number=record.round_number)
@@ -109,9 +98,7 @@ class StatusReporter:
         }
         current_round = seconds_to_next_round = None
         if record.state is RoundState.FINISHED:
-            seconds_to_next_round = round_logic.get_seconds_to_next_round(
-                record, view.settings, age_seconds=view.round_age_seconds
-            )
+            seconds_to_next_round = view.get_seconds_to_next_round()
         elif plan is not None:
             current_round = self._get_round_status(record, plan, context)
         stall = None
@@ -158,11 +145,7 @@ class StatusReporter:
 
     def _get_round_status(self, record: RoundRecord, plan: RoundPlan, context: RoundContext) -> RoundStatus:
         view, is_open = self._view, record.state is RoundState.OPEN
-        seconds_remaining = round_logic.get_seconds_remaining(
-            plan,
-            age_seconds=view.round_age_seconds,
-            minimum_extension_seconds=self._minimum_extension_seconds,
-        )
+        seconds_remaining = self._view.get_seconds_remaining(plan)
         return RoundStatus(
             round_number=record.round_number,
             state="open" if is_open else "sealed",
@@ -184,13 +167,6 @@ class StatusReporter:
             )
         except UnavailableError:
             return ReplicaStatus(address=address, state="unreachable", is_leader=False)
-
-
-async def _find_plan(history: History, record: RoundRecord) -> RoundPlan | None:
-    try:
-        return None if record.plan_hash is None else await history.get_plan(record)
-    except OutdatedPlanError:
-        return None
 
 
 def _describe_cycle(cycle: Cycle | None, settings: SettingsRecord) -> CycleStatus | None:

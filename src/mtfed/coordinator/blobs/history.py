@@ -1,5 +1,6 @@
 """Reads of immutable records: the definition, plans, round results, manifests and refusals."""
 
+import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import cast
 
@@ -13,7 +14,7 @@ from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
-from mtfed.protocol.rounds import Receipt, RoundPlan, decode_plan
+from mtfed.protocol.rounds import OutdatedPlanError, Receipt, RoundPlan, decode_plan
 from mtfed.storage import records
 from mtfed.storage.rebuilding import Rebuilder
 from mtfed.storage.records import RoundRecord
@@ -56,6 +57,12 @@ class History:
     async def get_plan(self, record: RoundRecord | RoundResult) -> RoundPlan:
         """Return the round's plan, or raise `OutdatedPlanError`."""
         return await self._read_blob(records.get_plan_key(record), RoundPlan)
+
+    async def find_plan(self, record: RoundRecord) -> RoundPlan | None:
+        """Return None if the round has no plan, or one of an earlier release."""
+        with contextlib.suppress(OutdatedPlanError):
+            return None if record.plan_hash is None else await self.get_plan(record)
+        return None
 
     async def get_manifest(self, record: VersionRecord) -> Manifest:
         return await self._read_blob(records.get_manifest_key(record), Manifest)

@@ -10,14 +10,12 @@ from mtfed.protocol.base import T
 from mtfed.protocol.listings import SiteContribution, extract_contribution, extract_validation
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.protocol.validation import VersionValidation
-from mtfed.storage.blobs import BlobStore
 from mtfed.storage.records import get_manifest_key
 
 
 class Listings:
-    def __init__(self, history: History, blobs: BlobStore, replicator: Replicator) -> None:
+    def __init__(self, history: History, replicator: Replicator) -> None:
         self._history = history
-        self._blobs = blobs
         self._replicator = replicator
         self._scan_lock = asyncio.Lock()
         self._ranking = VersionRanking()
@@ -54,7 +52,9 @@ class Listings:
         async with self._scan_lock:  # More threads would only take the interpreter lock from the event loop.
             results = await asyncio.to_thread(
                 lambda: {
-                    key: extract(data) for key in keys if (data := self._blobs.get_blob(key)) is not None
+                    key: extract(data)
+                    for key in keys
+                    if (data := self._replicator.blobs.get_blob(key)) is not None
                 }
             )
         return [

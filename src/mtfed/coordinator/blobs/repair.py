@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from dataclasses import dataclass
 
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
@@ -15,12 +16,12 @@ from mtfed.storage import records
 _CHECK_BATCH_SIZE = 128
 
 
+@dataclass
 class BlobRepair:
-    def __init__(self, view: ClusterView, history: History, replicator: Replicator, alerts: Alerts) -> None:
-        self._view = view
-        self._history = history
-        self._replicator = replicator
-        self._alerts = alerts
+    _view: ClusterView
+    _history: History
+    _replicator: Replicator
+    _alerts: Alerts
 
     async def repair_history(self, *, first_verified_round: int) -> None:
         """Fetch the permanent blobs that are missing, or corrupt from `first_verified_round` on."""

@@ -4,10 +4,10 @@ import logging
 import math
 import random
 import time
-from collections.abc import Callable
 from typing import NoReturn
 
 from mtfed.coordinator.cluster.peers import Peers
+from mtfed.coordinator.cluster.schedule import get_idle_seconds
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.base import encode
 from mtfed.protocol.errors import UnavailableError
@@ -25,16 +25,7 @@ class Election:
     The connections of a process that exits close at once, and then a follower does not wait.
     """
 
-    def __init__(
-        self,
-        view: ClusterView,
-        peers: Peers,
-        *,
-        timeout_seconds: float,
-        get_idle_seconds: Callable[[], float],
-    ) -> None:
-        """`get_idle_seconds` returns the time until the next scheduled round, or 0 without a schedule."""
-        self._get_idle_seconds = get_idle_seconds
+    def __init__(self, view: ClusterView, peers: Peers, *, timeout_seconds: float) -> None:
         self._view = view
         self._peers = peers
         self._timeout_seconds = timeout_seconds
@@ -52,18 +43,19 @@ class Election:
 
     async def run_election(self) -> NoReturn:
         conditions: dict[str, int] = {}
-        changed_at = time.monotonic()
+        view, changed_at = self._view, time.monotonic()
         while True:
             now = time.monotonic()
-            if conditions != self._view.get_conditions(LEADER_KEY):
-                conditions, changed_at = self._view.get_conditions(LEADER_KEY), now
+            if conditions != view.get_conditions(LEADER_KEY):
+                conditions, changed_at = view.get_conditions(LEADER_KEY), now
             # Between rounds the heartbeats are most of a replica's work and disk writes. A needless takeover
             # is free, and so is a late one while no round is due.
-            is_idle = self._view.round.state is RoundState.FINISHED
+            is_idle = view.round.state is RoundState.FINISHED
             timeout_seconds = self._timeout_seconds
             if is_idle:
                 maximum_seconds = _MAXIMUM_IDLE_TIMEOUT_FACTOR * timeout_seconds
-                timeout_seconds = max(timeout_seconds, min(self._get_idle_seconds(), maximum_seconds))
+                idle_seconds = get_idle_seconds(view.round, view.settings, age_seconds=view.round_age_seconds)
+                timeout_seconds = max(timeout_seconds, min(idle_seconds, maximum_seconds))
             is_vacant = self._has_leader_exited() or now - changed_at >= timeout_seconds
             is_due = self.is_leader and (not is_idle or now - changed_at >= timeout_seconds / 4)
             if (is_due or is_vacant) and now >= self._resigned_until:

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import shutil
 from collections.abc import Iterator
+from dataclasses import dataclass
 from datetime import timedelta
 
 from mtfed.coordinator.alerts import Alerts
@@ -23,22 +24,16 @@ _DISCONNECTED_STATE = (
 _logger = logging.getLogger(__name__)
 
 
+@dataclass
 class ReplicaHealth:
-    def __init__(
-        self,
-        paths: ReplicaPaths,
-        view: ClusterView,
-        peers: Peers,
-        election: Election,
-        credentials: Credentials,
-        alerts: Alerts,
-    ) -> None:
-        self._paths = paths
-        self._view = view
-        self._peers = peers
-        self._election = election
-        self._credentials = credentials
-        self._alerts = alerts
+    _paths: ReplicaPaths
+    _view: ClusterView
+    _peers: Peers
+    _election: Election
+    _credentials: Credentials
+    _alerts: Alerts
+
+    def __post_init__(self) -> None:
         self.is_member = False
         """Whether the replica has caught up and `view` follows its local metadata store."""
 

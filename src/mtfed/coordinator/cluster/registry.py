@@ -129,13 +129,13 @@ async def exclude_sites(view: ClusterView, site_ids: Iterable[str]) -> None:
     await view.synchronize_revision()
     request = RegisterTasksRequest(label_counts={})
     await run_concurrently(register_tasks(view, site_id, request) for site_id in view.sites.keys() & site_ids)
-    await _update_record(
+    await update_record(
         view, SETTINGS_KEY, lambda: replace(view.settings, generation=view.settings.generation + 1)
     )
 
 
 async def set_paused(view: ClusterView, *, is_paused: bool) -> None:
-    await _update_record(view, SETTINGS_KEY, lambda: replace(view.settings, is_paused=is_paused))
+    await update_record(view, SETTINGS_KEY, lambda: replace(view.settings, is_paused=is_paused))
 
 
 async def request_retraining(view: ClusterView, retraining_count: int) -> None:
@@ -144,7 +144,7 @@ async def request_retraining(view: ClusterView, retraining_count: int) -> None:
             view.settings, retraining_count=max(view.settings.retraining_count or 0, retraining_count)
         )
 
-    await _update_record(view, SETTINGS_KEY, raise_count)
+    await update_record(view, SETTINGS_KEY, raise_count)
 
 
 def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsRecord:
@@ -157,10 +157,10 @@ def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsR
 
 
 async def _update_site(view: ClusterView, site_id: str, change: Callable[[SiteRecord], SiteRecord]) -> None:
-    await _update_record(view, SITE_PREFIX + site_id, lambda: change(view.sites.get(site_id, SiteRecord())))
+    await update_record(view, SITE_PREFIX + site_id, lambda: change(view.sites.get(site_id, SiteRecord())))
 
 
-async def _update_record(view: ClusterView, key: str, create_record: Callable[[], Struct]) -> None:
+async def update_record(view: ClusterView, key: str, create_record: Callable[[], Struct]) -> None:
     await view.synchronize_revision()
     while not await view.commit_transaction(
         conditions=view.get_conditions(key), puts={key: encode(create_record())}

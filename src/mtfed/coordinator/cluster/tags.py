@@ -1,7 +1,7 @@
 """Names for versions. All tags share one metadata key, which is changed by compare-and-swap."""
 
+from mtfed.coordinator.cluster.registry import update_record
 from mtfed.coordinator.cluster.view import ClusterView
-from mtfed.protocol.base import encode
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.listings import MAXIMUM_TAG_COUNT, TagRequest, Tags
 from mtfed.storage.records import TAGS_KEY
@@ -9,12 +9,7 @@ from mtfed.storage.records import TAGS_KEY
 
 async def set_tag(view: ClusterView, request: TagRequest) -> None:
     """Create, move or delete a tag. Repeating a request has no further effect."""
-    await view.synchronize_revision()
-    while not await view.commit_transaction(
-        conditions=view.get_conditions(TAGS_KEY),
-        puts={TAGS_KEY: encode(_apply_request(view.tags, request, view.round.latest.version))},
-    ):
-        pass
+    await update_record(view, TAGS_KEY, lambda: _apply_request(view.tags, request, view.round.latest.version))
 
 
 def _apply_request(tags: Tags, request: TagRequest, latest_version: int) -> Tags:

@@ -11,11 +11,12 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import select_members
+from mtfed.coordinator.cluster import schedule
 from mtfed.protocol.base import T, decode
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.errors import MetadataStoreError, UnavailableError
 from mtfed.protocol.listings import Tags
-from mtfed.protocol.rounds import Receipt
+from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.trust import TrustChain
 from mtfed.runtime.concurrency import cancel_tasks, create_shared_task
 from mtfed.storage import records
@@ -65,7 +66,8 @@ class ClusterView:
     settings: SettingsRecord
     round: RoundRecord
 
-    def __init__(self, *, timeout_seconds: float) -> None:
+    def __init__(self, *, timeout_seconds: float, minimum_extension_seconds: float) -> None:
+        self._minimum_extension_seconds = minimum_extension_seconds
         self.revision = 0
         self.leader: LeaderRecord | None = None
         self.sites: dict[str, SiteRecord] = {}
@@ -98,6 +100,18 @@ class ClusterView:
     def round_age_seconds(self) -> float:
         """The time since the current round opened."""
         return time.monotonic() - self._round_start[1]
+
+    def get_seconds_to_next_round(self) -> float | None:
+        return schedule.get_seconds_to_next_round(
+            self.round, self.settings, age_seconds=self.round_age_seconds
+        )
+
+    def get_seconds_remaining(self, plan: RoundPlan) -> float:
+        return schedule.get_seconds_remaining(
+            plan,
+            age_seconds=self.round_age_seconds,
+            minimum_extension_seconds=self._minimum_extension_seconds,
+        )
 
     def get_conditions(self, *keys: str) -> dict[str, int]:
         """Return the transaction conditions that `keys` are still as this view has them."""

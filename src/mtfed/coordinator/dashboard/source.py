@@ -1,5 +1,7 @@
 """The replica's reads that the dashboard is built on."""
 
+from dataclasses import dataclass
+
 from mtfed.coordinator.api.status import StatusReporter
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.listings import Listings
@@ -12,24 +14,16 @@ from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 
 
+@dataclass
 class ReplicaSource:
     """The dashboard's `DashboardSource`."""
 
-    def __init__(
-        self,
-        health: ReplicaHealth,
-        view: ClusterView,
-        history: History,
-        replicator: Replicator,
-        listings: Listings,
-        status: StatusReporter,
-    ) -> None:
-        self._health = health
-        self._view = view
-        self._history = history
-        self._replicator = replicator
-        self._listings = listings
-        self._status = status
+    _health: ReplicaHealth
+    _view: ClusterView
+    _history: History
+    _replicator: Replicator
+    _listings: Listings
+    _status: StatusReporter
 
     async def get_status(self) -> admin_api.ClusterStatus:
         return await self._status.get_cluster_status()

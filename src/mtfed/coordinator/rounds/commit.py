@@ -3,6 +3,7 @@
 import logging
 import time
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -30,22 +31,14 @@ _MAXIMUM_SUSPENSION_COUNT = 32
 _logger = logging.getLogger(__name__)
 
 
+@dataclass
 class RoundCommitter:
-    def __init__(
-        self,
-        view: ClusterView,
-        history: History,
-        replicator: Replicator,
-        aggregator: Aggregator,
-        credentials: Credentials,
-        metrics: Metrics,
-    ) -> None:
-        self._view = view
-        self._history = history
-        self._replicator = replicator
-        self._aggregator = aggregator
-        self._credentials = credentials
-        self._metrics = metrics
+    _view: ClusterView
+    _history: History
+    _replicator: Replicator
+    _aggregator: Aggregator
+    _credentials: Credentials
+    _metrics: Metrics
 
     async def finish_round(
         self,

@@ -1,10 +1,10 @@
 """The leader's loop: open, seal, and commit or refuse. Each is one compare-and-swap on `ROUND_KEY`."""
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections.abc import Iterable
+from dataclasses import dataclass
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -30,7 +30,7 @@ from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.masking import KeyHolders
-from mtfed.protocol.rounds import OutdatedPlanError, Receipt, RoundPlan
+from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
@@ -42,33 +42,23 @@ _LOGGED_SITE_COUNT = 20
 _logger = logging.getLogger(__name__)
 
 
+@dataclass
 class RoundDriver:
     """Keeps no state that a round depends on: any replica can take over at any step."""
 
-    def __init__(
-        self,
-        configuration: ReplicaConfiguration,
-        view: ClusterView,
-        election: Election,
-        peers: Peers,
-        history: History,
-        replicator: Replicator,
-        monitor: SiteMonitor,
-        committer: RoundCommitter,
-        migrator: Migrator,
-        holder_history: KeyHolderHistory,
-    ) -> None:
-        self._configuration = configuration
-        self._view = view
-        self._election = election
-        self._peers = peers
-        self._history = history
-        self._replicator = replicator
-        self._monitor = monitor
-        self._committer = committer
-        self._migrator = migrator
+    _configuration: ReplicaConfiguration
+    _view: ClusterView
+    _election: Election
+    _peers: Peers
+    _history: History
+    _replicator: Replicator
+    _monitor: SiteMonitor
+    _committer: RoundCommitter
+    _migrator: Migrator
+    _holder_history: KeyHolderHistory
+
+    def __post_init__(self) -> None:
         self._wait_times = round_logic.WaitTimes()
-        self._holder_history = holder_history
         self._refused_answers: list[Receipt] | None = None
         self._awaited_sites: set[str] = set()
         self._next_check_time = 0.0
@@ -98,9 +88,7 @@ class RoundDriver:
         view = self._view
         seconds: float | None = _TICK_SECONDS
         if view.round.state is RoundState.FINISHED:
-            seconds = round_logic.get_seconds_to_next_round(
-                view.round, view.settings, age_seconds=view.round_age_seconds
-            )
+            seconds = view.get_seconds_to_next_round()
         return (
             max(seconds, _TICK_SECONDS) if seconds is not None and self._election.is_leader else _IDLE_SECONDS
         )
@@ -121,7 +109,7 @@ class RoundDriver:
     async def _open_round(self, previous: RoundRecord, conditions: dict[str, int]) -> None:
         view, history = self._view, self._history
         settings = view.settings
-        if round_logic.get_seconds_to_next_round(previous, settings, age_seconds=view.round_age_seconds) != 0:
+        if view.get_seconds_to_next_round() != 0:
             return
         label_counts, is_masked = view.select_members()
         if len(label_counts) < round_logic.get_required_site_count(previous, settings, is_masked=is_masked):
@@ -176,8 +164,7 @@ class RoundDriver:
         # A receipt requires the open round's revision, so these are the receipts at the seal.
         receipts, answers = view.get_sorted_receipts(), view.list_answers_by_revision()
         expects_answer = False
-        with contextlib.suppress(OutdatedPlanError):
-            plan = await self._history.get_plan(record)
+        if (plan := await self._history.find_plan(record)) is not None:
             self._holder_history.last_terms = terms = plan.masking
             waited_seconds = time.monotonic() - max(view.round_changed_at, view.outage_ended_at)
             if terms is not None and waited_seconds < compute_answer_timeout(terms):
@@ -195,10 +182,9 @@ class RoundDriver:
 
     async def _seal_round(self, record: RoundRecord, conditions: dict[str, int]) -> None:
         view = self._view
-        with contextlib.suppress(OutdatedPlanError):
-            plan = await self._history.get_plan(record)
-            if view.round is not record or not self._decide_seal(record, plan):
-                return
+        plan = await self._history.find_plan(record)
+        if plan is not None and (view.round is not record or not self._decide_seal(record, plan)):
+            return
         reach_failpoint(Failpoint.SEAL_DECIDED, record.round_number)
         sealed = replace(record, state=RoundState.SEALED)
         if await view.swap_records(conditions=conditions, puts={ROUND_KEY: encode(sealed)}):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from dataclasses import dataclass
 
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
@@ -11,7 +12,7 @@ from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator
 from mtfed.coordinator.rounds.key_holders import needs_answers
 from mtfed.protocol.errors import RoundRefusedError
-from mtfed.protocol.rounds import OutdatedPlanError, Receipt
+from mtfed.protocol.rounds import Receipt
 from mtfed.storage import records
 from mtfed.storage.records import RoundRecord, RoundState
 
@@ -19,22 +20,14 @@ _BLOB_CHECK_SECONDS = 1.0
 BATCH_LENGTH = 16
 
 
+@dataclass
 class RoundFollower:
-    def __init__(
-        self,
-        view: ClusterView,
-        election: Election,
-        history: History,
-        replicator: Replicator,
-        aggregator: Aggregator,
-        metrics: Metrics,
-    ) -> None:
-        self._view = view
-        self._election = election
-        self._history = history
-        self._replicator = replicator
-        self._aggregator = aggregator
-        self._metrics = metrics
+    _view: ClusterView
+    _election: Election
+    _history: History
+    _replicator: Replicator
+    _aggregator: Aggregator
+    _metrics: Metrics
 
     async def follow_round(self) -> None:
         record = self._view.round
@@ -48,9 +41,7 @@ class RoundFollower:
 
     async def _aggregate_sealed_round(self, record: RoundRecord) -> None:
         view = self._view
-        try:
-            plan = await self._history.get_plan(record)
-        except OutdatedPlanError:
+        if (plan := await self._history.find_plan(record)) is None:
             return  # The leader refuses the round.
         while view.round is record:
             revision, receipts, answers = (

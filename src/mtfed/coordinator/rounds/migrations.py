@@ -6,6 +6,7 @@ exactly once, and no round spans two specifications.
 
 import asyncio
 import logging
+from dataclasses import dataclass
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -28,20 +29,13 @@ from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, TRUST_KEY, RoundRecor
 _logger = logging.getLogger(__name__)
 
 
+@dataclass
 class Migrator:
-    def __init__(
-        self,
-        view: ClusterView,
-        history: History,
-        replicator: Replicator,
-        aggregator: Aggregator,
-        committer: RoundCommitter,
-    ) -> None:
-        self._view = view
-        self._history = history
-        self._replicator = replicator
-        self._aggregator = aggregator
-        self._committer = committer
+    _view: ClusterView
+    _history: History
+    _replicator: Replicator
+    _aggregator: Aggregator
+    _committer: RoundCommitter
 
     async def schedule_migration(self, request: ApplyModelRequest) -> None:
         """Store the settings and the migration in one transaction. They replace any pending migration."""

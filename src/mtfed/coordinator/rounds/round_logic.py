@@ -3,47 +3,17 @@
 from collections import Counter
 from collections.abc import Iterable
 
+from mtfed.coordinator.cluster.schedule import get_seconds_remaining
 from mtfed.coordinator.rounds.liveness import RoundContext
 from mtfed.protocol.masking import KEY_HOLDER_COUNT
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.storage.records import RoundRecord, SettingsRecord
 
 
-def get_seconds_to_next_round(
-    previous: RoundRecord, record: SettingsRecord, *, age_seconds: float
-) -> float | None:
-    """Return when a round follows the finished round `previous`, which opened `age_seconds` ago, if ever."""
-    settings = record.settings
-    has_ended = settings.last_version is not None and previous.latest.version >= settings.last_version
-    if record.is_paused or has_ended:
-        return None
-    if previous.plan_hash is None or settings.pace == "continuous":
-        return 0.0
-    return max(0.0, settings.round_seconds - age_seconds)
-
-
-def get_idle_seconds(previous: RoundRecord, record: SettingsRecord, *, age_seconds: float) -> float:
-    """Return the time for which the schedule needs no leader after the finished round `previous`."""
-    seconds = get_seconds_to_next_round(previous, record, age_seconds=age_seconds)
-    return 0.0 if seconds is None or record.migration_hash else seconds
-
-
 def get_required_site_count(previous: RoundRecord, record: SettingsRecord, *, is_masked: bool) -> int:
     """Return how many sites must have a task before a round opens after `previous`."""
     count = record.settings.minimum_site_count if previous.quorums is None else 1
     return max(count, KEY_HOLDER_COUNT) if is_masked else count
-
-
-def get_seconds_remaining(plan: RoundPlan, *, age_seconds: float, minimum_extension_seconds: float) -> float:
-    """Return the time until the deadline or, after it, until the end of the extension.
-
-    A round that lacks its encoder quorum at the deadline is extended by one `round_seconds`, and by at
-    least `minimum_extension_seconds`, so that a failover delays it instead of getting it refused.
-    """
-    remaining_seconds = plan.settings.deadline_seconds - age_seconds
-    if remaining_seconds <= 0:
-        remaining_seconds += max(plan.settings.round_seconds, minimum_extension_seconds)
-    return max(remaining_seconds, 0.0)
 
 
 def count_head_receipts(receipts: Iterable[Receipt]) -> Counter[str]:

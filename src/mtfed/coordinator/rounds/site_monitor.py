@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView, Signal
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext
-from mtfed.coordinator.rounds.round_logic import get_seconds_to_next_round
 from mtfed.protocol.base import Name, Struct, T
 from mtfed.protocol.endpoint import Endpoint
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
@@ -179,9 +178,7 @@ class SiteMonitor:
                 site_ids |= changed_sites
             self._checked.notify_waiters()
             view = self._view
-            is_due = (
-                get_seconds_to_next_round(view.round, view.settings, age_seconds=view.round_age_seconds) == 0
-            )
+            is_due = view.get_seconds_to_next_round() == 0
             if is_due or view.round.state is not RoundState.FINISHED:  # The leader needs the key offers.
                 await asyncio.sleep(_OPEN_ROUND_INTERVAL_SECONDS)
             else:
