@@ -76,9 +76,9 @@ class EtcdLauncher:
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
-            # Inherited ETCD_* and proxy variables would change its configuration. With a thread for
-            # every core, Go's scheduler spends more CPU on finding work than this load needs.
-            env={"GOMAXPROCS": "2"},
+            # Inherited ETCD_* and proxy variables would change its configuration. With more threads,
+            # Go's scheduler spends more CPU on finding work than this load needs.
+            env={"GOMAXPROCS": "1"},
             limit=_LINE_SIZE_LIMIT,
         )
         process = EtcdProcess(shell)
@@ -109,6 +109,8 @@ class EtcdLauncher:
             "strict-reconfig-check": "false",
             "snapshot-count": 2000,
             "max-wals": 2,
+            # A write is durable through the WAL. The default of 100 ms only wakes an idle member.
+            "backend-batch-interval": "2s",
             "auto-compaction-retention": "1h",
             "log-level": "warn",
             "log-outputs": "stderr",
