@@ -136,7 +136,7 @@ class Federation:
         ]
 
     def aggregate_payloads(self, plan, payloads, **options):
-        read_once = payloads.get if plan.inspects_updates else dict(payloads).pop
+        read_once = dict(payloads).pop
         return aggregate_round(
             definition=self.definition,
             plan=plan,

@@ -278,6 +278,7 @@ def test_extreme_sums_always_commit_a_finite_version_and_a_valid_manifest(seed, 
     for _ in range(20):
         plan = federation.plan_round()
         assert decode(encode(plan), type(plan)) == plan
+        plan = replace(plan, inspection=None)  # It would refuse the round before its arithmetic is tested.
         results = {
             site_id: create_extreme_result(federation, plan, site_id, generator, magnitudes)
             for site_id in generator.sample(SITE_IDS, generator.randint(8, 12))

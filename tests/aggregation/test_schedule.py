@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import math
 
 import numpy as np
 import pytest
@@ -9,15 +10,18 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.planning import create_assignment
 from mtfed.aggregation.schedule import plan_cycle
+from mtfed.aggregation.shift import select_validation_scope
 from mtfed.codec import UNCHANGED_STEP
-from mtfed.model.training.validation import add_validation_terms
+from mtfed.model.noise import derive_key
+from mtfed.model.training.validation import add_shared_noise, add_validation_terms
 from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.validation import ValidationReport
 from tests.aggregation.federation import DEFINITION, SITE_IDS, TASKS, Federation
 
 MAXIMUM_CYCLE_LENGTH = 80
-MONTH_ROUND_COUNT = 4320
+DAY_ROUND_COUNT = 144
+MONTH_ROUND_COUNT = 30 * DAY_ROUND_COUNT
 
 
 class ValidatingFederation(Federation):
@@ -44,8 +48,13 @@ class ValidatingFederation(Federation):
                 )
                 for task, terms in result.tasks.items():
                     baseline = self.baselines.get((site_id, task))
+                    scope = select_validation_scope(plan, task)
                     self.baselines[site_id, task] = add_validation_terms(
-                        terms, report, plan.base_model_hash, baseline
+                        terms, report, plan.base_model_hash, baseline, scope=scope
+                    )
+                    key = derive_key(b"", site_id, task, str(plan.round_number))
+                    add_shared_noise(
+                        terms, TASKS["common"], scope, key=key, site_count=plan.noise_site_counts[task]
                     )
             self.commit_results(plan, results)
             if (cycle := plan.learning_state.cycle).base_version == plan.base_version:
@@ -209,15 +218,25 @@ def test_one_round_with_a_high_loss_starts_no_cycle(federation):
     assert federation.run_rounds(1, loss_factor=2) + federation.run_rounds(6) == []
 
 
+def test_a_shift_is_found_within_a_day_after_harmless_changes_have_spaced_out_the_checks(federation):
+    assert federation.run_rounds(300, loss_factor=1.001) == []
+    assert federation.run_rounds(DAY_ROUND_COUNT + 4, loss_factor=1.3) == [CycleReason.SHIFT]
+
+
 def test_a_month_of_ordinary_outages_starts_no_cycle():
-    """A site is down a tenth of the time: in single rounds, and in outages of about 8 hours."""
+    """A site is down a tenth of the time: in single rounds, and in outages of about 8 hours.
+
+    The losses change a little every day, which causes few checks.
+    """
     federation, generator = ValidatingFederation(), np.random.default_rng(0)
-    is_down, reasons, stale_count = np.zeros(len(SITE_IDS), bool), [], 0
-    for _ in range(MAXIMUM_CYCLE_LENGTH + MONTH_ROUND_COUNT):
+    is_down, reasons, stale_count, check_count = np.zeros(len(SITE_IDS), bool), [], 0, 0
+    for index in range(MAXIMUM_CYCLE_LENGTH + MONTH_ROUND_COUNT):
         is_down ^= generator.random(len(SITE_IDS)) < np.where(is_down, 0.02, 0.001)
         site_ids = list(itertools.compress(SITE_IDS, ~is_down & (generator.random(len(SITE_IDS)) > 0.05)))
         if len(site_ids) >= len(SITE_IDS) / 2:
-            reasons += federation.run_rounds(1, site_ids=site_ids)
+            check_count += select_validation_scope(federation.plan_round(), "common") == "loss_change"
+            loss_factor = 1 + 0.005 * math.sin(index // DAY_ROUND_COUNT)
+            reasons += federation.run_rounds(1, site_ids=site_ids, loss_factor=loss_factor)
             stale_count += federation.manifest.heads["rare"].is_stale
     assert reasons == [CycleReason.START]
-    assert stale_count > 10
+    assert stale_count > 10 and 30 <= check_count <= 40

@@ -7,11 +7,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mtfed.codec.residues import center_residues
 from mtfed.masking.shares import create_share
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
+from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.rounds import Update
-from tests.learning.cohort import Cohort, create_federation
+from mtfed.protocol.settings import CodecSettings, Settings
+from mtfed.site.configuration import Policy
+from tests.learning.cohort import TASKS, Cohort, create_federation
 from tests.masking.faults import corrupt_residues, run_faulty_round, scale_result
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -61,6 +65,71 @@ def test_garbage_with_a_valid_checksum_stops_two_rounds(part, federation):
     context = functools.partial(corrupt_residues, "garbage", part, has_valid_checksum=True)
     outcomes = [run_faulty_round(federation, FAULTY_ID, context=context) for _ in range(4)]
     assert outcomes == [(False, set()), (False, {FAULTY_ID}), (True, set()), (True, set())]
+
+
+@pytest.mark.parametrize(
+    ("part", "bits", "first_round"),
+    [("encoder", 8, 1), ("encoder", 8, 5), ("encoder", 16, 5), ("tasks", 16, 1), ("tasks", 16, 5)],
+)
+def test_scaled_residues_with_a_valid_checksum_cost_only_the_sites_absence(part, bits, first_round, tmp_path):
+    """Modulo 256 the factor is -24, which leaves the sum in range."""
+    sites, test_cohort = Cohort(3000, seed=1).split_sites(8), Cohort(4000, seed=2)
+    faulty, correct = create_federation(tmp_path, sites), create_federation(tmp_path, sites)
+    for federation in (faulty, correct):
+        federation.apply_settings(Settings(tasks=TASKS, codec=CodecSettings(uplink_bits=bits)))
+        for _ in range(first_round - 1):
+            federation.run_round()
+    context = functools.partial(corrupt_residues, "scaled", part, has_valid_checksum=True)
+    while faulty.manifest.version < 12:
+        plan = correct.open_round()  # Both use the same round numbers, and so the same batches.
+        is_committed, _ = run_faulty_round(faulty, "site-7", context=context)
+        assert plan.code.bits == bits and plan.round_number <= faulty.manifest.version + 2
+        if is_committed:
+            payloads = {
+                item.site_id: correct.create_payload(plan, item.site_id) for item in faulty.manifest.receipts
+            }
+            correct.commit_round(plan, payloads)
+        correct.suspended_sites = faulty.suspended_sites
+        assert faulty.suspended_sites == {"site-7"} or plan.round_number < first_round + 2
+    scores, expected = (
+        test_cohort.compute_scores(test_cohort.compute_outputs(item)) for item in (faulty, correct)
+    )
+    assert np.all(scores > expected - 0.01)
+
+
+def test_a_small_site_whose_scaled_residues_hardly_change_the_sum_is_named(tmp_path):
+    federation = create_federation(tmp_path, Cohort(6000, seed=1).split_sites(60))
+    federation.apply_settings(Settings(tasks=TASKS, codec=CodecSettings(uplink_bits=8)))
+    for _ in range(2):
+        federation.run_round()
+    context = functools.partial(corrupt_residues, "scaled", "encoder", has_valid_checksum=True)
+    outcomes = [run_faulty_round(federation, "site-59", context=context) for _ in range(3)]
+    assert outcomes == [(False, set()), (False, {"site-59"}), (True, set())]
+
+
+def test_samples_are_exact_only_at_a_cycles_start_and_otherwise_mostly_noise(tmp_path, monkeypatch):
+    sites, samples = Cohort(3000, seed=1).split_sites(12), []
+    masked, unmasked = create_federation(tmp_path, sites), create_federation(tmp_path, sites)
+    unmasked.minimum_masked_count = math.inf
+
+    def record_samples(_layout, _plan, _receipts, drawn):
+        samples.append(np.concatenate([center_residues(segments[""]) for segments in drawn.values()]))
+        return set()
+
+    monkeypatch.setattr("mtfed.aggregation.aggregate.list_faulty_sites", record_samples)
+    for federation in 3 * (masked, unmasked):
+        federation.run_round()
+    first_ratio, *later_ratios = np.divide(*np.abs(samples).mean(axis=1).reshape(3, 2).T)
+    assert first_ratio < 1.5 and min(later_ratios) > 3
+
+
+def test_strong_noise_in_the_encoder_makes_no_correct_site_scale_down(tmp_path):
+    federation = create_federation(tmp_path, sites := Cohort(900, seed=1).split_sites(6))
+    federation.apply_settings(Settings(tasks=TASKS, training=TrainingSettings(encoder_noise=30)))
+    for site_id, site in sites.items():
+        federation.set_dataset(site_id, site, Policy())
+    for _ in range(10):
+        assert not any(receipt.summary.is_scaled_down for receipt in federation.run_round().receipts)
 
 
 def test_an_inspection_suspends_nobody_after_a_transient_fault(federation):

@@ -13,17 +13,17 @@ from msgspec.structs import replace
 from mtfed.aggregation.affinity import update_affinity
 from mtfed.aggregation.answers import Release, combine_answers
 from mtfed.aggregation.heads import FreshHead, measure_embedding_norm, update_heads
-from mtfed.aggregation.inspection import inspect_updates
-from mtfed.aggregation.metrics import summarize_validation
+from mtfed.aggregation.inspection import list_faulty_sites
 from mtfed.aggregation.optimizer import Transform, compute_encoder_step, create_optimizer
 from mtfed.aggregation.planning import compute_quorums
 from mtfed.aggregation.schedule import advance_cycle
+from mtfed.aggregation.shift import advance_validations
 from mtfed.aggregation.sums import ReadPayload, RoundSums, UpdateSum, list_task_sites
 from mtfed.aggregation.weights import compute_site_weight, normalize_weights
 from mtfed.codec import UNCHANGED_STEP, Model, apply_step, derive_sign_seed, encode_step, hash_model
 from mtfed.protocol.base import Buffer, Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import HeadRecord, IncludedUpdate, Manifest
 from mtfed.protocol.rounds import Receipt, RoundPlan
@@ -92,10 +92,15 @@ def aggregate_round(
     release = Release()
     if plan.masking is not None:
         release = combine_answers(plan.masking, list(map(read_payload, answers)), tasks, receipts)
-    if plan.inspects_updates:
-        inspect_updates(layout, plan, receipts, read_payload, release.mask_samples)
+    samples = update_sum.unmask_samples(release.mask_samples)
+    faulty_sites = list_faulty_sites(layout, plan, receipts, samples) if plan.inspection else set()
+    if faulty_sites and plan.inspection == "follow_up":
+        raise FaultySiteError(faulty_sites, "the update is far out of range")
     tasks = [task for task in tasks if task not in release.tasks_below_minimum]
     sums = update_sum.decode_sums(tasks, release.mask_sums)
+    if faulty_sites:
+        message = f"the samples of {', '.join(sorted(faulty_sites))} are out of range"
+        raise RoundRefusedError(RefusalReason.SUSPECT_UPDATE, message)
 
     # From here on, no site's values are read. The label counts are those that the plan has published.
     counts = {
@@ -129,7 +134,7 @@ def aggregate_round(
     model = apply_step(layout, parent, step, thread_count=thread_count)
 
     changed_versions = _list_changed_versions(parent_manifest, parent)
-    head_records = {}
+    head_records, validations = {}, advance_validations(plan, sums.tasks, delivered)
     for task, site_ids in task_sites.items():
         record = HeadRecord(
             quorum=plan.quorums.heads[task],
@@ -144,9 +149,7 @@ def aggregate_round(
                 is_below_minimum=task in release.tasks_below_minimum or was_below_minimum or UNSET,
             )
             continue
-        validation = summarize_validation(
-            plan.settings.tasks[task], sums.tasks[task], coverage=delivered[task]
-        )
+        validation = validations[task].summary if task in validations else None
         record = replace(record, site_weights=normalize_weights(counts[task]), parent_validation=validation)
         head_records[task] = (
             replace(
@@ -157,7 +160,7 @@ def aggregate_round(
         )
     learning_state = replace(
         _advance_training_state(plan, sums, fresh_heads),
-        cycle=advance_cycle(plan, sums.tasks, {task: sum(counts[task].values()) for task in counts}),
+        cycle=advance_cycle(plan, validations, {task: sum(counts[task].values()) for task in counts}),
         class_margins=UNSET
         if release.robust_tasks is UNSET
         else {task: task in release.robust_tasks for task, sites in task_sites.items() if sites},

@@ -79,7 +79,7 @@ def validate_answer(
             raise FormatError("unreadable_sites must be a subset of the sealed set")
         for name, data in answer.shares.items():
             parse_share(data, terms.segments[name])
-        for receipt in receipts if terms.opens_samples else ():
+        for receipt in receipts if terms.inspection else ():
             samples = answer.samples.get(receipt.site_id, {})
             for name in answer.shares.keys() & {ENCODER_SEGMENT, *receipt.summary.tasks}:
                 if name not in samples or len(samples[name]) != get_sample_size(name, terms.segments[name]):
@@ -131,6 +131,6 @@ def combine_answers(
                 name: combine_segment(name, (answer.samples[receipt.site_id] for answer in answers))
                 for name in names & {ENCODER_SEGMENT, *receipt.summary.tasks}
             }
-            for receipt in (receipts if terms.opens_samples else ())
+            for receipt in (receipts if terms.inspection else ())
         },
     )

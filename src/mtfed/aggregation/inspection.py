@@ -1,63 +1,77 @@
-"""Finding the site behind an implausible sum, in the next round. See journal/faulty-sites.md."""
+"""Finding a site whose residues are far too large, from a few samples. See journal/faulty-sites.md."""
 
 import math
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
+from mtfed.aggregation.planning import create_assignment
 from mtfed.aggregation.segments import Segments
-from mtfed.aggregation.sums import ReadPayload, compute_rms, get_term_limit
-from mtfed.aggregation.updates import RANGE_FACTOR, parse_segments
+from mtfed.aggregation.sums import get_term_limit
+from mtfed.aggregation.updates import RANGE_FACTOR, compute_sample_step, estimate_largest_delta
 from mtfed.aggregation.weights import compute_site_weight
 from mtfed.codec.residues import center_residues, decode_fixed_point
-from mtfed.masking.samples import draw_sample
-from mtfed.protocol.base import decode
+from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.definition import Layout
-from mtfed.protocol.errors import FaultySiteError
 from mtfed.protocol.masking import ENCODER_SEGMENT
-from mtfed.protocol.rounds import Receipt, RoundPlan, Update
+from mtfed.protocol.rounds import Receipt, RoundPlan
 
-_EXPECTED_RMS_FACTOR = 5
-_OTHER_SITES_FACTOR = 10
-"""A faulty delta exceeds both that multiple of the expected mean delta and this one of the others' deltas."""
+_TERM_LIMIT = 30
+"""For each of a site's subjects, and for 100 more that cover its noise. Correct sites measured up to 7.4."""
+_OTHER_SITES_FACTOR = 8
+"""The limit of exact samples, relative to the other sites'. A correct site has up to 2.5 times theirs."""
+_SAMPLE_STEP_FRACTION = 0.8
+"""The limit of coarse samples. Their noise alone has a mean size of 0.37 steps."""
 
 
-def inspect_updates(
-    layout: Layout,
-    plan: RoundPlan,
-    receipts: Sequence[Receipt],
-    read_payload: ReadPayload,
-    mask_samples: Mapping[str, Segments],
-) -> None:
-    """Raise `FaultySiteError` if the samples of an update are out of range. `mask_samples` is by site."""
-    samples = {}
-    for receipt in receipts:
-        segments = parse_segments(layout, plan, decode(read_payload(receipt), Update))
-        drawn = {name: draw_sample(name, residues, receipt.digest) for name, residues in segments.items()}
-        if plan.masking is not None:
-            drawn = {name: drawn[name] - mask for name, mask in mask_samples[receipt.site_id].items()}
-        samples[receipt.site_id] = drawn
-    faulty_sites = {
-        site_id
-        for site_id, drawn in samples.items()
-        for task in drawn.keys() - {ENCODER_SEGMENT}
-        if np.abs(decode_fixed_point(drawn[task])).max() > get_term_limit(plan, task) / 2
-    }
-    if faulty_sites := faulty_sites.union(_list_large_deltas(plan, receipts, samples)):
-        raise FaultySiteError(faulty_sites, "the update is far out of range")
+def list_faulty_sites(
+    layout: Layout, plan: RoundPlan, receipts: Sequence[Receipt], samples: Mapping[str, Segments]
+) -> set[str]:
+    """Return the sites whose unmasked `samples` are out of range."""
+    site_ids = {*_list_large_terms(plan, samples), *_list_large_deltas(layout, plan, receipts, samples)}
+    return site_ids if len(site_ids) <= len(receipts) / 2 else set()  # More show a key holder's wrong answer.
+
+
+def _list_large_terms(plan: RoundPlan, samples: Mapping[str, Segments]) -> Iterator[str]:
+    """The first half of a task's terms has its count of rows, which the subjects do not bound."""
+    for site_id, drawn in samples.items():
+        member = plan.members[site_id]
+        for task in drawn.keys() - {ENCODER_SEGMENT}:
+            sizes = np.abs(decode_fixed_point(drawn[task])).tolist()
+            limit = _TERM_LIMIT * (member.uncapped_counts.get(task, member.label_counts[task]) + 100)
+            if max(sizes) > get_term_limit(plan, task) / 2 or (
+                plan.code and max(sizes[len(sizes) // 2 :]) > limit
+            ):
+                yield site_id
 
 
 def _list_large_deltas(
-    plan: RoundPlan, receipts: Sequence[Receipt], samples: Mapping[str, Segments]
+    layout: Layout, plan: RoundPlan, receipts: Sequence[Receipt], samples: Mapping[str, Segments]
 ) -> Iterator[str]:
-    if plan.code is None:
+    """A faulty delta stands out from the other sites', and is also too large for the training settings."""
+    if (code := plan.code) is None:
         return
-    weights = {receipt.site_id: compute_site_weight(plan, receipt) for receipt in receipts}
-    sizes = {site_id: compute_rms(center_residues(samples[site_id][ENCODER_SEGMENT])) for site_id in weights}
-    total_weight, total_size = math.fsum(weights.values()), math.fsum(sizes.values())
-    rounding_error = 2 / 2**plan.code.bits
-    for site_id, weight in weights.items():
-        other_rms = (total_size - sizes[site_id]) / (total_weight - weight or 1)
-        limit = max(_EXPECTED_RMS_FACTOR / RANGE_FACTOR[plan.code.bits], _OTHER_SITES_FACTOR * other_rms)
-        if sizes[site_id] > weight * limit + rounding_error:
-            yield site_id
+    deltas = [
+        (receipt.site_id, size, compute_site_weight(plan, receipt))
+        for receipt in receipts  # A site that has not trained the encoder is no reference.
+        if (size := float(np.abs(center_residues(samples[receipt.site_id][ENCODER_SEGMENT])).mean()))
+    ]
+    # Sampling noise dominates a delta, so a site's residues grow with the root of its weight.
+    total_size = math.fsum(size for _, size, _ in deltas)
+    total_root = math.fsum(math.sqrt(weight) for _, _, weight in deltas)
+    tensor_sizes = [tensor.size for tensor in reduce_layout(layout, code.subspace).tensors]
+    value_range = RANGE_FACTOR[code.bits] * math.sqrt(
+        np.average(np.square(code.expected_rms), weights=tensor_sizes)
+    )
+    unit = 2 / 2**code.bits
+    for site_id, size, weight in deltas:
+        root = math.sqrt(weight)
+        limit = _SAMPLE_STEP_FRACTION * compute_sample_step(code, weight) * unit
+        if plan.inspection != "coarse":
+            limit = _OTHER_SITES_FACTOR * root * (total_size - size) / (total_root - root or 1)
+        if size > limit + unit:
+            directive = create_assignment(plan, site_id, seconds_remaining=0).directive
+            if size * value_range > weight * estimate_largest_delta(
+                directive, plan.members[site_id].label_counts
+            ):
+                yield site_id

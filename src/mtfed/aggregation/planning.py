@@ -16,6 +16,7 @@ from mtfed.aggregation.schedule import (
     plan_cycle,
 )
 from mtfed.aggregation.segments import get_segment_formats
+from mtfed.aggregation.shift import select_validation_scope
 from mtfed.aggregation.weights import (
     cap_label_counts,
     compute_row_gain,
@@ -33,6 +34,7 @@ from mtfed.protocol.masking import (
     KEY_HOLDER_COUNT,
     MAXIMUM_CLASS_COUNT,
     MINIMUM_MASKED_SITE_COUNT,
+    Inspection,
     KeyHolders,
     MaskingTerms,
     SegmentTerms,
@@ -158,7 +160,12 @@ def plan_round(
     )
     rate, code = compute_rate(cycle, base.version, event_count), None
     has_overflowed = previous_refusal is RefusalReason.IMPLAUSIBLE_SUM
+    inspection: Inspection | None = None
+    if has_overflowed or previous_refusal is RefusalReason.SUSPECT_UPDATE:
+        inspection = "follow_up"
     if not cycle.has_ended:
+        # At a cycle's start the expected RMS, which sets the noise of coarse samples, can be far too high.
+        inspection = inspection or ("exact" if cycle.base_version == base.version else "coarse")
         code = plan_code(
             definition,
             settings,
@@ -178,7 +185,7 @@ def plan_round(
             base_model_hash=base.model_hash,
             key_holders=key_holders,
             pooled_tasks=tuple(task for task in sorted(site_counts) if code and margins[task]),
-            opens_samples=has_overflowed,
+            inspection=inspection,
             segments={
                 name: SegmentTerms(
                     bits=8 * segment.dtype.itemsize,  # type: ignore[arg-type]
@@ -194,7 +201,15 @@ def plan_round(
         base_version=base.version,
         base_model_hash=base.model_hash,
         settings=settings,
-        members={site_id: Member(label_counts=counts) for site_id, counts in capped_counts.items()},
+        members={
+            site_id: Member(
+                label_counts=counts,
+                uncapped_counts={
+                    task: count for task in counts if (count := label_counts[site_id][task]) > counts[task]
+                },
+            )
+            for site_id, counts in capped_counts.items()
+        },
         code=code,
         downlink_bits=32 if code is None else select_downlink_bits(definition, settings, code),
         noise_site_counts={task: math.ceil(2 * count / 3) for task, count in site_counts.items()},
@@ -211,7 +226,7 @@ def plan_round(
             task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum
         ),
         masking=masking,
-        inspects_updates=has_overflowed,
+        inspection=inspection,
     )
 
 
@@ -254,5 +269,6 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
             squared_errors=plan.learning_state.squared_errors,
             task_states={task: plan.learning_state.get_task(task) for task in shares if plan.code},
             embedding_norm=plan.learning_state.embedding_norm or 1.0,
+            validation_scopes={task: select_validation_scope(plan, task) for task in shares},
         ),
     )

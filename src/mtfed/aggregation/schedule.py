@@ -10,12 +10,12 @@ from collections.abc import Iterable, Mapping
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.aggregation.terms import Terms
 from mtfed.aggregation.weights import estimate_event_counts
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import AggregationSettings, Cycle, CycleReason, TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
+from mtfed.protocol.validation import TaskValidation
 
 REFERENCE_EVENT_COUNT = 15_000
 """With fewer events in all tasks together, a cycle is shorter and the weight decay is stronger."""
@@ -53,9 +53,7 @@ _GROWTH_FACTOR = 1.2
 _RETURN_FACTOR = 2
 """A cycle starts when a task delivers this multiple of the mean count that the last cycle trained on."""
 _SHIFT_ROUND_COUNT = 3
-"""A cycle starts after this many consecutive validation rounds in which a loss exceeds its threshold."""
-_SHIFT_FRACTION = 0.02
-"""The threshold is this fraction above the loss's baseline, plus the sampling noise."""
+"""A cycle starts after this many consecutive checks in which a task's loss exceeds its threshold."""
 
 
 def plan_cycle(
@@ -118,13 +116,15 @@ def _find_restart_reason(
     return CycleReason.SHIFT if (cycle.shifted_round_count or 0) >= _SHIFT_ROUND_COUNT else None
 
 
-def advance_cycle(plan: RoundPlan, sums: Mapping[str, Terms], delivered_counts: dict[str, int]) -> Cycle:
-    """Record a round in its cycle. Both arguments have the tasks that met their quorum."""
+def advance_cycle(
+    plan: RoundPlan, validations: dict[str, TaskValidation], delivered_counts: dict[str, int]
+) -> Cycle:
+    """Record a round in its cycle. `delivered_counts` has the tasks that met their quorum."""
     assert plan.learning_state.cycle is not None
     cycle = replace(plan.learning_state.cycle, delivered_counts=delivered_counts)
     if cycle.has_ended:
-        is_shifted = any(_is_shifted(terms["validation"]) for terms in sums.values())
-        return replace(cycle, shifted_round_count=((cycle.shifted_round_count or 0) + 1) * is_shifted)
+        shifted_count = max((state.shifted_count for state in validations.values()), default=0)
+        return replace(cycle, validations=validations, shifted_round_count=shifted_count)
     rate_sum, previous = (cycle.rate_sum or 0) + plan.rate, cycle.trained_counts or {}
     trained_counts = {
         task: previous.get(task, 0)
@@ -132,16 +132,6 @@ def advance_cycle(plan: RoundPlan, sums: Mapping[str, Terms], delivered_counts: 
         for task in plan.settings.tasks
     }
     return replace(cycle, rate_sum=rate_sum, trained_counts=trained_counts)
-
-
-def _is_shifted(validation: Terms) -> bool:
-    """Each site compares with its own earlier loss, so the absence of some sites changes nothing."""
-    baseline = max(float(validation["baseline_loss_sum"]), 0)
-    noise = math.sqrt(baseline + max(float(validation["perturbed_site_count"]), 0))
-    return (
-        float(validation["loss_sum"]) - float(validation["baseline_loss_sum"])
-        > _SHIFT_FRACTION * baseline + 2 * noise
-    )
 
 
 def compute_rate(cycle: Cycle, base_version: int, event_count: float) -> float:

@@ -30,6 +30,7 @@ from mtfed.codec.residues import (
     decode_rotated,
 )
 from mtfed.codec.subspace import reduce_layout
+from mtfed.masking.samples import draw_sample
 from mtfed.protocol.base import Buffer, decode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
@@ -70,6 +71,7 @@ class UpdateSum:
             name: np.zeros(value.length, value.dtype) for name, value in formats.items()
         }
         self._receipts: dict[str, Receipt] = {}
+        self._samples: dict[str, Segments] = {}
         self._step_scales: list[tuple[float, ...]] = []
 
     def add_updates(self, receipts: Iterable[Receipt], read_payload: ReadPayload) -> None:
@@ -77,8 +79,10 @@ class UpdateSum:
         for receipt in receipts:
             if not self.contains_update(receipt):
                 update = decode(read_payload(receipt), Update)
+                samples = self._samples[receipt.site_id] = {}
                 for name, residues in parse_segments(self._layout, self.plan, update).items():
                     self._segments[name] += residues
+                    samples[name] = draw_sample(name, residues, receipt.digest)
                 self._receipts[receipt.site_id] = receipt
                 self._step_scales.append(update.step_scales)
 
@@ -89,6 +93,13 @@ class UpdateSum:
         """Return whether every update in the sum is one of `receipts`."""
         return {receipt.digest for receipt in self._receipts.values()} <= {
             receipt.digest for receipt in receipts
+        }
+
+    def unmask_samples(self, mask_samples: Mapping[str, Segments]) -> dict[str, Segments]:
+        """Return each site's samples. In a masked round, those are only the ones in `mask_samples`."""
+        return self._samples | {
+            site_id: {name: self._samples[site_id][name] - mask for name, mask in masks.items()}
+            for site_id, masks in mask_samples.items()
         }
 
     def decode_sums(self, tasks: Collection[str], mask_sums: Segments) -> RoundSums:

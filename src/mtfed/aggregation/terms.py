@@ -29,13 +29,15 @@ ERROR_LIMIT = 2.5
 """A regression error of this many times the task's RMS error counts like a binary error of 1."""
 COUNT_NAMES = ("site_count", "subject_count", "perturbed_site_count", "perturbed_subject_count")
 """The counts in the `validation` field."""
+_CHANGE_NAMES = ("changed_site_count", "loss_change", "loss_change_variance")
+"""Its values for the scopes other than a report. See `ValidationScope`."""
 
 
 @functools.cache
 def get_terms_type(head_size: int | None) -> np.dtype[np.void]:
     """Return the record type of a training round or, without `head_size`, of a validation round."""
     fields: list[Any] = [
-        ("validation", [(name, "<f8") for name in (*COUNT_NAMES, *SUM_NAMES, "baseline_loss_sum")])
+        ("validation", [(name, "<f8") for name in (*COUNT_NAMES, *SUM_NAMES, *_CHANGE_NAMES)])
     ]
     if head_size is not None:
         head = [

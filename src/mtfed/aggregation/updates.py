@@ -10,6 +10,7 @@ from msgspec import UNSET
 from mtfed.aggregation.planning import get_member
 from mtfed.aggregation.segments import Segments, get_segment_formats
 from mtfed.aggregation.terms import Terms, flatten_terms
+from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR
 from mtfed.codec import Vector
 from mtfed.codec.geometry import check_finite
 from mtfed.codec.residues import (
@@ -23,12 +24,16 @@ from mtfed.masking.envelopes import create_masks
 from mtfed.protocol.base import Buffer, decode, encode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
+from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.masking import ENCODER_SEGMENT, KEY_HOLDER_COUNT, ClassCounts
 from mtfed.protocol.rounds import Assignment, RoundPlan, Update, UpdateSummary, UplinkCode
 
 RANGE_FACTOR = {8: 6.0, 16: 96.0}
 """By bit count: the modulus spans plus or minus this multiple of the expected RMS of the sum."""
 
+_SAMPLE_STEP_FACTOR = 8
+_LARGEST_STEP_FACTOR = 13
+"""Correct sites measured 0.7 to 8.7."""
 _OVERHEAD_SIZE = 2048
 """A bound on the names, keys, scalars and envelopes of an update, and of each of its tasks."""
 _NO_CLASS_MINIMUM = ClassCounts()
@@ -54,6 +59,33 @@ def compute_ranges(layout: Layout, code: UplinkCode, step_scales: Iterable[float
     ]
     sizes = [tensor.size for tensor in reduce_layout(layout, code.subspace).tensors]
     return np.repeat(np.array(ranges, np.float32), sizes)
+
+
+def compute_sample_step(code: UplinkCode, weight: float) -> int:
+    """Return the step of coarse samples. Their noise is about 5 times the residues of a site of `weight`."""
+    half_modulus = 1 << (code.bits - 1)
+    step = _SAMPLE_STEP_FACTOR * math.sqrt(weight) * half_modulus / RANGE_FACTOR[code.bits]
+    return min(max(round(step), 1), half_modulus // 2)
+
+
+def estimate_largest_delta(directive: TrainingDirective, subject_counts: Mapping[str, float]) -> float:
+    """Return the largest size of a correct site's coefficients, in step scales. It grows with their noise."""
+    settings = directive.training
+    draw_count = settings.step_count * settings.batch_size
+    noise_ratio = math.fsum(
+        directive.loss_weights[task]
+        * directive.encoder_noise_variances.get(task, 0)
+        / directive.squared_errors.get(task, DEFAULT_SQUARED_ERROR)
+        * max(draw_count / count, 2)
+        for task, count in subject_counts.items()
+    )
+    sampling_ratio = min(max(4 * draw_count / max(subject_counts.values()), 1), 8)  # As `SiteScale.gain`.
+    return (
+        _LARGEST_STEP_FACTOR
+        * settings.learning_rate
+        * settings.step_count
+        * math.sqrt((1 + noise_ratio) * sampling_ratio)
+    )
 
 
 def encode_segments(
@@ -110,7 +142,13 @@ def pack_update(
     envelopes: tuple[bytes, ...] = ()
     mask_checksums = {}
     if assignment.masking is not None:
-        masks, envelopes = create_masks(assignment.masking, segments, site_id=site_id, classes=classes)
+        step = 1
+        if assignment.code is not None and assignment.masking.inspection == "coarse":
+            weight = math.fsum(assignment.task_shares.get(name, 0) for name in segments)
+            step = compute_sample_step(assignment.code, weight)
+        masks, envelopes = create_masks(
+            assignment.masking, segments, site_id=site_id, classes=classes, sample_step=step
+        )
         segments = {name: residues + masks[name] for name, residues in segments.items()}
         mask_checksums = {name: compute_checksum(mask).tobytes() for name, mask in masks.items()}
     return encode(

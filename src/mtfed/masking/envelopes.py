@@ -53,7 +53,12 @@ def list_protected_tasks(federation_id: str, terms: MaskingTerms) -> set[str]:
 
 
 def create_masks(
-    terms: MaskingTerms, segments: Mapping[str, Residues], *, site_id: str, classes: ClassCounts
+    terms: MaskingTerms,
+    segments: Mapping[str, Residues],
+    *,
+    site_id: str,
+    classes: ClassCounts,
+    sample_step: int = 1,
 ) -> tuple[dict[str, Residues], tuple[bytes, ...]]:
     """Return a new mask for each of `segments`, and the ciphertext of each key holder's envelope."""
     seeds = [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
@@ -68,7 +73,9 @@ def create_masks(
     ciphertexts = []
     for index, holder in enumerate(terms.key_holders):
         first_seed, second_seed = (seeds[(index + offset) % KEY_HOLDER_COUNT] for offset in (1, 2))
-        contents = encode(EnvelopeContents(seeds=(first_seed, second_seed), classes=classes))
+        contents = encode(
+            EnvelopeContents(seeds=(first_seed, second_seed), classes=classes, sample_step=sample_step)
+        )
         public_key = X25519PublicKey.from_public_bytes(holder.offer.public_key)
         ciphertexts.append(_SUITE.encrypt(contents, public_key, info=context))
     return masks, tuple(ciphertexts)

@@ -11,7 +11,15 @@ from mtfed.masking.samples import coarsen_share, draw_sample
 from mtfed.masking.shares import create_share, generate_stream
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.errors import FormatError, VerificationError
-from mtfed.protocol.masking import ENCODER_SEGMENT, Answer, ClassCounts, Envelope, KeyOffer, MaskingTerms
+from mtfed.protocol.masking import (
+    ENCODER_SEGMENT,
+    Answer,
+    ClassCounts,
+    Envelope,
+    EnvelopeContents,
+    KeyOffer,
+    MaskingTerms,
+)
 from mtfed.protocol.signing import create_offer_statement
 
 
@@ -51,16 +59,17 @@ class HeldRound:
                 continue
             for name in {ENCODER_SEGMENT, *envelope.tasks}:
                 self._classes[name].append(contents.classes)
-                self._add_streams(envelope, name, contents.seeds)
+                self._add_streams(envelope, name, contents)
 
-    def _add_streams(self, envelope: Envelope, name: str, seeds: Iterable[bytes]) -> None:
+    def _add_streams(self, envelope: Envelope, name: str, contents: EnvelopeContents) -> None:
         segment = self.terms.segments[name]
-        streams = [generate_stream(seed, name, segment) for seed in seeds]
+        streams = [generate_stream(seed, name, segment) for seed in contents.seeds]
         for stream, sums in zip(streams, self._sums, strict=True):
             sums[name] = sums[name] + stream if name in sums else stream
-        if self.terms.opens_samples:
+        if self.terms.inspection:
             samples = (draw_sample(name, item[: segment.length], envelope.update_digest) for item in streams)
-            self._samples[envelope.site_id][name] = coarsen_share(name, create_share(*samples)).tobytes()
+            share = coarsen_share(name, create_share(*samples), contents.sample_step)
+            self._samples[envelope.site_id][name] = share.tobytes()
 
     def answer_round(self, sealed_set_hash: Digest) -> Answer:
         """Return the answer, or raise `VerificationError` if the added envelopes are another set."""

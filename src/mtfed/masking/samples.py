@@ -1,4 +1,4 @@
-"""The few values of each update that the key holders open in the round after an implausible sum.
+"""The few values of each update that the key holders open in a round that has an `Inspection`.
 
 They give the size of a site's residues. They are chosen by the update's digest, and so after its masking.
 """
@@ -11,24 +11,28 @@ from mtfed.protocol.base import Digest
 from mtfed.protocol.masking import ENCODER_SEGMENT, SegmentTerms
 
 _ENCODER_SAMPLE_LENGTH = 16
-_HIDDEN_BIT_COUNT = 32
-"""The low bits that a task's share omits. That adds noise of about 4,000 subjects' terms to each sum."""
+_TASK_SAMPLE_LENGTH = 4
+_TASK_STEP = 2**28
+"""The terms of about 250 subjects."""
 
 
 def get_sample_size(name: str, segment: SegmentTerms) -> int:
-    length = min(_ENCODER_SAMPLE_LENGTH, segment.length - CHECKSUM_LENGTH) if name == ENCODER_SEGMENT else 2
-    return length * segment.bits // 8
+    encoder_length = min(_ENCODER_SAMPLE_LENGTH, segment.length - CHECKSUM_LENGTH)
+    return (encoder_length if name == ENCODER_SEGMENT else _TASK_SAMPLE_LENGTH) * segment.bits // 8
 
 
 def draw_sample(name: str, residues: Residues, update_digest: Digest) -> Residues:
-    """Return rotated coordinates of the encoder, or the sums of two halves of a task. Both are linear."""
-    residues = residues[:-CHECKSUM_LENGTH]
+    """Return coordinates of the encoder, or randomly signed sums of a task's quarters. It is linear."""
+    residues, hasher = residues[:-CHECKSUM_LENGTH], blake3.blake3(update_digest.encode())
     if name != ENCODER_SEGMENT:
-        return np.array([half.sum() for half in np.array_split(residues, 2)], residues.dtype)
-    stream = blake3.blake3(update_digest.encode()).digest(4 * min(_ENCODER_SAMPLE_LENGTH, len(residues)))
+        signed = np.where(np.frombuffer(hasher.digest(len(residues)), np.uint8) % 2, residues, -residues)
+        return np.array([part.sum() for part in np.array_split(signed, _TASK_SAMPLE_LENGTH)], residues.dtype)
+    stream = hasher.digest(4 * min(_ENCODER_SAMPLE_LENGTH, len(residues)))
     sample: Residues = residues[np.frombuffer(stream, "<u4") % max(len(residues), 1)]
     return sample
 
 
-def coarsen_share(name: str, share: Residues) -> Residues:
-    return share if name == ENCODER_SEGMENT else (share - share % 2**_HIDDEN_BIT_COUNT).astype(share.dtype)
+def coarsen_share(name: str, share: Residues, encoder_step: int) -> Residues:
+    """Round `share`. It is uniform, so that adds noise of about half a step to the opened values."""
+    step = min(encoder_step if name == ENCODER_SEGMENT else _TASK_STEP, np.iinfo(share.dtype).max)
+    return (share - share % step + step // 2).astype(share.dtype)

@@ -124,6 +124,7 @@ class RefusalReason(enum.StrEnum):
     NO_ENCODER_QUORUM = "no_encoder_quorum"
     NON_FINITE_AGGREGATE = "non_finite_aggregate"
     IMPLAUSIBLE_SUM = "implausible_sum"
+    SUSPECT_UPDATE = "suspect_update"
     FAULTY_SITE = "faulty_site"
     KEY_HOLDERS_LOST = "key_holders_lost"
     BELOW_CLASS_MINIMUM = "below_class_minimum"

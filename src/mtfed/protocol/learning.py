@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, UnsetType
 
 from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, Positive, PositiveCount, Struct
+from mtfed.protocol.validation import TaskValidation, ValidationScope
 
 Factor = Annotated[float, Meta(ge=1, le=1e9)]
 Correlation = Annotated[float, Meta(ge=-1, le=1)]
@@ -101,6 +102,8 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     squared_errors: dict[Name, Positive] = {}
     task_states: dict[Name, TaskState] = {}
     embedding_norm: Positive = 1.0
+    validation_scopes: dict[Name, ValidationScope] = {}
+    """The default is the whole report."""
 
     def get_task_state(self, task: str) -> TaskState:
         return self.task_states.get(task, TaskState())
@@ -134,7 +137,7 @@ class Cycle(Struct, frozen=True, kw_only=True):
     reference_losses: dict[Name, NonNegative] | UnsetType = UNSET
     """Only release 0.2.0 set these two."""
     shifted_round_count: Count = 0
-    """The number of consecutive validation rounds in which a task's loss was above its baseline."""
+    """The highest `TaskValidation.shifted_count`."""
     reason: CycleReason | UnsetType = UNSET
     has_ended: bool | UnsetType = UNSET
     retraining_count: Count | UnsetType = UNSET
@@ -144,6 +147,8 @@ class Cycle(Struct, frozen=True, kw_only=True):
     trained_counts: dict[Name, NonNegative] | UnsetType = UNSET
     """The mean of those counts over the cycle's rounds, weighted by their rates."""
     rate_sum: NonNegative | UnsetType = UNSET
+    validations: dict[Name, TaskValidation] | UnsetType = UNSET
+    """It is set after the cycle's end."""
 
 
 class LearningState(Struct, frozen=True, kw_only=True):

@@ -17,6 +17,8 @@ ENCODER_SEGMENT: Final = ""
 
 SegmentName = Annotated[str, Meta(max_length=64)]
 ClassCount = Annotated[int, Meta(ge=0, le=MAXIMUM_CLASS_COUNT)]
+Inspection = Literal["coarse", "exact", "follow_up"]
+"""How a round opens `mtfed.masking.samples`. Only a follow-up, whose samples are exact, suspends a site."""
 Seed = Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 
@@ -62,8 +64,7 @@ class MaskingTerms(Struct, frozen=True, kw_only=True):
     pooled_tasks: tuple[Name, ...] = ()
     """The tasks on which a site below its class minimum trains the encoder. If the sum of one of them misses
     the minimum, no segment is released."""
-    opens_samples: bool = False
-    """See `mtfed.masking.samples`."""
+    inspection: Inspection | None = None
 
     @property
     def holder_ids(self) -> tuple[str, ...]:
@@ -82,6 +83,8 @@ class EnvelopeContents(Struct, frozen=True, kw_only=True):
     seeds: tuple[Seed, Seed]
     """Those of the two indexes after the key holder's own, cyclically."""
     classes: ClassCounts
+    sample_step: PositiveCount = 1
+    """The key holders round their shares of the encoder's samples to multiples of it."""
 
 
 class Envelope(Struct, frozen=True, kw_only=True):
@@ -104,7 +107,7 @@ class Answer(Struct, frozen=True, kw_only=True):
     shares: dict[SegmentName, memoryview]
     """It has only the segments that meet their quorum and their class minimum. See `pooled_tasks`."""
     samples: dict[Name, dict[SegmentName, bytes]] = {}
-    """By site, the shares of the masks' samples in those segments, if the terms open samples."""
+    """By site, the shares of the masks' samples in those segments, if the terms have an inspection."""
     tasks_below_minimum: tuple[Name, ...]
     robust_tasks: tuple[Name, ...] = ()
     """The tasks that would meet the class minimum without any one of their sites."""

@@ -21,7 +21,7 @@ from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits, decode_response
 from mtfed.protocol.learning import LearningState, TrainingDirective
-from mtfed.protocol.masking import MaskingTerms, SegmentName
+from mtfed.protocol.masking import Inspection, MaskingTerms, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
 
 PLAN_VERSION: Final = 5
@@ -36,6 +36,8 @@ class Quorums(Struct, frozen=True, kw_only=True):
 class Member(Struct, frozen=True, kw_only=True):
     label_counts: dict[Name, PositiveCount]
     """The tasks that the site trains in this round, with their capped label counts."""
+    uncapped_counts: dict[Name, PositiveCount] = {}
+    """The registered counts of those that are capped."""
 
 
 class UplinkCode(Struct, frozen=True, kw_only=True):
@@ -78,8 +80,7 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each task's noise is divided."""
     masking: MaskingTerms | None = None
-    inspects_updates: bool = False
-    """Whether the last round's sum was implausible, so that this one looks for the site that caused it."""
+    inspection: Inspection | None = None
 
 
 class OutdatedPlanError(UnavailableError):

@@ -1,6 +1,11 @@
 """The messages and records that describe how well a version predicts."""
 
+from typing import Literal
+
 from mtfed.protocol.base import Count, Finite, Fraction, Name, NonNegative, PositiveCount, Struct
+
+ValidationScope = Literal["report", "loss_change", "change_flag"]
+"""What a site sends of a task's validation: its sums, its loss minus the `Baseline`, or whether that is 0."""
 
 
 class ValidationMetrics(Struct, frozen=True, kw_only=True):
@@ -79,6 +84,17 @@ class ValidationSummary(Struct, frozen=True, kw_only=True, gc=False):
     @property
     def loss(self) -> float | None:
         return self.squared_error if self.log_loss is None else self.log_loss
+
+
+class TaskValidation(Struct, frozen=True, kw_only=True):
+    """A task's one summary of a cycle's last model, and the schedule of the checks of its loss."""
+
+    summary: ValidationSummary
+    check_version: Count = 0
+    """The base version from which the next check is due. It is 0 until a site's data has changed."""
+    check_interval: PositiveCount = 1
+    shifted_count: Count = 0
+    """The number of consecutive checks that have found the loss too high."""
 
 
 class VersionValidation(Struct, frozen=True, kw_only=True):

@@ -27,6 +27,7 @@ from mtfed.storage.records import ROUND_KEY, RoundRecord, RoundState
 
 _MAXIMUM_SUSPENSION_COUNT = 32
 """For each round, because a transaction has a limited size."""
+_REPEATED_REASONS = (RefusalReason.KEY_HOLDERS_LOST, RefusalReason.SUSPECT_UPDATE)
 
 _logger = logging.getLogger(__name__)
 
@@ -73,7 +74,7 @@ class RoundCommitter:
             if expects_answer and error.reason in ANSWER_REFUSAL_REASONS:
                 return False
             has_new_settings = record.settings_generation != self._view.settings.generation
-            is_superseded = has_new_settings or error.reason is RefusalReason.KEY_HOLDERS_LOST
+            is_superseded = has_new_settings or error.reason in _REPEATED_REASONS
             result, blobs = self._prepare_refusal(result, receipts, error)
             for site_id in (
                 error.site_ids[:_MAXIMUM_SUSPENSION_COUNT] if isinstance(error, FaultySiteError) else ()

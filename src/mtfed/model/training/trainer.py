@@ -29,7 +29,7 @@ from mtfed.model.training.rare_codes import TrainingFeatures
 from mtfed.model.training.row_budget import RowBudget
 from mtfed.model.training.sampling import Rows, RowSampler, SiteScale, compute_site_scale
 from mtfed.model.training.targets import compute_targets, scale_labels
-from mtfed.model.training.validation import add_validation_terms, validate_model
+from mtfed.model.training.validation import add_shared_noise, add_validation_terms, validate_model
 from mtfed.protocol.definition import Definition, Subspace
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.validation import Baseline
@@ -132,7 +132,7 @@ class LocalTrainer:
             contextlib.ExitStack() as stack,
         ):
             if self._reports_metrics:
-                self._add_validation_terms(inputs, tasks)
+                self._add_validation_terms(inputs, tasks, key)
             if subspace is None:
                 return result
             cache = _EmbeddingCache(encoder, inputs.base, self._features)
@@ -171,7 +171,7 @@ class LocalTrainer:
     def _get_class_minimum(self, inputs: LocalRound) -> int:
         return 0 if inputs.is_masked else self._minimum_subject_count
 
-    def _add_validation_terms(self, inputs: LocalRound, tasks: Mapping[str, Terms]) -> None:
+    def _add_validation_terms(self, inputs: LocalRound, tasks: Mapping[str, Terms], key: bytes) -> None:
         reports = validate_model(
             self._encoder,
             inputs.base,
@@ -180,9 +180,19 @@ class LocalTrainer:
             secret_seed=self._secret_seed if self._minimum_subject_count else None,
         )
         for name, report in reports.items():
-            if report is not None:
-                inputs.baselines[name] = add_validation_terms(
-                    tasks[name], report, inputs.base_model_hash, inputs.baselines.get(name)
+            if report is None:
+                continue
+            scope = inputs.directive.validation_scopes.get(name, "report")
+            inputs.baselines[name] = add_validation_terms(
+                tasks[name], report, inputs.base_model_hash, inputs.baselines.get(name), scope=scope
+            )
+            if report.is_perturbed:
+                add_shared_noise(
+                    tasks[name],
+                    inputs.directive.tasks[name],
+                    scope,
+                    key=derive_key(key, "validation", name),
+                    site_count=inputs.directive.noise_site_counts[name],
                 )
 
     def _draw_head_rows(

@@ -12,18 +12,20 @@ from mtfed.data.dataset import Dataset
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.metrics import Values
-from mtfed.model.noise import KeyedNoise, derive_key
+from mtfed.model.noise import KeyedNoise, derive_key, draw_normal_vector
 from mtfed.model.task_types import create_task_type
 from mtfed.model.training.sampling import compute_row_weights
 from mtfed.model.training.validation_sums import NOISE_SCALES, ValidationRows, compute_sums
 from mtfed.protocol.learning import TaskSettings
-from mtfed.protocol.validation import SUM_NAMES, Baseline, ValidationReport
+from mtfed.protocol.validation import SUM_NAMES, Baseline, ValidationReport, ValidationScope
 
 MAXIMUM_VALIDATION_ROW_COUNT = 4096
 """This limit applies to each task. It bounds the time that a large site spends on validation in a round."""
 
 _VARYING_NOISE_FRACTION = 0.2
 """The noise that changes with the model, relative to the constant noise."""
+_SHARED_NOISE_FACTOR = 2
+"""The noise in the sum over the sites that is new in each round, relative to one site's constant noise."""
 
 
 def validate_model(
@@ -95,14 +97,41 @@ def create_validation_report(
 
 
 def add_validation_terms(
-    terms: Terms, report: ValidationReport, model_hash: str, baseline: Baseline | None
+    terms: Terms,
+    report: ValidationReport,
+    model_hash: str,
+    baseline: Baseline | None,
+    *,
+    scope: ValidationScope = "report",
 ) -> Baseline:
-    """Put `report` and its comparison with `baseline` into a task's `terms`, and return the next baseline."""
-    current = Baseline(model_hash=model_hash, mean_loss=report.loss_sum / report.subject_count)
-    baseline, sums = baseline or current, terms["validation"]
-    for name in (*SUM_NAMES, "subject_count"):
-        sums[name] = getattr(report, name)
-    sums["site_count"], sums["perturbed_site_count"] = 1, report.is_perturbed
-    sums["perturbed_subject_count"] = report.is_perturbed * report.subject_count
-    sums["baseline_loss_sum"] = baseline.mean_loss * report.subject_count
-    return baseline if baseline.model_hash == model_hash else current
+    """Put the part `scope` of `report` into a task's `terms`, and return the baseline of `model_hash`."""
+    mean_loss, sums = report.loss_sum / report.subject_count, terms["validation"]
+    if baseline is None or baseline.model_hash != model_hash:
+        baseline = Baseline(model_hash=model_hash, mean_loss=mean_loss)
+    if scope == "change_flag":
+        sums["changed_site_count"] = mean_loss != baseline.mean_loss
+    elif scope == "loss_change":
+        sums["loss_change"] = (mean_loss - baseline.mean_loss) * report.subject_count
+        sums["loss_change_variance"] = report.is_perturbed
+    else:
+        for name in (*SUM_NAMES, "subject_count"):
+            sums[name] = getattr(report, name)
+        sums["site_count"], sums["perturbed_site_count"] = 1, report.is_perturbed
+        sums["perturbed_subject_count"] = report.is_perturbed * report.subject_count
+    return baseline
+
+
+def add_shared_noise(
+    terms: Terms, task: TaskSettings, scope: ValidationScope, *, key: bytes, site_count: int
+) -> None:
+    """Add a site's share of the round's noise, so that the sum of `site_count` sites has all of it.
+
+    `key` must be new in each round. The other sites' shares then stay in the difference of two sums.
+    """
+    sums, factor = terms["validation"], _SHARED_NOISE_FACTOR / math.sqrt(site_count)
+    scales = {name: factor * scale for name, scale in NOISE_SCALES[task.type].items()}
+    if scope != "report":
+        scales = {"loss_change": scales["loss_sum"] * (scope == "loss_change")}
+        sums["loss_change_variance"] += scales["loss_change"] ** 2
+    for (name, scale), value in zip(scales.items(), draw_normal_vector(key, len(scales)), strict=True):
+        sums[name] += scale * value

@@ -12,7 +12,7 @@ from statistics import geometric_mean
 import numpy as np
 
 from mtfed.aggregation.terms import NORM_FACTOR, Doubles, Terms, flatten_terms
-from mtfed.aggregation.updates import TrainingResult
+from mtfed.aggregation.updates import TrainingResult, estimate_largest_delta
 from mtfed.codec.subspace import reduce_layout
 from mtfed.model.training.sampling import MAXIMUM_HEAD_SUBJECT_COUNT
 from mtfed.protocol.definition import Layout
@@ -73,7 +73,7 @@ def bound_result(
             coefficients,
             size=math.sqrt(np.mean(np.square(coefficients / np.repeat(result.step_scales, sizes)))),
             usual_size=math.sqrt(np.average(np.square(code.expected_rms), weights=sizes)),
-            highest_size=40 * directive.training.learning_rate * directive.training.step_count,
+            highest_size=estimate_largest_delta(directive, counts),
         )
 
     factors = []

@@ -1,0 +1,61 @@
+"""What the sites report after a cycle's end, and whether their data has shifted.
+
+Sums that repeat a site's report isolate it when the site misses a round. So the sites report once on the
+cycle's last model, and later only the change of their loss. See journal/validation-reports.md.
+"""
+
+import math
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from mtfed.aggregation.metrics import summarize_validation
+from mtfed.aggregation.terms import Terms
+from mtfed.protocol.rounds import RoundPlan
+from mtfed.protocol.validation import TaskValidation, ValidationScope
+
+_SHIFT_FRACTION = 0.02
+"""A check's threshold is this fraction of the reported loss, plus two standard errors."""
+_MAXIMUM_CHECK_INTERVAL = 144
+"""A day at the default pace. The interval doubles up to this, which bounds the sums that can be averaged."""
+
+
+def select_validation_scope(plan: RoundPlan, task: str) -> ValidationScope:
+    if (state := _get_validations(plan).get(task)) is None:
+        return "report"
+    return "loss_change" if 0 < state.check_version <= plan.base_version else "change_flag"
+
+
+def advance_validations(
+    plan: RoundPlan, sums: Mapping[str, Terms], coverages: Mapping[str, float]
+) -> dict[str, TaskValidation]:
+    """Return the state of each task that has a report on the base version's model."""
+    states = dict(_get_validations(plan))
+    for task, terms in sums.items():
+        scope, settings = select_validation_scope(plan, task), plan.settings.tasks[task]
+        if scope == "report":
+            if summary := summarize_validation(settings, terms, coverage=coverages[task]):
+                states[task] = TaskValidation(summary=summary)
+            continue
+        state, values = states[task], terms["validation"]
+        if scope == "loss_change":
+            summary = state.summary
+            mean_loss = summary.log_loss or (summary.squared_error or 0) / settings.std**2
+            loss = mean_loss * summary.subject_count * coverages[task] / summary.coverage
+            error = math.sqrt(loss + max(float(values["loss_change_variance"]), 0))
+            is_shifted = float(values["loss_change"]) > _SHIFT_FRACTION * loss + 2 * error
+            interval = min(2 * state.check_interval, _MAXIMUM_CHECK_INTERVAL)
+            states[task] = replace(
+                state,
+                check_version=plan.base_version + (1 if is_shifted else interval),
+                check_interval=interval,
+                shifted_count=state.shifted_count + 1 if is_shifted else 0,
+            )
+        elif values["changed_site_count"] > 0 and not state.check_version:
+            states[task] = replace(state, check_version=plan.base_version + 1)
+    return states
+
+
+def _get_validations(plan: RoundPlan) -> Mapping[str, TaskValidation]:
+    cycle = plan.learning_state.cycle
+    return (cycle and cycle.validations) or {}
