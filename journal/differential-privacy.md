@@ -71,3 +71,19 @@ budget. The coordinator now keeps whether a site has ever registered, and the to
 Noise came from 52 uniform bits, so it ended at 8.2 standard deviations, and a larger output proved a subject's presence.
 The calculated probability of that was 3e-9 at ε = 20 and δ = 1e-12, and 0.02 at ε = 50 and δ = 1e-6. With 128 bits and
 a separate sign it ends at 13.1, and the probability is below δ / 1,000 for every permitted budget.
+
+## The manual's runs
+
+| ε | Mean AUROC with a budget at all 24 sites (.836 with none) | Empirical lower bound of ε | Separation, measured / allowed |
+|---|---|---|---|
+| 1 | .583 | 0 | 0.17 / 0.22 |
+| 3 | .677 | 0.77 | 0.56 / 0.59 |
+| 8 | .708 | 2.52 | 1.44 / 1.41 |
+
+The AUROC is from `benchmarks.exposure.cost` on a synthetic `hospital` cohort, at round 10 of one seed. Tasks with few sites can stay at
+chance, and a predicted risk can be off by a factor of 2, or 3.5 at ε = 1. With ε = 3 at half of the sites (`--mixed`), no task scored
+below training without those sites.
+
+The last two columns are from `python -m benchmarks.exposure.audit COHORT --trial-count 4000`. It spends the budget on one release,
+with and without a worst-case subject, and applies the optimal test. The separation is in standard deviations,
+with a standard error of 0.022. The audit covers neither the counts nor the composition of rounds.

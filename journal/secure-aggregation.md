@@ -56,3 +56,21 @@ whole cycle. The demo trains all 14 tasks. On PhysioNet 2019 in 120 natural site
 - A task that became masked-only in a federation of 4 kept its old quorum. That registration now recomputes the quorums, as an exclusion does.
 - Masks hid a planted leak from the P5 check, and turned two broken builds into refused rounds. The leak is now planted after the masks,
   and those builds run with 4 sites.
+
+## Labels below the minimum in the encoder
+
+The key holders withheld a head below the class minimum, but the same labels had trained the encoder in that round. With 8 positives in
+the whole alliance, the first encoder's sum carried them.
+
+| Design | Verdict |
+|---|---|
+| A round of masked counts before each cycle | Not built. It costs every federation a round trip, and absences change the verdict later anyway |
+| Two encoder deltas per site, with and without the task | Not built. It doubles the training |
+| The key holders release nothing, and the round is repeated at once without the task | Built first, and kept as the guarantee. Alone, it would refuse round 1 of the synthetic cohorts at 5 and 6 sites, and a round for one crash at 8 and 24 sites (calculated from their class counts) |
+| **Also, a site below its minimum trains the encoder only on *pooled* tasks** | Chosen. A task is pooled if the last answer said that it would meet the minimum without any one site. Before the first answer, it is pooled from 13 sites on |
+
+So one absence never refuses a round, and no version is lost. The 120 natural sites pool every task from round 1. A task of at most 12 sites lacks its
+small sites' labels in the first round's encoder, and a task without a margin lacks them always: that is fewer than 31 positives. A site that meets the minimum by
+itself is not restricted, since it would send those labels without masks too.
+
+The refused tasks are kept in the round's record until the next version. Reading them from the last refusal alone could alternate for ever with an implausible sum.

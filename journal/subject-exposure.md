@@ -216,3 +216,22 @@ Two faults of the method were found:
   changes the row "All" by at most .001, so the draw is unchanged.
 
 Three cycles and 240 sites were not measured with the new filter.
+
+## The manual's runs
+
+As of `e5f7c64`. Added one-task sites miss one round of each cycle, or every second round up to ten times. A cell has the observer's best statistic, or a combination of all.
+
+| Subject | Target | Default | `training.encoder_noise = 0` | Control: non-members, without that noise |
+|---|---|---|---|---|
+| The only positive among 72 subjects | .65 / .80 | **.74** / .75 | .84 / .94 | .60 / .68 |
+| A positive of a task at 7 sites | .67 / .80 | **.76 / .81** | .91 / .95 | .53 / .56 |
+| The same, from the versions' outputs alone | | .61 / .55 | .61 / .56 | |
+| The only positive among 12 validation subjects | | .52 / .68 | .56 / .66 | .50 / .49 |
+
+The figures are from `python -m benchmarks.exposure COHORT --cycle-count 1`, with and without `--encoder-noise 0`, on
+`mtfed data synthesize --variant hospital --sites 24 --seed 7` with "small". Its cycle has room for 7 absences, and further cycles
+add to the exposure. The standard error is about .05 in the first and fourth row, and .02 in the second.
+
+Against `minimum_subject_count = 0`, the default protection costs 240 sites .002 of the mean AUROC at round 10, and nothing at round 16.
+The task with 50 positives loses .020 and .012, and no other over .007 (`python -m benchmarks.exposure.cost COHORT off default
+--seed 1 --round-count 16`, one paired seed).

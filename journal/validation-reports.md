@@ -87,3 +87,26 @@ model that underestimates the rare outcomes. A range is the 16th to 84th percent
 | `sepsis_next_12h` (12) | AUROC | .651 | .647 | .428 to .689 | .552 to .757 |
 | | Predicted over observed | .18 | .19 | .02 to .44; null for 12 seeds | .12 to .29 |
 | `peak_creatinine` | R² | .876 | .891 | .874 to .902 | .883 to .901 |
+
+## Repeated reports
+
+After a cycle's end, every round repeated the same reports. Two sums then differed by exactly the report of a site that had missed one. The sum of the
+baselines did the same for the loss in training rounds, because it repeated the previous round's losses over another set of sites.
+
+| Option | Verdict |
+|---|---|
+| Fresh noise in every round, or noise seeded by the set of sites | Not built. Any noise that is independent of one site's presence averages out: 52,560 rounds leave under 1% of it (calculated) |
+| More constant noise at each site | Not built. It grows with the root of the site count, and the metrics of small sites are noisy already |
+| Key holders refuse similar sets | Not built. They keep nothing between rounds, and most rounds have some absence |
+| Only the change against the baseline, in every round | It isolates one appended subject's loss, with no absence at all |
+| **Few sums, each with fresh noise** | Chosen |
+
+Each sum has noise of twice a site's constant offset, which the sites add in shares. A cycle's last model gets one report, whose summary all later
+versions repeat. After that a site sends one flag. Once a flag is set, checks of the summed change of the loss follow at intervals that double up to 144 rounds, and at once while
+they find a shift. A simulated month with daily changes has 30 to 40 checks, and starts no cycle.
+
+The costs: the metrics of a converged model no longer follow the data; a shift after earlier harmless changes is found up to a day late; and the threshold of a task with
+a summed loss of 30 rises from 43% to 78%, and with 1,000 from 8.4% to 8.6% (calculated, for 7 sites).
+
+**What remains** (calculated). A site that misses half of a cycle's 30 rounds reveals its mean report under 0.7 offsets of shared noise besides its own, if the model's drift hides
+nothing. A year of checks leaves 0.2 offsets on a lasting change of its loss, besides that change's own 0.3 and the randomized labels.

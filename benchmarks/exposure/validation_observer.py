@@ -1,7 +1,7 @@
 """Scores each candidate's membership in a probe's validation set.
 
-The observer is given the probe's exact report for every round that the probe misses. An absence from a
-validation round reveals that much. In a training round, the drift of the sums hides most of it.
+The observer is given the probe's exact report for every round that the probe misses. An absence reveals
+less, because the other sites' new noise and the drift of the sums stay in the difference.
 """
 
 from collections.abc import Sequence

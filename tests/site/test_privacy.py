@@ -78,7 +78,7 @@ def list_sent_updates(federation):
 
 def test_the_privacy_page_lists_exactly_the_fields_that_leave_a_site():
     page = (Path(__file__).parents[2] / "docs" / "privacy.md").read_text()
-    documented = set(re.findall(r"^\| `([A-Z]\w+\.[^`]+)` \|", page, flags=re.MULTILINE))
+    documented = set(re.findall(r"`([A-Z]\w+\.[^`]+)`", page))
     assert documented == {path for path, _ in list_outbound_fields()}
     assert all(f"`{reason}`" in page for reason in (*DeclineReason, *ExclusionReason, *Miscalibration))
 
