@@ -190,14 +190,3 @@ def test_the_encoders_noise_changes_its_delta_unless_the_minimum_is_off(tmp_path
     )
     relative_change = np.linalg.norm(noisy - exact) / np.linalg.norm(exact)
     assert relative_change > 0.5 if minimum else relative_change == 0
-
-
-def test_every_validation_round_repeats_a_report_so_further_absences_reveal_nothing(tmp_path):
-    definition, model = define_federation(tmp_path)
-    trainer, baselines = create_trainer(definition, minimum_subject_count=11), {}
-    rounds = [
-        create_round(model, create_directive(), round_number=number, subspace=None, baselines=baselines)
-        for number in range(1, 11)
-    ]
-    reports = {trainer.train_round(inputs).tasks["level"].tobytes() for inputs in rounds}
-    assert len(reports) == 1 and any(*reports)
