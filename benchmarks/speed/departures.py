@@ -32,7 +32,7 @@ async def wait_for_sites(cluster: LocalCluster) -> None:
 async def time_round(cluster: LocalCluster, fault: str, step: Failpoint) -> float:
     """Run one round, and return the time from the fault to the seal."""
     answers = (await cluster.admin.get_manifest(cluster.latest_version)).answers
-    site_id = answers[0].site_id if "key holder" in fault else max(cluster.sites)
+    site_id = answers[0].site_id if "key holder" in fault else sorted(cluster.sites)[-1 - STEPS.index(step)]
     site, version = cluster.sites[site_id], cluster.latest_version + 1
     await wait_for_sites(cluster)
     with cluster.breakpoints.arm_breakpoint(step, lambda arrival: arrival.name == site_id) as hold:
