@@ -40,17 +40,10 @@ class Alerts:
             _logger.error(messages[task], extra={"alert": "task_validation"})
         self.task_messages = messages
 
-    def set_alert(self, kind: AlertKind, message: str) -> None:
-        if self.messages.get(kind) != message:
-            _logger.error(message, extra={"alert": kind})
-        self.messages[kind] = message
-
-    def clear_alert(self, kind: AlertKind) -> None:
-        self.messages.pop(kind, None)
-
     def update_alert(self, kind: AlertKind, message: str | None) -> None:
         """Set the alert, or clear it if `message` is None."""
         if message is None:
-            self.clear_alert(kind)
-        else:
-            self.set_alert(kind, message)
+            self.messages.pop(kind, None)
+        elif self.messages.get(kind) != message:
+            _logger.error(message, extra={"alert": kind})
+            self.messages[kind] = message

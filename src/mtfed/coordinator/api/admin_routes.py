@@ -1,12 +1,12 @@
-"""The handlers of `mtfed.protocol.admin_api`."""
+"""The handlers of `mtfed.protocol.admin_api` and `mtfed.protocol.listings`."""
 
+import functools
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from aiohttp import web
 
 from mtfed.coordinator.api import serving
-from mtfed.coordinator.api.listing_routes import create_listing_routes
 from mtfed.coordinator.api.status import StatusReporter
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.listings import Listings
@@ -15,7 +15,7 @@ from mtfed.coordinator.cluster import registry
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
-from mtfed.protocol import admin_api
+from mtfed.protocol import admin_api, listings
 from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.endpoint import Empty
@@ -37,29 +37,27 @@ class AdminRoutes:
     _authorize: Callable[[web.Request], None]
 
     def create_routes(self) -> list[web.RouteDef]:
-        authorize = self._authorize
+        create_route = functools.partial(serving.create_route, authorize=self._authorize)
+        blob_path = admin_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN)
         return [
-            serving.create_route(admin_api.INVITE, self._invite_site, authorize=authorize),
-            serving.create_route(admin_api.REVOKE, self._revoke_site, authorize=authorize),
-            serving.create_route(admin_api.PAUSE, self._set_paused, authorize=authorize),
-            serving.create_route(admin_api.RETRAIN, self._request_retraining, authorize=authorize),
-            serving.create_route(
-                admin_api.APPLY_MODEL,
-                self._apply_model,
-                authorize=authorize,
-                maximum_size=admin_api.MAXIMUM_MIGRATION_SIZE,
+            create_route(admin_api.INVITE, self._invite_site),
+            create_route(admin_api.REVOKE, self._revoke_site),
+            create_route(admin_api.PAUSE, self._set_paused),
+            create_route(admin_api.RETRAIN, self._request_retraining),
+            create_route(
+                admin_api.APPLY_MODEL, self._apply_model, maximum_size=admin_api.MAXIMUM_MIGRATION_SIZE
             ),
-            serving.create_route(admin_api.EXCLUDE_ABSENT, self._exclude_absent, authorize=authorize),
-            serving.create_route(admin_api.GET_STATUS, self._get_status, authorize=authorize),
-            serving.create_route(admin_api.LIST_ROUNDS, self._list_rounds, authorize=authorize),
-            serving.create_route(admin_api.LIST_VERSIONS, self._list_versions, authorize=authorize),
-            serving.create_route(admin_api.DUMP_METADATA, self._dump_metadata, authorize=authorize),
-            *create_listing_routes(self._view, self._listings, authorize=authorize),
-            web.get(
-                admin_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN),
-                self._download_blob,
-                allow_head=False,
-            ),
+            create_route(admin_api.EXCLUDE_ABSENT, self._exclude_absent),
+            create_route(admin_api.GET_STATUS, self._get_status),
+            create_route(admin_api.LIST_ROUNDS, self._list_rounds),
+            create_route(admin_api.LIST_VERSIONS, self._list_versions),
+            create_route(admin_api.DUMP_METADATA, self._dump_metadata),
+            create_route(listings.GET_TAGS, self._get_tags),
+            create_route(listings.SET_TAG, self._set_tag),
+            create_route(listings.LIST_CONTRIBUTIONS, self._list_contributions),
+            create_route(listings.LIST_VALIDATION, self._list_validation),
+            create_route(listings.GET_BEST_VERSIONS, self._find_best_versions),
+            web.get(blob_path, self._download_blob, allow_head=False),
         ]
 
     async def _invite_site(self, request: admin_api.InviteRequest) -> admin_api.RegistryResponse:
@@ -100,6 +98,31 @@ class AdminRoutes:
     async def _list_versions(self, request: VersionsRequest) -> VersionsResponse:
         versions = await self._history.list_versions(request.first_version, request.version_count)
         return VersionsResponse(versions=tuple(versions))
+
+    async def _get_tags(self, _: Empty) -> listings.Tags:
+        await self._view.synchronize_revision()
+        return self._view.tags
+
+    async def _set_tag(self, request: listings.TagRequest) -> Empty:
+        await registry.set_tag(self._view, request)
+        return Empty()
+
+    async def _list_contributions(
+        self, request: listings.ContributionsRequest
+    ) -> listings.ContributionsResponse:
+        items = await self._listings.list_contributions(
+            request.site_id, request.first_version, request.version_count
+        )
+        return listings.ContributionsResponse(contributions=items)
+
+    async def _list_validation(self, request: VersionsRequest) -> listings.ValidationResponse:
+        versions = await self._listings.list_validation(request.first_version, request.version_count)
+        return listings.ValidationResponse(versions=versions)
+
+    async def _find_best_versions(self, _: Empty) -> listings.BestVersionsResponse:
+        await self._view.synchronize_revision()
+        ranking = await self._listings.update_ranking(self._view.round.latest.version)
+        return listings.BestVersionsResponse(tasks=ranking.find_best_versions())
 
     async def _dump_metadata(self, _: Empty) -> MetadataDump:
         """Read the live keys at one revision, and add the immutable history up to that revision."""

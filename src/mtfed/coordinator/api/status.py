@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
+from collections import Counter
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -152,7 +153,9 @@ class StatusReporter:
             seconds_remaining=seconds_remaining if is_open else 0.0,
             member_count=len(plan.members),
             receipt_count=len(view.receipts),
-            head_receipt_counts=dict(round_logic.count_head_receipts(view.receipts.values())),
+            head_receipt_counts=dict(
+                Counter(task for item in view.receipts.values() for task in item.summary.tasks)
+            ),
             quorums=plan.quorums,
             is_extended=is_open and view.round_age_seconds >= plan.settings.deadline_seconds,
             awaited_sites=tuple(sorted(self._monitor.list_awaited_sites(plan, context))) if is_open else (),

@@ -51,7 +51,7 @@ class BlobRepair:
         if lost_keys:
             self._report_lost_blobs(lost_keys)
         elif first_verified_round <= 0:
-            self._alerts.clear_alert(AlertKind.LOST_BLOB)
+            self._alerts.update_alert(AlertKind.LOST_BLOB, None)
 
     async def repair_round(self, result: RoundResult) -> None:
         """Fetch the blobs of a finished round whose pushes did not reach this replica."""
@@ -71,7 +71,7 @@ class BlobRepair:
                 )
 
     def _report_lost_blobs(self, lost_keys: list[BlobKey]) -> None:
-        self._alerts.set_alert(
+        self._alerts.update_alert(
             AlertKind.LOST_BLOB,
             f"no reachable replica has {len(lost_keys)} permanent blobs, among them {lost_keys[0]}; "
             "copy them from a backup into the blob directory of any replica",

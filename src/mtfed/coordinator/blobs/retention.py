@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 
 from mtfed.codec import iterate_snapshot_parts
 from mtfed.coordinator.blobs.history import History
@@ -27,11 +28,11 @@ def list_retained_snapshots(latest_version: int) -> list[int]:
     return [index * SNAPSHOT_INTERVAL for index in sorted(indexes)]
 
 
+@dataclass
 class BlobRetention:
-    def __init__(self, view: ClusterView, history: History, replicator: Replicator) -> None:
-        self._view = view
-        self._history = history
-        self._replicator = replicator
+    _view: ClusterView
+    _history: History
+    _replicator: Replicator
 
     async def delete_expired_payloads(self) -> None:
         """Delete the plans, updates and optimizer states older than `retained_round_count` rounds."""

@@ -90,7 +90,7 @@ class Credentials:
                 self.certificate = certificate
                 _logger.info("loaded new certificates", extra={"expires_at": certificate.not_valid_after_utc})
         except (OSError, ValueError, ConfigurationError) as error:
-            alerts.set_alert(AlertKind.CERTIFICATE, f"cannot load {self._paths.certificate}: {error}")
+            alerts.update_alert(AlertKind.CERTIFICATE, f"cannot load {self._paths.certificate}: {error}")
             return False
         for kind, subject, checked, warning_period in (
             (AlertKind.CERTIFICATE, "certificate", certificate, CERTIFICATE_WARNING_PERIOD),

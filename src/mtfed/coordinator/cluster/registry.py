@@ -1,4 +1,4 @@
-"""Changes to the site registry and the settings. Each is a retried compare-and-swap."""
+"""Changes to the site registry, the settings and the tags. Each is a retried compare-and-swap."""
 
 import time
 from collections.abc import Callable, Iterable
@@ -9,11 +9,12 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.base import Digest, Struct, encode, hash_bytes
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.listings import MAXIMUM_TAG_COUNT, TagRequest, Tags
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import create_enrollment_statement, verify_signature
 from mtfed.protocol.site_api import EnrollRequest, RegisterTasksRequest, ReinstateRequest
 from mtfed.runtime.concurrency import run_concurrently
-from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, SettingsRecord, SiteRecord
+from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, TAGS_KEY, SettingsRecord, SiteRecord
 
 MAXIMUM_SITE_COUNT = 4096
 
@@ -129,13 +130,13 @@ async def exclude_sites(view: ClusterView, site_ids: Iterable[str]) -> None:
     await view.synchronize_revision()
     request = RegisterTasksRequest(label_counts={})
     await run_concurrently(register_tasks(view, site_id, request) for site_id in view.sites.keys() & site_ids)
-    await update_record(
+    await _update_record(
         view, SETTINGS_KEY, lambda: replace(view.settings, generation=view.settings.generation + 1)
     )
 
 
 async def set_paused(view: ClusterView, *, is_paused: bool) -> None:
-    await update_record(view, SETTINGS_KEY, lambda: replace(view.settings, is_paused=is_paused))
+    await _update_record(view, SETTINGS_KEY, lambda: replace(view.settings, is_paused=is_paused))
 
 
 async def request_retraining(view: ClusterView, retraining_count: int) -> None:
@@ -144,7 +145,33 @@ async def request_retraining(view: ClusterView, retraining_count: int) -> None:
             view.settings, retraining_count=max(view.settings.retraining_count or 0, retraining_count)
         )
 
-    await update_record(view, SETTINGS_KEY, raise_count)
+    await _update_record(view, SETTINGS_KEY, raise_count)
+
+
+async def set_tag(view: ClusterView, request: TagRequest) -> None:
+    """Create, move or delete a tag. Repeating a request has no further effect."""
+    await _update_record(view, TAGS_KEY, lambda: _change_tags(view.tags, request, view.round.latest.version))
+
+
+def _change_tags(tags: Tags, request: TagRequest, latest_version: int) -> Tags:
+    versions = dict(tags.versions)
+    current_version = versions.pop(request.tag, None)
+    if request.version is None:
+        return Tags(versions=versions)
+    if request.version > latest_version:
+        raise RequestError(
+            ErrorCode.NOT_FOUND, f"there is no version {request.version}; the latest is {latest_version}"
+        )
+    if current_version not in (None, request.version) and not request.allows_move:
+        raise RequestError(
+            ErrorCode.CONFLICT, f"tag {request.tag} already names version {current_version}; add --move"
+        )
+    if len(versions) >= MAXIMUM_TAG_COUNT:
+        raise RequestError(
+            ErrorCode.TOO_LARGE,
+            f"a federation has at most {MAXIMUM_TAG_COUNT} tags; delete one with `mtfed admin untag`",
+        )
+    return Tags(versions=versions | {request.tag: request.version})
 
 
 def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsRecord:
@@ -157,10 +184,10 @@ def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsR
 
 
 async def _update_site(view: ClusterView, site_id: str, change: Callable[[SiteRecord], SiteRecord]) -> None:
-    await update_record(view, SITE_PREFIX + site_id, lambda: change(view.sites.get(site_id, SiteRecord())))
+    await _update_record(view, SITE_PREFIX + site_id, lambda: change(view.sites.get(site_id, SiteRecord())))
 
 
-async def update_record(view: ClusterView, key: str, create_record: Callable[[], Struct]) -> None:
+async def _update_record(view: ClusterView, key: str, create_record: Callable[[], Struct]) -> None:
     await view.synchronize_revision()
     while not await view.commit_transaction(
         conditions=view.get_conditions(key), puts={key: encode(create_record())}

@@ -202,9 +202,9 @@ class Aggregator:
         computed = aggregate.manifest
         is_same_model = computed.model_hash == manifest.model_hash
         if is_same_model and computed.optimizer_state_hash == manifest.optimizer_state_hash:
-            self._alerts.clear_alert(AlertKind.AGGREGATE_MISMATCH)
+            self._alerts.update_alert(AlertKind.AGGREGATE_MISMATCH, None)
             return aggregate
-        self._alerts.set_alert(
+        self._alerts.update_alert(
             AlertKind.AGGREGATE_MISMATCH,
             f"version {record.version} has model hash {manifest.model_hash} and optimizer state hash "
             f"{manifest.optimizer_state_hash}, but this replica computed {computed.model_hash} and "

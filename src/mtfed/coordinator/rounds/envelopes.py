@@ -1,6 +1,7 @@
 """Forwarding each update's envelope to the round's key holders, while the updates arrive."""
 
 import time
+from dataclasses import dataclass
 
 from mtfed.aggregation.answers import extract_envelopes, get_held_terms
 from mtfed.coordinator.blobs.history import History
@@ -22,11 +23,11 @@ _AWAITED_HOLDER_WAIT_SECONDS = 0.5
 """Until a key holder has sent its own update, its requests tell `SiteMonitor` that it is running."""
 
 
+@dataclass
 class EnvelopeRelay:
-    def __init__(self, view: ClusterView, history: History, replicator: Replicator) -> None:
-        self._view = view
-        self._history = history
-        self._replicator = replicator
+    _view: ClusterView
+    _history: History
+    _replicator: Replicator
 
     async def list_envelopes(self, site_id: str, request: EnvelopesRequest) -> EnvelopesResponse:
         """Wait for a batch of envelopes that the key holder lacks, or for the seal."""

@@ -10,7 +10,6 @@ import uuid
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from pathlib import Path
 
 from mtfed.aggregation.answers import get_answer_size, get_held_terms, validate_answer
 from mtfed.aggregation.planning import get_member
@@ -43,14 +42,11 @@ _Validator = Callable[[bytes], UpdateSummary]
 
 @dataclass
 class _Upload:
-    key: BlobKey
-    size: int
-    path: Path
-    """Holds the first `offset` bytes, until the update moves into the blob store."""
     transfer: OutgoingTransfer
+    """Its file holds the first `offset` bytes, until the update moves into the blob store."""
     offset: int = 0
     is_stored: bool = False
-    """Whether the update is in the blob store, and `path` does not exist."""
+    """Whether the update is in the blob store."""
     completion: asyncio.Task[Receipt] | None = None
 
 
@@ -90,7 +86,7 @@ class Ingest:
     def discard_closed_uploads(self) -> None:
         """Delete the partial uploads of rounds that are no longer open."""
         for site_id, upload in list(self._uploads.items()):
-            if not self._is_open(upload.key.round_number) and not self._locks[site_id].locked():
+            if not self._is_open(upload.transfer.key.round_number) and not self._locks[site_id].locked():
                 self._discard_upload(site_id, upload)
 
     async def find_receipt(self, site_id: str, round_number: int) -> Receipt | None:
@@ -117,7 +113,7 @@ class Ingest:
             upload = self._get_upload(site_id, request)
             if request.data and request.offset == upload.offset:
                 await self._append_piece(site_id, upload, request.data)
-            if upload.offset < upload.size:
+            if upload.offset < request.size:
                 return upload.offset, None
             if upload.completion is None:
                 self._verify_signature(site_id, public_key, request)
@@ -126,9 +122,9 @@ class Ingest:
                 )
         await asyncio.wait([upload.completion], timeout=_RECEIPT_WAIT_SECONDS)
         if not upload.completion.done():
-            return upload.size, None
+            return request.size, None
         self._discard_upload(site_id, upload)
-        return upload.size, upload.completion.result()
+        return request.size, upload.completion.result()
 
     def _get_receipts(self) -> Mapping[str, Receipt]:
         return self._view.receipts
@@ -181,7 +177,7 @@ class Ingest:
     def _get_upload(self, site_id: str, request: UploadRequest) -> _Upload:
         key = BlobKey(kind=BlobKind.UPDATE, round_number=request.round_number, digest=request.digest)
         if (upload := self._uploads.get(site_id)) is not None:
-            if (upload.key, upload.size) == (key, request.size):
+            if (upload.transfer.key, upload.transfer.size) == (key, request.size):
                 return upload
             if upload.completion is not None and not upload.completion.done():
                 raise UnavailableError("another update from this site is being processed")
@@ -191,29 +187,29 @@ class Ingest:
         transfer = self._replicator.create_transfer(
             key, path, size=request.size, owner=self._RECEIPT_PREFIX + site_id
         )
-        upload = self._uploads[site_id] = _Upload(key, request.size, path, transfer)
+        upload = self._uploads[site_id] = _Upload(transfer)
         # An earlier attempt, here or on a peer, may have stored the update without writing the receipt.
         if blobs.contains_blob(key):
-            upload.offset, upload.is_stored = upload.size, True
+            upload.offset, upload.is_stored = request.size, True
         return upload
 
     def _discard_upload(self, site_id: str, upload: _Upload) -> None:
         if self._uploads.get(site_id) is upload and (upload.completion is None or upload.completion.done()):
             del self._uploads[site_id]
             if not upload.is_stored:
-                upload.path.unlink(missing_ok=True)
+                upload.transfer.path.unlink(missing_ok=True)
 
     async def _append_piece(self, site_id: str, upload: _Upload, data: bytes) -> None:
         try:
-            await asyncio.to_thread(write_range, upload.path, upload.offset, data)
+            await asyncio.to_thread(write_range, upload.transfer.path, upload.offset, data)
         except UnavailableError:
             self._discard_upload(site_id, upload)
             raise
         upload.offset += len(data)
-        if upload.offset < upload.size:
+        if upload.offset < upload.transfer.size:
             upload.transfer.forward_prefix(upload.offset)
         self._metrics.uploaded_bytes.inc(len(data))
-        reach_failpoint(Failpoint.INGEST_PIECE_RECEIVED, upload.key.round_number)
+        reach_failpoint(Failpoint.INGEST_PIECE_RECEIVED, upload.transfer.key.round_number)
 
     async def _complete_upload(
         self, site_id: str, public_key: bytes, request: UploadRequest, plan: RoundPlan, upload: _Upload
@@ -223,7 +219,7 @@ class Ingest:
         )
         summary = await process_cached_files(
             lambda: validate_payload(self._read_upload(upload)),
-            [upload.size],
+            [upload.transfer.size],
             executor=self._validation_executor,
         )
         reach_failpoint(Failpoint.INGEST_VALIDATED, plan.round_number)
@@ -249,21 +245,18 @@ class Ingest:
         return await self._resolve_closed_upload(site_id, request)
 
     def _read_upload(self, upload: _Upload) -> bytes:
-        payload = (
-            self._blobs.get_blob(upload.key) if upload.is_stored else read_range(upload.path, 0, upload.size)
-        )
-        if payload is None or len(payload) != upload.size or hash_bytes(payload) != upload.key.digest:
-            raise RequestError(
-                ErrorCode.DIGEST_MISMATCH, f"the {upload.size} bytes do not have digest {upload.key.digest}"
-            )
+        key, size = upload.transfer.key, upload.transfer.size
+        payload = self._blobs.get_blob(key) if upload.is_stored else read_range(upload.transfer.path, 0, size)
+        if payload is None or len(payload) != size or hash_bytes(payload) != key.digest:
+            raise RequestError(ErrorCode.DIGEST_MISMATCH, f"the {size} bytes do not have digest {key.digest}")
         return payload
 
     def _store_upload(self, upload: _Upload) -> None:
         if not upload.is_stored:
-            self._blobs.adopt_files({upload.path: upload.key})
+            self._blobs.adopt_files({upload.transfer.path: upload.transfer.key})
             upload.is_stored = True
-        elif not self._blobs.verify_blob(upload.key):
-            raise UnavailableError(f"the local copy of blob {upload.key} is gone")
+        elif not self._blobs.verify_blob(upload.transfer.key):
+            raise UnavailableError(f"the local copy of blob {upload.transfer.key} is gone")
 
     async def _write_receipt(self, receipt: Receipt, durability_conditions: dict[str, int]) -> bool:
         site = self._view.sites[receipt.site_id]

@@ -1,12 +1,11 @@
 """When to open and when to seal a round. Pure functions: the driver supplies the time and does the I/O."""
 
-from collections import Counter
 from collections.abc import Iterable
 
 from mtfed.coordinator.cluster.schedule import get_seconds_remaining
 from mtfed.coordinator.rounds.liveness import RoundContext
 from mtfed.protocol.masking import KEY_HOLDER_COUNT
-from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.rounds import RoundPlan
 from mtfed.storage.records import RoundRecord, SettingsRecord
 
 
@@ -14,10 +13,6 @@ def get_required_site_count(previous: RoundRecord, record: SettingsRecord, *, is
     """Return how many sites must have a task before a round opens after `previous`."""
     count = record.settings.minimum_site_count if previous.quorums is None else 1
     return max(count, KEY_HOLDER_COUNT) if is_masked else count
-
-
-def count_head_receipts(receipts: Iterable[Receipt]) -> Counter[str]:
-    return Counter(task for receipt in receipts for task in receipt.summary.tasks)
 
 
 def should_seal_round(
