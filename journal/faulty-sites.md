@@ -85,4 +85,4 @@ Correct sites measured at most 1.5 step scales in the encoder, against a limit o
 A smaller factor than about 10 passes unnoticed.
 
 **Not met.** Garbage has no data to keep. If it comes from that largest site, the task that it dominates is lost (-.31, -.36), and the rare task loses .02, as when
-the site is absent. A key holder whose answer is wrong fails the sum's checksum and is then avoided, but is not named.
+the site is absent. A key holder whose answer is wrong is named through [the third answer](thousand-sites.md#key-holders).

@@ -127,3 +127,97 @@ slow, which added up to 6 s.
 In `peak_1000.toml` with `--kill-round 5 --kill-delay-seconds 2`, the p99 sync time was 9.3 and 9.7 s without a fault, 9.7 s
 with a key holder lost, and 12.7 s with the leader killed during the uploads. Memory peaked at 1.85 GB. An idle replica with 240
 sites used 5% of a core. At 2,000 sites each replica's one event loop is the limit: it needs 17 CPU-seconds per round.
+
+## The GIL at the upload peak
+
+With 1,000 real sites on separate machines ([time-to-target](time-to-target.md)), the median upload took 7.5 s and the p99 sync time 29 s.
+That build, 5448561, had neither the batches nor the resent transactions above. In most rounds one replica's sites finished up to 10 s
+after the others', while that replica alone used 1.3 cores.
+
+The runs below use `benchmarks.time_to_target --workload` with 1,000 emulated sites and "40m", whose training ends 2 to 4 s after the
+opening. Each replica has its own 4-core machine, 40 ms from the others. The figures are for rounds 2 and later. Each cluster had other
+machines, so **only runs on one cluster are comparable**. Emulated sites showed the same slow uploads there, so the cause was not in the sites.
+
+| Guess | Evidence | Verdict |
+|---|---|---|
+| The event loop lacks CPU time | It used 55 to 75% of a core at the peak. Signatures were 13% of its samples, and TLS 12% | No |
+| The network between the replicas | Plain sockets needed 3.3 to 7.0 s for one round's replication | I believed it, and nearly built partial sums. It is probably the next limit |
+| The GIL | A thread needed 0.3 to 0.6 s to read 4 MB from the page cache, and 200 pieces queued for each peer | **Yes** |
+
+A thread gives up the GIL for each system call, hash and NumPy operation, about 55,000 times per round (calculated). When it takes the GIL
+back, the loop sleeps until its core is woken again. The loop did so 12,000 times per round. For a file of 0.4 MB, the work is shorter than that.
+
+| Cluster | Build | p99 sync time | CPU-seconds per site and round |
+|---|---|---|---|
+| A | With the floor on pieces, below | 12.2 s | 0.012 to 0.015 |
+| A | Rejected: a switch interval of 5 ms | 11.0 s | 0.011 to 0.014 |
+| A | Rejected: reads, validation, sums **and writes** on the loop. A slow disk would stop the loop | 9.1 s | 0.009 to 0.011 |
+| B | e5f7c64 | 14.6 s | 0.015 to 0.019 |
+| B | With the floor on pieces, before and after that run | 13.8, 15.7 s | 0.014 to 0.017 |
+| C, D | e5f7c64, alternating with the next row | 16.4, 12.9 s | 0.013 to 0.019 |
+| C, C, D | **Reads, validation and sums of files up to 1 MiB on the loop** | 9.6, 10.9, 10.7 s | 0.009 to 0.012 |
+
+The last row also has the etcd settings below, and a queued piece now follows its file into the blob store instead of failing and queueing again.
+Neither was timed alone. The two rejected rows were patches on a copy, and have no commit. The loop now sleeps 6,500 times per round, and uses 70 to 85% of
+a core at the peak. So it is close to the limit, and a second process, which was not built, is the next step. Writes and flushes remain in threads.
+
+**The floor on pieces.** A site counts a replica's queue as time on its link. So it sent smaller pieces to a busy replica, which made that busier,
+and the estimate lasted into the next round. One replica had 1,300 upload requests where 730 suffice. Pieces now stay at 1.5 s of 1 Mbps until the upload fails
+once. Alone it gained nothing on cluster B. I kept it because it removes the feedback that fits the real run's one slow replica, which is not proven.
+
+### 1,000 real sites again
+
+One run of 6 rounds, with 8-core replicas, a site's crash in every round, and the leader's in round 4. **Four sites shared a core, against two
+before. That spreads the uploads, so the runs are not a pair.** The first machine's records were lost, so these figures are from the sites' events
+and one follower. Sync time counts all 1,000 sites, from the last included site's training.
+
+| Round | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Sync time: median | 6.2 s | 6.3 | 4.7 | 8.3 | 4.1 | 6.1 |
+| p99 | 6.8 s | 7.1 | 5.4 | 9.4 | 4.9 | 7.1 |
+| Median upload at 1 Mbps | 7.4 s | 5.4 | 4.2 | 4.3 | 7.3 | 5.0 |
+| CPU-seconds per site | | 0.017 | 0.015 | 0.016 | 0.021 | 0.017 |
+
+Over all rounds, the p99 is 9.0 s and the maximum 22 s. Every round had 999 updates. Rounds took 14 to 22 s, of which the slowest training took 10 to 19 s.
+**The CPU target is missed.** Longer rounds have more polls and heartbeats, 2,800 to 4,700 for each replica against 1,800 with emulated sites. The replicas' memory was not recorded.
+
+### Losing the leader
+
+The unexplained 3 s were probably the answers' receipts, which etcd dropped with its leader and reported after 5 s. With the resent transactions they are gone.
+A follower now also takes over when a connection to the leader closes or is refused. That counts for one timeout from the first such failure, so a firewall
+between two running replicas cannot cause lasting flapping. A silent leader keeps its whole timeout.
+
+| Seal to commit, with the leader killed at the seal | Before | After |
+|---|---|---|
+| 240 emulated sites, alternating. It is 0.4 s without a fault | 2.9, 3.3, 3.3 s | 2.6, 2.0, 3.6 s |
+| 24 emulated sites on one machine | 3.3 s | 1.7, 1.2, 1.2 s |
+| 1,000 sites: emulated, and real | | 2.6, 2.1 s |
+
+**The gain is small.** These times fit etcd's own election, which takes 1 to 2 s and twice that after a split vote, so the killed replica probably led etcd too. I
+left etcd's timeout, because a slow flush must not cause an election. Keeping the two leaders apart would only move the cost to the loss of another replica.
+
+### Key holders
+
+| Change | Before | After |
+|---|---|---|
+| A site times a probe of 64 KiB before its first poll, which reports the rate. Seal to commit in round 1, 240 sites, three pairs | 4.1 s | 0.41 to 0.45 s |
+| A paused key holder: from the pause to the seal, at three steps | 13.0 to 13.2 s | 2.7 to 2.9 s |
+| A wrong answer | The round is refused | The round waits for the third answer, and the pair that succeeds names the other |
+
+With the probe, a slow site limits its batches from round 1 on. The effect on learning was not measured.
+
+The pause was never a cost of masking: the round waited for the site's own update, as for any silent site. A key holder asks for envelopes without a break, so its
+replica answers within 0.5 s, and marks it as stalled after 10 checks without a request. **A key holder thus has less slack than other sites:** after 3 s of silence it loses its
+update if it is the last one. The rule does not apply below 4 Mbps, where a request can queue behind a piece, and never decides whether a round is refused.
+
+A site that gives one key holder other seeds makes that one look wrong. So a wrong answer raises an alert and suspends nobody.
+
+### Idle
+
+Three etcd members without clients, in percent of a core, all five variants at the same time:
+
+| Before | `GOMAXPROCS=1` | A backend batch interval of 2 s | **Both** | Also a Raft heartbeat of 200 ms |
+|---|---|---|---|---|
+| 1.8 to 1.9 | 1.6 to 1.9 | 1.6 to 1.9 | 1.2 to 1.6 | 1.0 to 1.2 |
+
+A whole replica with 240 sites went from 5.1 to 6.9% to 4.3 to 5.1%, on a busy machine. **The target of 2% is missed.** I did not profile the rest.

@@ -88,7 +88,7 @@ checked on real data. It depends on the measured link, and not on a timer, so a 
 | Upload of 0.41 MB | 3.3 s | 3.8 s |
 | Seal to commit | | 0.6 s |
 
-- **The leader's loss** adds 5.5 to 6 s: 3 to 5 s until another replica leads, and then up to 3 s until it commits. I did not find what the latter is.
+- **The leader's loss** adds 5.5 to 6 s: 3 to 5 s until another replica leads, and then up to 3 s until it commits. [thousand-sites](thousand-sites.md#losing-the-leader) has the likely cause.
 - **Round 1** adds 3.6 s. No link is measured yet, so the key holders are the first three sites, and their answers crossed 1 Mbps links.
 - **A restarted site** is awaited if it starts its upload before the seal. That adds 1 to 6 s to some rounds.
 
@@ -120,7 +120,7 @@ To separate the causes, I ran the three missed cohorts in process with "small", 
 
 Two sites shared a core. No round was refused, and no eligible update was lost. Training was as fast as with 240 sites, but the median
 upload took 7.5 s, and 23 s in the round after the leader's loss. A replica used 21 to 27 CPU-seconds per round, so the replicas'
-event loops are the likely limit, as in release 0.2.0. I did not profile them.
+event loops are the likely limit, as in release 0.2.0. [thousand-sites](thousand-sites.md#the-gil-at-the-upload-peak) has the profile.
 
 ## Release 0.2.0
 
