@@ -24,6 +24,10 @@ survives the store's deletion without a copy or a lock.
 
 The rebuild is the site's own `CatchUp` with a store in memory.
 
+A review proposed to keep these versions in the site's model store. That was not built: `site export` takes no lock and must read
+a stopped site's `retained/` as release 0.2.0 wrote it, so the present reader would have had to stay beside the new one. Only
+the code was merged: one class for a version's directory in place of three, and no subclass of the client.
+
 ## A mistake
 
 At first manifests were fetched in segments too. A simulation then reported a violation of P5, because the history checker

@@ -105,6 +105,27 @@ One run each, at 1 Mbps with 40 ms round trips, on a loaded machine:
 The last two rows are `python -m benchmarks.speed.catch_up` with `downlink_bits = 0.06`. Ten minutes at 1 Mbps carry 70 MB, which is
 about 230 such steps, and a month of versions between cycles takes 70 s (both calculated).
 
+### Taking part within 10 minutes
+
+With those figures a new site's first update still came after 652 s. The download was within 3% of the link's limit, so **the gap was
+the wait for a round.** A round sealed without a site that was catching up, and the next one opened 10 minutes later. The worst case
+was therefore the catch-up plus a whole period: about 890 s with today's steps of 0.2 MB (calculated).
+
+| Option | Result |
+|---|---|
+| Fewer bytes, by merging steps | Not built. Each step has its own subspace, and the wait for a round would remain |
+| Every round waits for a catch-up | Not built. A hopeless link would hold every round until its deadline |
+| Wait if the route's bytes fit the deadline | Not built. A site has not measured its link before its first round |
+| **At the fixed pace, rounds wait during a catch-up's first 510 s, which is a round's deadline** | Chosen. It postpones one commit, and no round. A site that needs a snapshot delays that commit in vain |
+
+| One run, at 1 Mbps on a loaded machine | The link's bound (calculated) | Current after | Receipt, for a start 20 s after a round opened | For a start 400 s after |
+|---|---|---|---|---|
+| A day offline: 144 steps | 243 s | 257 and 256 s | 588 s | 263 s |
+| An empty disk: 159 steps, 32.0 MB | 268 s | 282 and 281 s | 586 s | 286 s |
+
+Without the wait, the last column would be about 806 s (calculated; that build was not run). What remains is the pace itself: a site that starts just
+as a round opens is too late for it, and has its receipt after about 607 s (calculated). The benchmark now restarts the cycle every 10 versions, so that no step is empty.
+
 An endpoint for several steps at once was not built. It would save only the HTTP headers, and the records are about half of the overhead.
 
 ## A leak found by a test

@@ -77,7 +77,43 @@ whole, because the rare tasks depend on it. I compared the designs in process wi
 
 I had expected that the delta must be scaled up, since a step grows with the root of its batch. It gained nothing. The limit was not
 checked on real data. It depends on the measured link, and not on a timer, so a cluster on fast links has the bits of a run in process.
-**A slow CPU has no such rule**, and still holds the round: every machine here had the same CPU.
+The row budget below replaced this limit.
+
+### One row budget for slow links and slow CPUs
+
+Without AVX-512 BF16, the largest site took 19 to 23 s and held every round. Now the coordinator names a time, 8 s. A site subtracts
+its transfers, and divides the rest by its fastest seconds per row of the last three rounds. Its batches shrink first, and then the heads' sample.
+
+**The heads' sample cannot be reweighted.** A subject's term is clipped at 1.1, so doubling the weights would clip high-risk negatives and large
+regression errors, and bias the head. A reduced sample instead stands for fewer subjects, as at a site with over 4,096. A class of up to 128
+subjects stays whole, at the smaller weight. Validation is not reduced, because its noise needs the same rows in every round.
+
+To find the floors, I held the 60% of sites on slow links at fixed limits, in process with "small". Each cell is one run.
+
+| Largest batch, heads' rows | `default` 0: first version at target, mean margin at 10 | `hospital` 0 | 12 real sites: tasks at target of 6, mean margin at 14 | 120 real sites |
+|---|---|---|---|---|
+| 256, all | 8, +0.0153 | 8, +0.0243 | 6, +0.0035 | 4, +0.0018 |
+| 96, all | See above | See above | 5, +0.0017 | |
+| 64, all | 9 | 8, +0.0214 | | |
+| 256, 1,024 | | | 4, +0.0020 | |
+| 96, 2,048 | | | 0, -0.0017 | |
+| **96, 1,024** | 9, +0.0142 | 8, +0.0227 | 2, -0.0017 | 4, +0.0002 |
+| 64, 1,024 | 9, +0.0148 | 11, +0.0204 | | |
+
+**Wrong guess:** I expected fewer rows to be free, as they had been for the link rule. At the floors they cost up to one round with 240 sites. On 12 real sites they
+miss the target, and so did the link rule, which had never met real data. Below 100 members the time therefore grows in inverse
+proportion, to 67 s for 12. On 120 real sites the worst task ended 0.02 lower, but it moves by as much between versions. No federation between 12 and 120 sites was tried.
+
+| The largest site, 5,574 rows, "40m": wall seconds on a loaded machine | Round 1, which has no budget | Rounds 2 to 6 | Its limits |
+|---|---|---|---|
+| bfloat16, 100 Mbps | 4.5 | 4.3 to 7.1 | None |
+| bfloat16, 1 Mbps | 6.7 | 2.8 to 2.9 | 96 rows, and 44% to 69% of the heads' sample |
+| float32, 1 or 100 Mbps | 29, 35 | 11.5 to 14.2 | The floors |
+| bfloat16, 100 Mbps, in a process that is stopped for 75 ms of every 100 | 31 | 11.6 to 13.0 | The floors |
+
+The second row gives up half of the heads' sample for 0.6 s. So that sample now shrinks only at 1.5 times the budget, which was not timed again.
+**A slow CPU still holds the round**, for less than half as long. So does a process's first round, and a site under a privacy budget, whose rows are fixed.
+The profile showed no easy gain in the float32 path: its products already run at the rate of a bare `torch.mm` ([wide-encoder](wide-encoder.md)).
 
 ### What a round still takes
 

@@ -78,10 +78,10 @@ def test_the_batches_shrink_before_the_head_sample_and_a_stall_changes_neither()
     budget, settings = RowBudget(), TrainingSettings()
     assert budget.select_limits(0, settings, 4096) == RowLimits()
     budget._seconds_per_row.extend([1 / 1024, 1.0])
-    assert [budget.select_limits(seconds, settings, 4096) for seconds in (9, 7.75, 5.75, -1)] == [
+    assert [budget.select_limits(seconds, settings, 4096) for seconds in (9, 5.5, 4, -1)] == [
         RowLimits(1, 128),
         RowLimits(1, 96),
-        RowLimits(0.5, 96),
+        RowLimits(0.5625, 96),
         RowLimits(MINIMUM_HEAD_ROW_COUNT / 4096, 96),
     ]
 

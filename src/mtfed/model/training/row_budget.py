@@ -18,6 +18,8 @@ MINIMUM_HEAD_ROW_COUNT = 1024
 """No budget limits the heads' sample to fewer rows."""
 _TRAINING_ROW_COST = 3
 """A row of a local step takes about as long as the embeddings of this many rows."""
+_OVERRUN_FACTOR = 1.5
+"""The heads' sample shrinks only to stay within this multiple of the time, because rare tasks need it."""
 _RECENT_ROUND_COUNT = 3
 
 
@@ -53,7 +55,7 @@ class RowBudget:
         # The targets of a batch need its embeddings too.
         batch_cost = (_TRAINING_ROW_COST + 1) * max(settings.step_count, 1)
         minimum_size = MINIMUM_BATCH_FACTOR * settings.batch_size
-        head_row_limit = max(row_limit - batch_cost * minimum_size, MINIMUM_HEAD_ROW_COUNT)
+        head_row_limit = max(_OVERRUN_FACTOR * row_limit - batch_cost * minimum_size, MINIMUM_HEAD_ROW_COUNT)
         return RowLimits(
             head_fraction=min(head_row_limit / head_row_count, 1.0),
             batch_size=max((row_limit - head_row_count) / batch_cost, minimum_size),
