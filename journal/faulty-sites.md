@@ -63,11 +63,11 @@ median one of the rare task, with up to 12% of a task's labels. `tests/masking/f
 "As both" means that the other design never acted. The own bound is the better one: it loses no round and keeps the site's data. Modulo 256, a
 factor of 1,000 is one of -24, which leaves the sum plausible, so no inspection starts. But the own bound trusts the faulty site's
 code, and without the inspection one site that evades it halts training. **Both stay.** A site that scales its residues *and* repairs the checksum
-gets the results of the first column: that is an attack, and neither design stops it.
+got the results of the first column, until [every round was screened](#screening).
 
 **Inspecting every round** would catch that too. But random coordinates give more than a norm: they preserve the correlation of a
 delta with a candidate's gradient. Over 30 rounds, 16 exact coordinates would restore much of the membership test that masks
-remove (calculated, not measured). So samples are opened only after an implausible sum, when the range is 4 times wider.
+remove (calculated, not measured). So samples were at first opened only after an implausible sum.
 
 **Scaling down, or leaving out.** The largest site of the rare task has 83% and 91% of another task's labels in two cohorts. Its result is scaled by 1,000.
 
@@ -86,3 +86,38 @@ A smaller factor than about 10 passes unnoticed.
 
 **Not met.** Garbage has no data to keep. If it comes from that largest site, the task that it dominates is lost (-.31, -.36), and the rare task loses .02, as when
 the site is absent. A key holder whose answer is wrong is named through [the third answer](thousand-sites.md#key-holders).
+
+## Screening
+
+Scaled residues with a repaired checksum kept the sum in range, and the next round's range adapted to them. The fault is now found from samples.
+
+| Design | Result |
+|---|---|
+| Inspect at a cycle's start, and after the sum's RMS jumps by 1.5 | At 12 and 24 sites it named the site in every run. At 120 sites and 8 bits, a fault from round 6 on caused no such jump, **was not named and cost .085**. Correct sums jump by up to 1.7 |
+| Suspend a site whose RMS is 8 times the others' | In resamplings of 120 correct sites' first round, over 1% suspended one, because a few blocks hold most of some deltas. The mean absolute value stayed below 0.95 of that limit. But one ordinary site among five with privacy budgets was suspended |
+| Key holders project on a secret direction, which gives only a norm | Not built. One key holder and the coordinator would read 16 coordinates in every round |
+| **Coarse samples in every training round** | Chosen |
+
+The key holders round their shares to a step that the site states, which adds noise of about 5 times its residues. A factor of 24 still stands out. A round's 16 samples then carry about as much as
+0.6 exact ones (calculated), so a cycle's coarse rounds together reveal about as much as its one exact round. That first round is exact because the expected RMS, which sets the step, can be far too high then.
+The exposure benchmark does not read the samples.
+
+A finding refuses the round, which is repeated at once with exact samples, and only a second finding suspends the site. A finding also needs a delta that is too large for the training
+settings. Divided by the learning rate, the step count and the roots of the noise and of the site's smallness, correct deltas measured 0.7 to 8.7 on five cohorts, two of them also with "40m"; the limit is 13.
+The same estimate is now the site's own bound. That had ignored the encoder's noise, and reported a correct site of `hospital` as faulty in 3 of 19 rounds.
+
+One cycle with "small", one run each. A cell has the worst task's score minus that without a fault. Every faulty site was named, after two refused rounds.
+
+| Cohort | Residues × 1,000 | Faulty site | Worst task | That site absent throughout |
+|---|---|---|---|---|
+| Default, 24 sites, 8 bits | Encoder, from round 1 | Median | -.009 | -.010 |
+| | Encoder or tasks, from round 6 | Median | **-.019** | |
+| `hospital`, 24 sites | Encoder, from round 1 | Median | **-.035** | -.023 |
+| 12 natural sites | Encoder, from round 6 | Smallest | -.004 | |
+| 120 natural sites, 8 bits | Encoder, from round 6 | Median | -.007 | |
+| | The same, found in round 10 | Smallest | **-.012** | |
+
+Without a fault, no round was refused on these cohorts, or on 180 sites of ten subjects. At 240 sites the samples add 42 kB to an answer and 0.02 s of CPU time after the seal.
+
+**The target of .01 is missed where a task needs the suspended site's data.** Except in the last row, no faulty update was committed, so the loss is that of the absence, plus the noise of another run.
+Keeping a site's task segments when only its encoder is faulty would probably recover part of it, and was not built.

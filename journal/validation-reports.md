@@ -101,7 +101,7 @@ baselines did the same for the loss in training rounds, because it repeated the 
 | Only the change against the baseline, in every round | It isolates one appended subject's loss, with no absence at all |
 | **Few sums, each with fresh noise** | Chosen |
 
-Each sum has noise of twice a site's constant offset, which the sites add in shares. A cycle's last model gets one report, whose summary all later
+Each masked sum has noise of twice a site's constant offset, which the sites add in shares. A cycle's last model gets one report, whose summary all later
 versions repeat. After that a site sends one flag. Once a flag is set, checks of the summed change of the loss follow at intervals that double up to 144 rounds, and at once while
 they find a shift. A simulated month with daily changes has 30 to 40 checks, and starts no cycle.
 

@@ -69,6 +69,6 @@ def test_the_other_sites_noise_stays_in_the_difference_of_two_sums_on_one_model(
     plan = replace(plan, learning_state=replace(plan.learning_state, cycle=replace(cycle, validations=due)))
     sums = []
     for round_number in range(100, 130):
-        terms = collect_terms(federation, replace(plan, round_number=round_number, masking=None))
+        terms = collect_terms(federation, replace(plan, round_number=round_number))
         sums.append(sum(float(values[name]) for site_id, values in terms.items() if site_id != "site-2"))
     assert np.std(sums) > 6  # One site's constant offset is 4.

@@ -270,5 +270,6 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
             task_states={task: plan.learning_state.get_task(task) for task in shares if plan.code},
             embedding_norm=plan.learning_state.embedding_norm or 1.0,
             validation_scopes={task: select_validation_scope(plan, task) for task in shares},
+            shares_validation_noise=plan.masking is not None,
         ),
     )

@@ -104,6 +104,8 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     embedding_norm: Positive = 1.0
     validation_scopes: dict[Name, ValidationScope] = {}
     """The default is the whole report."""
+    shares_validation_noise: bool = False
+    """It would protect no site in a round without masks."""
 
     def get_task_state(self, task: str) -> TaskState:
         return self.task_states.get(task, TaskState())

@@ -186,7 +186,7 @@ class LocalTrainer:
             inputs.baselines[name] = add_validation_terms(
                 tasks[name], report, inputs.base_model_hash, inputs.baselines.get(name), scope=scope
             )
-            if report.is_perturbed:
+            if report.is_perturbed and inputs.directive.shares_validation_noise:
                 add_shared_noise(
                     tasks[name],
                     inputs.directive.tasks[name],
