@@ -30,7 +30,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "ac1908774bea73df6a27dd49b11f05e3458064487e42ff6d7080986653fffd15"
+GOLDEN_MODEL_HASH = "a3e82a7bff84e739657fb4f7b8fb1240f215e0165dce7a19eca47ff9da6be19a"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from mtfed.aggregation.optimizer import EncoderStep, NesterovMomentum, WeightDecay
+from mtfed.aggregation.optimizer import EncoderStep, HashedGain, NesterovMomentum, WeightDecay
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from tests.codec.samples import create_layout
 
@@ -57,3 +57,9 @@ def test_a_hashed_matrix_has_no_decay_and_no_momentum_from_an_earlier_subspace()
     step.delta[0] = 1
     WeightDecay(0.25).transform_step(step, {})
     assert step.parent_factors == [1, 1, 0.75]
+
+
+def test_the_hashed_gain_applies_only_to_hashed_matrices():
+    step = create_step(create_layout(1, 1, 1), 1, hashed_names=["tensor0"])
+    HashedGain(2).transform_step(step, {})
+    assert step.delta.tolist() == [2, 1, 1]

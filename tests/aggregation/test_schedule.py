@@ -111,7 +111,7 @@ def test_the_encoders_noise_grows_as_the_rate_falls_and_is_shared_by_the_subject
         return variances
 
     small, large = list_variances(10**4), list_variances(10**5)
-    assert small == sorted(small) and 0 < 100 * small[0] < small[-1] == pytest.approx(10 * large[-1])
+    assert small == sorted(small) and 0 < 9 * small[0] < small[-1] == pytest.approx(10 * large[-1])
 
 
 @pytest.mark.parametrize(("absent_count", "is_stale"), [(2, False), (3, True)])

@@ -16,9 +16,7 @@ LARGE_MATRICES = WideEncoder.adapted_names
 
 
 def train_federation(cohort_directory, **options):
-    # With four small sites, the encoder's noise takes half of what the matrices gain over frozen ones.
-    run = Run(encoder="40m", settings={"training": {"encoder_noise": 0}}, **options)
-    federation = BenchmarkFederation(run, cohort_directory)
+    federation = BenchmarkFederation(Run(encoder="40m", **options), cohort_directory)
     assert federation.open_round().code.subspace.shapes.keys() >= set(LARGE_MATRICES)
     for _ in range(6):
         federation.run_round()

@@ -190,3 +190,30 @@ def test_the_encoders_noise_changes_its_delta_unless_the_minimum_is_off(tmp_path
     )
     relative_change = np.linalg.norm(noisy - exact) / np.linalg.norm(exact)
     assert relative_change > 0.5 if minimum else relative_change == 0
+
+
+def test_the_encoders_noise_covers_directions_that_no_row_of_the_site_has(tmp_path):
+    """Noise in the errors alone would lie in the span of the site's 8 rows."""
+    definition, _ = define_federation(tmp_path)
+    spec, indexes = next(
+        item
+        for item in definition.layout.iterate_slices()
+        if "projection" in item[0].name and item[0].is_quantized
+    )
+    exact, noisy = (
+        train_with_minimum(
+            tmp_path,
+            create_dataset(8),
+            11,
+            is_masked=True,
+            training={"dropout_rate": 0},
+            encoder_noise_variances=dict.fromkeys(TASKS, variance),
+        )[1]
+        .coefficients[indexes]
+        .reshape(spec.shape)
+        for variance in (0, 4)
+    )
+    noise = noisy - exact
+    directions = np.linalg.svd(exact, full_matrices=False)[0][:, : len(TASKS)]
+    assert np.linalg.norm(noise) > np.linalg.norm(exact) / 2
+    assert np.linalg.norm(directions.T @ noise) < np.linalg.norm(noise) / 5

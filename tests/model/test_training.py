@@ -6,13 +6,15 @@ from functools import partial
 
 import numpy as np
 import pytest
+import torch
 
 from mtfed.aggregation.metrics import summarize_validation
-from mtfed.aggregation.terms import SUBJECT_BOUND, flatten_terms
+from mtfed.aggregation.terms import BIAS_INPUT, SUBJECT_BOUND, flatten_terms
 from mtfed.codec import Model, compute_training_encoder, hash_model
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.evaluation import compute_outputs, evaluate_model
+from mtfed.model.training.head_terms import HeadRows, compute_head_terms
 from mtfed.model.training.sampling import HEAD_ROWS_PER_SUBJECT, MAXIMUM_HEAD_SUBJECT_COUNT, RowSampler
 from mtfed.protocol.learning import TaskState
 from tests.model.training_setup import (
@@ -282,3 +284,19 @@ def test_training_imports_no_compiler(tmp_path):
         "print([name for name in ('torch._dynamo', 'sympy') if name in sys.modules])"
     )
     assert subprocess.check_output([sys.executable, "-c", script, tmp_path], text=True).strip() == "[]"
+
+
+def test_a_long_stay_keeps_its_whole_gradient_when_only_its_curvature_exceeds_the_bound():
+    """Scaling both together made the head overpredict an hourly risk by a fifth."""
+    weight, risk = 4.0, 0.2
+    base = Model(np.zeros(0, np.float32), {"level": np.float32([0, 0, math.log(risk / (1 - risk))])})
+    rows = HeadRows(
+        subject_fraction=1,
+        embeddings=torch.tensor([[1.0, 0]]),
+        targets=torch.zeros(1),
+        weights=torch.tensor([weight]),
+        subject_indexes=np.zeros(1, np.intp),
+    )
+    terms = compute_head_terms("level", base, create_directive(), rows)
+    assert terms[:3] == pytest.approx(weight * risk * np.array([1, 0, BIAS_INPUT]))
+    assert np.linalg.norm(terms) == pytest.approx(SUBJECT_BOUND)

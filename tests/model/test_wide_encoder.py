@@ -17,6 +17,15 @@ GATE_COUNT = 3 * 1024
 TOLERANCES = {"float32": 1e-4, "bfloat16": 1e-2}
 
 
+def embed_without_chunks(module, features):
+    """The optimizer preconditions a product only if it has a whole parameter."""
+    hidden = module._embed_codes(features)
+    products = torch.nn.functional.linear(hidden, module.gated_expansion)
+    gates, values = products.view(len(hidden), -1, 2, 1024).unbind(2)
+    units = (torch.tanh(gates + torch.linspace(-1, 1, 1024)) * values).flatten(1)
+    return hidden.view(len(hidden), 2, -1).mean(1) + units @ module.gated_projection
+
+
 @pytest.fixture(params=TOLERANCES)
 def precision(request):
     if request.param == "bfloat16" and not has_kernel(torch.device("cpu")):
@@ -55,6 +64,7 @@ def test_adapters_train_as_the_full_matrices_do(encoder, precision, shapes):
     encoder.module.allows_bfloat16 = precision == "bfloat16"
     actual = train_encoder(encoder, values, subspace)
     encoder.module.adapted_names, encoder.module.allows_bfloat16 = (), False
+    encoder.module.forward = functools.partial(embed_without_chunks, encoder.module)
     expected = train_encoder(encoder, values, subspace)
     assert max(map(measure_error, actual, expected)) < TOLERANCES[precision]
     assert np.array_equal(values, initial_values)

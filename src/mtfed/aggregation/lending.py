@@ -14,7 +14,6 @@ import numpy as np
 from mtfed.aggregation.affinity import get_declared_affinity, select_lending_tasks
 from mtfed.aggregation.linear_algebra import invert_matrix, multiply_arrays
 from mtfed.aggregation.terms import Doubles
-from mtfed.aggregation.weights import estimate_event_counts
 from mtfed.codec import Model, get_training_head
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.rounds import RoundPlan
@@ -52,10 +51,9 @@ class Prior:
 def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Prior:
     """Return the prior of the weights of `task`, for embeddings that are scaled to a mean norm of 1."""
     state, tasks, strength = plan.learning_state, plan.settings.tasks, plan.settings.training.lending_strength
-    event_counts = estimate_event_counts(tasks, plan.total_label_counts, state.squared_errors)
     lenders = tuple(
         name
-        for name in select_lending_tasks(task, state.affinity, event_counts)
+        for name in select_lending_tasks(task, state.affinity, plan.event_counts)
         if strength and name in base.heads and state.get_task(name).output_variance
     )
     affinities = [min(max(state.affinity[task][name], -1), 1) for name in lenders]
@@ -75,9 +73,10 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
             declared = min(strength, 1) * affinity
             mean += share * declared * direction
             reduction = max(reduction, _MAXIMUM_VARIANCE_REDUCTION * declared * declared)
-    reliability = event_counts[task] / (event_counts[task] + _HALF_RELIABLE_EVENT_COUNT)
+    reliability = plan.event_counts[task] / (plan.event_counts[task] + _HALF_RELIABLE_EVENT_COUNT)
     own = get_training_head(layout, base, task)[:-1].astype(np.float64) * (state.embedding_norm or 1)
     factors = np.vstack([factors, _TRAINING_HEAD_DEVIATION * reliability * reliability * own])
-    return Prior(
-        lending_tasks=lenders, mean=mean, variance=_WEIGHT_VARIANCE * (1 - reduction), factors=factors
-    )
+    # A regression's gradient is that of errors with variance 1, which overstates the prior of a good fit.
+    dispersion = state.squared_errors.get(task, 1) if tasks[task].type == "regression" else 1
+    variance = _WEIGHT_VARIANCE * (1 - reduction) / dispersion
+    return Prior(lending_tasks=lenders, mean=mean, variance=variance, factors=factors)

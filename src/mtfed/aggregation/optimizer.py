@@ -53,6 +53,7 @@ def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
     settings = plan.settings.aggregation
     return [
         NesterovMomentum(settings.momentum, learning_rate=settings.learning_rate * plan.rate),
+        HashedGain(plan.hashed_gain),
         Whitening(settings.whitening_gain, fraction=plan.rate * plan.rate, damping=plan.whitening_damping),
         WeightDecay(plan.weight_decay),
     ]
@@ -128,6 +129,18 @@ class NesterovMomentum(Transform):
             step.delta *= np.float32(self.learning_rate)
         if not np.isfinite(step.delta).all():
             raise RoundRefusedError(RefusalReason.NON_FINITE_AGGREGATE, "the encoder's step is not finite")
+
+
+@dataclass(frozen=True)
+class HashedGain(Transform):
+    """Multiplies the step of each hashed matrix by `gain`. It takes the place of momentum and decay."""
+
+    gain: float
+
+    def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
+        for tensor, indexes in step.layout.iterate_slices():
+            if tensor.name not in step.parents:
+                step.delta[indexes] *= np.float32(self.gain)
 
 
 @dataclass(frozen=True)

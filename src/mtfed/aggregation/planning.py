@@ -4,12 +4,14 @@ import math
 from collections import Counter
 from collections.abc import Collection, Mapping
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import plan_affinity
 from mtfed.aggregation.codes import plan_code, select_downlink_bits
 from mtfed.aggregation.schedule import (
-    compute_encoder_noise,
+    compute_hashed_gain,
+    compute_noise_factor,
     compute_rate,
     compute_weight_decay,
     compute_whitening_damping,
@@ -19,6 +21,7 @@ from mtfed.aggregation.segments import get_segment_formats
 from mtfed.aggregation.shift import select_validation_scope
 from mtfed.aggregation.weights import (
     cap_label_counts,
+    compute_noise_variances,
     compute_row_gain,
     compute_task_shares,
     compute_task_weights,
@@ -110,12 +113,15 @@ def compute_quorums(
     site_counts = Counter(task for counts in label_counts.values() for task in counts)
     heads = {}
     for task, task_settings in settings.tasks.items():
-        two_thirds = min(math.ceil(2 * site_counts[task] / 3), MAXIMUM_HEAD_QUORUM)
-        heads[task] = task_settings.quorum or max(
-            two_thirds, MINIMUM_HEAD_QUORUM, previous.heads.get(task, 0)
-        )
+        quorum = min(_compute_two_thirds(site_counts[task]), MAXIMUM_HEAD_QUORUM)
+        heads[task] = task_settings.quorum or max(quorum, MINIMUM_HEAD_QUORUM, previous.heads.get(task, 0))
     encoder = settings.encoder_quorum or max(math.ceil(len(label_counts) / 2), previous.encoder)
     return Quorums(encoder=encoder, heads=heads)
+
+
+def _compute_two_thirds(site_count: int) -> int:
+    """Return how many of a task's sites a round relies on, for its quorum and for its noise."""
+    return math.ceil(2 * site_count / 3)
 
 
 def plan_round(
@@ -173,6 +179,8 @@ def plan_round(
             round_number=round_number,
             has_overflowed=has_overflowed,
         )
+    noise_strength = 1 if settings.training.encoder_noise is UNSET else settings.training.encoder_noise
+    noise_strength *= compute_noise_factor(cycle, base.version, event_count)
     quorums = compute_quorums(settings, capped_counts, previous_quorums)
     site_counts = Counter(task for counts in capped_counts.values() for task in counts)
     # Until the key holders have answered for a task, each site is assumed to have one subject in a class.
@@ -212,15 +220,20 @@ def plan_round(
         },
         code=code,
         downlink_bits=32 if code is None else select_downlink_bits(definition, settings, code),
-        noise_site_counts={task: math.ceil(2 * count / 3) for task, count in site_counts.items()},
+        noise_site_counts={task: _compute_two_thirds(count) for task, count in site_counts.items()},
         quorums=quorums,
         task_weights=task_weights,
         total_label_counts=totals,
+        event_counts=event_counts,
+        encoder_noise_variances=compute_noise_variances(
+            totals, event_counts, base.learning_state, noise_strength
+        ),
         learning_state=replace(
             base.learning_state, cycle=cycle, affinity=plan_affinity(base, settings.tasks)
         ),
         rate=rate,
         weight_decay=compute_weight_decay(settings.aggregation, rate, event_count),
+        hashed_gain=compute_hashed_gain(event_count),
         whitening_damping=compute_whitening_damping(event_count),
         untrained_tasks=tuple(
             task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum
@@ -265,7 +278,9 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
             tasks=plan.settings.tasks,
             loss_weights=loss_weights,
             noise_site_counts={task: plan.noise_site_counts[task] for task in shares},
-            encoder_noise_variances=compute_encoder_noise(plan, shares),
+            encoder_noise_variances={
+                task: plan.encoder_noise_variances[task] for task in shares if plan.code
+            },
             squared_errors=plan.learning_state.squared_errors,
             task_states={task: plan.learning_state.get_task(task) for task in shares if plan.code},
             embedding_norm=plan.learning_state.embedding_norm or 1.0,

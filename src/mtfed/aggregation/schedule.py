@@ -5,12 +5,11 @@ only validate, until the data gives a reason for another cycle.
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.aggregation.weights import estimate_event_counts
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import AggregationSettings, Cycle, CycleReason, TaskSettings
 from mtfed.protocol.manifest import Manifest
@@ -42,12 +41,8 @@ _WARMUP_ROUND_COUNT = 3
 """A cycle whose peak is at most `RESTART_PEAK_RATE` reaches it linearly in this many rounds."""
 _HEAD_RATE_GAINS = {"binary": 1.0, "regression": 4.0}
 """A falling rate averages a head's noise over rounds. A regression head would then lag its encoder."""
-_NOISE_EVENT_COUNT = 600
-_NOISE_EVENT_RATIO = 3
-"""At half of the full rate, a task's noise in the encoder's sum is that of this many events, and at most
-this multiple of its own."""
-_MAXIMUM_NOISE_FACTOR = 5
-"""The noise grows to at most this multiple of that."""
+_MAXIMUM_NOISE_FACTOR = 10
+_MAXIMUM_HASHED_GAIN = 2.0
 _GROWTH_FACTOR = 1.2
 """A cycle starts when a task delivers this multiple of the count that it had at the last start."""
 _RETURN_FACTOR = 2
@@ -144,24 +139,14 @@ def compute_rate(cycle: Cycle, base_version: int, event_count: float) -> float:
     return cycle.peak_rate * small_data_factor * warmup * _compute_annealing(age, event_count)
 
 
-def compute_encoder_noise(plan: RoundPlan, tasks: Iterable[str]) -> dict[str, float]:
-    """Return `TrainingDirective.encoder_noise_variances`. See journal/subject-exposure.md.
+def compute_noise_factor(cycle: Cycle, base_version: int, event_count: float) -> float:
+    """Return the multiple of `compute_noise_variances` that the round on `base_version` has.
 
-    The noise grows as the rate falls. The sums then drift too little to hide an absent site, and noise
-    hardly moves the model.
+    It is the inverse of the rate. As the rate falls, the sums drift too little to hide an absent site, and
+    noise hardly moves the model.
     """
-    state, totals = plan.learning_state, plan.total_label_counts
-    if state.cycle is None or plan.code is None:
-        return {}
-    event_counts = estimate_event_counts(plan.settings.tasks, totals, state.squared_errors)
-    age = plan.base_version + 1 - state.cycle.base_version
-    rate = state.cycle.peak_rate * _compute_annealing(age, math.fsum(event_counts.values()))
-    strength = plan.settings.training.encoder_noise
-    factor = (1 if strength is UNSET else strength) * min(1 / rate - 1, _MAXIMUM_NOISE_FACTOR)
-    return {
-        task: factor * min(_NOISE_EVENT_COUNT, _NOISE_EVENT_RATIO * event_counts[task]) / totals[task]
-        for task in tasks
-    }
+    rate = cycle.peak_rate * _compute_annealing(base_version + 1 - cycle.base_version, event_count)
+    return 1 / max(rate, 1 / _MAXIMUM_NOISE_FACTOR)
 
 
 def compute_weight_decay(settings: AggregationSettings, rate: float, event_count: float) -> float:
@@ -169,6 +154,11 @@ def compute_weight_decay(settings: AggregationSettings, rate: float, event_count
     return rate * min(
         _DECAY_GAIN * settings.weight_decay / _compute_data_factor(event_count) ** 2, _MAXIMUM_DECAY
     )
+
+
+def compute_hashed_gain(event_count: float) -> float:
+    """Return the factor on a hashed matrix's step. With few events, a long step overfits."""
+    return min(_compute_data_factor(event_count) ** 2, _MAXIMUM_HASHED_GAIN)
 
 
 def compute_whitening_damping(event_count: float) -> float:

@@ -1,13 +1,13 @@
 """Task weights and site weights, from the registered label counts.
 
-Everything but the task weights, which the plan records, and `compute_row_gain` is bit-exact on any CPU.
+The plan records the task weights and the noise. All else but `compute_row_gain` is bit-exact on any CPU.
 """
 
 import math
 from collections.abc import Mapping
 from statistics import median_low
 
-from mtfed.protocol.learning import AggregationSettings, TaskSettings
+from mtfed.protocol.learning import AggregationSettings, LearningState, TaskSettings
 from mtfed.protocol.rounds import Receipt, RoundPlan
 
 MAXIMUM_LABEL_COUNT = 10**8
@@ -15,6 +15,11 @@ HALF_WEIGHT_EVENT_COUNT = 50
 """A task with this many events gets half of the weight that its label count implies."""
 EVENTS_PER_CODE = 0.7
 """With many codes it needs this many events for each, because rare codes single out its positives."""
+
+_NOISE_EVENT_COUNT = 600
+_NOISE_EVENT_RATIO = 3
+"""At the full rate, a task's noise in the encoder's sum is that of this many events, and at most this
+multiple of its own."""
 
 DEFAULT_SQUARED_ERROR = 0.1
 """The assumed squared error of a binary task until its sites have reported one."""
@@ -89,6 +94,21 @@ def compute_task_weights(
             for task, event_count in event_counts.items()
         }
     )
+
+
+def compute_noise_variances(
+    label_counts: Mapping[str, int], event_counts: Mapping[str, float], state: LearningState, strength: float
+) -> dict[str, float]:
+    """Return `TrainingDirective.encoder_noise_variances`. See journal/subject-exposure.md.
+
+    The errors of a subject's many rows partly cancel, so such a task needs less noise.
+    """
+    return {
+        task: strength
+        * min(_NOISE_EVENT_COUNT, _NOISE_EVENT_RATIO * event_count)
+        / (label_counts[task] * compute_row_gain(state.get_task(task).row_ratio) ** 2)
+        for task, event_count in event_counts.items()
+    }
 
 
 def compute_task_shares(

@@ -65,11 +65,17 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     quorums: Quorums
     task_weights: dict[Name, NonNegative]
     total_label_counts: dict[Name, Count]
+    event_counts: dict[Name, NonNegative] = {}
+    """For each task that has labels: about its positives, if they are rare."""
+    encoder_noise_variances: dict[Name, NonNegative] = {}
+    """See `TrainingDirective`."""
     learning_state: LearningState
     rate: Fraction = 1.0
     """The fraction of the full learning rate."""
     weight_decay: Fraction = 0.0
     """The fraction of each of the encoder's matrices that the round removes."""
+    hashed_gain: Positive = 1.0
+    """The factor on the step of each hashed matrix."""
     whitening_damping: NonNegative = 1.0
     untrained_tasks: tuple[Name, ...] = ()
     """Stale heads that were never fresh or are below the class minimum. They do not train the encoder."""

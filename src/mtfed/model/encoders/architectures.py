@@ -66,6 +66,9 @@ class EncoderControls:
     can_freeze_codes = False
     adapted_names: tuple[str, ...] = ()
     """The matrices that train through `adapters`, without a copy or a full gradient."""
+    gain_exponent = 0.0
+    """A hashed matrix's step is longer by this power of its size over its coefficient count. Such a matrix
+    has no weight decay, so a gain makes an ordinary network overfit. See journal/additive-code.md."""
 
     dropout_rate = 0.0
     frozen_codes: Tensor | None = None
@@ -86,6 +89,7 @@ class BuiltinEncoder(nn.Module, EncoderControls):
     """
 
     preserves_parameters = can_freeze_codes = True
+    gain_exponent = 0.25
     code_axes: Mapping[str, object] = {}
 
     def __init__(
@@ -210,7 +214,7 @@ class WideEncoder(BuiltinEncoder):
             gate_count,
             EMBEDDING_SIZE,
             gain=gain,
-            rate_factor=_PROJECTION_RATE_FACTOR / 0.6,
+            rate_factor=1.1,
         )
 
     def compile_kernels(self, device: torch.device) -> None:

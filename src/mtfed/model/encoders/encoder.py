@@ -39,7 +39,6 @@ from mtfed.protocol.errors import ConfigurationError
 _CPU = torch.device("cpu")
 _TEST_ROW_COUNT = 5
 _CUSTOM_RATE_FACTOR = 0.7
-_GAIN_EXPONENT = 0.25
 
 
 class Encoder:
@@ -87,14 +86,13 @@ class Encoder:
         """Return the scale of each tensor's coefficients.
 
         A subspace with the fraction f of a matrix's directions has the fraction √f of its gradient's norm.
-        A step that restored all of the progress would be 1 / √f times as long, and mostly noise. Its gain
-        is the geometric mean of that factor and 1.
+        A step that restored all of the progress would be 1 / √f times as long, and mostly noise.
         """
         fractions = (
             math.prod(subspace.shapes.get(spec.name, spec.shape)) / spec.size for spec in self.layout.tensors
         )
         return tuple(
-            scale / fraction ** (0.5 + _GAIN_EXPONENT)
+            scale / fraction ** (0.5 + self.controls.gain_exponent)
             for scale, fraction in zip(self.step_scales, fractions, strict=True)
         )
 

@@ -12,6 +12,8 @@ class TrainedTensor:
 
     def __init__(self, parameter: Tensor) -> None:
         self.parameter, self.shape = parameter, tuple(parameter.shape)
+        self.operand = parameter
+        """The parameter that the module multiplies with its inputs."""
 
     def project_inputs(self, inputs: Tensor, axis: int) -> Tensor:
         """Return what multiplies the coefficients' `axis` when the rows `inputs` multiply the tensor's."""
@@ -75,7 +77,12 @@ class RowAdapter(HashedMatrix):
 
     def __init__(self, parameter: Tensor, spec: TensorSpec, subspace: Subspace) -> None:
         super().__init__(parameter, spec, subspace)
-        self.buckets = parameter.new_zeros(self.shape[0], self._matrix_shape[1], requires_grad=True)
+        self.buckets = torch.nn.Parameter(parameter.new_zeros(self.shape[0], self._matrix_shape[1]))
+        self.operand = self.buckets
+
+    def project_inputs(self, inputs: Tensor, axis: int) -> Tensor:
+        """What multiplies the rows of `buckets` is already projected."""
+        return super().project_inputs(inputs, axis) if axis else inputs
 
     def _take_bucket_gradient(self) -> Tensor:
         return _take_gradient(self.buckets)
