@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from mtfed import knobs as K
 from mtfed.aggregation.affinity import get_declared_affinity, select_lending_tasks
 from mtfed.aggregation.linear_algebra import invert_matrix, multiply_arrays
 from mtfed.aggregation.terms import Doubles
@@ -70,7 +71,7 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
         direction = base.heads[name][:-1].astype(np.float64) * (state.embedding_norm or 1) / deviation
         # The fourth power gives most of the variance to the most related lenders.
         share = square * square / math.fsum(other * other for other in squares)
-        factors[index] = math.sqrt(strength * max(squares) * share) * direction
+        factors[index] = math.sqrt(strength * max(max(squares), K.LS) * share) * direction
         if get_declared_affinity(tasks, task, name) is not None:
             declared = min(strength, 1) * affinity
             mean += share * declared * direction
@@ -79,5 +80,5 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
     own = get_training_head(layout, base, task)[:-1].astype(np.float64) * (state.embedding_norm or 1)
     factors = np.vstack([factors, _TRAINING_HEAD_DEVIATION * reliability * reliability * own])
     return Prior(
-        lending_tasks=lenders, mean=mean, variance=_WEIGHT_VARIANCE * (1 - reduction), factors=factors
+        lending_tasks=lenders, mean=mean, variance=_WEIGHT_VARIANCE * (1 - reduction) / (state.squared_errors.get(task, 1) ** K.DISP if tasks[task].type == 'regression' else 1), factors=factors
     )

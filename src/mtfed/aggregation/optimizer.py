@@ -11,6 +11,7 @@ from typing import ClassVar, Protocol
 
 import numpy as np
 
+from mtfed import knobs as K
 from mtfed.aggregation.state import parse_state, serialize_state
 from mtfed.aggregation.sums import RoundSums
 from mtfed.aggregation.whitening import whiten_step
@@ -81,6 +82,7 @@ def compute_encoder_step(
         parent_factors=[1.0] * len(layout.tensors),
         thread_count=thread_count,
     )
+    step.full = {tensor.name: parent[part] for tensor, part in layout.iterate_slices()}
     _clear_untrained_rows(step, sums.rounding_errors)
     previous = {
         name: tensor
@@ -163,6 +165,12 @@ class WeightDecay(Transform):
     def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
         for index, (tensor, indexes) in enumerate(step.layout.iterate_slices()):
             parent = step.parents.get(tensor.name)
+            if parent is None and K.HD:
+                full = step.full[tensor.name]
+                relative_step = math.sqrt(sum_squares(step.delta[indexes]) / sum_squares(full)) * (tensor.size / full.size) ** K.HE
+                if K.SHOW: print(tensor.name, tensor.size / full.size, relative_step, (sum_squares(full) / full.size) ** .5)
+                step.parent_factors[index] *= 1 - min(self.fraction, K.HD * relative_step)
             if tensor.is_quantized and parent is not None and (parent_energy := sum_squares(parent)):
                 relative_step = math.sqrt(sum_squares(step.delta[indexes]) / parent_energy)
+                if K.SHOW: print(tensor.name, relative_step, (parent_energy / parent.size) ** .5)
                 step.parent_factors[index] *= 1 - min(self.fraction, _DECAY_TO_STEP_RATIO * relative_step)

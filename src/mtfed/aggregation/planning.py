@@ -146,6 +146,7 @@ def plan_round(
         event_counts,
         settings.aggregation.task_weight_exponent,
         code_count=len(definition.features),
+        affinity=base.learning_state.affinity,
     )
     untrained_tasks = tuple(task for task, head in base.heads.items() if head.is_untrained)
     event_count = math.fsum(event_counts.values())

@@ -10,8 +10,9 @@ from collections.abc import Iterable, Mapping
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from mtfed import knobs as K
 from mtfed.aggregation.terms import Terms
-from mtfed.aggregation.weights import estimate_event_counts
+from mtfed.aggregation.weights import compute_row_gain, estimate_event_counts
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import AggregationSettings, Cycle, CycleReason, TaskSettings
 from mtfed.protocol.manifest import Manifest
@@ -46,7 +47,7 @@ _NOISE_EVENT_COUNT = 600
 _NOISE_EVENT_RATIO = 3
 """At half of the full rate, a task's noise in the encoder's sum is that of this many events, and at most
 this multiple of its own."""
-_MAXIMUM_NOISE_FACTOR = 5
+_MAXIMUM_NOISE_FACTOR = 40
 """The noise grows to at most this multiple of that."""
 _GROWTH_FACTOR = 1.2
 """A cycle starts when a task delivers this multiple of the count that it had at the last start."""
@@ -167,9 +168,9 @@ def compute_encoder_noise(plan: RoundPlan, tasks: Iterable[str]) -> dict[str, fl
     age = plan.base_version + 1 - state.cycle.base_version
     rate = state.cycle.peak_rate * _compute_annealing(age, math.fsum(event_counts.values()))
     strength = plan.settings.training.encoder_noise
-    factor = (1 if strength is UNSET else strength) * min(1 / rate - 1, _MAXIMUM_NOISE_FACTOR)
+    factor = (1 if strength is UNSET else strength) * min(1 / rate - 1 + K.FLOOR, _MAXIMUM_NOISE_FACTOR)
     return {
-        task: factor * min(_NOISE_EVENT_COUNT, _NOISE_EVENT_RATIO * event_counts[task]) / totals[task]
+        task: factor * min(_NOISE_EVENT_COUNT, _NOISE_EVENT_RATIO * event_counts[task]) / totals[task] / compute_row_gain(state.get_task(task).row_ratio) ** 2
         for task in tasks
     }
 

@@ -7,6 +7,7 @@ import math
 from collections.abc import Mapping
 from statistics import median_low
 
+from mtfed import knobs as K
 from mtfed.protocol.learning import AggregationSettings, TaskSettings
 from mtfed.protocol.rounds import Receipt, RoundPlan
 
@@ -76,16 +77,19 @@ def compute_row_gain(row_ratio: float) -> float:
 
 
 def compute_task_weights(
-    label_counts: Mapping[str, float], event_counts: Mapping[str, float], exponent: float, *, code_count: int
+    label_counts: Mapping[str, float], event_counts: Mapping[str, float], exponent: float, *, code_count: int, affinity
 ) -> dict[str, float]:
     """Return `w_t` for the tasks that have labels: a power of `N_t`, reduced for a task with few events.
 
     Such a task would make the encoder memorize them. Its head still learns from the other tasks' features.
     """
     half_weight_count = max(HALF_WEIGHT_EVENT_COUNT, EVENTS_PER_CODE * code_count)
+    rho = {t: max((a * a for o, a in affinity.get(t, {}).items() if event_counts.get(o, 0) > event_counts[t]), default=0) for t in event_counts}
+    r = {t: v / (v + K.R0**2) for t, v in rho.items()}
+    top = max(label_counts.values())
     return normalize_weights(
         {
-            task: math.pow(label_counts[task], exponent) / (1 + (half_weight_count / event_count) ** 2)
+            task: math.pow(label_counts[task], exponent) * (top / label_counts[task]) ** (K.B * (1 - r[task]) * bool(rho[task])) / (1 + (max(half_weight_count * K.C0, K.C * r[task]) / event_count) ** 2)
             for task, event_count in event_counts.items()
         }
     )

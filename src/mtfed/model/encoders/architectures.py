@@ -8,6 +8,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
+from mtfed import knobs as K
 from mtfed.data.features import BIN_VALUES, CHANNEL_COUNT, LAST, LOG_COUNT, MAXIMUM, MEAN, MINIMUM, RECENCY
 from mtfed.model.encoders.gated_block import GatedBlock, has_kernel
 from mtfed.model.encoders.gated_kernels import CHUNK_GATE_COUNT, INPUT_SIZE, OUTPUT_SIZE, run_block
@@ -137,7 +138,8 @@ class BuiltinEncoder(nn.Module, EncoderControls):
         self, name: str, input_size: int, output_size: int, *, gain: float = 1.0, rate_factor: float = 1.0
     ) -> nn.Parameter:
         bound = gain / math.sqrt(input_size)
-        step_scale = rate_factor * bound / math.sqrt(3)
+        step_scale = rate_factor * bound / math.sqrt(3) * (K.IR if name == 'input_weight' else 1)
+        bound *= {"input_weight": K.INIT, "gated_projection": K.PINIT}.get(name, 1)
         return self._add_tensor(
             name, (input_size, output_size), bound=bound, step_scale=step_scale, is_quantized=True
         )

@@ -12,6 +12,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils.dlpack import from_dlpack
 
+from mtfed import knobs as K
 from mtfed.codec import Vector
 from mtfed.codec.buffers import allocate_vector
 from mtfed.data.features import CHANNEL_COUNT
@@ -94,8 +95,8 @@ class Encoder:
             math.prod(subspace.shapes.get(spec.name, spec.shape)) / spec.size for spec in self.layout.tensors
         )
         return tuple(
-            scale / fraction ** (0.5 + _GAIN_EXPONENT)
-            for scale, fraction in zip(self.step_scales, fractions, strict=True)
+            scale / fraction ** (0.5 + dict(gated_projection=K.P, gated_expansion=K.E).get(name, _GAIN_EXPONENT))
+            for name, scale, fraction in zip(self.parameters, self.step_scales, fractions, strict=True)
         )
 
     def get_constants(self) -> dict[str, Tensor]:

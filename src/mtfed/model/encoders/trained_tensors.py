@@ -3,6 +3,7 @@
 import torch
 from torch import Tensor
 
+from mtfed import knobs as K
 from mtfed.codec.subspace import AxisHash, create_hashes, get_matrix_shape
 from mtfed.protocol.definition import Subspace, TensorSpec
 
@@ -12,6 +13,8 @@ class TrainedTensor:
 
     def __init__(self, parameter: Tensor) -> None:
         self.parameter, self.shape = parameter, tuple(parameter.shape)
+        self.operand = parameter
+        """The parameter that the module multiplies with its inputs."""
 
     def project_inputs(self, inputs: Tensor, axis: int) -> Tensor:
         """Return what multiplies the coefficients' `axis` when the rows `inputs` multiply the tensor's."""
@@ -75,7 +78,11 @@ class RowAdapter(HashedMatrix):
 
     def __init__(self, parameter: Tensor, spec: TensorSpec, subspace: Subspace) -> None:
         super().__init__(parameter, spec, subspace)
-        self.buckets = parameter.new_zeros(self.shape[0], self._matrix_shape[1], requires_grad=True)
+        self.buckets = torch.nn.Parameter(parameter.new_zeros(self.shape[0], self._matrix_shape[1]))
+        self.operand = self.buckets if K.PRE else parameter
+
+    def project_inputs(self, inputs: Tensor, axis: int) -> Tensor:
+        return super().project_inputs(inputs, axis) if axis else inputs
 
     def _take_bucket_gradient(self) -> Tensor:
         return _take_gradient(self.buckets)

@@ -4,6 +4,7 @@
 sum covers any one of them.
 """
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -22,6 +23,8 @@ _SHARED_CURVATURE_FRACTION = 0.4
 """The share of the federation's mean curvature in each row's. The exact one vanishes where a head is
 confidently wrong, and the step would diverge there."""
 _MAXIMUM_NORM = 4
+_GRADIENT_BOUND = math.hypot(1, BIAS_INPUT)
+"""The norm of the gradient of one row with an error of 1."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -77,4 +80,8 @@ def compute_subject_terms(task: str, base: Model, directive: TrainingDirective, 
     weights = rows.weights * compute_row_gain(state.row_ratio)
     subject_terms = torch.zeros(int(rows.subject_indexes.max()) + 1, row_terms.shape[1])
     subject_terms.index_add_(0, torch.from_numpy(rows.subject_indexes), weights[:, None] * row_terms)
-    return subject_terms.renorm(p=2, dim=0, maxnorm=SUBJECT_BOUND)
+    # A clipped gradient biases the head, and a clipped curvature does not. So the gradient has priority.
+    gradients, others = subject_terms.tensor_split([inputs.shape[1]], dim=1)
+    gradients = gradients.renorm(p=2, dim=0, maxnorm=_GRADIENT_BOUND)
+    limits = (SUBJECT_BOUND**2 - gradients.square().sum(1, keepdim=True)).sqrt()
+    return torch.cat([gradients, others * (limits / others.norm(dim=1, keepdim=True)).clamp(max=1)], dim=1)

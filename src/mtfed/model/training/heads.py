@@ -37,7 +37,7 @@ class LocalTask:
     """The mean over the whole federation."""
     error_limit: float = math.inf
     noise_scale: float = 0.0
-    """The standard deviation of the noise in a batch's weighted sum of errors. Only the encoder gets it."""
+    """The standard deviation of the encoder's noise, as a weighted sum of errors over all of the steps."""
 
 
 class TrainingHeads:
@@ -72,7 +72,8 @@ class TrainingHeads:
         self._bias_rates = learning_rate / curvatures
         self._error_limits = torch.tensor([task.error_limit for task in tasks])
         self._noise_scales = torch.tensor([task.noise_scale for task in tasks])
-        self._error_sum = self._expected_error_sum = self._noise_sum = 0.0
+        self.has_noise = bool(self._noise_scales.any())
+        self._error_sum = self._expected_error_sum = 0.0
 
     def train_batch(self, embeddings: Tensor, targets: Tensor, row_weights: Tensor) -> Tensor:
         """Take one step, and return the gradient of the weighted loss with respect to `embeddings`."""
@@ -83,16 +84,12 @@ class TrainingHeads:
         errors = torch.stack([task_type.compute_gradients(*pair) for task_type, *pair in columns], dim=1)
         errors = errors.clamp(-self._error_limits, self._error_limits)
         bias_gradients = (errors * row_weights).sum(0)
-        noise = torch.randn_like(errors) * self._noise_scales / (row_weights.norm(dim=0) + 1e-12)
-        noisy_errors = errors + noise
         # The biases correct the mean error. If the encoder did so too, its mean output would oscillate.
         # The divisor counts one extra row, so that a task with one row in the batch keeps a gradient.
-        mean_errors = (noisy_errors * row_weights).sum(0) / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
-        passing_weights = self._initial_weights.lerp(weights, self._local_fractions)
-        gradient: Tensor = ((noisy_errors - mean_errors) * row_weights * self._loss_weights) @ passing_weights
+        mean_errors = bias_gradients / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
+        gradient = self._propagate_errors((errors - mean_errors) * row_weights)
         sensitivities = (row_weights * self._loss_weights).square() * weights.square().sum(1)
         self._error_sum += float((sensitivities * errors.square()).sum())
-        self._noise_sum += float((sensitivities * noise.square()).sum())
         self._expected_error_sum += float((sensitivities * self._squared_errors).sum())
 
         steps, mean = errors * row_weights * self._rates, embeddings.mean(0)
@@ -105,6 +102,15 @@ class TrainingHeads:
         biases -= _BIAS_RATE_FACTOR * bias_steps - weight_steps @ mean
         return gradient
 
+    def draw_noise_gradient(self, row_count: int) -> Tensor:
+        """Return the embeddings' gradient for random errors of every task. It uses no label."""
+        errors = torch.randn(row_count, len(self.heads)) * self._noise_scales / math.sqrt(row_count)
+        return self._propagate_errors(errors)
+
+    def _propagate_errors(self, errors: Tensor) -> Tensor:
+        weights = self._initial_weights.lerp(self.heads[:, :-1], self._local_fractions)
+        return (errors * self._loss_weights) @ weights
+
     def estimate_influence(self, index: int, embeddings: Tensor) -> float:
         """Return the norm of one step of task `index` that a subject with an error of 1 adds to the sum."""
         variance = max(float(embeddings.var(0, correction=0).sum()), self._minimum_variance)
@@ -114,5 +120,4 @@ class TrainingHeads:
         """Return the RMS of the errors so far, relative to its expected value in the federation."""
         if not self._expected_error_sum:
             return 0.0
-        error_sum = min(self._error_sum, _MAXIMUM_ERROR_RATIO**2 * self._expected_error_sum)
-        return math.sqrt((error_sum + self._noise_sum) / self._expected_error_sum)
+        return min(math.sqrt(self._error_sum / self._expected_error_sum), _MAXIMUM_ERROR_RATIO)

@@ -7,6 +7,7 @@ journal/training-round.md records the alternatives.
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.overrides import TorchFunctionMode
@@ -15,6 +16,7 @@ from mtfed.codec import Vector
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.linear_layers import is_transform_active
 from mtfed.model.encoders.trained_tensors import TrainedTensor
+from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.protocol.definition import Subspace
 
 PRECONDITIONER_ROW_COUNT = 64
@@ -29,6 +31,7 @@ _WHITENING_DAMPING = 0.03
 """It is relative to the trace of the inputs' second moment."""
 _SAMPLING_DAMPING = 1.5
 """Among n subjects, each one alone has 1 / n of the trace. A lower damping would remove its gradient."""
+_NOISE_RANK = 32
 
 
 class LocalOptimizer:
@@ -52,7 +55,7 @@ class LocalOptimizer:
         self._tensors = [
             _TensorOptimizer(
                 tensor,
-                recorder.inputs.get(id(tensor.parameter)),
+                recorder.inputs.get(id(tensor.operand)),
                 step_size=_RELATIVE_RATE_FACTOR * learning_rate * scale,
                 damping=damping,
             )
@@ -70,6 +73,16 @@ class LocalOptimizer:
         for tensor in self._tensors:
             tensor.apply_gradient(error_ratio)
 
+    def add_noise(self, key: bytes) -> None:
+        """Turn the gradients of random errors into noise in the coefficients, at the last step's rate.
+
+        The noise keeps the directions of the tasks, and is white along each tensor's longest axis. A subject
+        stands out in the many weak directions of that axis, and predictions depend on the few strong ones.
+        journal/subject-exposure.md compares it with noise in the errors alone.
+        """
+        for index, tensor in enumerate(self._tensors):
+            tensor.add_noise(derive_key(key, str(index)))
+
     def get_coefficients(self) -> Vector:
         """Return the sum of the steps so far, in the layout of the subspace."""
         return torch.cat([tensor.coefficients.flatten() for tensor in self._tensors]).cpu().numpy()
@@ -81,29 +94,48 @@ class _TensorOptimizer:
     ) -> None:
         self._tensor, self._step_size = tensor, step_size
         self._preconditioner = (
-            _Preconditioner(tensor.project_inputs(*inputs), inputs[1], damping) if inputs else None
+            _InputPreconditioner(tensor.project_inputs(*inputs), inputs[1], damping)
+            if inputs
+            else _Preconditioner()
         )
         self.coefficients = tensor.parameter.new_zeros(tensor.shape)
-        self._squared_norm_sum, self._value_count = 0.0, 0
+        self._squared_norm_sum, self._value_count, self._rate = 0.0, 0, 0.0
 
     def apply_gradient(self, error_ratio: float) -> None:
-        step, preconditioner = self._tensor.take_gradient(), self._preconditioner
-        self._squared_norm_sum += (
-            preconditioner.transform_gradient(step) if preconditioner else _sum_squares(step)
-        )
+        step = self._tensor.take_gradient()
+        self._preconditioner.scale_inputs(step)
+        self._preconditioner.whiten_inputs(step)
+        self._squared_norm_sum += float(step.flatten() @ step.flatten())
         self._value_count += step.numel()
         if self._squared_norm_sum:
-            step *= -self._step_size * error_ratio / (self._squared_norm_sum / self._value_count) ** 0.5
+            self._rate = self._step_size * error_ratio / (self._squared_norm_sum / self._value_count) ** 0.5
+            self._preconditioner.scale_inputs(step)
+            step *= -self._rate
             self.coefficients += step
             self._tensor.add_step(step)
 
+    def add_noise(self, key: bytes) -> None:
+        noise = self._tensor.take_gradient()
+        self._preconditioner.scale_inputs(noise)
+        self._preconditioner.whiten_inputs(noise)
+        _randomize_longest_axis(noise, self.coefficients, key)
+        self._preconditioner.whiten_inputs(noise)
+        self._preconditioner.scale_inputs(noise)
+        self.coefficients += self._rate * noise
+
 
 class _Preconditioner:
-    """Equalizes the curvature along the input axis of one matrix. It uses no label.
+    """Transforms one tensor's gradient in place. This one is for a tensor whose inputs are unknown."""
 
-    An input that is seldom nonzero, such as a rare code, gets a higher rate. The
-    directions in which the inputs are largest get a lower one.
-    """
+    def scale_inputs(self, gradient: Tensor) -> None:
+        """Raise the rate of an input that is seldom nonzero, such as a rare code. A step needs it twice."""
+
+    def whiten_inputs(self, gradient: Tensor) -> None:
+        """Lower the rate of the directions in which the scaled inputs are largest."""
+
+
+class _InputPreconditioner(_Preconditioner):
+    """Equalizes the curvature along the input axis of one matrix. It uses no label."""
 
     def __init__(self, inputs: Tensor, input_axis: int, damping: float) -> None:
         self._input_axis = input_axis
@@ -118,16 +150,27 @@ class _Preconditioner:
         self._basis = torch.linalg.solve_triangular(torch.linalg.cholesky(gram), inputs, upper=False)
         """`I - basis.T @ basis` is proportional to the inverse of the inputs' damped second moment."""
 
-    def transform_gradient(self, gradient: Tensor) -> float:
-        """Precondition `gradient` in place, and return its squared norm with the inputs rescaled."""
+    def scale_inputs(self, gradient: Tensor) -> None:
+        if self._scales is not None:
+            gradient.movedim(self._input_axis, 0).mul_(self._scales)
+
+    def whiten_inputs(self, gradient: Tensor) -> None:
         matrix = gradient.movedim(self._input_axis, 0)
-        if self._scales is not None:
-            matrix *= self._scales
         matrix.addmm_(self._basis.T, self._basis @ matrix, alpha=-1)
-        squared_norm = _sum_squares(gradient)
-        if self._scales is not None:
-            matrix *= self._scales
-        return squared_norm
+
+
+def _randomize_longest_axis(noise: Tensor, delta: Tensor, key: bytes) -> None:
+    """Replace the slices along that axis by independent normal ones with their second moment.
+
+    A slice that is zero in `delta`, such as an embedding's padding row, stays zero.
+    """
+    axis = int(np.argmax(noise.shape or (1,)))
+    slices, delta = (torch.atleast_1d(tensor).movedim(axis, 0) for tensor in (noise, delta))
+    rows, is_trained = slices.reshape(len(slices), -1), delta.reshape(len(slices), -1).any(1, keepdim=True)
+    values = torch.from_numpy(draw_normal_vector(key, _NOISE_RANK * len(rows))).to(rows)
+    sketch = torch.randn(_NOISE_RANK, len(rows), device=rows.device) @ rows
+    weights = values.view(len(rows), -1) * is_trained / (_NOISE_RANK * is_trained.sum().clamp(min=1)).sqrt()
+    slices.copy_((weights @ sketch).view(slices.shape))
 
 
 class _InputRecorder(TorchFunctionMode):
@@ -152,7 +195,3 @@ class _InputRecorder(TorchFunctionMode):
                     rows = inputs.detach().to_dense().reshape(-1, inputs.shape[-1]).float()
                     self.inputs[id(matrix)] = rows, int(name == "linear")
         return function(*arguments, **(keywords or {}))
-
-
-def _sum_squares(tensor: Tensor) -> float:
-    return float(tensor.flatten() @ tensor.flatten())

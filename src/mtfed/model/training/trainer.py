@@ -35,6 +35,8 @@ from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.validation import Baseline
 from mtfed.runtime.allocator import release_free_memory
 
+_NOISE_ROW_COUNT = 32
+"""The rows whose gradient gives the encoder's noise its scale and its directions."""
 _LARGE_SAMPLE_SIZE = 500
 """Smaller samples free too little memory to be worth the page faults of the next round."""
 
@@ -228,8 +230,8 @@ class LocalTrainer:
             return task
         directive = inputs.directive
         error_limit = get_units(directive.tasks[name], task.squared_error, 1)[0]
-        variance = directive.encoder_noise_variances.get(name, 0) * directive.training.step_count
-        noise_scale = error_limit * math.sqrt(variance / self._sampler.subject_counts[name])
+        variance = directive.encoder_noise_variances.get(name, 0) / self._sampler.subject_counts[name]
+        noise_scale = error_limit * math.sqrt(variance) * directive.training.step_count
         return replace(task, error_limit=error_limit, noise_scale=noise_scale)
 
     def _add_training_terms(
@@ -299,17 +301,28 @@ class LocalTrainer:
                     subject_count=scale.subject_count,
                 )
             for draws in batches.steps:
-                with features.freeze_rare_codes(rows[draws]):
-                    outputs = encoder.embed(gather_features(features, rows[draws], encoder.device))
+                outputs = self._embed_batch(rows[draws])
                 embeddings = outputs.detach().cpu()
                 gradient = heads.train_batch(embeddings, targets[draws], weights[draws])
                 anchor_loss.add_gradient(gradient, embeddings, rows[draws])
-                # A scalar, because passing a gradient to `backward` imports SymPy.
-                torch.autograd.backward((outputs * gradient.to(encoder.device)).sum())
+                _propagate_gradient(outputs, gradient)
                 optimizer.apply_gradients(heads.get_error_ratio())
                 if draws[-1] + 1 >= batches.required_draw_count and time.monotonic() >= inputs.deadline:
                     break
+            if heads.has_noise:
+                outputs = self._embed_batch(rows[:_NOISE_ROW_COUNT])
+                _propagate_gradient(outputs, heads.draw_noise_gradient(len(outputs)))
+                optimizer.add_noise(generator.bytes(32))
         return np.float32(scale.gain) * optimizer.get_coefficients(), step_scales
+
+    def _embed_batch(self, rows: Rows) -> Tensor:
+        with self._features.freeze_rare_codes(rows):
+            return self._encoder.embed(gather_features(self._features, rows, self._encoder.device))
+
+
+def _propagate_gradient(outputs: Tensor, gradient: Tensor) -> None:
+    # A scalar, because passing a gradient to `backward` imports SymPy.
+    torch.autograd.backward((outputs * gradient.to(outputs.device)).sum())
 
 
 def _add_noise(terms: Terms, key: bytes, training_influence: float, site_count: int) -> None:
