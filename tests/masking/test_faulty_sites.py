@@ -98,13 +98,15 @@ def test_scaled_residues_with_a_valid_checksum_cost_only_the_sites_absence(part,
 
 
 def test_a_small_site_whose_scaled_residues_hardly_change_the_sum_is_named(tmp_path):
+    """The masks choose the samples, so each round finds this smallest site with a probability of 0.7."""
     federation = create_federation(tmp_path, Cohort(6000, seed=1).split_sites(60))
     federation.apply_settings(Settings(tasks=TASKS, codec=CodecSettings(uplink_bits=8)))
     for _ in range(2):
         federation.run_round()
     context = functools.partial(corrupt_residues, "scaled", "encoder", has_valid_checksum=True)
-    outcomes = [run_faulty_round(federation, "site-59", context=context) for _ in range(3)]
-    assert outcomes == [(False, set()), (False, {"site-59"}), (True, set())]
+    outcomes = (run_faulty_round(federation, "site-59", context=context) for _ in range(11))
+    assert next((site_ids for _, site_ids in outcomes if site_ids), None) == {"site-59"}
+    assert len(federation.run_round().updates) == 59
 
 
 def test_samples_are_exact_only_at_a_cycles_start_and_otherwise_mostly_noise(tmp_path, monkeypatch):
