@@ -100,8 +100,8 @@ Scaled residues with a repaired checksum kept the sum in range, and the next rou
 
 The key holders round their shares to a step that the site states, which adds noise of about 5 times its residues. A factor of 24 still stands out. A round's 16 samples then carry about as much as
 0.6 exact ones (calculated), so a cycle's coarse rounds together reveal about as much as its one exact round. That first round is exact because the expected RMS, which sets the step, can be far too high then.
-The exposure benchmark does not read the samples. At 8 bits a finding is not certain: among 60 sites, a coarse round finds the smallest with a probability of .74 and the median with .86, and exact samples
-confirm that with .97 and .996 (resampled). An unconfirmed finding costs a third refused round.
+The exposure benchmark does not read the samples. At 8 bits a finding is not certain: among 60 sites, a coarse round finds the smallest with a probability of .74 and the median with .86, and 16 exact samples
+confirmed that with .97 and .996, and with .91 in the worst case tried (resampled). An unconfirmed finding costs a third refused round, so a follow-up now opens 64. The table below is from runs with 16.
 
 A finding refuses the round, which is repeated at once with exact samples, and only a second finding suspends the site. A finding also needs a delta that is too large for the training
 settings. Divided by the learning rate, the step count and the roots of the noise and of the site's smallness, correct deltas measured 0.7 to 8.7 on five cohorts, two of them also with "40m"; the limit is 13.

@@ -82,7 +82,7 @@ def validate_answer(
         for receipt in receipts if terms.inspection else ():
             samples = answer.samples.get(receipt.site_id, {})
             for name in answer.shares.keys() & {ENCODER_SEGMENT, *receipt.summary.tasks}:
-                if name not in samples or len(samples[name]) != get_sample_size(name, terms.segments[name]):
+                if name not in samples or len(samples[name]) != get_sample_size(name, terms):
                     raise FormatError(f"the samples of site {receipt.site_id} are incomplete")
     except FormatError as error:
         raise RequestError(ErrorCode.INVALID_UPDATE, str(error)) from error

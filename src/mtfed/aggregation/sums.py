@@ -82,7 +82,7 @@ class UpdateSum:
                 samples = self._samples[receipt.site_id] = {}
                 for name, residues in parse_segments(self._layout, self.plan, update).items():
                     self._segments[name] += residues
-                    samples[name] = draw_sample(name, residues, receipt.digest)
+                    samples[name] = draw_sample(name, residues, receipt.digest, self.plan.inspection)
                 self._receipts[receipt.site_id] = receipt
                 self._step_scales.append(update.step_scales)
 

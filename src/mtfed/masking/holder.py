@@ -67,7 +67,10 @@ class HeldRound:
         for stream, sums in zip(streams, self._sums, strict=True):
             sums[name] = sums[name] + stream if name in sums else stream
         if self.terms.inspection:
-            samples = (draw_sample(name, item[: segment.length], envelope.update_digest) for item in streams)
+            samples = (
+                draw_sample(name, item[: segment.length], envelope.update_digest, self.terms.inspection)
+                for item in streams
+            )
             share = coarsen_share(name, create_share(*samples), contents.sample_step)
             self._samples[envelope.site_id][name] = share.tobytes()
 
