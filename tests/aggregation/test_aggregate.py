@@ -30,7 +30,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "a3e82a7bff84e739657fb4f7b8fb1240f215e0165dce7a19eca47ff9da6be19a"
+GOLDEN_MODEL_HASH = "d3ef80ca8546208606a632f9d9639c43c57f016231c68fcecc4f2caafeb3bea2"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

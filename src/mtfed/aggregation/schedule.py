@@ -42,7 +42,9 @@ _WARMUP_ROUND_COUNT = 3
 _HEAD_RATE_GAINS = {"binary": 1.0, "regression": 4.0}
 """A falling rate averages a head's noise over rounds. A regression head would then lag its encoder."""
 _MAXIMUM_NOISE_FACTOR = 10
-_MAXIMUM_HASHED_GAIN = 2.0
+_HASHED_GAIN_EVENT_COUNT = 28_000
+_HASHED_GAIN_RANGE = (0.6, 1.8)
+"""See journal/additive-code.md."""
 _GROWTH_FACTOR = 1.2
 """A cycle starts when a task delivers this multiple of the count that it had at the last start."""
 _RETURN_FACTOR = 2
@@ -158,7 +160,7 @@ def compute_weight_decay(settings: AggregationSettings, rate: float, event_count
 
 def compute_hashed_gain(event_count: float) -> float:
     """Return the factor on a hashed matrix's step. With few events, a long step overfits."""
-    return min(_compute_data_factor(event_count) ** 2, _MAXIMUM_HASHED_GAIN)
+    return min(max(event_count / _HASHED_GAIN_EVENT_COUNT, _HASHED_GAIN_RANGE[0]), _HASHED_GAIN_RANGE[1])
 
 
 def compute_whitening_damping(event_count: float) -> float:
