@@ -115,6 +115,20 @@ The second row gives up half of the heads' sample for 0.6 s. So that sample now 
 **A slow CPU still holds the round**, for less than half as long. So does a process's first round, and a site under a privacy budget, whose rows are fixed.
 The profile showed no easy gain in the float32 path: its products already run at the rate of a bare `torch.mm` ([wide-encoder](wide-encoder.md)).
 
+### Against ec048c8
+
+Three alternating pairs on one 32-core machine, ec048c8 first: 24 real "40m" sites on `default` 1, each on its own core, and 3 replicas on 8 shared
+cores with no delay between them. Links were shaped, a site crashed in each of 10 rounds, and the leader in round 4. The first pair met other tenants' load.
+
+| Build | Median round | Sync time: median / p99 | Tasks at target at version 10 | All 14 from | MB up / down at 1 Mbps |
+|---|---|---|---|---|---|
+| ec048c8 | 38.6, 31.9, 32.5 s | 8.7 to 8.9 / 11.0 to 11.8 s | 12, 13, 13, after 394, 331, 337 s | Never | 0.41 / 0.44 |
+| f4a370c | 31.1, 23.6, 23.9 s | 5.8 / 8.6 to 9.1 s | 14, 14, 14 | Version 7, after 217, 174, 169 s | 0.42 / 0.25 |
+
+Only 3 versions confirm that target, in place of 10. Under ec048c8, `delirium` never had a head. f4a370c missed one eligible update of 230 in each run.
+The rounds are twice as long as those with 240 sites. The probable cause is float32: a second machine of the same pool had no AVX-512 BF16, and I did not record
+this one's flags. With 24 members the row budget is 33 s, so it hardly applied.
+
 ### What a round still takes
 
 | Phase at 1 Mbps | Bound (calculated) | Measured |

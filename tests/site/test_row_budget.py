@@ -25,7 +25,9 @@ pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 def run_two_rounds(directory, *, pace, subject_count, upload_seconds, first_round_delay=0, **changes):
     """Return each round's result, and its rows by whether they have a gradient."""
     definition, model = define_federation(directory)
-    sites, settings = Cohort(subject_count, seed=1).split_sites(2), Settings(tasks=TASKS, pace=pace)
+    sites = Cohort(subject_count, seed=1).split_sites(2)
+    # Other rows get other noise, which would hide the delta's direction.
+    settings = Settings(tasks=TASKS, pace=pace, training=TrainingSettings(encoder_noise=0))
     plan = InProcessFederation(definition, model, settings=settings, datasets=sites).open_round()
     data = apply_policy(Policy(), sites["site-0"], TASKS, secret_seed=bytes(32))
     trainer = SiteTrainer(SiteConfiguration(data_directory=directory), definition, data)
