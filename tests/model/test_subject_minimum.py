@@ -86,7 +86,9 @@ def test_a_binary_task_needs_the_minimum_in_both_classes(positive_count, is_admi
     dataset = create_dataset(72 * 5)
     dataset = dataclasses.replace(dataset, subject_ids=dataset.subject_ids // 5)
     dataset.labels["level"][:] = dataset.subject_ids < positive_count
-    assert admit_tasks(Policy(), dataset).masked_only_tasks == (set() if is_admitted else {"level"})
+    admission = admit_tasks(Policy(), dataset)
+    assert admission.masked_only_tasks.keys() == (set() if is_admitted else {"level"})
+    assert "level" in admission.label_counts and not admission.explanations
     admission = admit_tasks(Policy(class_minimum_scope="site"), dataset)
     assert ("level" in admission.label_counts) == is_admitted != ("level" in admission.explanations)
     assert admission.label_counts["days"] == 72

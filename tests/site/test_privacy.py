@@ -1,5 +1,6 @@
 """What leaves a site, and the policy that limits it."""
 
+import asyncio
 import base64
 import re
 import sys
@@ -26,6 +27,7 @@ from mtfed.site.egress_log import FILE_NAME, EgressLog, read_records
 from mtfed.site.records import RequestRecord, ResponseRecord
 from tests.site.encoders import FAILURE_VARIABLE, MEDIUM_ENCODER
 from tests.site.federation import wait_for_installation, wait_until, write_labels
+from tests.support.commands import invoke_successfully
 
 CONFIGURABLE = "tests.site.encoders:create_configurable"
 MARKER = "MRN-004211-JANE-DOE"
@@ -180,7 +182,11 @@ async def test_a_task_with_few_positives_is_left_out_with_a_reason_and_leaves_th
         return (await federation.admin.get_status()).sites[0].excluded_tasks
 
     assert await wait_until(get_excluded_tasks) == {"sepsis": ExclusionReason.TOO_FEW_SUBJECTS}
-    assert "8 are in its smaller class" in read_activity(sites[0]).excluded_tasks["sepsis"]
+    assert "8 are in its smaller class" in read_activity(sites[0]).masked_only_tasks["sepsis"]
+    for command in ("status", "check"):
+        arguments = "site", command, "--state-directory", sites[0].directory
+        output = (await asyncio.to_thread(invoke_successfully, *arguments)).output
+        assert "sepsis trains only in masked rounds" in output and "left out" not in output
     later = (await federation.admin.get_latest()).version + 2
     await federation.wait_for_version(later)
     heads = [(await federation.admin.get_manifest(version)).heads["sepsis"] for version in (1, later)]

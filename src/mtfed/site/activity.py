@@ -33,6 +33,8 @@ class SiteActivity(Struct, frozen=True, kw_only=True):
     """What currently keeps the site from taking part."""
     excluded_tasks: dict[str, str] = {}
     """Why the policy excludes each of these tasks."""
+    masked_only_tasks: dict[str, str] = {}
+    """Why the policy admits each of these tasks only to masked rounds."""
     miscalibrated_tasks: dict[str, str] = {}
     """The mean prediction and mean label of each task in which they are far apart."""
 
@@ -72,6 +74,12 @@ class ActivityRecorder:
             for task, explanation in explanations.items():
                 _logger.warning("task %s is left out: %s", task, explanation)
             self._write_activity(replace(self._activity, excluded_tasks=explanations))
+
+    def set_masked_only_tasks(self, explanations: dict[str, str]) -> None:
+        if explanations != self._activity.masked_only_tasks:
+            for task, explanation in explanations.items():
+                _logger.info("task %s trains only in masked rounds: %s", task, explanation)
+            self._write_activity(replace(self._activity, masked_only_tasks=explanations))
 
     def set_miscalibrated_tasks(self, explanations: dict[str, str]) -> None:
         if explanations != self._activity.miscalibrated_tasks:

@@ -257,6 +257,7 @@ class _SiteLoop:
         if (admission := self._trainers.admission) is None:
             return
         self._recorder.set_excluded_tasks(admission.explanations)
+        self._recorder.set_masked_only_tasks(admission.masked_only_tasks)
         registration = self._calibration.create_registration(admission)
         spending = read_spending(self._state) or self._spending
         if (registration, spending) != (self._registration, self._spending):

@@ -67,6 +67,8 @@ def show_status(
         )
     for task, explanation in status.excluded_tasks.items():
         print_line(f"Task {task} is left out: {explanation}.")
+    for task, explanation in status.masked_only_tasks.items():
+        print_line(f"Task {task} trains only in masked rounds: {explanation}.")
     for task, explanation in status.miscalibrated_tasks.items():
         print_line(f"Task {task} is miscalibrated: {explanation}.", style="yellow")
     if status.blocking_error:

@@ -66,6 +66,8 @@ def enroll_site(
         print_warning("the policy and the data admit no task; `mtfed site check` says why")
     for task, explanation in data.admission.explanations.items():
         print_line(f"Task {task} is left out: {explanation}.")
+    for task, explanation in data.admission.masked_only_tasks.items():
+        print_line(f"Task {task} trains only in masked rounds: {explanation}.")
     print_line(
         f"The policy is in {state.configuration_path}. Next: `mtfed site check`, then `mtfed site run`."
     )

@@ -28,6 +28,8 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
         if data.admission.reasons.get(task) == ExclusionReason.WRONG_LABEL_SCALE:
             fix = f"correct labels/{task}/ or the task; docs/data.md describes this check"
         yield CheckResult("data", "warning", f"task {task} is left out: {explanation}", fix)
+    for task, explanation in data.admission.masked_only_tasks.items():
+        yield CheckResult("data", "ok", f"task {task} trains only in masked rounds: {explanation}")
     known_names = {task.casefold() for task in federation.tasks}  # labels/ matches in any letter case.
     unknown_tasks = sorted(
         {task for task in list_tasks(configuration.data_directory) if task.casefold() not in known_names}

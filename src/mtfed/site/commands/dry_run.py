@@ -57,7 +57,7 @@ def _create_update(
     site_id = state.read_identity().site_id
     data = load_permitted_data(state, configuration, definition, tasks)
     # The preview has no masks, so that it can be read, but it has the tasks of a masked round.
-    admission = replace(data.admission, masked_only_tasks=set())
+    admission = replace(data.admission, masked_only_tasks={})
     trainer = SiteTrainer(configuration, definition, replace(data, admission=admission))
     data.check_has_task()
     base, settings = _create_model(definition), Settings(tasks=tasks)

@@ -45,6 +45,7 @@ class LocalStatus(Struct, frozen=True, kw_only=True):
     coordinator_error: str | None
     blocking_error: str | None = field(name="problem")
     excluded_tasks: dict[str, str]
+    masked_only_tasks: dict[str, str]
     miscalibrated_tasks: dict[str, str]
     privacy_budget: BudgetStatus | None
     rounds: tuple[RoundExplanation, ...]
@@ -81,6 +82,7 @@ async def get_site_status(state_directory: Path) -> LocalStatus:
         coordinator_error=coordinator_error,
         blocking_error=activity.blocking_error,
         excluded_tasks=activity.excluded_tasks,
+        masked_only_tasks=activity.masked_only_tasks,
         miscalibrated_tasks=activity.miscalibrated_tasks,
         privacy_budget=get_budget_status(state, budget) if budget else None,
         rounds=tuple(explain_round(entry, outcomes.get(entry.round_number)) for entry in entries),

@@ -21,13 +21,14 @@ class Admission:
     label_counts: dict[str, int]
     """The number of labelled training subjects of each admitted task."""
     explanations: dict[str, str]
-    """Why each other task is excluded, or is masked-only. They hold small counts, and stay at the site."""
+    """Why each other task is excluded. They hold small counts, and stay at the site."""
     reasons: dict[str, ExclusionReason] = field(default_factory=dict)
     """The code of each exclusion, which is sent to the coordinator."""
     noisy_counts: dict[str, float] = field(default_factory=dict)
     """Under a privacy budget, the divisor of each task's gradient. It is at least its own standard error."""
-    masked_only_tasks: set[str] = field(default_factory=set)
-    """The admitted tasks that have too few subjects in a class for a round without verified masks."""
+    masked_only_tasks: dict[str, str] = field(default_factory=dict)
+    """The admitted tasks that have too few subjects in a class for a round without verified masks, each with
+    its explanation."""
     classes: ClassCounts = field(default_factory=ClassCounts)
     """For the key holders. A privacy budget needs no minimum and permits no count, so it is empty then."""
 
@@ -41,7 +42,7 @@ class Admission:
 
     def exclude_task(self, task: str, reason: ExclusionReason, explanation: str) -> None:
         self.label_counts.pop(task, None)
-        self.masked_only_tasks.discard(task)
+        self.masked_only_tasks.pop(task, None)
         self.reasons[task], self.explanations[task] = reason, explanation
 
 
@@ -61,8 +62,7 @@ def admit_tasks(policy: Policy, training: Dataset) -> Admission:
         admission.label_counts[task] = subject_count
         admission.classes.counts[task] = min(*counts, MAXIMUM_CLASS_COUNT)
         if min(counts) < minimum:
-            admission.masked_only_tasks.add(task)
-            admission.explanations[task] = f"only in rounds without masks, because {explanation}"
+            admission.masked_only_tasks[task] = explanation
     return admission
 
 

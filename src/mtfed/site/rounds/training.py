@@ -192,7 +192,8 @@ class SiteTrainer:
 
         assigned_weights = assignment.directive.loss_weights
         protected_tasks = self._list_protected_tasks(assignment)
-        tasks = self._label_counts.keys() - (self.data.admission.masked_only_tasks - protected_tasks)
+        masked_only_tasks = set(self.data.admission.masked_only_tasks)
+        tasks = self._label_counts.keys() - (masked_only_tasks - protected_tasks)
         loss_weights = {task: assigned_weights[task] for task in sorted(assigned_weights.keys() & tasks)}
         if not loss_weights:
             raise DeclineError(
@@ -200,7 +201,7 @@ class SiteTrainer:
                 f"the policy and the data admit none of the assigned tasks {sorted(assigned_weights)}",
             )
         if assignment.masking is not None:  # The key holders guard the encoder's sum only for pooled tasks.
-            unpooled_tasks = self.data.admission.masked_only_tasks.difference(assignment.masking.pooled_tasks)
+            unpooled_tasks = masked_only_tasks.difference(assignment.masking.pooled_tasks)
             loss_weights |= dict.fromkeys(loss_weights.keys() & unpooled_tasks, 0.0)
         target_seconds = math.inf
         if assignment.target_seconds is not None and upload_seconds is not None:
