@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mtfed.aggregation.metrics import summarize_validation
 from mtfed.aggregation.planning import create_assignment
+from mtfed.aggregation.terms import create_terms, flatten_terms
 from mtfed.data.dataset import SiteDataset
 from mtfed.protocol.base import decode
 from mtfed.protocol.learning import TaskSettings
@@ -55,8 +57,11 @@ def test_masks_change_no_bit_of_any_version(policy, tmp_path):
         assert len(manifest.answers) == 2 and not expected.answers
         assert manifest.model_hash == expected.model_hash
         for task, head in manifest.heads.items():
-            if policy.minimum_subject_count:  # Masked validation sums have more noise.
-                head = replace(head, parent_validation=expected.heads[task].parent_validation)
+            summary, expected_summary = head.parent_validation, expected.heads[task].parent_validation
+            if policy.minimum_subject_count and summary:  # Masked validation sums have more noise.
+                for name in ("site_count", "subject_count", "coverage"):
+                    assert getattr(summary, name) == getattr(expected_summary, name)
+                head = replace(head, parent_validation=expected_summary)
             assert head == expected.heads[task]
     assert manifest.heads["days"].parent_validation is not None
 
@@ -176,3 +181,20 @@ def test_sites_with_a_privacy_budget_take_part_and_state_no_class_count(epsilon,
         manifest = federation.run_round()
         assert manifest.answers and not manifest.stale_tasks and len(manifest.updates) >= 5
         assert not any(receipt.summary.is_scaled_down for receipt in manifest.receipts)
+
+
+def test_the_standard_errors_of_an_unmasked_round_count_no_shared_noise(tmp_path):
+    federation = create_federation(tmp_path, create_sites([12] * 3))
+    federation.run_round()
+    total = create_terms(federation.definition.layout.head_size)
+
+    def add_terms(_site_id, result):
+        flatten_terms(total)[:] += flatten_terms(result.tasks["days"])
+        return result
+
+    summary = federation.run_round(transform_result=add_terms).heads["days"].parent_validation
+    exact, noisy = (
+        summarize_validation(TASKS["days"], total, coverage=1, is_masked=is_masked).score_standard_error
+        for is_masked in (False, True)
+    )
+    assert summary.score_standard_error == pytest.approx(exact, rel=1e-4) and noisy > 1.01 * exact

@@ -13,10 +13,12 @@ from mtfed.protocol.validation import SUM_NAMES, ValidationSummary
 _MINIMUM_DENOMINATOR = 1e-6
 _MAXIMUM_METRIC = 1e30
 _SHARED_NOISE_SITE_COUNT = 4
-"""The noise that the sites add to a sum in shares has about the variance of this many sites' own."""
+"""The noise that the sites add to a masked sum in shares has about the variance of this many sites' own."""
 
 
-def summarize_validation(task: TaskSettings, terms: Terms, *, coverage: float) -> ValidationSummary | None:
+def summarize_validation(
+    task: TaskSettings, terms: Terms, *, coverage: float, is_masked: bool = False
+) -> ValidationSummary | None:
     """Return the base version's metrics from a task's summed terms, or None if no site reported any."""
     sums = terms["validation"]
     counts = {name: max(round(float(sums[name])), 0) for name in COUNT_NAMES}
@@ -25,7 +27,8 @@ def summarize_validation(task: TaskSettings, terms: Terms, *, coverage: float) -
     summary = ValidationSummary(
         site_count=counts["site_count"], subject_count=counts["subject_count"], coverage=coverage
     )
-    counts["perturbed_site_count"] += _SHARED_NOISE_SITE_COUNT * bool(counts["perturbed_site_count"])
+    if is_masked and counts["perturbed_site_count"]:
+        counts["perturbed_site_count"] += _SHARED_NOISE_SITE_COUNT
     means = {name: float(sums[name]) / summary.subject_count for name in SUM_NAMES}
     if task.type == "binary":
         return _add_binary_metrics(summary, means, counts)

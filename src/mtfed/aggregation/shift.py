@@ -34,7 +34,10 @@ def advance_validations(
     for task, terms in sums.items():
         scope, settings = select_validation_scope(plan, task), plan.settings.tasks[task]
         if scope == "report":
-            if summary := summarize_validation(settings, terms, coverage=coverages[task]):
+            is_masked = plan.masking is not None
+            if summary := summarize_validation(
+                settings, terms, coverage=coverages[task], is_masked=is_masked
+            ):
                 states[task] = TaskValidation(summary=summary)
             continue
         state, values = states[task], terms["validation"]
