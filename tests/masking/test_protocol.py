@@ -184,6 +184,16 @@ def test_nothing_is_released_if_a_pooled_task_misses_the_minimum(pooled_tasks, e
     assert (answer.shares.keys(), answer.tasks_below_minimum) == (expected, ("rare",))
 
 
+def test_answers_that_disagree_on_a_margin_give_the_same_release_in_either_order():
+    masked_round = create_round()
+    payloads = [
+        encode(replace(masked_round.request_answer(index), robust_tasks=tasks))
+        for index, tasks in enumerate([("common", "rare"), ("common",)])
+    ]
+    for ordered in (payloads, payloads[::-1]):
+        assert set(combine_answers(masked_round.terms, ordered, []).robust_tasks) == {"common"}
+
+
 def test_a_site_trusts_only_three_distinct_signed_keys_and_quorums_above_one():
     terms = Round().terms
     assert list_protected_tasks("test", terms) == {"common", "rare"}

@@ -33,7 +33,8 @@ class Release:
 
     mask_sums: dict[str, Residues] = field(default_factory=dict)
     tasks_below_minimum: frozenset[str] = frozenset()
-    robust_tasks: tuple[str, ...] | UnsetType = UNSET
+    robust_tasks: frozenset[str] | UnsetType = UNSET
+    """Those of every answer. They differ if a site has sent each key holder other class counts."""
     mask_samples: dict[str, dict[str, Residues]] = field(default_factory=dict)
     """By site and segment."""
 
@@ -125,7 +126,7 @@ def combine_answers(
             for name in names
         },
         tasks_below_minimum=below_minimum,
-        robust_tasks=answers[0].robust_tasks,
+        robust_tasks=frozenset.intersection(*(frozenset(answer.robust_tasks) for answer in answers)),
         mask_samples={
             receipt.site_id: {
                 name: combine_segment(name, (answer.samples[receipt.site_id] for answer in answers))
