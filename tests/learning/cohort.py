@@ -14,6 +14,7 @@ from tests.model.training_setup import BINARY, CODE_COUNT, define_federation
 
 TASKS = {"common": BINARY, "rare": BINARY, "hourly": BINARY, "days": TaskSettings(type="regression")}
 VALUE_CHANNELS = np.r_[LAST, MEAN, MINIMUM, MAXIMUM, BIN_VALUES]
+UNPROTECTED_POLICY = Policy(minimum_subject_count=0)
 
 
 class Cohort:
@@ -82,12 +83,8 @@ class Cohort:
         )
 
 
-def create_federation(directory, sites, *, tasks=TASKS):
+def create_federation(directory, sites, *, tasks=TASKS, policy=UNPROTECTED_POLICY):
     definition, model = define_federation(directory)
     return InProcessFederation(
-        definition,
-        model,
-        settings=Settings(tasks=tasks),
-        datasets=sites,
-        policy=Policy(minimum_subject_count=0),
+        definition, model, settings=Settings(tasks=tasks), datasets=sites, policy=policy
     )

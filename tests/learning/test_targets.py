@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.protocol.settings import Settings
+from mtfed.site.configuration import Policy
 from tests.learning.cohort import TASKS, Cohort, create_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -41,6 +42,22 @@ def test_scores_and_calibration_do_not_depend_on_the_split(tmp_path, holdout):
     assert sum(not np.nansum(site.training.labels["rare"]) for site in sites.values()) >= 10
     np.testing.assert_array_less(holdout.compute_scores(holdout.true_outputs) - scores, 0.04)
     np.testing.assert_array_less(np.ptp(scores, axis=0), 0.03)
+
+
+@pytest.mark.parametrize("site_count", [3, 24], ids=["unmasked", "masked"])
+def test_a_cycle_under_the_default_policy_learns_every_task(tmp_path, holdout, site_count):
+    """Most of the 24 sites have fewer of the rare task's positives than the minimum."""
+    sites = Cohort(5000, seed=1).split_sites(site_count)
+    federation = create_federation(tmp_path, sites, policy=Policy())
+    while not federation.run_round().learning_state.cycle.has_ended:
+        assert not federation.manifest.stale_tasks
+    assert bool(federation.manifest.answers) == (site_count == 24)
+    outputs = holdout.compute_outputs(federation)
+    for task in ("common", "rare", "hourly"):
+        observed = np.nanmean(np.concatenate([site.training.labels[task] for site in sites.values()]))
+        assert np.mean(1 / (1 + np.exp(-outputs[task]))) == pytest.approx(observed, rel=0.15), task
+    expected = holdout.compute_scores(holdout.true_outputs)
+    np.testing.assert_array_less(expected - holdout.compute_scores(outputs), 0.025)
 
 
 def test_no_task_gets_worse_on_data_that_the_encoder_could_memorize(tmp_path, holdout):
