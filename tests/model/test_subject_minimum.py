@@ -194,6 +194,17 @@ def test_the_encoders_noise_changes_its_delta_unless_the_minimum_is_off(tmp_path
     assert relative_change > 0.5 if minimum else relative_change == 0
 
 
+def test_an_unmasked_report_is_the_same_in_every_round_so_averaging_removes_no_noise(tmp_path):
+    definition, model = define_federation(tmp_path)
+    trainer, baselines = create_trainer(definition, minimum_subject_count=11), {}
+    rounds = [
+        create_round(model, create_directive(), round_number=number, subspace=None, baselines=baselines)
+        for number in range(1, 11)
+    ]
+    reports = {trainer.train_round(inputs).tasks["level"].tobytes() for inputs in rounds}
+    assert len(reports) == 1 and any(*reports)
+
+
 def test_the_encoders_noise_covers_directions_that_no_row_of_the_site_has(tmp_path):
     """Noise in the errors alone would lie in the span of the site's 8 rows."""
     definition, _ = define_federation(tmp_path)

@@ -80,7 +80,8 @@ def list_sent_updates(federation):
 
 def test_the_privacy_page_lists_exactly_the_fields_that_leave_a_site():
     page = (Path(__file__).parents[2] / "docs" / "privacy.md").read_text()
-    documented = set(re.findall(r"`([A-Z]\w+\.[^`]+)`", page))
+    first_cells = " ".join(re.findall(r"^\| ([^|]+) \|", page, flags=re.MULTILINE))
+    documented = set(re.findall(r"`([A-Z]\w+\.[^`]+)`", first_cells))
     assert documented == {path for path, _ in list_outbound_fields()}
     assert all(f"`{reason}`" in page for reason in (*DeclineReason, *ExclusionReason, *Miscalibration))
 

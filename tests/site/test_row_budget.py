@@ -76,6 +76,16 @@ def test_other_sites_send_the_same_update_at_any_speed(pace, subject_count, uplo
     assert first.tasks == second.tasks
 
 
+def test_smaller_batches_alone_change_only_the_delta(tmp_path, monkeypatch):
+    limits = iter([RowLimits(), RowLimits(batch_size=96)])
+    monkeypatch.setattr(RowBudget, "select_limits", lambda *_: next(limits))
+    (full, _), (result, _) = run_two_rounds(tmp_path, pace="continuous", subject_count=3000, upload_seconds=4)
+    assert np.linalg.norm(result.coefficients) != np.linalg.norm(full.coefficients)
+    assert np.corrcoef(result.coefficients, full.coefficients)[0, 1] > 0.5
+    for task, terms in result.tasks.items():
+        assert np.array_equal(terms["head"]["gradient"], full.tasks[task]["head"]["gradient"])
+
+
 def test_the_batches_shrink_before_the_head_sample_and_a_stall_changes_neither():
     budget, settings = RowBudget(), TrainingSettings()
     assert budget.select_limits(0, settings, 4096) == RowLimits()
