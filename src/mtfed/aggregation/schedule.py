@@ -174,7 +174,7 @@ def compute_head_rate(task: TaskSettings, rate: float) -> float:
 
 
 def _compute_data_factor(event_count: float) -> float:
-    """Return `f` of docs/algorithm.md, which is 1 at `REFERENCE_EVENT_COUNT`."""
+    """Return the fourth root of `event_count` over `REFERENCE_EVENT_COUNT`, within `_DATA_FACTOR_RANGE`."""
     factor = math.sqrt(math.sqrt(event_count / REFERENCE_EVENT_COUNT))
     return min(max(factor, _DATA_FACTOR_RANGE[0]), _DATA_FACTOR_RANGE[1])
 

@@ -21,7 +21,7 @@ _TAIL_TESTS = ((3.0, 0.25, 0.5), (10.0, 0.05, 0.15))
 """A distance in std, the fraction of valid subjects that may be beyond it, and the least fraction refused."""
 _IMPOSSIBLE_TAIL_TEST = (30.0, 0.005, 0.05)
 _STANDARD_ERROR_LIMIT = 4.0
-_MINIMUM_SUBJECT_COUNT = 5
+_MINIMUM_SAMPLE_SIZE = 5
 _CATEGORY_COUNT_LIMIT = 10
 _UNAMBIGUOUS_RATIOS = {
     normalize_unit("years"): (0, math.inf),
@@ -132,7 +132,7 @@ def _is_undetectable(minimums: NDArray[np.float64], mean: float, std: float) -> 
 
 def _is_rescaled(values: NDArray[np.float64], counts: NDArray[np.uint32], mean: float, std: float) -> bool:
     """Detect a factor that leaves a positive quantity within a few std, such as urea nitrogen in mmol/L."""
-    if len(values) < _MINIMUM_SUBJECT_COUNT or mean <= 0 or np.mean(values > 0) < 0.95:
+    if len(values) < _MINIMUM_SAMPLE_SIZE or mean <= 0 or np.mean(values > 0) < 0.95:
         return False
     values = np.clip(values, 0, np.quantile(values, 0.99, method="higher"))
     means = float(values.mean()), float(np.average(values, weights=counts))
