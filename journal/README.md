@@ -25,6 +25,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [encoder-checks](encoder-checks.md) | Checking a custom encoder |
 | | [model-migrations](model-migrations.md) | Changing the model of a running federation |
 | Privacy | [subject-exposure](subject-exposure.md) | Keeping one subject out of an update |
+| | [white-noise](white-noise.md) | Noise in the encoder's sum that costs little accuracy |
 | | [secure-aggregation](secure-aggregation.md) | Masking every update, with hospitals as key holders |
 | | [differential-privacy](differential-privacy.md) | Differential privacy as a site policy |
 | Data | [features](features.md) | Features from MEDS events |

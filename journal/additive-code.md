@@ -73,3 +73,46 @@ Hashing an embedding table moves its padding row, because a bucket is shared. Ta
 
 A tensor's range is 6 times the RMS of its previous sum at 8 bits, and 96 times at 16 bits. A value that overflows wraps around, which the
 inverse rotation turns into white noise. A sum that is nearly uniform refuses the round, and the next plan has a wider range.
+
+## The gain at full size
+
+This section replaces the rule `f^-¼` for custom encoders, and adds a factor for all. The runs above used 2.7M parameters with 128 buckets, whose
+random features are much noisier than the 1,952 of "40m". They hid that "40m" was undertrained at 240 sites. Each row below is one run at full size. Factors are
+relative to the former steps of the projection and the expansion. \* marks runs with every batch limited to 96 rows, as on a slow link, which costs about 1.
+
+| Cohort, round 10 | Factors | Preconditioner | Mean / worst | `drug_reaction` | `length_of_stay` |
+|---|---|---|---|---|---|
+| `default` 2, 47,000 events; "small" has -8/-17 | 1, 1 | No | -12/-29 | -27 | -17 |
+| | 2, 1 | No | -9/-22 | -22 | -18 |
+| | 1, 1.8 | No | -11/-24 | -24 | -17 |
+| | 3.5, 1.8 | No | -12/-32 | -16 | -32 |
+| | 2, 1.4 \* | No | -10/-24 | -24 | -17 |
+| | 2.3, 1.5, with a task-weight exponent of .4 \* | No | -10/-23 | -23 | -19 |
+| | 2, 1 \* | Yes | -11/-24 | -24 | -18 |
+| | 3.2, 1.7 \* | Yes | -10/-20 | -19 | -20 |
+| `default` 1 | 2.1, 1.3 \* | Yes | -9/-22 | -22 | -18 |
+| | 2.9, 1.8 \* | Yes | -9/-21 | -19 | -21 |
+| `hospital` 1, 29,000 events | 1.4, 0.85 \* | Yes | -5/-21 | +1 | -13 |
+| | 2.3, 1.4 \* | Yes | -8/-36 | 0 | -36 |
+| | The same, with 0.55 of a regression's loss scale \* | Yes | -8/-29 | -4 | -29 |
+| `default` 0, 24 sites, 12,000 events | 1, 1 | No | -7/-17 | -1 | -11 |
+| | 2, 1 | No | -8/-22 | -13 | -11 |
+| | 3.5, 1.8 | No | -14/-44 | | |
+
+The preconditioner gains nothing at a low gain, and allows a high one. I took the fall of `length_of_stay` on `hospital` for an oscillation, but it
+is steady, and a lower loss scale leaves it: the block overfits. So the best gain grows with the data. The square root of the events was too flat. **The coordinator multiplies
+a hashed step by the events over 28,000, from 0.6 to 1.8**, and the projection's own factor is 1.65. That is a fit to these four cohorts.
+
+### Custom encoders
+
+A residual MLP of 40M parameters peaked early, and then lost .038 on one task. The journal had blamed the missing decay. `default`, 24 sites, one run each:
+
+| MLP | Change | Mean at the end | Largest fall |
+|---|---|---|---|
+| 1.7M parameters | None | -29 | 8 from round 10 |
+| | Decay of up to 1.5 times the hashed step's norm | -29 | 12 |
+| | Of up to 1.5 times its part along the gradient | -40 | 19 |
+| 40M | None | About -33 | 38 from round 8 |
+| | **No gain, in place of `f^-¼`** | -20 | 7 from round 10; 17 from round 4 |
+
+Behind a LayerNorm, decay only raises the effective rate. The gain was the cause. f42f86a has the decay. Not measured: a large custom encoder at 240 sites, where the lower gain may cost rounds.

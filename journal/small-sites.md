@@ -73,3 +73,22 @@ Half weight at 50 events let the encoder memorize low-prevalence tasks on the ho
 
 It halves the falls and costs one round, but no holdout cohort reaches the target: with less weight, tasks that have a feature of their own learn it too
 slowly. One weight cannot serve both. Not tried: a weight or a prior per task from its validation sums, which would tell memorizing from learning.
+
+## Weights from the affinity
+
+The measured affinity tells the two kinds of task apart: the other heads explain about .03 of an unrelated head, and .2 to .5 of a related one. f42f86a uses that. Neither rule was kept.
+
+| Rule | Result |
+|---|---|
+| An unrelated task gets up to 2.4 times the weight | `default` 2: -9/-17 against -7/-15. `drug_reaction` did not gain, so it lacks data and not weight |
+| A related task needs up to 300 events for half of its weight | 120 natural sites: -11/-22 against -13/-29 over 4 seeds, but -13/-28 over 3 more runs with other noise. 12 sites: no change |
+
+Other changes at 120 natural sites, over 3 seeds each, against -11 to -13 in the mean:
+
+| Change | Mean / worst |
+|---|---|
+| A subject's weight up to 10 times the median's; up to 1 times | -17/-39; -12/-29 and -13/-33 |
+| A half-rate age of at least 8.5 | -13/-30 |
+| Dropout of .15; momentum of .8; 1.5 times the decay | -15/-33; -15/-28; -16/-31 |
+
+Smaller initial values of the input layer and the projection changed 12 sites by about -1.

@@ -1,6 +1,7 @@
 # Keeping one subject out of an update
 
 **Partly replaced** by [secure-aggregation](secure-aggregation.md): in a masked round, the minimum per class applies by default to the sum over the sites. The rules here hold in the other rounds.
+[white-noise](white-noise.md) replaces the noise in the encoder's errors.
 
 ## Problem
 

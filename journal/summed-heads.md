@@ -84,3 +84,32 @@ after round 6 and .10 after round 3, for that one version.
 Sites no longer report correlations, which could not be masked. Affinity is the cosine of two heads. Cosines are lower than output
 correlations, so a lender needs .1 and not .3, and the matrix moves by .3 per round and not .2. With the old values no task lent before round 10.
 With 100 labels, two seeds gained .014 and .017 over shuffled affinity, and .026 and .025 with declared relations.
+
+## Clipping the gradient first
+
+An hourly risk was overpredicted by a fifth at 120 natural sites. On the training rows, predicted over observed was 1.21 without weights, 1.18 with the weights for long embeddings,
+and 0.98 with the clipping too. So 1.7% of the subjects explained it: long stays without an event, whose curvature is twice their gradient and took most of the bound.
+The gradient now has priority, and the curvature gets the rest. Replayed on one run's embeddings, the ratio to the pooled model's went from 1.19 to 1.09 at 120 sites,
+and from 1.19 to 1.12 at 12, for at most .001 of AUROC.
+
+A regression's prior is now divided by its squared error, as its likelihood implies. `peak_creatinine` at 180 sites gained .02 of R², and no other task changed.
+
+The hours until a stay ends, at 180 sites, stay limited by the noise. Cells are its gap ×1,000, where -20 is the target and a central refit has -14.
+
+| Unit of the error, as a power of the rows per subject | With noise | Without |
+|---|---|---|
+| .55 | -87 | |
+| **.75** | -68 | -58 |
+| 1 | -70 | -44 |
+| 1.25, with no weight for long embeddings and no damping | | -24 |
+
+### Lending with 100 labels
+
+One noise draw moves such a head by more than lending does, so each cell averages 4 to 6 draws on each of 3 or 4 cohorts, at round 20.
+
+| Prior of an undeclared pair, in labels | Related task: gain over shuffled affinity | Unrelated task: change from no lending |
+|---|---|---|
+| **200** | +18 | 0 |
+| 30 | +24 | -18 |
+
+A lower rate for heads with few events diverged from their encoder (-155 on one cohort).

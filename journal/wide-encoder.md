@@ -73,5 +73,5 @@ A row costs 79 MFLOP forward and 143 backward, with recomputation. A pass takes 
 - Not built: a bfloat16 copy of the weights. It would halve a small site's memory traffic, for 80 MB and a second way to load
   weights. The calculated gain is 0.05 s on a quiet machine, and up to 0.3 s on one whose memory is saturated.
 - Not built: intercepting `linear` with a `TorchFunctionMode`. Activation checkpointing would recompute outside the mode.
-- The wide block's matrices have no preconditioner, before or after: the optimizer records only products with a whole parameter.
-- Not run: a GPU, an Intel CPU, and a CPU that really lacks AVX-512 BF16.
+- The wide block's matrices had no preconditioner in these runs. [additive-code](additive-code.md#the-gain-at-full-size) adds it.
+- Not run: a GPU, because none could be started; an Intel CPU; and a CPU that really lacks AVX-512 BF16.

@@ -99,7 +99,7 @@ def compute_task_weights(
 def compute_noise_variances(
     label_counts: Mapping[str, int], event_counts: Mapping[str, float], state: LearningState, strength: float
 ) -> dict[str, float]:
-    """Return `TrainingDirective.encoder_noise_variances`. See journal/subject-exposure.md.
+    """Return `TrainingDirective.encoder_noise_variances`. See journal/white-noise.md.
 
     The errors of a subject's many rows partly cancel, so such a task needs less noise.
     """

@@ -44,9 +44,9 @@ class TrainingSettings(Struct, frozen=True, kw_only=True):
     anchor_strength: NonNegative = 1.0
     """It scales the loss that keeps a stale head's outputs. 0 turns stale protection off."""
     encoder_noise: NonNegative | UnsetType = UNSET
-    """It scales the noise in the encoder's gradient. Unset means 1, and keeps earlier records' encoding.
-    0 gains a small federation 0.01 in the mean score, and exposes a rare task's positives. See
-    journal/subject-exposure.md."""
+    """It scales the noise in the encoder's delta. Unset means 1, and keeps earlier records' encoding.
+    0 gains a small federation about 0.002 in the mean score, and exposes a rare task's positives. See
+    journal/white-noise.md."""
 
 
 class AggregationSettings(Struct, frozen=True, kw_only=True):
@@ -98,7 +98,7 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each of those tasks' noise is divided."""
     encoder_noise_variances: dict[Name, NonNegative] = {}
-    """The noise in a subject's error where it trains the encoder, relative to the square of its limit."""
+    """The scale of the encoder's noise: a variance per subject, relative to its error limit's square."""
     squared_errors: dict[Name, Positive] = {}
     task_states: dict[Name, TaskState] = {}
     embedding_norm: Positive = 1.0

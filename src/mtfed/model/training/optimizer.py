@@ -78,7 +78,7 @@ class LocalOptimizer:
 
         The noise keeps the directions of the tasks, and is white along each tensor's longest axis. A subject
         stands out in the many weak directions of that axis, and predictions depend on the few strong ones.
-        journal/subject-exposure.md compares it with noise in the errors alone.
+        journal/white-noise.md compares it with noise in the errors alone.
         """
         for index, tensor in enumerate(self._tensors):
             tensor.add_noise(derive_key(key, str(index)))
