@@ -26,6 +26,10 @@ _RIDGES = (0.1, 10.0)
 """Each filter is whitened with these ridges, relative to the mean eigenvalue."""
 _INPUT_RIDGES, _OUTPUT_RIDGE = (0.01, 0.3), 0.03
 """The ridges of `_whiten_factors`."""
+_NOISE_RIDGES = (0.3, 5.0)
+"""The ridges of `_match_noise`. They stand for the encoder's noise, relative to the other subjects'."""
+_PRECONDITIONER_DAMPING = 0.03
+"""That of the local optimizer."""
 _NEIGHBOR_OFFSETS = (-3, -1, 1, 3)
 """A probe is present at these distances from a round that it misses."""
 
@@ -176,6 +180,36 @@ class Observer:
                     ("whitened encoder", f"{name}, ridge {ridge}"),
                     create_matrix_filter(signs * rows, columns, slices[name]),
                 )
+            for ridge in _NOISE_RIDGES:
+                rows, columns = self._match_noise(left.detach(), right, delta, ridge)
+                yield (
+                    ("noise-matched encoder", f"{name}, ridge {ridge}"),
+                    create_matrix_filter(signs * rows, columns, slices[name]),
+                )
+
+    def _match_noise(
+        self, inputs: Tensor, gradients: Tensor, delta: Tensor, ridge: float
+    ) -> tuple[Tensor, Tensor]:
+        """Undo the local optimizer's preconditioner, after which the noise is white along the longest axis.
+
+        That axis is whitened with the reference's covariance plus `ridge`, and the other one with `delta`'s.
+        """
+        count = len(self.candidates)
+        scales = ((inputs[count:] != 0).float().mean(0) + 0.01).sqrt()
+        inputs = inputs / scales
+        moment = inputs[count:].T @ inputs[count:]
+        inverse = (torch.eye(len(moment)) + moment / (_PRECONDITIONER_DAMPING * moment.trace())) * scales
+        factors, delta = [inputs - inputs[:count].mean(0), gradients], inverse @ delta
+        if is_transposed := delta.shape[0] < delta.shape[1]:
+            factors, delta = factors[::-1], delta.T
+        precision = _invert_covariance(factors[0][count:].T.cov(), ridge)
+        precisions = precision, _invert_covariance(delta.T @ precision @ delta, _OUTPUT_RIDGE)
+        weights = [
+            _normalize_weights(factor[:count] @ matrix, factor[:count])
+            for factor, matrix in zip(factors, precisions, strict=True)
+        ]
+        rows, columns = weights[::-1] if is_transposed else weights
+        return rows @ inverse, columns
 
     def _whiten_factors(
         self, inputs: Tensor, gradients: Tensor, delta: Tensor, ridge: float
