@@ -220,7 +220,7 @@ Three cycles and 240 sites were not measured with the new filter.
 
 ## The manual's runs
 
-As of `e5f7c64`. Added one-task sites miss one round of each cycle, or every second round up to ten times. A cell has the observer's best statistic, or a combination of all.
+As of `e5f7c64`. The next section replaces the column "Default". Added one-task sites miss one round of each cycle, or every second round up to ten times. A cell has the observer's best statistic, or a combination of all.
 
 | Subject | Target | Default | `training.encoder_noise = 0` | Control: non-members, without that noise |
 |---|---|---|---|---|
@@ -236,3 +236,57 @@ add to the exposure. The standard error is about .05 in the first and fourth row
 Against `minimum_subject_count = 0`, the default protection costs 240 sites .002 of the mean AUROC at round 10, and nothing at round 16.
 The task with 50 positives loses .020 and .012, and no other over .007 (`python -m benchmarks.exposure.cost COHORT off default
 --seed 1 --round-count 16`, one paired seed).
+
+## An independent check of the white noise
+
+A model that wrote neither the noise nor the observer ran `python -m benchmarks.exposure COHORT --process-count 3` at `50ae22d`, on a new cohort
+(`mtfed data synthesize --variant hospital --sites 24 --seed 11`, "small"). It is one run, with cycles of 18, 17 and 17 rounds, which have room for 6 or 7 absences.
+**The sums meet both targets for repeated absences and miss both for one. A filter that is matched to the noise adds at most .03. The exact samples leak as much as the sums.**
+
+Cells are the best statistic after one / repeated absences. The only positive has 24 / 24 targets and a standard error of about .05, and the rare task 121 / 99 and .02.
+
+| Subject and observer | Cycle 1 | Cycle 2 | Cycle 3 | All three |
+|---|---|---|---|---|
+| Only positive, the earlier observer | .69 / .68 | .66 / .70 | .67 / .67 | .67 / .79 |
+| **With `_match_noise`** | .69 / .69 | .66 / .69 | .67 / .68 | .67 / .81 |
+| Control | .60 / .63 | .62 / .58 | .56 / .57 | .61 / .56 |
+| Rare task, the earlier observer | .76 / .73 | .75 / .70 | .72 / .74 | .82 / .80 |
+| **With `_match_noise`** | .78 / .75 | .75 / .73 | .74 / .77 | .84 / .83 |
+| Control | .56 / .59 | .58 / .60 | .56 / .59 | .58 / .60 |
+| Only validation positive | .56 / .59 | .66 / .53 | .66 / .50 | .67 / .66 |
+| Control | .56 / .55 | .49 / .52 | .52 / .53 | .45 / .54 |
+
+The validation rows are upper bounds: that observer gets the site's own report, without the other sites' shares of the noise. The regression outlier has 8 targets, and
+cannot be told from its control (up to .81 against .78).
+
+`_match_noise` undoes the local optimizer's preconditioner, whitens the longest axis with the reference's covariance plus a ridge for the noise, and the other axis with the
+committed sum's. It does not replace `_whiten_factors`. The next rows are the combination of the rare task's statistics, from a script that is not committed.
+
+| Statistics | Cycle 1 | All three |
+|---|---|---|
+| All | .78 / .75 | .84 / .83 |
+| Control, mean of 3 draws | .51 / .51 | .48 / .50 |
+| Without `_whiten_factors` | .76 / .71 | .82 / .81 |
+| More weight on early rounds; on late rounds | .77 / .75; .76 / .73 | .84 / .82; .84 / .82 |
+| A statistic for each 7 rounds of a cycle | .77 / .75 | .84 / .82 |
+| Without the encoder's sum | .62 / .57 | .63 / .62 |
+| Only the committed encoder sums and the versions, which a member has up to quantization | .74 / .64 | .79 / .62 |
+
+So the miss after one absence is hardly due to the absence. Those sites are present in almost every round, and the mean of their rounds averages the noise.
+
+### The samples
+
+We had assumed that 16 rotated coordinates give an update's norm and little else. But a small site's update is mostly its only positive's gradient, and its share of the noise is small.
+`sample_observer.py` trains a noise-free shadow site for each candidate, and correlates the same coordinates. It has 48 targets and 150 non-members, and every control is .47 to .52.
+It emulates the inspection on retrained updates, scales each tensor by the RMS of the round's sum, and takes the updates' mean and covariance from the probes.
+
+| Cycle, round | 1, 1 | 1, 5 | 1, 10 | 1, 15 | 2, 1 | 2, 6 | 2, 15 | 3, 1 |
+|---|---|---|---|---|---|---|---|---|
+| 16 exact coordinates, which only a cycle's first round opens | **.66** | .77 | .66 | .60 | **.65** | .63 | .59 | **.64** |
+| 64 exact ones, as in a follow-up | .80 | .92 | .80 | .70 | .80 | .76 | .69 | .77 |
+
+The noise of coarse samples is 6 to 13 times these probes' residues. Calculated from that and the first row, a cycle's coarse samples give about .58, and .61 with all three answers, which halve the
+noise's variance. If they are independent, the sums, the first round and the coarse samples together give about .75 after one absence. The rare task's sites and the tasks' samples were not measured.
+
+**A follow-up exposes the small sites because another site is faulty.** Two remedies were not built. A follow-up could open exact samples only of the suspects, but it then needs another reference than
+the other sites' samples, and an overflow names no suspect. Or a site could take the step of exact samples from the size of its own residues, which keeps the norm and hides the direction, but narrows the margin of detection at 8 bits.
