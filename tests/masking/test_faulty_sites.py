@@ -16,7 +16,7 @@ from mtfed.protocol.rounds import Update
 from mtfed.protocol.settings import CodecSettings, Settings
 from mtfed.site.configuration import Policy
 from tests.learning.cohort import TASKS, Cohort, create_federation
-from tests.masking.faults import corrupt_residues, run_faulty_round, scale_result
+from tests.masking.faults import corrupt_residues, run_faulty_round, scale_result, seed_masks_and_samples
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 FAULTY_ID = "site-0"
@@ -71,8 +71,11 @@ def test_garbage_with_a_valid_checksum_stops_two_rounds(part, federation):
     ("part", "bits", "first_round"),
     [("encoder", 8, 1), ("encoder", 8, 5), ("encoder", 16, 5), ("tasks", 16, 1), ("tasks", 16, 5)],
 )
-def test_scaled_residues_with_a_valid_checksum_cost_only_the_sites_absence(part, bits, first_round, tmp_path):
+def test_scaled_residues_with_a_valid_checksum_cost_only_the_sites_absence(
+    part, bits, first_round, tmp_path, monkeypatch
+):
     """Modulo 256 the factor is -24, which leaves the sum in range."""
+    seed_masks_and_samples(monkeypatch, seed=0)
     sites, test_cohort = Cohort(3000, seed=1).split_sites(8), Cohort(4000, seed=2)
     faulty, correct = create_federation(tmp_path, sites), create_federation(tmp_path, sites)
     for federation in (faulty, correct):
@@ -97,8 +100,9 @@ def test_scaled_residues_with_a_valid_checksum_cost_only_the_sites_absence(part,
     assert np.all(scores > expected - 0.01)
 
 
-def test_a_small_site_whose_scaled_residues_hardly_change_the_sum_is_named(tmp_path):
+def test_a_small_site_whose_scaled_residues_hardly_change_the_sum_is_named(tmp_path, monkeypatch):
     """The masks choose the samples, so each round finds this smallest site with a probability of 0.7."""
+    seed_masks_and_samples(monkeypatch, seed=0)
     federation = create_federation(tmp_path, Cohort(6000, seed=1).split_sites(60))
     federation.apply_settings(Settings(tasks=TASKS, codec=CodecSettings(uplink_bits=8)))
     for _ in range(2):
