@@ -20,6 +20,7 @@ from mtfed.storage.records import SITE_PREFIX, SiteRecord
 from mtfed.storage.seed import ROUNDS_PER_EPOCH
 from mtfed.storage.tls import create_client_context
 from tests.admin.commands import (
+    TIMEOUT_SECONDS,
     accept_epoch,
     are_replicas_ready,
     read_json,
@@ -231,6 +232,27 @@ async def test_a_restore_beside_the_running_cluster_has_no_side_effect(start_tra
         await run_command("coordinator", "replace", "replica-1", "--output-directory", tmp_path / "new")
         async with run_replicas(tmp_path / "new/replica-1"):
             assert (await wait_for_status(admin.root, are_replicas_ready)).replicas[0].address.generation == 2
+
+
+async def test_a_replacement_gets_the_running_epoch_while_no_replica_is_ready(start_cluster, tmp_path):
+    cluster = await start_cluster(replica_count=3)
+    admin = AdminDirectory(cluster.admin_directory)
+    admin.write_configuration(replace(admin.read_configuration(), epoch=2))  # As after an unused restore.
+    for replica in cluster.replicas.values():
+        await replica.kill()
+    command = ("coordinator", "replace", "replica-1", "--admin-directory", admin.root, "--output-directory")
+    assert "gets epoch 2 from admin.toml" in await run_command(*command, tmp_path / "unused")
+
+    # A cold start needs all three replicas, so these two are not ready before the replacement runs.
+    survivors = [cluster.replicas[name].paths.root for name in ("replica-2", "replica-3")]
+    async with run_replicas(*survivors), asyncio.timeout(TIMEOUT_SECONDS):
+        while not all("waiting for a quorum" in path.with_suffix(".log").read_text() for path in survivors):
+            await asyncio.sleep(0.1)
+        await run_command(*command, tmp_path / "new")
+        paths = ReplicaPaths(tmp_path / "new/replica-1")
+        assert read_toml(paths.configuration, ReplicaConfiguration).epoch == 1
+        async with run_replicas(paths.root):
+            assert (await wait_for_status(admin.root, are_replicas_ready)).replicas[0].address.generation == 3
 
 
 async def test_a_copy_of_a_running_replica_exits_and_raises_an_alert(start_cluster, tmp_path):

@@ -4,8 +4,10 @@ async with AdminClient(Path("cluster/admin")) as client:
     invitation = await client.invite_site("st-mary")
 """
 
+import asyncio
 import secrets
 import ssl
+from collections import Counter
 from collections.abc import Awaitable, Callable, Container, Sequence
 from pathlib import Path
 from typing import Self
@@ -19,7 +21,7 @@ from mtfed.admin.revocations import IssuedInvitation, Revocation, record_invitat
 from mtfed.protocol import admin_api, listings, trust
 from mtfed.protocol.base import Name, T, hash_bytes
 from mtfed.protocol.client import call_endpoint, fetch_bytes
-from mtfed.protocol.cluster import BlobKey, MetadataDump, Service
+from mtfed.protocol.cluster import BlobKey, MetadataDump, Service, get_majority
 from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.failover import Failover
@@ -134,6 +136,19 @@ class AdminClient(Archive):
         except UnavailableError:
             return False
         return True
+
+    async def fetch_running_epoch(self) -> int | None:
+        """Return the epoch of a majority of the replicas, if there is one. They need not be ready."""
+
+        async def fetch_epoch(url: str) -> int | None:
+            try:
+                return int(await fetch_bytes(self._session, f"{url}/epoch", maximum_size=32))
+            except (UnavailableError, RequestError):
+                return None
+
+        epochs = await asyncio.gather(*map(fetch_epoch, self._advertised_urls))
+        epoch, replica_count = Counter(epochs).most_common(1)[0]
+        return epoch if replica_count >= get_majority(len(epochs)) else None
 
     async def fetch_trust(self) -> trust.TrustRecord | None:
         return trust.follow_chain(

@@ -19,7 +19,7 @@ from mtfed.cli.access import (
 from mtfed.cli.admin import print_start_commands
 from mtfed.cli.output import JsonOption, OutputDirectoryOption, print_json, print_line, show_progress
 from mtfed.protocol.cluster import ReplicaPaths
-from mtfed.protocol.errors import ConfigurationError, UnavailableError
+from mtfed.protocol.errors import ConfigurationError
 from mtfed.runtime.logs import configure_logging
 
 if TYPE_CHECKING:
@@ -209,15 +209,19 @@ async def replace_lost_replica(
     from mtfed.admin.client import AdminClient
     from mtfed.admin.provisioning import replace_replica
 
-    async with AdminClient(admin_directory, timeout_seconds=0) as client:
+    async with AdminClient(admin_directory) as client:
         address = client.configuration.get_replica(name)
         if address_text is not None:
             address = parse_address(address_text, name=name)
-        epoch = None
         # admin.toml has a higher epoch than the cluster if the output of a restore was never started.
-        with contextlib.suppress(UnavailableError):
-            epoch = (await client.get_status()).epoch
+        epoch = await client.fetch_running_epoch()
     successor = replace_replica(admin_directory, output_directory, address=address, epoch=epoch)
     print_line(f"Wrote generation {successor.generation} of {name}.", style="bold")
+    if epoch is None:
+        print_line(
+            f"{name} gets epoch {client.configuration.epoch} from admin.toml, because no majority of the "
+            "replicas reports one. If that epoch was restored but never started, start the other replicas "
+            "and repeat this command."
+        )
     print_start_commands(output_directory, [successor])
     print_line("The other replicas and the sites learn of it by themselves. Watch `mtfed status`.")

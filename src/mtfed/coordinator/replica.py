@@ -239,7 +239,9 @@ class _Replica:
                 view, history, replicator, listings, monitor, migrator, status, authorize
             ).create_routes(),
             *create_trust_routes(paths, configuration, view, history, credentials, authorize=authorize),
-            *create_health_routes(health, view, election, credentials, alerts, metrics),
+            *create_health_routes(
+                health, view, election, credentials, alerts, metrics, epoch=configuration.epoch
+            ),
             *create_dashboard_routes(
                 ReplicaSource(health, view, history, replicator, listings, status),
                 get_admin_token_hash=credentials.get_admin_token_hash,

@@ -1,4 +1,4 @@
-"""The unauthenticated endpoints for load balancers and Prometheus."""
+"""The unauthenticated endpoints for load balancers, Prometheus and `coordinator replace`."""
 
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
@@ -18,6 +18,8 @@ def create_health_routes(
     credentials: Credentials,
     alerts: Alerts,
     metrics: Metrics,
+    *,
+    epoch: int,
 ) -> list[web.RouteDef]:
     async def get_liveness(_: web.Request) -> web.Response:
         return web.Response(text="ok\n")
@@ -26,6 +28,9 @@ def create_health_routes(
         return (
             web.Response(text="ready\n") if health.is_ready else web.Response(text="not ready\n", status=503)
         )
+
+    async def get_epoch(_: web.Request) -> web.Response:
+        return web.json_response(epoch)
 
     async def get_metrics(_: web.Request) -> web.Response:
         metrics.set_gauges(
@@ -50,5 +55,6 @@ def create_health_routes(
     return [
         web.get("/healthz", get_liveness),
         web.get("/readyz", get_readiness),
+        web.get("/epoch", get_epoch),
         web.get("/metrics", get_metrics),
     ]
