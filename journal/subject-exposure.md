@@ -257,7 +257,7 @@ Cells are the best statistic after one / repeated absences. The only positive ha
 | Control | .56 / .55 | .49 / .52 | .52 / .53 | .45 / .54 |
 
 The validation rows are upper bounds: that observer gets the site's own report, without the other sites' shares of the noise. The regression outlier has 8 targets, and
-cannot be told from its control (up to .81 against .78).
+cannot be told from its control (up to .81 against .79).
 
 `_match_noise` undoes the local optimizer's preconditioner, whitens the longest axis with the reference's covariance plus a ridge for the noise, and the other axis with the
 committed sum's. It does not replace `_whiten_factors`. The next rows are the combination of the rare task's statistics, from a script that is not committed.
