@@ -129,6 +129,29 @@ def test_samples_are_exact_only_at_a_cycles_start_and_otherwise_mostly_noise(tmp
     assert first_ratio < 1.5 and min(later_ratios) > 3
 
 
+def test_a_follow_up_opens_exact_samples_of_only_the_suspect(tmp_path, monkeypatch):
+    seed_masks_and_samples(monkeypatch, seed=0)
+    sites, sizes = Cohort(3000, seed=1).split_sites(12), []
+    masked, unmasked = create_federation(tmp_path, sites), create_federation(tmp_path, sites)
+    unmasked.minimum_masked_count = math.inf
+    context = functools.partial(corrupt_residues, "scaled", "encoder", has_valid_checksum=True)
+    for federation in (masked, unmasked):
+        federation.run_round()
+        assert run_faulty_round(federation, "site-5", context=context) == (False, set())
+
+    def record_sizes(_layout, plan, _receipts, drawn):
+        assert (plan.inspection, plan.suspect_sites) == ("follow_up", ("site-5",))
+        sizes.append({site_id: np.abs(center_residues(item[""])).mean() for site_id, item in drawn.items()})
+        return set()
+
+    monkeypatch.setattr("mtfed.aggregation.aggregate.list_faulty_sites", record_sizes)
+    for federation in (masked, unmasked):
+        federation.run_round()
+    ratios = {site_id: sizes[0][site_id] / sizes[1][site_id] for site_id in sites}
+    assert ratios.pop("site-5") < 2 < min(ratios.values())
+    assert masked.open_round().suspect_sites == ()
+
+
 def test_strong_noise_in_the_encoder_makes_no_correct_site_scale_down(tmp_path):
     federation = create_federation(tmp_path, sites := Cohort(900, seed=1).split_sites(6))
     federation.apply_settings(Settings(tasks=TASKS, training=TrainingSettings(encoder_noise=30)))

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from mtfed.aggregation.affinity import update_affinity
 from mtfed.aggregation.answers import Release, combine_answers
 from mtfed.aggregation.heads import FreshHead, measure_embedding_norm, update_heads
-from mtfed.aggregation.inspection import list_faulty_sites
+from mtfed.aggregation.inspection import list_faulty_sites, list_largest_sites
 from mtfed.aggregation.optimizer import Transform, compute_encoder_step, create_optimizer
 from mtfed.aggregation.planning import compute_quorums
 from mtfed.aggregation.schedule import advance_cycle
@@ -97,10 +97,14 @@ def aggregate_round(
     if faulty_sites and plan.inspection == "follow_up":
         raise FaultySiteError(faulty_sites, "the update is far out of range")
     tasks = [task for task in tasks if task not in release.tasks_below_minimum]
-    sums = update_sum.decode_sums(tasks, release.mask_sums)
-    if faulty_sites:
-        message = f"the samples of {', '.join(sorted(faulty_sites))} are out of range"
-        raise RoundRefusedError(RefusalReason.SUSPECT_UPDATE, message)
+    try:
+        sums = update_sum.decode_sums(tasks, release.mask_sums)
+        if faulty_sites:
+            message = f"the samples of {', '.join(sorted(faulty_sites))} are out of range"
+            raise RoundRefusedError(RefusalReason.SUSPECT_UPDATE, message)
+    except RoundRefusedError as error:
+        error.suspect_sites = tuple(sorted(faulty_sites or list_largest_sites(plan, receipts, samples)))
+        raise
 
     # From here on, no site's values are read. The label counts are those that the plan has published.
     counts = {

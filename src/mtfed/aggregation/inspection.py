@@ -22,6 +22,9 @@ _OTHER_SITES_FACTOR = 8
 """The limit of exact samples, relative to the other sites'. A correct site has up to 2.5 times theirs."""
 _SAMPLE_STEP_FRACTION = 0.8
 """The limit of coarse samples. Their noise alone has a mean size of 0.37 steps."""
+_SUSPECT_STEP_FRACTION = 0.25
+"""The limit of a suspect's exact samples, which is 2.5 times their expected size."""
+_LARGEST_SITE_COUNT = 2
 
 
 def list_faulty_sites(
@@ -30,6 +33,30 @@ def list_faulty_sites(
     """Return the sites whose unmasked `samples` are out of range."""
     site_ids = {*_list_large_terms(plan, samples), *_list_large_deltas(layout, plan, receipts, samples)}
     return site_ids if len(site_ids) <= len(receipts) / 2 else set()  # More show a key holder's wrong answer.
+
+
+def list_largest_sites(
+    plan: RoundPlan, receipts: Sequence[Receipt], samples: Mapping[str, Segments]
+) -> list[str]:
+    """Return the likeliest causes of an implausible sum in which no site's samples are out of range."""
+    if (code := plan.code) is None:
+        return []
+    sizes = {
+        site_id: size / compute_sample_step(code, weight)
+        for site_id, size, weight in _measure_deltas(plan, receipts, samples)
+    }
+    return sorted(sorted(sizes), key=sizes.__getitem__)[-_LARGEST_SITE_COUNT:]
+
+
+def _measure_deltas(
+    plan: RoundPlan, receipts: Sequence[Receipt], samples: Mapping[str, Segments]
+) -> list[tuple[str, float, float]]:
+    """Return the ID, the samples' mean size and the weight of each site that has trained the encoder."""
+    return [
+        (receipt.site_id, size, compute_site_weight(plan, receipt))
+        for receipt in receipts
+        if (size := float(np.abs(center_residues(samples[receipt.site_id][ENCODER_SEGMENT])).mean()))
+    ]
 
 
 def _list_large_terms(plan: RoundPlan, samples: Mapping[str, Segments]) -> Iterator[str]:
@@ -51,11 +78,7 @@ def _list_large_deltas(
     """A faulty delta stands out from the other sites', and is also too large for the training settings."""
     if (code := plan.code) is None:
         return
-    deltas = [
-        (receipt.site_id, size, compute_site_weight(plan, receipt))
-        for receipt in receipts  # A site that has not trained the encoder is no reference.
-        if (size := float(np.abs(center_residues(samples[receipt.site_id][ENCODER_SEGMENT])).mean()))
-    ]
+    deltas = _measure_deltas(plan, receipts, samples)
     # Sampling noise dominates a delta, so a site's residues grow with the root of its weight.
     total_size = math.fsum(size for _, size, _ in deltas)
     total_root = math.fsum(math.sqrt(weight) for _, _, weight in deltas)
@@ -66,8 +89,9 @@ def _list_large_deltas(
     unit = 2 / 2**code.bits
     for site_id, size, weight in deltas:
         root = math.sqrt(weight)
-        limit = _SAMPLE_STEP_FRACTION * compute_sample_step(code, weight) * unit
-        if plan.inspection != "coarse":
+        fraction = _SUSPECT_STEP_FRACTION if site_id in plan.suspect_sites else _SAMPLE_STEP_FRACTION
+        limit = fraction * compute_sample_step(code, weight) * unit
+        if plan.inspection == "exact":
             limit = _OTHER_SITES_FACTOR * root * (total_size - size) / (total_root - root or 1)
         if size > limit + unit:
             directive = create_assignment(plan, site_id, seconds_remaining=0).directive

@@ -134,13 +134,15 @@ def plan_round(
     label_counts: Mapping[str, Mapping[str, int]],
     previous_quorums: Quorums | None,
     previous_refusal: RefusalReason | None = None,
+    suspect_sites: Collection[str] = (),
     tasks_below_minimum: Collection[str] = (),
     retraining_count: int = 0,
     key_holders: KeyHolders | None = None,
 ) -> RoundPlan:
     """Freeze a round on top of `base`. It is masked if it has `key_holders`. See `select_members`.
 
-    `tasks_below_minimum` has the tasks of every `ClassMinimumError` since `base`.
+    `suspect_sites` belong to `previous_refusal`. `tasks_below_minimum` has the tasks of every
+    `ClassMinimumError` since `base`.
     """
     capped_counts = cap_label_counts(select_label_counts(settings, label_counts), settings.aggregation)
     totals = {task: sum(counts.get(task, 0) for counts in capped_counts.values()) for task in settings.tasks}
@@ -194,6 +196,7 @@ def plan_round(
             key_holders=key_holders,
             pooled_tasks=tuple(task for task in sorted(site_counts) if code and margins[task]),
             inspection=inspection,
+            suspect_sites=tuple(suspect_sites),
             segments={
                 name: SegmentTerms(
                     bits=8 * segment.dtype.itemsize,  # type: ignore[arg-type]
@@ -240,6 +243,7 @@ def plan_round(
         ),
         masking=masking,
         inspection=inspection,
+        suspect_sites=tuple(suspect_sites),
     )
 
 

@@ -143,7 +143,7 @@ def pack_update(
     mask_checksums = {}
     if assignment.masking is not None:
         step = 1
-        if assignment.code is not None and assignment.masking.inspection == "coarse":
+        if assignment.code is not None and not assignment.masking.has_exact_samples(site_id):
             weight = math.fsum(assignment.task_shares.get(name, 0) for name in segments)
             step = compute_sample_step(assignment.code, weight)
         masks, envelopes = create_masks(

@@ -18,7 +18,8 @@ ENCODER_SEGMENT: Final = ""
 SegmentName = Annotated[str, Meta(max_length=64)]
 ClassCount = Annotated[int, Meta(ge=0, le=MAXIMUM_CLASS_COUNT)]
 Inspection = Literal["coarse", "exact", "follow_up"]
-"""How a round opens `mtfed.masking.samples`. Only a follow-up, whose samples are exact, suspends a site."""
+"""How a round opens `mtfed.masking.samples`. Only a follow-up suspends a site. Its samples are coarse, except
+those of the sites that the last round found."""
 Seed = Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 
@@ -65,6 +66,10 @@ class MaskingTerms(Struct, frozen=True, kw_only=True):
     """The tasks on which a site below its class minimum trains the encoder. If the sum of one of them misses
     the minimum, no segment is released."""
     inspection: Inspection | None = None
+    suspect_sites: tuple[Name, ...] = ()
+
+    def has_exact_samples(self, site_id: str) -> bool:
+        return self.inspection == "exact" or site_id in self.suspect_sites
 
     @property
     def holder_ids(self) -> tuple[str, ...]:

@@ -87,6 +87,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     """The number of sites among which each task's noise is divided."""
     masking: MaskingTerms | None = None
     inspection: Inspection | None = None
+    suspect_sites: tuple[Name, ...] = ()
+    """Those of the last round's `RoundRefusedError`."""
 
 
 class OutdatedPlanError(UnavailableError):

@@ -104,6 +104,7 @@ class InProcessFederation:
         self.retraining_count = 0
         """Raising it starts a cycle, as `mtfed admin retrain` does."""
         self._refusal_reason: RefusalReason | None = None
+        self._suspect_sites: tuple[str, ...] = ()
         self._tasks_below_minimum: set[str] = set()
         self._settings = settings
         self._site_configuration = SiteConfiguration(
@@ -162,6 +163,7 @@ class InProcessFederation:
             key_holders=key_holders,
             previous_quorums=self._quorums,
             previous_refusal=self._refusal_reason,
+            suspect_sites=self._suspect_sites,
             tasks_below_minimum=self._tasks_below_minimum,
             retraining_count=self.retraining_count,
         )
@@ -217,11 +219,11 @@ class InProcessFederation:
                 thread_count=thread_count,
             )
         except RoundRefusedError as error:
-            self._refusal_reason = error.reason
+            self._refusal_reason, self._suspect_sites = error.reason, error.suspect_sites
             self.suspended_sites.update(error.site_ids if isinstance(error, FaultySiteError) else ())
             self._tasks_below_minimum.update(error.tasks if isinstance(error, ClassMinimumError) else ())
             raise
-        self._refusal_reason, self._tasks_below_minimum = None, set()
+        self._refusal_reason, self._suspect_sites, self._tasks_below_minimum = None, (), set()
         models = {version: self.anchors[task] for task, version in self._anchor_versions.items()}
         models[self.manifest.version] = self.model
         self._anchor_versions = select_anchor_versions(

@@ -91,6 +91,8 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     """Orders every replica to aggregate this round without the parent's optimizer state."""
     tasks_below_minimum: tuple[Name, ...] = ()
     """The tasks of every `ClassMinimumError` since `latest`."""
+    suspect_sites: tuple[Name, ...] = ()
+    """Those of the `RoundRefusedError` with which this round has finished."""
 
     @property
     def last_finished_round(self) -> int:

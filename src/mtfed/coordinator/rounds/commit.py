@@ -76,6 +76,7 @@ class RoundCommitter:
             has_new_settings = record.settings_generation != self._view.settings.generation
             is_superseded = has_new_settings or error.reason in _REPEATED_REASONS
             result, blobs = self._prepare_refusal(result, receipts, error)
+            record = replace(record, suspect_sites=error.suspect_sites)
             for site_id in (
                 error.site_ids[:_MAXIMUM_SUSPENSION_COUNT] if isinstance(error, FaultySiteError) else ()
             ):
@@ -149,6 +150,7 @@ class RoundCommitter:
             round_number=result.round_number,
             state=RoundState.FINISHED,
             latest=result.version or record.latest,
+            suspect_sites=() if result.version else record.suspect_sites,
             tasks_below_minimum=() if result.version else record.tasks_below_minimum,
         )
         if not await self._view.swap_records(

@@ -130,6 +130,7 @@ class RoundDriver:
             label_counts=label_counts,
             previous_quorums=previous.quorums if has_same_settings else None,
             previous_refusal=refusal_reason,
+            suspect_sites=previous.suspect_sites,
             tasks_below_minimum=previous.tasks_below_minimum,
             key_holders=key_holders,
             retraining_count=settings.retraining_count or 0,
