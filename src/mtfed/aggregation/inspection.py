@@ -22,8 +22,9 @@ _OTHER_SITES_FACTOR = 8
 """The limit of exact samples, relative to the other sites'. A correct site has up to 2.5 times theirs."""
 _SAMPLE_STEP_FRACTION = 0.8
 """The limit of coarse samples. Their noise alone has a mean size of 0.37 steps."""
-_SUSPECT_STEP_FRACTION = 0.25
-"""The limit of a suspect's exact samples, which is 2.5 times their expected size."""
+_SUSPECT_STEP_FRACTION = 0.1
+"""The limit of a suspect's exact samples. In the wider range after an overflow, a correct site has about
+0.01 steps, and one with 24 times its residues 0.2."""
 _LARGEST_SITE_COUNT = 2
 
 
