@@ -210,6 +210,9 @@ The pause was never a cost of masking: the round waited for the site's own updat
 replica answers within 0.5 s, and marks it as stalled after 10 checks without a request. **A key holder thus has less slack than other sites:** after 3 s of silence it loses its
 update if it is the last one. The rule does not apply below 4 Mbps, where a request can queue behind a piece, and never decides whether a round is refused.
 
+At first every check counted, and `leader_paused` lost a correct key holder's update: it got its terms from one replica, and its next requests waited for 5 s at the paused one.
+A check now counts only if every peer has answered a liveness report since the previous check. While a replica is down, a silent key holder thus costs the ordinary 13 s.
+
 A site that gives one key holder other seeds makes that one look wrong. So a wrong answer raises an alert and suspends nobody.
 
 ### Idle

@@ -3,7 +3,8 @@
 import asyncio
 import shutil
 
-from mtfed.protocol.base import decode
+from mtfed.protocol.base import decode, encode, hash_bytes
+from mtfed.protocol.cluster import Service
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.manifest import Refusal
 from mtfed.protocol.rounds import Update
@@ -88,6 +89,29 @@ async def test_a_round_continues_without_a_paused_key_holder_before_it_counts_as
     outcomes = {site.site_id: site.outcome for site in (await cluster.admin.get_status()).sites}
     holder.resume()
     assert outcomes == dict.fromkeys(cluster.sites, "included") | {holder.name: "stalled"}
+
+
+async def test_a_round_waits_for_a_silent_key_holder_while_a_replica_is_silent(start_cluster):
+    """The other replicas cannot tell this from a key holder whose requests wait at the silent replica."""
+    cluster = await start_cluster(replica_count=3, site_count=6, minimum_site_count=6, last_version=1)
+    await cluster.wait_for_version(1)
+    with cluster.breakpoints.arm_breakpoint(Failpoint.HOLDER_NAMED, lambda _: True) as hold:
+        await apply_settings(cluster, last_version=2)
+        holder = cluster.sites[(await hold).arrival.name]
+        holder.pause()
+
+    def rank_replica(replica):
+        return hash_bytes(encode((holder.name, replica.address.get_url(Service.API))))
+
+    followers = [item for name, item in cluster.replicas.items() if name != cluster.get_leader_name()]
+    replica = max(followers, key=rank_replica)  # Not the one that the key holder prefers.
+    replica.pause()
+    await asyncio.sleep(5)
+    replica.resume()
+    await asyncio.sleep(1)
+    holder.resume()
+    await cluster.wait_for_version(2)
+    assert len((await cluster.admin.get_manifest(2)).updates) == 6
 
 
 async def test_the_first_sites_of_a_larger_federation_wait_for_their_masks(start_cluster, small_cohort):

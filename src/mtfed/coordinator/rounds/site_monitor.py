@@ -69,6 +69,8 @@ class SiteMonitor:
         """The checks since the last request for envelopes, by site, instance and round."""
         self._unreported_sites: dict[str, set[str]] = {name: set() for name in peers.get_names()}
         self._unreachable_peers: set[str] = set()
+        self._responding_peers: set[str] = set()
+        """The peers that have answered a report since the last check."""
         self._checked = Signal()
 
     def get_context(self) -> RoundContext:
@@ -129,15 +131,19 @@ class SiteMonitor:
             self._key_holder_checks[key] = 0
 
     def _check_key_holders(self) -> None:
+        """A check counts only if every peer responds, because a key holder may be waiting for any one."""
         view = self._view
+        are_peers_responding = self._responding_peers >= self._unreported_sites.keys()
+        self._responding_peers.clear()
         for key, count in list(self._key_holder_checks.items()):
             site_id, instance_id, round_number = key
-            self._key_holder_checks[key] = count + 1
             is_open = view.round.round_number == round_number and view.round.state is RoundState.OPEN
             if not is_open or site_id in view.receipts:
                 del self._key_holder_checks[key]
-            elif count == _SILENT_CHECK_COUNT:
-                self.table.record_silence(site_id, instance_id)
+            elif are_peers_responding:
+                self._key_holder_checks[key] = count + 1
+                if count == _SILENT_CHECK_COUNT:
+                    self.table.record_silence(site_id, instance_id)
 
     def check_capabilities(self, site: AuthenticatedSite, required: int) -> None:
         """Refuse a site that is too old, with a code that every release knows and shows to its operator."""
@@ -190,7 +196,7 @@ class SiteMonitor:
         observer_id = None
         while True:
             await self._checked.wait(_IDLE_INTERVAL_SECONDS)
-            if not unreported_sites:
+            if not unreported_sites and not self._key_holder_checks:
                 continue
             site_ids = list(unreported_sites)
             unreported_sites.clear()
@@ -204,6 +210,7 @@ class SiteMonitor:
                 await asyncio.sleep(_RETRY_SECONDS)
                 continue
             self._unreachable_peers.discard(name)
+            self._responding_peers.add(name)
             if response.observer_id != observer_id:
                 observer_id = response.observer_id
                 unreported_sites.update(self.table.iterate_site_ids())
