@@ -122,3 +122,19 @@ Without a fault, no round was refused on these cohorts, or on 180 sites of ten s
 
 **The target of .01 is missed where a task needs the suspended site's data.** Except in the last row, no faulty update was committed, so the loss is that of the absence, plus the noise of another run.
 Keeping a site's task segments when only its encoder is faulty would probably recover part of it, and was not built.
+
+## Exact samples of only the suspects
+
+An independent check read a small site's only positive from a follow-up's 64 exact samples, with an AUROC of up to .92. A follow-up now names its suspects, and every other site's samples stay coarse.
+A suspect is confirmed against its expected size, since the others give no reference. Scaled residues at 8 bits, on `default` and `hospital` with 24 sites and on 12 and 120 natural sites:
+
+| Rule | Result |
+|---|---|
+| The suspects are the sites that the last round found | Two tests failed: a fault can overflow the sum while its coarse samples stay in range |
+| After such an overflow, also the two sites with the largest samples. A limit of 0.25 steps | 12 of 17 runs named the site. The wider range after an overflow took the faulty samples to 0.2 steps |
+| **The same, with a limit of 0.1 steps** | 14 of 15 runs named it after two refused rounds |
+
+The former rule named it in 9 of 9 such runs. The miss is a site with a fifth of the weight, whose wrapped residues are just at the largest size of a correct delta, a condition that both rules have.
+
+A cycle's first round still opens 16 exact samples of every site. With a step from the site's own residues, the noise would raise correct samples 2.2 times, which leaves no margin between a
+correct site, at up to 2.5 times the others, and a factor of 24 (calculated, not built).

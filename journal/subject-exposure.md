@@ -288,5 +288,5 @@ It emulates the inspection on retrained updates, scales each tensor by the RMS o
 The noise of coarse samples is 6 to 13 times these probes' residues. Calculated from that and the first row, a cycle's coarse samples give about .58, and .61 with all three answers, which halve the
 noise's variance. If they are independent, the sums, the first round and the coarse samples together give about .75 after one absence. The rare task's sites and the tasks' samples were not measured.
 
-**A follow-up exposes the small sites because another site is faulty.** Two remedies were not built. A follow-up could open exact samples only of the suspects, but it then needs another reference than
+**A follow-up exposed the small sites because another site was faulty.** [faulty-sites](faulty-sites.md#exact-samples-of-only-the-suspects) has the first of two remedies. A follow-up could open exact samples only of the suspects, but it then needs another reference than
 the other sites' samples, and an overflow names no suspect. Or a site could take the step of exact samples from the size of its own residues, which keeps the norm and hides the direction, but narrows the margin of detection at 8 bits.
