@@ -1,7 +1,7 @@
 """Scores each candidate's membership at a probe, from the samples that the key holders open of its update.
 
-The samples are exact, as in a cycle's first round or for a suspect, and need no absence. The observer compares
-them with the noise-free update of a *shadow* site for each candidate.
+The samples are exact, as in a cycle's first round or for a suspect, and need no absence. The observer
+compares them with the noise-free update of a *shadow* site for each candidate.
 """
 
 import itertools
