@@ -99,7 +99,7 @@ Scaled residues with a repaired checksum kept the sum in range, and the next rou
 | **Coarse samples in every training round** | Chosen |
 
 The key holders round their shares to a step that the site states, which adds noise of about 5 times its residues. A factor of 24 still stands out. A round's 16 samples then carry about as much as
-0.6 exact ones (calculated), so a cycle's coarse rounds together reveal about as much as its one exact round. That first round is exact because the expected RMS, which sets the step, can be far too high then.
+0.6 exact ones (calculated), so a cycle's coarse rounds together reveal about as much as its one exact round. A [later measurement](independent-fault-check.md#the-final-source-of-030) found less noise: 2.3 times with all three answers. That first round is exact because the expected RMS, which sets the step, can be far too high then.
 The exposure benchmark does not read the samples. At 8 bits a finding is not certain: among 60 sites, a coarse round finds the smallest with a probability of .74 and the median with .86, and 16 exact samples
 confirmed that with .97 and .996, and with .91 in the worst case tried (resampled). An unconfirmed finding costs a third refused round, so a follow-up now opens 64. The table below is from runs with 16.
 

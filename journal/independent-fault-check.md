@@ -5,7 +5,7 @@ This check, an independent review, used real faults on separate machines. It had
 clients and checking script, which are tied to those machines and are not in the repository.
 Runs 1 to 3 came before the exact sum and the larger pieces. [Runs 4 to 6](#repeated-after-the-optimizations)
 cover those, and 5 and 6 used the final source of 0.1.0. [Runs 7 to 11](#release-020) cover 0.2.0,
-and [runs 12 to 16](#release-030) 0.3.0.
+and [runs 12 to 16](#release-030) and [17 to 22](#the-final-source-of-030) 0.3.0.
 
 ## Set-up
 
@@ -353,3 +353,70 @@ Seen and left:
 
 Two fault tests had become weaker since 0.2.0. The replay of steps again requires each installed version, now with its hash, and a restarted
 replica must learn from its peers when an absent site was last seen.
+
+## The final source of 0.3.0
+
+Another model, which had written none of the code, repeated the check after the immediate takeover, the tolerance of wrong answers, the refusals below the
+class minimum, the samples in every training round and plan version 5. It reused the method of runs 12 to 16, with 3 replicas and new cohorts and seeds.
+
+### Additions
+
+| Subject | Fault or rule |
+|---|---|
+| Replicas | On separate machines too, they killed and paused themselves at the nine steps |
+| Class minimum | In runs 18 and 19 every site had two more tasks, with one positive at 13 and at 6 sites. No answer may have a share if a pooled task misses its minimum |
+| Samples | Only of released segments, no longer than documented, and rounded. Exact ones only in a cycle's first round or after a suspect one |
+| Wrong answers | One or two key holders replaced a share with random bytes. No version may list such an answer |
+| Garbage | A site sent a random encoder segment with a valid checksum, for one round |
+| Restores, run 21 | While the key holders kept running, a backup of an open round was restored twice. Twice, every disk was rolled back from after a round's answers to before its last receipt |
+
+The script again reported each of the five edits, to run 19's record. Its parser of `docs/privacy.md` had to learn rows with several fields.
+There were no scripted sites, privacy budgets, migrations, 5 replicas or `40m`, and no site was faulty for long enough to be suspended.
+
+### Results
+
+| Run | Commit | Machines | Sites | Faults | Versions | Cycles | Acknowledged updates | Answers | Refused rounds | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 17 | 78f5aa2 | 7 | 12 | 64 | 87 | 7 | 1,060 | 262 | 5 | 0 |
+| 18 | bb9d196 | 7 | 18 | 74 | 95 | 7 | 1,702 | 281 | 3 | 0 |
+| 19 | da437f3 | 1 | 14 | 116 | 113 | 5 | 1,704 | 361 | 12 | 0 |
+| 20 | 49b51de | 1 | 8 | 66 | 88 | 5 | 754 | 284 | 7 | 0 |
+| 21 | 49b51de | 1 | 8 | 4 | 53 | | | 204 | 4 | 0, judged only for P6 |
+| 22 | 49b51de | 1 | 8 | 16 | 115 | 6 | 887 | 336 | 1 | 0 |
+
+| Faults | 17 | 18 | 19 | 20 |
+|---|---|---|---|---|
+| Sites, mostly key holders, killed, paused or copied | 19 | 23 | 28 | |
+| Wrong answers; garbage, which has no effect in a validation round | | | 4; 1 | 10; 8 |
+| Clock jumps of 5 to 30 minutes | 25 | 22 | 52 | 27 |
+| Replicas killed or paused; disks wiped or rolled back at their restart | 12; 1 | 18; 2 | 29; 2 | 18; 3 |
+| Power losses; partitions; a lossy network | 4; 3 | 5; 3; 1 | | |
+
+Every `mtfed audit` passed, no process exited by itself, and the longest interval between versions was 24 s, apart from the start and run 21.
+Six refusals of run 19 were `below_class_minimum`, and their answers had no share. Two of them, and one `key_holders_lost`, followed a jump of the leader's monotonic clock.
+Each of the 6 single wrong answers cost no round. Two at once, or garbage, cost one round with `implausible_sum`, and no correct site was suspended.
+In validation rounds, every difference of two sums that equalled an absent site's segment was zero, so the leak of runs 13 to 15 did not recur.
+
+Run 22 repeated run 14, once at each step, with a median round of 1.2 s. A killed key holder added 1.8 to 2.4 s, and a copied one at most 0.4 s.
+**A paused one added 1.8 s before its upload, but 12 s at the three later steps, so the target of 3 s is still missed there.** Its own round commits at once. The next
+round then waits for it as for any silent site, which also costs 12 s. By reading, the shorter timeout starts only when a poll gives the site its terms.
+
+**Found: the coarse samples have less noise than documented.** `docs/privacy.md` said about five times the coordinates' size. Against the recorded residues of run 19,
+the median was 3.5 for one pair of answers. The coordinator usually receives all three, whose rounding errors it can average: that gives 2.3, and 1.4 to 4.2 between the
+5th and the 95th percentile. The page now says twice. The step is unchanged, because it also sets which faulty deltas are found.
+
+**One rule of run 21's script was stricter than P6.** It required all answers of a round to be for one set, and reported both rollbacks. Each time, two key holders had
+answered for 8 updates. The third had not yet seen the seal, and answered for the 7 that the old disks sealed. One share is independent of the masks, so the round was refused,
+and the second set stayed masked. P6 needs at most one set with two answers, which held in all 68 rounds.
+
+By reading, and not run: a key holder that wrongly lists a task in `tasks_below_minimum` makes its head stale or the round refused, and is not named. One whose samples alone are wrong can cost a round.
+
+### Upgrades
+
+Federations of 63de519, ec048c8 and e5f7c64 (3 etcd replicas, 6 sites) were upgraded by the changelog's steps at version 4, with 2 receipts in the open round; e5f7c64 to
+d9886bd and the others to bb9d196. Each round was refused as `outdated_plan` with both receipts, the old sites showed as `outdated`, and all contributed again after their upgrade.
+The audits of the cluster, of every site, of the old backups, of a new one and of a drill that restored the open round passed. Version 4 exports the same `model.safetensors` from the cluster and from the old backup.
+The old exports' predictions are equal, except by at most 4.8e-7 for 0.1.0, and for two untrained heads of 0.2.0, which are now omitted.
+
+- The changelog did not say that sites of e5f7c64, which also calls itself 0.3.0, must upgrade. It does now.
+- A new export of a version of 0.1.0 adds default fields to `manifest.json`, so its `manifest_hash` differs from the old export's.

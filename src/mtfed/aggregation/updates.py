@@ -62,7 +62,7 @@ def compute_ranges(layout: Layout, code: UplinkCode, step_scales: Iterable[float
 
 
 def compute_sample_step(code: UplinkCode, weight: float) -> int:
-    """Return the step of coarse samples. Their noise is about 5 times the residues of a site of `weight`."""
+    """Return the step of coarse samples. With three answers, their noise is about twice a site's residues."""
     half_modulus = 1 << (code.bits - 1)
     step = _SAMPLE_STEP_FACTOR * math.sqrt(weight) * half_modulus / RANGE_FACTOR[code.bits]
     return min(max(round(step), 1), half_modulus // 2)
