@@ -5,7 +5,7 @@ This check, an independent review, used real faults on separate machines. It had
 clients and checking script, which are tied to those machines and are not in the repository.
 Runs 1 to 3 came before the exact sum and the larger pieces. [Runs 4 to 6](#repeated-after-the-optimizations)
 cover those, and 5 and 6 used the final source of 0.1.0. [Runs 7 to 11](#release-020) cover 0.2.0,
-and [runs 12 to 16](#release-030) and [17 to 22](#the-final-source-of-030) 0.3.0.
+and [runs 12 to 16](#release-030) and [17 to 23](#the-final-source-of-030) 0.3.0.
 
 ## Set-up
 
@@ -383,6 +383,7 @@ There were no scripted sites, privacy budgets, migrations, 5 replicas or `40m`, 
 | 20 | 49b51de | 1 | 8 | 66 | 88 | 5 | 754 | 284 | 7 | 0 |
 | 21 | 49b51de | 1 | 8 | 4 | 53 | | | 204 | 4 | 0, judged only for P6 |
 | 22 | 49b51de | 1 | 8 | 16 | 115 | 6 | 887 | 336 | 1 | 0 |
+| 23 | 1be020d | 1 | 8 | 43 | 67 | 4 | 564 | 213 | 4 | 0 |
 
 | Faults | 17 | 18 | 19 | 20 |
 |---|---|---|---|---|
@@ -394,10 +395,10 @@ There were no scripted sites, privacy budgets, migrations, 5 replicas or `40m`, 
 
 Every `mtfed audit` passed, no process exited by itself, and the longest interval between versions was 24 s, apart from the start and run 21.
 Six refusals of run 19 were `below_class_minimum`, and their answers had no share. Two of them, and one `key_holders_lost`, followed a jump of the leader's monotonic clock.
-Each of the 6 single wrong answers cost no round. Two at once, or garbage, cost one round with `implausible_sum`, and no correct site was suspended.
+Each of the 9 single wrong answers cost no round. Two at once, or garbage, cost one round with `implausible_sum`, and no correct site was suspended.
 In validation rounds, every difference of two sums that equalled an absent site's segment was zero, so the leak of runs 13 to 15 did not recur.
 
-Run 22 repeated run 14, once at each step, with a median round of 1.2 s. A killed key holder added 1.8 to 2.4 s, and a copied one at most 0.4 s.
+Run 23 repeated run 20 after the follow-up was limited to the suspects. Run 22 repeated run 14, once at each step, with a median round of 1.2 s. A killed key holder added 1.8 to 2.4 s, and a copied one at most 0.4 s.
 **A paused one added 1.8 s before its upload, but 12 s at the three later steps, so the target of 3 s is still missed there.** Its own round commits at once. The next
 round then waits for it as for any silent site, which also costs 12 s. By reading, the shorter timeout starts only when a poll gives the site its terms.
 
