@@ -29,7 +29,6 @@ from mtfed.model.evaluation import compute_outputs
 from mtfed.model.inference.adaptation import adapt_export
 from mtfed.model.inference.export import Export
 from mtfed.simulation.in_process import InProcessFederation
-from mtfed.site.configuration import Policy
 
 RATIO_LIMITS = (0.8, 1.25)
 MINIMUM_POSITIVE_COUNT = 20
@@ -64,7 +63,6 @@ def measure_federation(directory: Path, seed: int, *, round_count: int) -> pl.Da
         cohort.initial_model,
         settings=cohort.settings,
         datasets=cohort.sites,
-        policy=Policy(minimum_subject_count=0),
     )
     for _ in range(round_count):
         federation.run_round()

@@ -113,3 +113,17 @@ One noise draw moves such a head by more than lending does, so each cell average
 | 30 | +24 | -18 |
 
 A lower rate for heads with few events diverged from their encoder (-155 on one cohort).
+
+## A regression head's rate
+
+Its rate was `.05 + 4 √rate`, so it never fell below .7, and the head never averaged its noise. `peak_lactate` then swung by up to .04 of R² late in a cycle, and
+left its target. Cells are the standard deviation of its change per round and its mean R², ×1,000, from round 11 after each event, on `default` with 24 sites.
+
+| Factor on `√rate` | Retraining | A task's sites return | Shifted codes |
+|---|---|---|---|
+| 4 | 6.4; 513 | 5.6; 494 | 15.2; 442 |
+| 4, with the encoder's noise limited to 4 times, not 10 | 7.9; 518 | 9.8; 495 | 3.9; 473 |
+| **1.5** | 2.6; 521 | 3.4; 504 | 2.8; 476 |
+| 1 | 0.8; 527 | 2.4; 499 | 3.8; 473 |
+
+A factor of 1 would also slow the head in the rounds that decide the time to target, and cost the hours until a stay ends .03 at 180 sites. With 1.5, the head keeps its full step until the rate is .4.

@@ -39,8 +39,8 @@ _MAXIMUM_DECAY = 0.27
 """A stronger decay erases the features of a rare task."""
 _WARMUP_ROUND_COUNT = 3
 """A cycle whose peak is at most `RESTART_PEAK_RATE` reaches it linearly in this many rounds."""
-_HEAD_RATE_GAINS = {"binary": 1.0, "regression": 4.0}
-"""A falling rate averages a head's noise over rounds. A regression head would then lag its encoder."""
+_HEAD_RATE_GAINS = {"binary": 1.0, "regression": 1.5}
+"""A falling rate averages a head's noise over rounds. A regression head lags its encoder sooner."""
 _MAXIMUM_NOISE_FACTOR = 10
 _HASHED_GAIN_EVENT_COUNT = 28_000
 _HASHED_GAIN_RANGE = (0.6, 1.8)
