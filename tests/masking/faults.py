@@ -43,17 +43,18 @@ def seed_masks_and_samples(monkeypatch, seed):
 
 
 def scale_result(part, _site_id, result):
-    """`part` is "encoder", "gradient", "deltas", "all" or "garbage"."""
+    """`part` is "encoder", "gradient", "training_delta", "deltas", "all" or "garbage"."""
     for terms in result.tasks.values() if len(result.coefficients) else ():
         if part == "garbage":
             flatten_terms(terms)[:] = _generator.normal(0, FACTOR, len(flatten_terms(terms)))
         for values in {
             "gradient": [terms["head"]["gradient"], terms["training_delta"]],
+            "training_delta": [terms["training_delta"]],
             "deltas": [flatten_terms(terms["head"]), terms["training_delta"]],
             "all": [flatten_terms(terms)],
         }.get(part, []):
             values *= FACTOR
-    factor = np.float32(1 if part == "gradient" else FACTOR)
+    factor = np.float32(1 if part in ("gradient", "training_delta") else FACTOR)
     return dataclasses.replace(result, coefficients=factor * result.coefficients)
 
 

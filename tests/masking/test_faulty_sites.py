@@ -46,6 +46,13 @@ def test_a_scaled_result_is_scaled_down_and_keeps_the_sites_data(part, tmp_path)
     assert np.all(scores > expected - 0.01)
 
 
+def test_a_large_training_delta_is_flagged_only_once_its_task_has_a_head(tmp_path):
+    federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
+    transform = functools.partial(scale_result, "training_delta")
+    assert run_faulty_round(federation, FAULTY_ID, transform_result=transform) == (True, set())
+    assert run_faulty_round(federation, FAULTY_ID, transform_result=transform) == (True, {FAULTY_ID})
+
+
 @pytest.mark.parametrize("kind", ["scaled", "garbage"])
 @pytest.mark.parametrize("part", ["encoder", "tasks"])
 def test_residues_that_change_after_their_encoding_are_refused_at_once(kind, part, federation):

@@ -32,6 +32,8 @@ class _Part:
     usual_size: float
     highest_size: float
     """That of a correct site."""
+    indicates_fault: bool = True
+    """False if a correct site can be far above `highest_size`. The part is then scaled without a flag."""
 
     @property
     def ratio(self) -> float:
@@ -41,7 +43,7 @@ class _Part:
 def bound_result(
     layout: Layout, assignment: Assignment, result: TrainingResult, subject_counts: Mapping[str, float]
 ) -> TrainingResult:
-    """Return `result` or a copy that `is_scaled_down`. Raise `FormatError` if scaling cannot repair it."""
+    """Return `result` or a copy that is scaled down. Raise `FormatError` if scaling cannot repair it."""
     if (code := assignment.code) is None:
         return result
     tasks = {task: terms.copy() for task, terms in result.tasks.items()}
@@ -57,16 +59,18 @@ def bound_result(
 
     def iterate_deltas() -> Iterator[_Part]:
         for task, terms in tasks.items():
-            count = counts[task] * (1 if task in directive.squared_errors else _FIRST_ROUND_FACTOR)
-            for values, usual, highest in (
-                (terms["head"]["gradient"], 0.02, 0.4),
-                (terms["training_delta"], 0.2, 7),
+            has_head = task in directive.squared_errors
+            count = counts[task] * (1 if has_head else _FIRST_ROUND_FACTOR)
+            for values, usual, highest, indicates_fault in (
+                (terms["head"]["gradient"], 0.02, 0.4, True),
+                (terms["training_delta"], 0.2, 7, has_head),
             ):
                 yield _Part(
                     values,
                     float(np.linalg.norm(values)),
                     usual * count,
                     highest * (counts[task] + _NOISE_COUNT),
+                    indicates_fault,
                 )
         sizes = [tensor.size for tensor in reduce_layout(layout, code.subspace).tensors]
         yield _Part(
@@ -85,9 +89,9 @@ def bound_result(
         if not 0 <= terms["validation"]["site_count"] <= 10 * assignment.clip_factor:
             raise FormatError(f"the terms of task {task} are corrupt")
     deltas = list(iterate_deltas())
-    factors = factors or [
-        part.ratio for part in deltas if part.size > assignment.clip_factor * part.highest_size
-    ]
+    outliers = [part for part in deltas if part.size > assignment.clip_factor * part.highest_size]
+    is_faulty = bool(factors) or any(part.indicates_fault for part in outliers)
+    factors = factors or [part.ratio for part in outliers]
     if not factors:
         return result
     factor = geometric_mean(factors)
@@ -95,4 +99,6 @@ def bound_result(
         # A small part can have the fault and stay in range. It is then nearer to the factor than to 1.
         if part.ratio > math.sqrt(factor) or part.size > assignment.clip_factor * part.highest_size:
             part.values[:] /= max(factor, part.size / part.highest_size)
-    return replace(result, tasks=tasks, coefficients=coefficients.astype(np.float32), is_scaled_down=True)
+    return replace(
+        result, tasks=tasks, coefficients=coefficients.astype(np.float32), is_scaled_down=is_faulty
+    )
