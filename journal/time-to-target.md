@@ -1,10 +1,69 @@
 # Time to target on separate machines
 
-## Release 0.3.0
+## The final runs, of da437f3
 
 The goals were 150 s to target with 240 sites, a round of 12 s at the median and 15 s at p99, a sync time of 7 s at p99, and 0.7 s
-from seal to commit. The final runs are of 5448561, which had no noise in the encoder's gradient and gave tasks with few events
-more weight. Each configuration ran once, and ec048c8 was not run again on these machines.
+from seal to commit. This build has noise in the encoder's gradient, the row budget, and the screening of every update. Each cohort ran once.
+
+| Goal | Outcome |
+|---|---|
+| 150 s to target | Met on four cohorts, **missed on two**, each by one task |
+| Median round, and median seal to commit | Met in all six runs |
+| Round p99 | Met in four, **missed in two** |
+| Sync p99 | Met in two, **missed in four** |
+| 1,000 sites reach the target, with a sync p99 of 9 s | **Missed**: 13 tasks, and 10.0 s |
+| The leader's loss adds at most 4 s with 1,000 sites | Met at the seal: 1.9 s. A loss during the uploads, and a key holder's, were not timed |
+| A replica uses 0.01 CPU-seconds per site and round, and 2 GB | **Missed**: 0.013 to 0.026 s, and 2.3 GB with 1,000 sites |
+
+All machines were 8-core AMD EPYC virtual machines of family 26, with AVX-512 BF16. Each held one replica, or 8 sites, or 24 of the 1,000: four to a core would
+have needed up to 31 of its 32 GiB (calculated). Two federations ran at once on separate machines. A run's scoring, from version 6, overlapped the next run on the replicas' machines, at the lowest priority.
+No tuning used the six 240-site cohorts. The 1,000-site cohort had run before, at 5448561.
+
+| | `hospital` 3 | `hospital` 4 | `hospital-holdout` 5 | `hospital-holdout` 6 | `default` 3 | `default` 4 | `default` 1, 1,000 sites |
+|---|---|---|---|---|---|---|---|
+| Rounds | 22 | 22 | 22 | 22 | 24 | 24 | 22 |
+| Time to target (version) | **91 s** (8) | **77 s** (7) | **129 s** (12) | Missed | Missed | **135 s** (12) | Missed |
+| Last margin: worst task / mean | +.009 / +.024 | +.017 / +.026 | +.013 / +.022 | -.003 / +.018 | -.004 / +.014 | +.006 / +.012 | -.004 / +.010 |
+| Round: median / p99, in s | 10.8 / 13.8 | 10.8 / 15.3 | 10.3 / 13.7 | 10.6 / 13.0 | 10.4 / 13.3 | 10.5 / 17.4 | 16.2 / 20.8 |
+| Sync time: median / p99, in s | 5.0 / 6.9 | 5.2 / 8.0 | 4.9 / 7.4 | 5.7 / 7.9 | 5.8 / 8.4 | 5.4 / 6.8 | 7.0 / 10.0 |
+| Its p99 without rounds 1 and 4 | 6.9 | 8.0 | 6.7 | 6.7 | 8.5 | 6.8 | 10.0 |
+| Seal to commit: median / in round 4, in s | 0.54 / 1.9 | 0.62 / 2.4 | 0.61 / 2.4 | 0.60 / 2.0 | 0.56 / 2.3 | 0.56 / 2.3 | 0.94 / 2.8 |
+| Missing updates / eligible | 6 / 5,247 | 5 / 5,252 | 7 / 5,248 | 6 / 5,247 | 11 / 5,723 | 5 / 5,723 | 6 / 21,976 |
+| The busiest replica's CPU per site and round, in s | 0.025 | 0.026 | 0.023 | 0.023 | 0.022 | 0.022 | 0.016 |
+| The largest replica's peak memory, in GB | 1.02 | 1.03 | 1.00 | 0.99 | 1.07 | 1.03 | 2.28 |
+
+Every missing update is that of a killed site, which restarted and got its next assignment 7 to 15 s into a round. No round was refused, and no site was suspended.
+
+**One false alarm in each `hospital-holdout` run:** a correct site scaled down its update of round 1, and the leader reported it as faulty. In process with "small", I reproduced that at another site of seed 6.
+Its training delta for `sepsis`, with 98 subjects and no head yet, was 3.9 times the limit. The next site's was 0.84, and the largest of round 2 was 0.34. A higher limit would let that outlier into the sum,
+so the site still scales it down, but no longer flags it while the task has no head. The versions do not change. This fix did not run on separate machines.
+
+| Phase at 1 Mbps, from round 5: the median site / the slowest, in s | Bound (calculated) | 240 sites | 1,000 sites |
+|---|---|---|---|
+| Commit to assignment: a step of 0.2 MB | 1.6 | 2.2 to 2.3 / 2.8 to 3.7 | 2.7 / 4.1 |
+| Training | 1.1, the median site alone on a core (measured) | 1.2 to 1.4 / 3.4 to 3.7 | 2.9 / 7.8 |
+| Upload of 0.41 MB | 3.3 | 3.8 to 3.9 / 4.0 to 4.6 | 6.1 / 9.9 |
+| Seal to commit | 0.2 | 0.6 | 0.9 |
+| Round | 6.2 | 10.3 to 10.8 | 16.2 |
+
+- **The largest gap with 240 sites** is the slowest site's training, which the row budget allows. With 1,000 it is that training on a shared core, and the uploads. I did not separate the sites' CPU from the replicas' there.
+- **A restarted site** was the last upload of every 240-site round above 15 s. Rounds 11 and 21, with the calibration check, take 1.4 to 3.4 s longer than the median by themselves.
+- **Sync p99** is about the worst round's. It is the leader's loss in two runs. In two others, a round was sealed up to 2.1 s after its last receipt, probably while the coordinator awaited a killed site.
+- **Round 1** now commits as fast as the others.
+
+| Margin over the target, in thousandths, at version | 6 | 8 | 10 | 12 | 14 | 16 | 18 | 20 | 22 | 24 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `default` 3, `peak_lactate` | 2.3 | -0.2 | 3.8 | 6.6 | 8.6 | 3.8 | 0.6 | -1.3 | -2.5 | -4.3 |
+| 1,000 sites, `peak_lactate` | -37.8 | -23.6 | -15.1 | -5.4 | -0.8 | -1.2 | -2.0 | -2.4 | -3.5 | |
+| `hospital-holdout` 6, `pulmonary_embolism` | -67.6 | -41.9 | 10.9 | -1.9 | -2.2 | -1.5 | 1.2 | -0.1 | -2.6 | |
+
+**In two misses `peak_lactate` declines after version 14**, by 0.013 and 0.003. I did not find the cause. In the four runs that reached the target, `length_of_stay` was
+the last task twice. With 1,000 sites it alternates between versions, by up to 0.042, until version 11.
+
+## Earlier runs for release 0.3.0
+
+These are of 5448561, which had no noise in the encoder's gradient and gave tasks with few events more weight. Each configuration ran once,
+and ec048c8 was not run again on these machines. The cohorts differ from those above, so the two tables are not pairs.
 
 | Goal | Outcome |
 |---|---|
@@ -16,7 +75,7 @@ more weight. Each configuration ran once, and ec048c8 was not run again on these
 All machines were AMD EPYC virtual machines of family 26, model 2, with AVX-512 BF16. Three federations ran at once on separate
 machines. On the replicas' machines, the scoring of one run overlapped the first rounds of the next. The last runs scored from version 6.
 
-### The final runs
+### The runs of 5448561
 
 Each column is one run of 20 to 22 rounds, on a cohort that was not used for tuning. Its heading is the variant and the seed.
 
@@ -46,7 +105,7 @@ TLS and HTTP, and the phases typically took:
 | Upload at 1 Mbps | 3.8; 7.5 with 1,000 sites |
 | Seal to commit | 0.6; 4.2 in round 1, whose key holders are chosen before any link is measured |
 
-### Runs before the final ones
+### Runs before those
 
 | Cohort | Build | Outcome | Round: median / p99 |
 |---|---|---|---|
@@ -125,11 +184,11 @@ cores with no delay between them. Links were shaped, a site crashed in each of 1
 | ec048c8 | 38.6, 31.9, 32.5 s | 8.7 to 8.9 / 11.0 to 11.8 s | 12, 13, 13, after 394, 331, 337 s | Never | 0.41 / 0.44 |
 | f4a370c | 31.1, 23.6, 23.9 s | 5.8 / 8.6 to 9.1 s | 14, 14, 14 | Version 7, after 217, 174, 169 s | 0.42 / 0.25 |
 
-Only 3 versions confirm that target, in place of 10. Under ec048c8, `delirium` never had a head. f4a370c missed one eligible update of 230 in each run.
+Only 3 versions confirm that target, in place of 10. Under ec048c8, `delirium` never had a head. f4a370c missed one eligible update of 230 in each run, probably a restarted site's, as in all the final runs.
 The rounds are twice as long as those with 240 sites. The probable cause is float32: a second machine of the same pool had no AVX-512 BF16, and I did not record
 this one's flags. With 24 members the row budget is 33 s, so it hardly applied.
 
-### What a round still takes
+### A round of 5448561
 
 | Phase at 1 Mbps | Bound (calculated) | Measured |
 |---|---|---|
