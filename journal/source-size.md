@@ -42,3 +42,9 @@ The first was built and measured. The other figures are estimates.
 | One loop that copies blobs, for backup and restore | 20 | A restore flushes once instead of twice for each file |
 | Numba's own cache | 60 | It misses changes in inlined modules: see [kernel-cache](kernel-cache.md) |
 | Fewer rules for a code's range and spelling | Up to 300 | Each decides whether a site is refused: see [data-inspection](data-inspection.md) and [stated-units](stated-units.md) |
+
+## The whole source
+
+**The goal is missed: the source has 45,700 lines.** The same reading removed 86 lines from the simulator, the model, the codec and the protocol, 102 from the site and 32 from the coordinator. It
+found no dead code there either. Screening updates, the row budget, the white noise and the key holders' faults then added more than all of that. The growth since ec048c8 is masking, the input checks,
+site adaptation and the readers of three generations of stored formats. Reaching 39,900 lines would take removing a feature, such as the simulator's 7,000 lines.
