@@ -183,3 +183,11 @@ def test_nan_is_never_written_as_a_positive_prediction(model_directory, data_dir
     model = mtfed.load_model(model_directory)
     with pytest.raises(DataError, match="NaN"):
         model.write_predictions(model.predict(data_directory).with_columns(prediction=np.nan), tmp_path)
+
+
+def test_the_encoders_noise_leaves_a_custom_encoders_mean_prediction_calibrated(model_directory):
+    """Uncentered noise in the output bias once halved it."""
+    rows = mtfed.load_model(model_directory).predict(
+        model_directory.parent / "sites" / "other", tasks=["sepsis"], split="train"
+    )
+    assert rows["prediction"].mean() == pytest.approx(rows["label"].mean(), abs=0.03)

@@ -103,9 +103,13 @@ class TrainingHeads:
         return gradient
 
     def draw_noise_gradient(self, row_count: int) -> Tensor:
-        """Return the embeddings' gradient for random errors of every task. It uses no label."""
+        """Return the embeddings' gradient for random errors of every task. It uses no label.
+
+        They are centered like a batch's errors. An output bias has almost no gradient then, and so a very
+        high rate, at which uncentered noise would shift every prediction.
+        """
         errors = torch.randn(row_count, len(self.heads)) * self._noise_scales / math.sqrt(row_count)
-        return self._propagate_errors(errors)
+        return self._propagate_errors(errors - errors.mean(0))
 
     def _propagate_errors(self, errors: Tensor) -> Tensor:
         weights = self._initial_weights.lerp(self.heads[:, :-1], self._local_fractions)
