@@ -37,3 +37,9 @@ site's delta within its own bound.
 The normal values come from a cryptographic stream. PyTorch's generator has a 32-bit seed, which an observer could search.
 
 **What remains.** The rare task misses .67 after one absence. The versions' outputs alone give .66, and the heads' sums about .65, so no noise in the encoder reaches it.
+
+## Centering
+
+Every figure above has uncentered random errors, which was a fault. A batch's errors are centered, so an output bias has almost no gradient, and its normalized rate is very high. The noise passed through that rate, and moved a
+custom encoder's mean risk from .47 to .23. A test's precondition found it. With centered errors the risk stays at .46 to .48. On 12 natural sites the mean score is .003 lower over three seeds, at 240 sites it is unchanged, and exposure is .67 / .74 and .81 / .85. Each difference is within
+about two standard errors.
