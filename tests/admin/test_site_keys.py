@@ -102,4 +102,5 @@ async def test_a_restore_keeps_a_replaced_key_invalid_and_readmits_its_successor
         for directory in tmp_path.glob("*-current"):
             await accept_epoch(directory)
         states = {site.site_id: site.state for site in (await cluster.admin.get_status()).sites}
+        assert states.pop("dismissed") == "revoked"
         assert states == dict.fromkeys((*site_ids, "unchanged", "added"), "enrolled")

@@ -59,12 +59,12 @@ def test_settings_select_the_tasks_and_the_members():
         ({"member": 5}, True),
         ({"member": 4, "suspended": 1}, True),
         ({"member": 1, "suspended": 4}, True),
-        ({"member": 2, "unregistered": 3}, True),
+        ({"member": 1, "excluded": 8}, True),
         ({"member": 3, "excluded": 2}, True),
-        ({"member": 2, "excluded": 3}, False),
+        ({"member": 2, "excluded": 3}, True),
     ],
 )
-def test_five_sites_are_masked_unless_fewer_than_three_can_ever_be_key_holders(states, expected):
+def test_five_sites_are_masked_however_few_are_members(states, expected):
     sites = {f"{state}-{index}": state for state, count in states.items() for index in range(count)}
     counts = dict.fromkeys(TASKS, 50)
     members, is_masked = select_members(
@@ -72,7 +72,6 @@ def test_five_sites_are_masked_unless_fewer_than_three_can_ever_be_key_holders(s
         {site_id: counts if state in ("member", "suspended") else {} for site_id, state in sites.items()},
         {},
         suspended_sites={site_id for site_id, state in sites.items() if state == "suspended"},
-        unregistered_count=states.get("unregistered", 0),
     )
     assert ([sites[site_id] for site_id in members], is_masked) == (["member"] * states["member"], expected)
 

@@ -71,9 +71,9 @@ async def test_a_slow_site_stays_in_a_round_whose_leader_dies(start_cluster, sma
 
 
 async def test_one_command_continues_after_most_sites_have_left(start_cluster):
-    cluster = await start_cluster(site_count=5, last_version=1, round_seconds=ROUND_SECONDS)
+    cluster = await start_cluster(site_count=7, last_version=1, round_seconds=ROUND_SECONDS)
     await cluster.wait_for_version(1)
-    *departed, _, _ = cluster.sites.values()
+    *departed, _, _, _ = cluster.sites.values()
     for site in departed:
         await site.kill()
     await apply_settings(cluster, last_version=2)
@@ -83,11 +83,12 @@ async def test_one_command_continues_after_most_sites_have_left(start_cluster):
 
     await wait_until(is_stalled)
     output = await run_admin_command(cluster, "status")
-    assert "3 absent" in output and "Missing: site-000, site-001, site-002" in output
+    assert "4 absent" in output and "Missing: site-000, site-001, site-002, site-003" in output
     await wait_until(lambda: "training is stalled" in cluster.replicas["replica-1"].log_path.read_text())
-    assert "site-000, site-001, site-002" in await run_admin_command(cluster, "admin", "exclude-absent")
+    output = await run_admin_command(cluster, "admin", "exclude-absent")
+    assert "site-000, site-001, site-002, site-003" in output
     await cluster.wait_for_version(2)
-    assert await list_contributors(cluster, 2) == ["site-003", "site-004"]
+    assert await list_contributors(cluster, 2) == ["site-004", "site-005", "site-006"]
     assert (await cluster.admin.get_status()).alerts == ()
 
     async def has_registered_again():
@@ -97,7 +98,7 @@ async def test_one_command_continues_after_most_sites_have_left(start_cluster):
     await departed[0].start()
     await wait_until(has_registered_again)
     await train_until(cluster, 3)
-    assert await list_contributors(cluster, 3) == ["site-000", "site-003", "site-004"]
+    assert await list_contributors(cluster, 3) == ["site-000", "site-004", "site-005", "site-006"]
 
     assert (await get_site_status(cluster.admin, "site-001")).seconds_since_seen > 3
 
@@ -107,7 +108,7 @@ async def test_one_command_continues_after_most_sites_have_left(start_cluster):
     status = await get_site_status(cluster.admin, "site-001")
     assert (status.outcome, status.seconds_since_seen, status.label_counts) == ("absent", None, {})
     await train_until(cluster, 4)
-    assert await list_contributors(cluster, 4) == ["site-000", "site-003", "site-004"]
+    assert await list_contributors(cluster, 4) == ["site-000", "site-004", "site-005", "site-006"]
 
 
 async def test_a_restarted_replica_learns_from_its_peers_when_an_absent_site_was_last_seen(start_cluster):

@@ -62,8 +62,9 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
         for site_id, site in dumped_sites.items()
     }
     for revocation in _read_records(admin.revocation_directory, Revocation):
-        if revocation.round_number >= round_number and revocation.site_id in sites:
-            sites[revocation.site_id] = sites[revocation.site_id].mark_revoked()
+        # A site that `dump` lacks gets a record too, because the number of records decides the masking.
+        if revocation.round_number >= round_number or revocation.site_id not in sites:
+            sites[revocation.site_id] = sites.get(revocation.site_id, SiteRecord()).mark_revoked()
     for invitation in _read_records(admin.invitation_directory, IssuedInvitation):
         if invitation.round_number >= round_number:
             site = dumped_sites.get(invitation.site_id, SiteRecord())

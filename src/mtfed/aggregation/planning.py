@@ -34,7 +34,6 @@ from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
-    KEY_HOLDER_COUNT,
     MAXIMUM_CLASS_COUNT,
     MINIMUM_MASKED_SITE_COUNT,
     Inspection,
@@ -72,37 +71,31 @@ def select_members(
     masked_only_tasks: Mapping[str, Collection[str]],
     *,
     suspended_sites: Collection[str] = (),
-    unregistered_count: int = 0,
     minimum_masked_count: float = MINIMUM_MASKED_SITE_COUNT,
 ) -> tuple[dict[str, dict[str, int]], bool]:
     """Return the label counts of the next round's members, and whether that round is masked.
 
-    `label_counts` has every site that is invited and not revoked. From `minimum_masked_count` of them on,
-    rounds are masked, unless too few could be key holders even once the `suspended_sites` have returned and
-    `unregistered_count` more have registered. So neither a fault nor a gradual start removes the masks.
+    `label_counts` has every site that was ever invited, a revoked one without counts. That number never
+    falls, so from `minimum_masked_count` on, a round is masked or does not open.
 
     A site's `masked_only_tasks` count only under masks that are never released for one site alone.
     """
-
-    def select_counts(protected_tasks: Collection[str]) -> dict[str, dict[str, int]]:
-        permitted_counts = {
-            site_id: {
-                task: count
-                for task, count in counts.items()
-                if task in protected_tasks or task not in masked_only_tasks.get(site_id, ())
-            }
-            for site_id, counts in label_counts.items()
+    is_masked = len(label_counts) >= minimum_masked_count
+    protected_tasks = {
+        name
+        for name, task in settings.tasks.items()
+        if is_masked and 1 not in (task.quorum, settings.encoder_quorum)
+    }
+    permitted_counts = {
+        site_id: {
+            task: count
+            for task, count in counts.items()
+            if task in protected_tasks or task not in masked_only_tasks.get(site_id, ())
         }
-        return select_label_counts(settings, permitted_counts)
-
-    members = select_counts(
-        {name for name, task in settings.tasks.items() if 1 not in (task.quorum, settings.encoder_quorum)}
-    )
-    is_masked = (
-        len(label_counts) >= minimum_masked_count and len(members) + unregistered_count >= KEY_HOLDER_COUNT
-    )
-    members = members if is_masked else select_counts(())
-    return {site_id: members[site_id] for site_id in members if site_id not in suspended_sites}, is_masked
+        for site_id, counts in label_counts.items()
+        if site_id not in suspended_sites
+    }
+    return select_label_counts(settings, permitted_counts), is_masked
 
 
 def compute_quorums(

@@ -7,7 +7,7 @@ from msgspec import Meta
 from mtfed.protocol.base import Count, Digest, Name, PositiveCount, PublicKey, Signature, Struct
 
 MINIMUM_MASKED_SITE_COUNT: Final = 5
-"""A federation that has invited this many sites masks its rounds. See `planning.select_members`."""
+"""A federation that has ever invited this many sites masks its rounds. See `planning.select_members`."""
 KEY_HOLDER_COUNT: Final = 3
 REQUIRED_ANSWER_COUNT: Final = 2
 MAXIMUM_CLASS_COUNT: Final = 11

@@ -113,15 +113,15 @@ def describe_stall(
 
 
 def describe_missing_key_holders(sites: Sequence[SiteStatus]) -> str | None:
-    """Return an alert if too few members are running for a masked round to open."""
+    """Return an alert if too few members are running for a masked round to open. No command helps then."""
     missing = [site.site_id for site in sites if site.label_counts and not site.is_available]
     count = sum(bool(site.label_counts) for site in sites) - len(missing)
-    if count >= KEY_HOLDER_COUNT or not missing:
+    if count >= KEY_HOLDER_COUNT:
         return None
     return (
         f"training is stalled: {count} sites take part, but a masked round needs {KEY_HOLDER_COUNT} key "
-        f"holders. Missing: {format_names(missing)}. "
-        "To continue without them, run `mtfed admin exclude-absent`"
+        f"holders. {f'Missing: {format_names(missing)}. ' if missing else ''}"
+        f"Training continues once {KEY_HOLDER_COUNT} sites that have a task are running"
     )
 
 

@@ -104,9 +104,9 @@ class StatusReporter:
             current_round = self._get_round_status(record, plan, context)
         stall = None
         if not context.is_recovering and (current_round is not None or seconds_to_next_round is not None):
-            stall = describe_stall(sites, plan, refused_round_count, refusal_reason)
-            if stall is None and is_masked and current_round is None and record.quorums is not None:
+            if is_masked and record.quorums is not None:
                 stall = describe_missing_key_holders(sites)
+            stall = stall or describe_stall(sites, plan, refused_round_count, refusal_reason)
         return ClusterStatus(
             name=self._history.definition.name,
             epoch=view.federation.epoch,

@@ -133,13 +133,12 @@ class ClusterView:
 
     def select_members(self) -> tuple[dict[str, dict[str, int]], bool]:
         """Return the label counts of the next round's members, and whether that round is masked."""
-        sites = {site_id: site for site_id, site in self.sites.items() if not site.is_revoked}
+        sites = self.sites
         return select_members(
             self.settings.settings,
-            {site_id: site.label_counts for site_id, site in sites.items()},
+            {site_id: {} if site.is_revoked else site.label_counts for site_id, site in sites.items()},
             {site_id: site.masked_only_tasks for site_id, site in sites.items()},
             suspended_sites={site_id for site_id, site in sites.items() if site.is_suspended},
-            unregistered_count=sum(not (site.has_registered or site.label_counts) for site in sites.values()),
         )
 
     async def attach_store(self, store: MetadataStore) -> None:
