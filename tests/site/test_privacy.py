@@ -262,7 +262,10 @@ async def test_the_log_has_every_request_and_the_audit_finds_an_unlogged_update(
         "".join(line for line in lines if not ('"update"' in line and '"round_number":2' in line))
     )
     (discrepancy,) = (await audit_site(site.directory)).discrepancies
-    assert re.fullmatch(r"version 2 lists update \w+, which is not in the egress log", discrepancy)
+    assert re.fullmatch(
+        r"version 2 lists update \w+, which is not in the egress log\. This site's key signed it.*",
+        discrepancy,
+    )
 
 
 async def test_nothing_is_sent_while_the_log_cannot_be_written(start_federation):

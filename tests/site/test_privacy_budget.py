@@ -23,7 +23,7 @@ from mtfed.site.commands.dry_run import perform_dry_run
 from mtfed.site.commands.status import get_site_status
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
-from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger
+from mtfed.site.privacy_ledger import BudgetSpentError, LedgerFile, PrivacyLedger
 from tests.model import training_setup
 from tests.site.federation import TASKS, wait_for_installation, wait_until
 from tests.site.test_privacy import list_sent_updates
@@ -34,7 +34,7 @@ SPENT_TASKS = dict.fromkeys(TASKS, ExclusionReason.PRIVACY_BUDGET_SPENT)
 
 
 def create_ledger(path, budget=BUDGET):
-    return PrivacyLedger(budget, secret_seed=bytes(32), path=path)
+    return PrivacyLedger(budget, secret_seed=bytes(32), file=LedgerFile(path))
 
 
 @pytest.mark.usefixtures("single_threaded_torch")
@@ -131,6 +131,7 @@ async def test_a_new_state_directory_does_not_renew_the_budget(start_federation,
     site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
     await run_until_version(federation, site, 1)
     assert 300 not in (await federation.admin.get_status()).sites[0].label_counts.values()
+    spent_epsilon = (await get_budget_status(site)).spent_epsilon
     shutil.rmtree(site.directory)
 
     async def exclude_site():
@@ -143,10 +144,13 @@ async def test_a_new_state_directory_does_not_renew_the_budget(start_federation,
     assert (await federation.admin.get_status()).sites[0].excluded_tasks == SPENT_TASKS
     assert (await get_budget_status(site)).remaining_round_count == 0
 
-    site.ledger_path.unlink()  # The operator decides to start a new budget.
-    await run_until_version(federation, site, 2)
+    site.ledger_path.unlink()  # The operator accepts the coordinator's total.
     status = await get_budget_status(site)
-    assert (status.remaining_round_count, status.has_uncovered_releases) == (1, True)
+    assert (status.spent_epsilon, status.has_uncovered_releases) == (spent_epsilon, False)
+    assert status.remaining_round_count == 0  # The lost counts would be released again.
+    await federation.enroll_site(policy=Policy(privacy_budget=PrivacyBudget(epsilon=12, round_count=4)))
+    await run_until_version(federation, site, 2)
+    assert (await get_budget_status(site)).spent_epsilon > spent_epsilon
 
 
 async def test_a_site_that_has_never_run_keeps_its_whole_budget_in_a_new_directory(start_federation):

@@ -23,18 +23,32 @@ _STANDARD_ERROR_LIMIT = 3.0
 
 def find_misscaled_tasks(dataset: Dataset, tasks: Mapping[str, TaskSettings]) -> dict[str, str]:
     """Return a message for each task whose labels have another unit, or would mostly be clipped."""
-    return {
+    messages = {
         name: message
         for name in filter(tasks.__contains__, dataset.labels)
         if tasks[name].type == "regression" and (message := _describe_mismatch(dataset, name, tasks[name]))
     }
+    return messages | find_conflicting_units(dataset.label_units, tasks)
+
+
+def find_conflicting_units(units: Mapping[str, str], tasks: Mapping[str, TaskSettings]) -> dict[str, str]:
+    """Return a message for each regression task that states another unit than `units`. It reads no label."""
+    return {
+        name: f"its labels have the unit {unit!r}, but the task has {task.unit!r}; convert the labels"
+        for name, unit in units.items()
+        if (task := tasks.get(name))
+        and task.type == "regression"
+        and _has_stated_units(unit, task)
+        and normalize_unit(unit) != normalize_unit(task.unit or None)
+    }
+
+
+def _has_stated_units(label_unit: str | None, task: TaskSettings) -> bool:
+    return bool(normalize_unit(label_unit) and normalize_unit(task.unit or None))
 
 
 def _describe_mismatch(dataset: Dataset, name: str, task: TaskSettings) -> str | None:
-    unit, task_unit = dataset.label_units.get(name), task.unit or None
-    has_stated_units = bool(normalize_unit(unit) and normalize_unit(task_unit))
-    if has_stated_units and normalize_unit(unit) != normalize_unit(task_unit):
-        return f"its labels have the unit {unit!r}, but the task has {task_unit!r}; convert the labels"
+    has_stated_units = _has_stated_units(dataset.label_units.get(name), task)
     is_labelled = ~np.isnan(dataset.labels[name])
     values = dataset.labels[name][is_labelled].astype(np.float64)
     scaling = f"mean = {task.mean:g}, std = {task.std:g}"
@@ -49,7 +63,7 @@ def _describe_mismatch(dataset: Dataset, name: str, task: TaskSettings) -> str |
         return (
             f"its labels have the median {np.median(values):.4g}, but the task has {scaling}; convert their "
             f"unit. If it is correct, state it in {LABELS_DIRECTORY}/{name}/{LABEL_UNIT_FILE}"
-            + ("" if task_unit else ", and ask the administrator to set the task's unit")
+            + ("" if task.unit else ", and ask the administrator to set the task's unit")
         )
     return None
 

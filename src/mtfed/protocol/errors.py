@@ -8,6 +8,10 @@ from typing import Literal
 class MtfedError(Exception):
     """Base class of every expected failure. The message is addressed to the operator."""
 
+    def __str__(self) -> str:
+        """Escape the surrogates in a file name or a proxy's text that is not UTF-8, so that it encodes."""
+        return str(self.args[-1] if self.args else "").encode(errors="backslashreplace").decode()
+
 
 class ConfigurationError(MtfedError):
     """A configuration file, an option or the environment is invalid."""
@@ -26,9 +30,6 @@ class DataMismatchError(DataError):
     def __init__(self, reason: MismatchReason, message: str) -> None:
         super().__init__(reason, message)  # Unpickling passes `args` to the constructor.
         self.reason = reason
-
-    def __str__(self) -> str:
-        return str(self.args[1])
 
 
 class DataWarning(UserWarning):

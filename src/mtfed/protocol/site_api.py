@@ -8,6 +8,7 @@ import enum
 from typing import Annotated, Literal
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from mtfed.protocol.base import Count, Digest, Name, NonNegative, PositiveCount, PublicKey, Signature, Struct
 from mtfed.protocol.definition import Definition, ModelSpecification
@@ -130,8 +131,22 @@ class ReinstateRequest(Struct, frozen=True, kw_only=True):
 class BudgetSpending(Struct, frozen=True, kw_only=True):
     """The coordinator's copy of a privacy ledger's total, from which the site repairs an outdated ledger."""
 
-    ledger_hash: Digest
     spent_cost: NonNegative
+    has_uncovered_releases: bool | None = None
+    """Whether the site has sent anything that `spent_cost` omits. Releases up to 0.3.1 do not say."""
+    ledger_hash: Digest | None = None
+    """Sent and stored by releases up to 0.3.1, and not read."""
+
+    def merge_copy(self, other: "BudgetSpending | None") -> "BudgetSpending":
+        """Return the spending that covers both copies, whichever of them is outdated."""
+        if other is None:
+            return self
+        flags = {self.has_uncovered_releases, other.has_uncovered_releases} - {None}
+        return replace(
+            self,
+            spent_cost=max(self.spent_cost, other.spent_cost),
+            has_uncovered_releases=any(flags) if flags else None,
+        )
 
 
 class FederationResponse(Struct, frozen=True, kw_only=True):
@@ -157,6 +172,9 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     has_registered: bool = False
     """Whether the caller may ever have sent label counts, with any key."""
     budget_spending: BudgetSpending | None = None
+    tasks_hash: Digest | None = None
+    """As in `PollResponse`."""
+    is_suspended: bool = False
 
 
 class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
@@ -168,7 +186,7 @@ class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
     """The tasks of `label_counts` that the site trains only under masks."""
     miscalibrated_tasks: MiscalibratedTasks = {}
     budget_spending: BudgetSpending | None = None
-    """None keeps the registered value."""
+    """It can only raise the coordinator's copy."""
 
 
 class PollRequest(Struct, frozen=True, kw_only=True):
@@ -210,6 +228,9 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     miscalibrated_tasks: MiscalibratedTasks = {}
     catch_up_seconds: NonNegative = 0.0
     """Rounds can wait this long for a site that is far behind, without postponing the next round."""
+    tasks_hash: Digest | None = None
+    """The hash of the tasks' settings. If it changes, the site fetches the federation again."""
+    budget_spending: BudgetSpending | None = None
 
 
 def get_registration(response: FederationResponse | PollResponse) -> RegisterTasksRequest:
@@ -246,6 +267,8 @@ class UploadRequest(Struct, frozen=True, kw_only=True):
     """The site's estimate from its earlier transfers."""
     offset: Count
     data: Annotated[bytes, Meta(max_length=MAXIMUM_PIECE_SIZE)]
+    budget_spending: BudgetSpending | None = None
+    """It includes this update. The replica stores it before the piece."""
 
 
 class UploadResponse(Struct, frozen=True, kw_only=True):

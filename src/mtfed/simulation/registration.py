@@ -5,6 +5,7 @@ from pathlib import Path
 
 from mtfed.protocol import site_api
 from mtfed.site.client import connect_site
+from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.rounds.training import PermittedData, load_permitted_data
 from mtfed.site.state import SiteState
 
@@ -20,7 +21,7 @@ async def register_tasks(state_directory: Path) -> PermittedData:
             state.read_configuration(),
             federation.get_latest_definition(),
             federation.tasks,
-            is_preview=False,
+            ledger_file=LedgerFile(state.ledger_path),
         )
         if data.admission.registration != site_api.get_registration(federation):
             await client.call_endpoint(site_api.REGISTER_TASKS, data.admission.registration)

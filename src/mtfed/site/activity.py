@@ -8,8 +8,8 @@ from typing import Literal
 from msgspec import field
 from msgspec.structs import replace
 
-from mtfed.protocol.base import Struct, encode
-from mtfed.site.state import SiteState, read_recomputable_file
+from mtfed.protocol.base import Struct
+from mtfed.site.state import SiteState, StateFile, encode_file, read_recomputable_file
 
 UpdateResult = Literal["acknowledged", "declined", "refused"]
 
@@ -25,8 +25,7 @@ class RoundActivity(Struct, frozen=True, kw_only=True):
     unix_time: float
 
 
-class SiteActivity(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+class SiteActivity(StateFile, frozen=True, kw_only=True):
     rounds: tuple[RoundActivity, ...] = ()
     """Newest first."""
     blocking_error: str | None = field(default=None, name="problem")
@@ -91,5 +90,5 @@ class ActivityRecorder:
         self._activity = activity
         temporary_path = self._path.with_suffix(".tmp")
         with contextlib.suppress(OSError):
-            temporary_path.write_bytes(encode(activity))
+            temporary_path.write_bytes(encode_file(activity))
             temporary_path.replace(self._path)

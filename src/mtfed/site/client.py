@@ -62,9 +62,6 @@ _logger = logging.getLogger(__name__)
 class SiteClient(Failover):
     """Retries each operation over the replicas until it succeeds or is refused permanently."""
 
-    minimum_retry_count = 1
-    """A command tries its other key even if there is only one replica."""
-
     def __init__(
         self,
         egress: Egress,
@@ -77,6 +74,10 @@ class SiteClient(Failover):
         if not (urls := self._rank_urls(egress.identity.urls)):
             raise ConfigurationError(f"the invitation has no https URL: {list(egress.identity.urls)}")
         super().__init__(urls, retry_seconds=math.inf if retries_forever else 0)
+        # A command tries each of its keys, and a key that was just added, even with only one replica.
+        self.minimum_retry_count = len(egress.identity.credentials)
+        self.connection_error: MtfedError | None = None
+        """The last error of an operation that has failed twice at every replica, until one succeeds."""
         self.link = LinkEstimator(maximum_kilobits_per_second=egress.network.maximum_kilobits_per_second)
         self.timeout_seconds = _BASE_TIMEOUT_SECONDS
         """Grows while requests time out, so that an overloaded cluster is not flooded with retries."""
@@ -113,14 +114,25 @@ class SiteClient(Failover):
         return sorted(usable, key=lambda url: hash_bytes(encode((self.egress.identity.site_id, url))))
 
     async def call_endpoint(
-        self, endpoint: Endpoint[RequestT, ResponseT], request: RequestT, *, wait_seconds: float = 0.0
+        self,
+        endpoint: Endpoint[RequestT, ResponseT],
+        request: RequestT,
+        *,
+        wait_seconds: float = 0.0,
+        check_permission: Callable[[], None] = lambda: None,
     ) -> ResponseT:
-        """Send `request`, and follow any rotation of the credentials that the response announces."""
-        response = await self.retry_operation(
-            lambda url: self.egress.call_endpoint(
+        """Send `request`, and follow any rotation of the credentials that the response announces.
+
+        `check_permission` is called before each attempt, and ends the call by raising.
+        """
+
+        async def send_request(url: str) -> ResponseT:
+            check_permission()
+            return await self.egress.call_endpoint(
                 url, endpoint, request, timeout_seconds=self.timeout_seconds + wait_seconds
             )
-        )
+
+        response = await self.retry_operation(send_request)
         egress = self.egress
         if isinstance(response, site_api.FederationResponse):
             await egress.set_trust(
@@ -279,6 +291,7 @@ class SiteClient(Failover):
             await self._is_idle.wait()
         self.urls, self.url = self._parent.urls, self._parent.url
         result = await super().retry_operation(operation)
+        self.connection_error = None
         self.timeout_seconds = max(_BASE_TIMEOUT_SECONDS, 0.8 * self.timeout_seconds)
         return result
 
@@ -317,6 +330,8 @@ class SiteClient(Failover):
                     self.timeout_seconds = min(_MAXIMUM_TIMEOUT_SECONDS, 2 * self.timeout_seconds)
             case _:
                 return False
+        if failure_count >= 2 * len(self.urls):
+            self.connection_error = error
         if self._retry_seconds and failure_count.bit_count() == 1:
             _logger.warning("request failed (attempt %d): %s", failure_count, error)
         return True

@@ -1,12 +1,13 @@
 """The local log of everything that a site sends and receives. `records.py` defines its lines."""
 
+import contextlib
 import fcntl
 import logging
 import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import msgspec
 
@@ -65,13 +66,27 @@ def _list_rotated_files(directory: Path) -> list[Path]:
 def read_records(directory: Path) -> Iterator[Record]:
     """Yield the retained records of a state directory, oldest first. A truncated line is skipped."""
     decoder = msgspec.json.Decoder(Record)
-    for path in [*_list_rotated_files(directory), *directory.glob(FILE_NAME)]:
-        with path.open("rb") as file:
+    with _open_files(directory) as files:
+        for file in files:
             for line_number, line in enumerate(file, start=1):
                 try:
                     yield decoder.decode(line)
                 except (msgspec.DecodeError, UnicodeDecodeError) as error:
-                    _logger.warning("skipping line %d of %s: %s", line_number, path, error)
+                    _logger.warning("skipping line %d of %s: %s", line_number, file.name, error)
+
+
+@contextlib.contextmanager
+def _open_files(directory: Path) -> Iterator[list[BinaryIO]]:
+    """Open all files of the log between two rotations, so that none is skipped."""
+    while True:
+        with contextlib.ExitStack() as stack:
+            rotated_paths, files = _list_rotated_files(directory), list[BinaryIO]()
+            for path in (*rotated_paths, directory / FILE_NAME):
+                with contextlib.suppress(FileNotFoundError):
+                    files.append(stack.enter_context(path.open("rb")))
+            if rotated_paths == _list_rotated_files(directory):
+                yield files
+                return
 
 
 def summarize_message(message: Struct) -> dict[str, Any]:

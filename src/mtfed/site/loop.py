@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import time
 from pathlib import Path
@@ -25,9 +26,10 @@ from mtfed.protocol.site_api import (
 from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.compute import run_computation
-from mtfed.site.privacy_ledger import read_spending, reconcile_ledger
+from mtfed.site.privacy_ledger import LedgerFile, reconcile_ledger
 from mtfed.site.rounds.calibration import CalibrationMonitor
 from mtfed.site.rounds.participation import Participation
+from mtfed.site.rounds.permission import MaskingGuard, check_policy_is_current
 from mtfed.site.rounds.progress import PhaseTracker
 from mtfed.site.rounds.training import DeclineError, SiteTrainer, TrainerCache
 from mtfed.site.state import AnnouncedUrls, EpochNotAcceptedError, SiteState, check_epoch, verify_definition
@@ -41,6 +43,8 @@ _TOLERATED_FAILURE_COUNT = 2
 _LOAD_RETRY_FACTOR = 4
 """A failed load of the data is retried after this multiple of the time that it took."""
 _ERROR_CHECK_SECONDS = 1.0
+_LOCK_TIMEOUT_SECONDS = 2.0
+"""`mtfed site status` takes the lock for a moment, to see whether the site runs."""
 ASSIGNMENT_LIFETIME_SECONDS = 2.0
 """After a longer catch-up the site polls again, so as not to train for a round that has closed."""
 
@@ -49,7 +53,7 @@ async def run_site(state_directory: Path, *, progress: PhaseTracker | None = Non
     """Take part in every round until cancelled. Raises `RequestError` if the site is revoked."""
     state, progress = SiteState(state_directory), progress or PhaseTracker()
     state.read_definition()
-    with lock_directory(state_directory):
+    with lock_directory(state_directory, timeout_seconds=_LOCK_TIMEOUT_SECONDS):
         await run_computation(compile_kernels)  # Otherwise a round would wait 10 s for the compiler.
         async with connect_site(state, retries_forever=True) as client, progress.announce_site(client):
             await _SiteLoop(state, client, progress).run_rounds()
@@ -66,14 +70,19 @@ class _SiteLoop:
         self._store = VersionStore(state, definition, client.egress)
         self._catch_up = CatchUp(client, self._store, state.download_directory, thread_count=thread_count)
         self._retainer = VersionRetainer(state, client, self._store)
-        self._trainers = TrainerCache(state)
+        self._masking_guard = MaskingGuard(state)
+        self._ledger_file = LedgerFile(state.ledger_path)
+        self._trainers = TrainerCache(state, self._ledger_file)
         self._recorder = ActivityRecorder(state)
         self._calibration = CalibrationMonitor(self._recorder, progress)
-        self._participation = Participation(state, client, self._store, self._recorder, progress)
+        self._participation = Participation(
+            state, client, self._store, self._recorder, progress, self._ledger_file
+        )
         self._epoch = 0
         self._handled_round = 0
         self._registration = RegisterTasksRequest(label_counts={})
         self._spending: BudgetSpending | None = None
+        """The coordinator's copy."""
         self._announced_urls: tuple[str, ...] = ()
         self._previous_lag = math.inf
         self._futile_pass_count = 0
@@ -122,8 +131,10 @@ class _SiteLoop:
         if reason is DeclineReason.SYNCHRONIZATION_ERROR and self._failure_count <= _TOLERATED_FAILURE_COUNT:
             reason = None
         self._client.egress.failure_reason = reason
-        stall = self._progress.describe_stall()
-        self._recorder.set_blocking_error(stall or (str(failure) if failure else None))
+        description = self._progress.describe_stall() or (str(failure) if failure else None)
+        if (error := self._client.connection_error) is not None:
+            description = f"the running site's requests fail: {error}"
+        self._recorder.set_blocking_error(description)
 
     async def _synchronize_federation(self) -> FederationResponse:
         """Fetch the federation: at the start, after a failure and when its tasks or model change."""
@@ -134,12 +145,16 @@ class _SiteLoop:
         if federation.epoch != self._epoch:
             await self._store.enter_epoch(federation.epoch)
             self._epoch, self._handled_round = federation.epoch, 0
-        self._registration, self._spending = site_api.get_registration(federation), federation.budget_spending
-        await asyncio.to_thread(reconcile_ledger, self._state, federation)
+        self._registration = site_api.get_registration(federation)
+        await self._reconcile_ledger(federation)
         self._handled_round = max(self._handled_round, await self._participation.resume_upload(self._epoch))
         with contextlib.suppress(DeclineError):
             await self._prepare_trainer(federation)
         return federation
+
+    async def _reconcile_ledger(self, federation: FederationResponse) -> None:
+        self._spending = federation.budget_spending
+        await asyncio.to_thread(reconcile_ledger, self._state, self._ledger_file, federation)
 
     async def _poll_and_respond(self, federation: FederationResponse) -> bool:
         """Return False if `federation` is out of date."""
@@ -151,11 +166,14 @@ class _SiteLoop:
         if max(response.latest.epoch, assignment.epoch if assignment else 0) > self._epoch:
             raise RequestError(ErrorCode.EPOCH_CHANGED, f"the coordinator has left epoch {self._epoch}")
         self._store.verify_record(response.latest)
+        if assignment is not None:
+            self._masking_guard.record_assignment(assignment)
         self._registration = site_api.get_registration(response)
         self._update_urls(response)
         await self._retainer.set_tags(self._epoch, response.tags)
-        if set(response.task_names) != federation.tasks.keys():
+        if response.tasks_hash != federation.tasks_hash:
             return False
+        await self._reconcile_ledger(replace(federation, budget_spending=response.budget_spending))
         if not self._store.has_version(response.latest):
             await self._advance_or_decline(response)
             self._retainer.retain_installed_version()
@@ -164,6 +182,7 @@ class _SiteLoop:
                 return True
         else:
             self._previous_lag, self._futile_pass_count, self._behind_since = math.inf, 0, math.inf
+            self._retainer.retain_installed_version()
         assert self._store.loaded is not None
         if self._store.loaded.model.specification != federation.specification:
             return False  # The site trains only with the specification that the version's signature covers.
@@ -219,6 +238,7 @@ class _SiteLoop:
     ) -> None:
         try:
             trainer = await self._prepare_trainer(federation)
+            await self._masking_guard.check_assignment(assignment, trainer.configuration.policy)
         except DeclineError as error:
             await self._participation.decline_round(assignment.epoch, assignment.round_number, error)
         else:
@@ -259,11 +279,13 @@ class _SiteLoop:
         self._recorder.set_excluded_tasks(admission.explanations)
         self._recorder.set_masked_only_tasks(admission.masked_only_tasks)
         registration = self._calibration.create_registration(admission)
-        spending = read_spending(self._state) or self._spending
-        if (registration, spending) != (self._registration, self._spending):
+        spending = self._ledger_file.get_spending()
+        if registration != self._registration or spending not in (None, self._spending):
             request = replace(registration, budget_spending=spending)
-            await self._client.call_endpoint(site_api.REGISTER_TASKS, request)
-            self._registration, self._spending = registration, spending
+            check = functools.partial(check_policy_is_current, self._state, self._trainers.policy)
+            with contextlib.suppress(DeclineError):  # The next poll leads here again, with the new policy.
+                await self._client.call_endpoint(site_api.REGISTER_TASKS, request, check_permission=check)
+                self._registration, self._spending = registration, spending
 
     def _update_urls(self, response: PollResponse) -> None:
         self._client.set_urls(response.urls)

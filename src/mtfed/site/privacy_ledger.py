@@ -1,26 +1,26 @@
 """The durable record of what a site has spent of its privacy budget, and the only source of its noise."""
 
 import contextlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Literal
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from mtfed.protocol.base import NonNegative, Struct, encode, hash_bytes
+from mtfed.protocol.base import NonNegative, Struct, encode
 from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.site_api import BudgetSpending, FederationResponse
 from mtfed.site.egress_log import read_records
 from mtfed.site.privacy_budget import PrivacyBudget, compute_epsilon
-from mtfed.site.records import UpdateRecord
-from mtfed.site.state import SiteState, read_file
+from mtfed.site.records import RequestRecord, UpdateRecord
+from mtfed.site.state import SiteState, StateFile, encode_file, read_file, read_recomputable_file
 from mtfed.storage.files import lock_directory, write_atomically
 
 INCOMPLETE_LEDGER_MESSAGE = (
     "the site may have run from another state directory; copy privacy/ledger.msgpack from there, "
-    "or delete that file here to start a new budget"
+    "or delete that file here to continue from the total that the coordinator has recorded"
 )
 
 
@@ -28,8 +28,7 @@ class BudgetSpentError(MtfedError):
     """A release would exceed the privacy budget."""
 
 
-class LedgerRecord(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+class LedgerRecord(StateFile, frozen=True, kw_only=True):
     spent_cost: NonNegative = 0.0
     subject_counts: dict[str, float] = {}
     """With noise. They are reused when the data changes, because a new release would reveal the change."""
@@ -39,6 +38,60 @@ class LedgerRecord(Struct, frozen=True, kw_only=True):
     """The site has run from another state directory, so it may have spent any amount."""
     has_uncovered_releases: bool | None = None
     """Whether the site has sent anything that `spent_cost` omits. If None, the egress log decides."""
+
+    @property
+    def spending(self) -> BudgetSpending:
+        """What the coordinator keeps of the ledger. It does not depend on any subject."""
+        return BudgetSpending(spent_cost=self.spent_cost, has_uncovered_releases=self.has_uncovered_releases)
+
+    def add_copy(self, spending: BudgetSpending | None) -> "LedgerRecord":
+        merged = self.spending.merge_copy(spending)
+        return replace(
+            self, spent_cost=merged.spent_cost, has_uncovered_releases=merged.has_uncovered_releases
+        )
+
+
+class LedgerFile:
+    """A ledger whose total never falls while this object lives, even if the file is deleted or replaced.
+
+    Without `path`, or with `is_preview`, changes stay in memory, and the releases must not be sent.
+    """
+
+    def __init__(self, path: Path | None = None, *, is_preview: bool = False) -> None:
+        self._path = None if is_preview else path
+        stored = read_recomputable_file(path, LedgerRecord) if path and is_preview else None
+        self.record = stored or LedgerRecord()
+
+    def read_record(self) -> LedgerRecord:
+        if self._path is not None:
+            self._adopt_record(read_file(self._path, LedgerRecord))
+        return self.record
+
+    def get_spending(self) -> BudgetSpending | None:
+        """Return None if the site has never spent any budget."""
+        return self.record.spending if self.record.spent_cost else None
+
+    @contextlib.contextmanager
+    def update_record(self) -> Iterator[None]:
+        """The block assigns `record`, which is durable before the block's result reaches the caller."""
+        if self._path is None:
+            yield
+            return
+        with lock_directory(self._path.parent):
+            stored = read_file(self._path, LedgerRecord)
+            self._adopt_record(stored)
+            previous = self.record
+            try:
+                yield
+                if self.record != stored:
+                    write_atomically(self._path, encode_file(self.record))
+            except BaseException:
+                self.record = previous  # Nothing was released.
+                raise
+
+    def _adopt_record(self, stored: LedgerRecord | None) -> None:
+        known = self.record
+        self.record = stored.add_copy(known.spending) if stored else replace(known, is_incomplete=False)
 
 
 class BudgetStatus(Struct, frozen=True, kw_only=True):
@@ -52,18 +105,14 @@ class BudgetStatus(Struct, frozen=True, kw_only=True):
 
 
 class PrivacyLedger:
-    """Without `path`, or with `is_preview`, charges stay in memory, and the releases must not be sent."""
-
-    def __init__(
-        self, budget: PrivacyBudget, *, secret_seed: bytes, path: Path | None = None, is_preview: bool = False
-    ) -> None:
+    def __init__(self, budget: PrivacyBudget, *, secret_seed: bytes, file: LedgerFile | None = None) -> None:
         self.budget = budget
         self._secret_seed = secret_seed
-        self._path = None if is_preview else path
-        self._record = (read_file(path, LedgerRecord) if path else None) or LedgerRecord()
+        self._file = file or LedgerFile()
+        self._file.read_record()
 
     def count_remaining_rounds(self) -> int:
-        record, budget = self._record, self.budget
+        record, budget = self._file.record, self.budget
         remaining_cost = budget.total_cost - record.spent_cost
         remaining_cost -= budget.count_cost * (record.counted_budget != budget)
         return 0 if record.is_incomplete else max(int(remaining_cost / budget.round_cost), 0)
@@ -72,22 +121,26 @@ class PrivacyLedger:
         return BudgetStatus(
             epsilon=self.budget.epsilon,
             delta=self.budget.delta,
-            spent_epsilon=compute_epsilon(self._record.spent_cost, self.budget.delta),
+            spent_epsilon=compute_epsilon(self._file.record.spent_cost, self.budget.delta),
             remaining_round_count=self.count_remaining_rounds(),
-            is_ledger_incomplete=self._record.is_incomplete,
-            has_uncovered_releases=bool(self._record.has_uncovered_releases),
+            is_ledger_incomplete=self._file.record.is_incomplete,
+            has_uncovered_releases=bool(self._file.record.has_uncovered_releases),
         )
 
     def release_counts(self, subject_counts: Mapping[str, int]) -> dict[str, float]:
         """Return the counts with noise. Only a new task or a new budget is charged."""
         with self._update_record():
-            known = self._record.subject_counts if self._record.counted_budget == self.budget else {}
+            known = (
+                self._file.record.subject_counts if self._file.record.counted_budget == self.budget else {}
+            )
             if tasks := sorted(subject_counts.keys() - known.keys()):
                 sensitivity = len(tasks) ** 0.5
                 values = np.array([subject_counts[task] for task in tasks]) / sensitivity
                 noisy_values = sensitivity * self._add_noise(values, self.budget.count_cost)
                 known = known | dict(zip(tasks, noisy_values.tolist(), strict=True))
-                self._record = replace(self._record, subject_counts=known, counted_budget=self.budget)
+                self._file.record = replace(
+                    self._file.record, subject_counts=known, counted_budget=self.budget
+                )
         return {task: known[task] for task in subject_counts}
 
     def release_sums(self, sums: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -97,84 +150,96 @@ class PrivacyLedger:
 
     @contextlib.contextmanager
     def _update_record(self) -> Iterator[None]:
-        """The block's changes are durable before its result reaches the caller."""
-        with lock_directory(self._path.parent) if self._path else contextlib.nullcontext():
-            self._record = previous = (self._path and read_file(self._path, LedgerRecord)) or self._record
-            if previous.is_incomplete:
+        with self._file.update_record():
+            if self._file.record.is_incomplete:
                 raise BudgetSpentError(INCOMPLETE_LEDGER_MESSAGE)
             if not self.count_remaining_rounds():
                 raise BudgetSpentError(f"the privacy budget of epsilon {self.budget.epsilon:g} is spent")
             yield
-            if self._path and self._record != previous:
-                write_atomically(self._path, encode(self._record))
 
     def _add_noise(self, values: NDArray[np.float64], cost: float) -> NDArray[np.float64]:
         from mtfed.model.noise import derive_key, draw_normal_vector  # Imports PyTorch.
 
-        if self._record.spent_cost + cost > self.budget.total_cost:
+        if self._file.record.spent_cost + cost > self.budget.total_cost:
             raise BudgetSpentError("the rest of the privacy budget does not cover the counts of a new task")
-        self._record = replace(self._record, spent_cost=self._record.spent_cost + cost)
+        self._file.record = replace(self._file.record, spent_cost=self._file.record.spent_cost + cost)
         # With `values` in the key, not even a rolled-back ledger adds the same noise to different values.
-        key = derive_key(self._secret_seed, "release", encode([self._record, cost]), values.tobytes())
+        key = derive_key(self._secret_seed, "release", encode([self._file.record, cost]), values.tobytes())
         return values + draw_normal_vector(key, len(values)) / np.float64(cost**0.5)
 
 
-def open_ledger(state: SiteState, budget: PrivacyBudget | None, *, is_preview: bool) -> PrivacyLedger | None:
-    """Without `budget` and `is_preview`, record that exact values are about to leave the site."""
-    if budget is None:
-        if not is_preview:
-            _change_record(state, lambda record: replace(record, has_uncovered_releases=True))
-        return None
-    return PrivacyLedger(
-        budget, secret_seed=state.load_secret_seed(), path=state.ledger_path, is_preview=is_preview
-    )
+def create_ledger(state: SiteState, federation: FederationResponse) -> None:
+    """Write the ledger of a new state directory, so that a missing one is known to be lost."""
+    if not state.ledger_path.exists():
+        record = LedgerRecord(
+            is_incomplete=federation.has_registered,
+            has_uncovered_releases=None if federation.has_registered else False,
+        )
+        write_atomically(state.ledger_path, encode_file(record.add_copy(federation.budget_spending)))
 
 
-def get_budget_status(state: SiteState, budget: PrivacyBudget) -> BudgetStatus:
-    status = PrivacyLedger(budget, secret_seed=b"", path=state.ledger_path, is_preview=True).get_status()
-    return replace(status, has_uncovered_releases=_has_uncovered_releases(state, _read_record(state)))
+def open_ledger(state: SiteState, budget: PrivacyBudget | None, file: LedgerFile) -> PrivacyLedger | None:
+    """Without `budget`, record that exact values are about to leave the site."""
+    if budget is not None:
+        return PrivacyLedger(budget, secret_seed=state.load_secret_seed(), file=file)
+    with file.update_record():
+        file.record = replace(file.record, has_uncovered_releases=True)
+    return None
 
 
-def read_spending(state: SiteState) -> BudgetSpending | None:
-    """Return what the coordinator should keep of the ledger. It does not depend on any subject."""
-    spent_cost = _read_record(state).spent_cost
-    return BudgetSpending(ledger_hash=_get_ledger_hash(state), spent_cost=spent_cost) if spent_cost else None
+def check_budget_is_set(budget: PrivacyBudget | None, record: LedgerRecord) -> None:
+    """A budget that was lost with site.toml must not end without the operator's decision."""
+    if budget is None and record.is_incomplete and record.spent_cost and not record.has_uncovered_releases:
+        raise BudgetSpentError(
+            "the site had a privacy budget in its former state directory, but site.toml has none; set "
+            "privacy_budget again, or delete privacy/ledger.msgpack to continue without a budget"
+        )
 
 
-def reconcile_ledger(state: SiteState, federation: FederationResponse) -> None:
-    """Add what a lost or outdated ledger lacks. A coordinator can only raise the spent cost."""
-    spending = federation.budget_spending
-    own_cost = spending.spent_cost if spending and spending.ledger_hash == _get_ledger_hash(state) else 0.0
-    is_restarted = federation.has_registered and not own_cost and not state.ledger_path.exists()
-    _change_record(
-        state,
-        lambda record: replace(
-            record,
-            spent_cost=max(record.spent_cost, own_cost),
-            has_uncovered_releases=is_restarted or _has_uncovered_releases(state, record),
-        ),
-    )
+def get_budget_status(
+    state: SiteState, budget: PrivacyBudget, federation: FederationResponse | None
+) -> BudgetStatus:
+    """Return the status that the ledger has once it is repaired. Nothing is written."""
+    file = LedgerFile(state.ledger_path, is_preview=True)
+    file.record = _repair_record(state, file.record, federation, is_lost=_is_ledger_lost(state))
+    return PrivacyLedger(budget, secret_seed=b"", file=file).get_status()
 
 
-def _get_ledger_hash(state: SiteState) -> str:
-    return hash_bytes(b"mtfed ledger\0" + state.load_secret_seed())
+def reconcile_ledger(state: SiteState, file: LedgerFile, federation: FederationResponse) -> None:
+    """Add what a lost, corrupt or outdated ledger lacks. A coordinator can only raise the spent cost."""
+    if is_lost := _is_ledger_lost(state):
+        state.ledger_path.unlink(missing_ok=True)
+    with file.update_record():
+        file.record = _repair_record(state, file.record, federation, is_lost=is_lost)
 
 
-def _read_record(state: SiteState) -> LedgerRecord:
-    return read_file(state.ledger_path, LedgerRecord) or LedgerRecord()
+def _is_ledger_lost(state: SiteState) -> bool:
+    return read_recomputable_file(state.ledger_path, LedgerRecord) is None
 
 
-def _change_record(state: SiteState, change: Callable[[LedgerRecord], LedgerRecord]) -> None:
-    with lock_directory(state.ledger_path.parent):
-        previous = _read_record(state)
-        if (record := change(previous)) != previous:
-            write_atomically(state.ledger_path, encode(record))
+def _repair_record(
+    state: SiteState, record: LedgerRecord, federation: FederationResponse | None, *, is_lost: bool
+) -> LedgerRecord:
+    copy = federation.budget_spending if federation else None
+    if record.has_uncovered_releases is None:
+        record = record.add_copy(_read_logged_spending(state)).add_copy(copy)
+        # A site that has registered label counts and has spent nothing did so without a budget.
+        has_exact_counts = federation is not None and federation.has_registered and not record.spent_cost
+        if has_exact_counts and (is_lost or record.is_incomplete):
+            return replace(record, has_uncovered_releases=True)
+    return record.add_copy(copy)
 
 
-def _has_uncovered_releases(state: SiteState, record: LedgerRecord) -> bool:
-    """Up to release 0.2.0 no ledger recorded this, but only an update without a budget had reports."""
-    if record.has_uncovered_releases is not None:
-        return record.has_uncovered_releases
-    updates = (entry for entry in read_records(state.directory) if isinstance(entry, UpdateRecord))
-    reports = (report for update in updates for report in update.reports.values())
-    return any(isinstance(report, dict) and any(report.values()) for report in reports)
+def _read_logged_spending(state: SiteState) -> BudgetSpending:
+    """Releases up to 0.3.1 sent no flag, but sent reports before any spending only without a budget."""
+    spending = BudgetSpending(spent_cost=0.0, has_uncovered_releases=False)
+    has_flag = has_early_reports = False
+    for entry in read_records(state.directory):
+        if isinstance(entry, RequestRecord) and (fields := (entry.message or {}).get("budget_spending")):
+            logged = msgspec.convert(fields, BudgetSpending)
+            spending = spending.merge_copy(logged)
+            has_flag |= logged.has_uncovered_releases is not None
+        elif isinstance(entry, UpdateRecord) and not spending.spent_cost:
+            reports = entry.reports.values()
+            has_early_reports |= any(isinstance(report, dict) and any(report.values()) for report in reports)
+    return replace(spending, has_uncovered_releases=True) if has_early_reports and not has_flag else spending

@@ -1,10 +1,13 @@
 """The files of a site's state directory. Each has one writer, and is replaced atomically."""
 
+import contextlib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Literal, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Meta
+from msgspec.structs import replace
 
 from mtfed.protocol.base import Digest, Name, PositiveCount, Struct, T, decode, encode, hash_bytes
 from mtfed.protocol.configuration import read_toml
@@ -13,11 +16,18 @@ from mtfed.protocol.errors import ConfigurationError, FormatError, VerificationE
 from mtfed.protocol.site_api import Invitation
 from mtfed.protocol.trust import TrustRecord
 from mtfed.site.configuration import SiteConfiguration
-from mtfed.storage.files import write_atomically
+from mtfed.storage.files import create_directory, write_atomically
 
 
 class EpochNotAcceptedError(ConfigurationError):
     """The coordinator was restored from a backup, and the site's operator has not accepted that yet."""
+
+
+class StateFile(Struct, frozen=True, kw_only=True):
+    """The contents of a file that `encode_file` writes and `read_file` verifies."""
+
+    format_version: Literal[1, 2] = 2
+    """Version 2 adds the key `checksum`, the hash of the map without it."""
 
 
 class Credential(Struct, frozen=True, kw_only=True):
@@ -33,10 +43,9 @@ class Credential(Struct, frozen=True, kw_only=True):
         return Ed25519PrivateKey.from_private_bytes(self.private_key).sign(statement)
 
 
-class Identity(Struct, frozen=True, kw_only=True):
+class Identity(StateFile, frozen=True, kw_only=True):
     """Written by enrollment only."""
 
-    format_version: Literal[1] = 1
     federation_id: str
     definition_hash: Digest
     site_id: Name
@@ -57,43 +66,49 @@ class Identity(Struct, frozen=True, kw_only=True):
         )
 
 
-class AcceptedEpoch(Struct, frozen=True, kw_only=True):
+class AcceptedEpoch(StateFile, frozen=True, kw_only=True):
     """Written by the first enrollment and by `mtfed site accept-epoch`."""
 
-    format_version: Literal[1] = 1
     epoch: PositiveCount
 
 
-class SecretSeed(Struct, frozen=True, kw_only=True):
+class SecretSeed(StateFile, frozen=True, kw_only=True):
     """The key of the site's private random numbers. It outlives key rotation and re-enrollment."""
 
-    format_version: Literal[1] = 1
     seed: Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 
-class SiteTrust(Struct, frozen=True, kw_only=True):
+class SiteTrust(StateFile, frozen=True, kw_only=True):
     """What the site has verified about the federation's credentials since its invitation."""
 
-    format_version: Literal[1] = 1
     record: TrustRecord | None = None
     """The newest rotation. Its authority replaces that of the identity."""
     enrollment_proof: bytes | None = None
 
 
-class AnnouncedUrls(Struct, frozen=True, kw_only=True):
+class AnnouncedUrls(StateFile, frozen=True, kw_only=True):
     """The replica URLs that the coordinator last announced."""
 
-    format_version: Literal[1] = 1
     urls: tuple[str, ...]
 
 
+def encode_file(value: StateFile) -> bytes:
+    fields = decode(encode(replace(value, format_version=2)), dict)
+    return encode(fields | {"checksum": hash_bytes(encode(fields))})
+
+
 def read_file(path: Path, value_type: type[T]) -> T | None:
-    """Return the decoded file, or None if it does not exist."""
+    """Return the decoded file, or None if it does not exist. Raise `FormatError` if it is corrupt."""
     try:
-        return decode(path.read_bytes(), value_type)
+        fields = decode(path.read_bytes(), dict)
+        if issubclass(value_type, StateFile) and fields.get("format_version") != 1:
+            checksum = fields.pop("checksum", None)
+            if checksum != hash_bytes(encode(fields)):
+                raise FormatError("its checksum does not match")
+        return decode(encode(fields), value_type)
     except FileNotFoundError:
         return None
-    except FormatError as error:
+    except (FormatError, TypeError) as error:  # A damaged key need not be text, and then cannot be sorted.
         raise FormatError(f"{path} is corrupt: {error}") from error
 
 
@@ -113,6 +128,7 @@ class SiteState:
         self.definition_path = directory / "identity" / "definition.msgpack"
         self.epoch_path = directory / "identity" / "epoch.msgpack"
         self.secret_seed_path = directory / "identity" / "seed.msgpack"
+        self.masking_marker_path = directory / "identity" / "masked"
         self.ledger_path = directory / "privacy" / "ledger.msgpack"
         self.trust_path = directory / "identity" / "trust.msgpack"
         self.urls_path = directory / "urls.msgpack"
@@ -126,9 +142,11 @@ class SiteState:
         self.retained_directory = directory / "retained"
         self.tags_path = directory / "retained" / "tags.msgpack"
 
-    def write_file(self, path: Path, value: Struct) -> None:
+    def write_file(self, path: Path, value: StateFile) -> None:
         """Write a file of the running site, whose `VersionStore` removes the leftovers of a crash."""
-        write_atomically(path, encode(value), temporary_directory=self.model_directory / "temporary")
+        temporary_directory = self.model_directory / "temporary"
+        create_directory(temporary_directory)  # The operator may have deleted `models/`.
+        write_atomically(path, encode_file(value), temporary_directory=temporary_directory)
 
     def read_configuration(self) -> SiteConfiguration:
         return read_toml(self.configuration_path, SiteConfiguration)
@@ -137,22 +155,23 @@ class SiteState:
         return self._read_enrollment_file(self.identity_path, Identity)
 
     def read_trust(self) -> SiteTrust:
-        return read_file(self.trust_path, SiteTrust) or SiteTrust()
+        with _advise_enrollment():
+            return read_file(self.trust_path, SiteTrust) or SiteTrust()
 
     def write_trust(self, trust: SiteTrust) -> None:
         if trust != read_recomputable_file(self.trust_path, SiteTrust):
-            write_atomically(self.trust_path, encode(trust))
+            write_atomically(self.trust_path, encode_file(trust))
 
     def read_epoch(self) -> int:
         return self._read_enrollment_file(self.epoch_path, AcceptedEpoch).epoch
 
     def load_secret_seed(self) -> bytes:
         """Return the site's secret seed. The first call derives it from the private key, and stores it."""
-        stored = read_file(self.secret_seed_path, SecretSeed)
+        stored = read_recomputable_file(self.secret_seed_path, SecretSeed)
         if stored is None:
             private_key = self.read_identity().credentials[-1].private_key
             stored = SecretSeed(seed=bytes.fromhex(hash_bytes(b"mtfed secret seed\0" + private_key)))
-            write_atomically(self.secret_seed_path, encode(stored))
+            write_atomically(self.secret_seed_path, encode_file(stored))
         return stored.seed
 
     def read_definition(self) -> Definition:
@@ -161,13 +180,22 @@ class SiteState:
         return definition
 
     def _read_enrollment_file(self, path: Path, value_type: type[T]) -> T:
-        value = read_file(path, value_type)
+        with _advise_enrollment():
+            value = read_file(path, value_type)
         if value is None:
             raise ConfigurationError(
                 f"{self.directory} does not hold an enrolled site ({path.name} is missing); "
                 "run `mtfed site enroll`, or pass the right --state-directory"
             )
         return value
+
+
+@contextlib.contextmanager
+def _advise_enrollment() -> Iterator[None]:
+    try:
+        yield
+    except FormatError as error:
+        raise FormatError(f"{error}; run `mtfed site enroll` with a new invitation") from error
 
 
 def verify_definition(identity: Identity, definition: Definition) -> None:

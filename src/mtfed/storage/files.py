@@ -7,6 +7,7 @@ import resource
 import shutil
 import sys
 import tempfile
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -128,15 +129,20 @@ def write_atomically(
 
 
 @contextlib.contextmanager
-def lock_directory(path: Path) -> Iterator[None]:
-    """Create the directory `path` and lock it, or raise `ConfigurationError` if it is locked already.
+def lock_directory(path: Path, *, timeout_seconds: float = 0.0) -> Iterator[None]:
+    """Create the directory `path` and lock it, or raise `ConfigurationError` if it stays locked.
 
     The lock needs no disk space, and the kernel releases it when the process dies.
     """
     create_directory(path)
     with _open_descriptor(path) as descriptor:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConfigurationError(f"{path} is in use by another mtfed process") from None
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() >= deadline:
+                    raise ConfigurationError(f"{path} is in use by another mtfed process") from None
+            time.sleep(0.01)
         yield

@@ -3,13 +3,16 @@
 import asyncio
 from datetime import datetime
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from mtfed.cli.access import make_synchronous
 from mtfed.cli.output import JsonOption, print_json, print_line, print_table, show_progress
 from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption, limit_threads
+
+if TYPE_CHECKING:
+    from mtfed.site.commands.audit import SiteAuditReport
 
 _STATUS_STYLES = {"ok": "green", "warning": "yellow", "failed": "bold red"}
 
@@ -153,13 +156,27 @@ def audit_site(
     if as_json:
         print_json(report)
     else:
-        checked_count = max(0, report.last_version + 1 - report.first_version)
         print_line(f"The log has {report.request_count} requests and {report.update_count} updates.")
-        print_line(
-            f"Checked {checked_count} versions up to {report.last_version}; "
-            f"{len(report.included_versions)} contain an update of this site."
-        )
-        for line in report.discrepancies or ["The log and the manifests agree."]:
-            print_line(line, style="red" if report.discrepancies else "green")
+        _print_audit_verdict(report)
     if report.discrepancies:
         raise typer.Exit(1)
+
+
+def _print_audit_verdict(report: "SiteAuditReport") -> None:
+    if report.first_version > report.last_version:
+        print_line(f"No version was checked: none follows version {report.first_version - 1} so far.")
+        return
+    print_line(
+        f"Checked versions {report.first_version} to {report.last_version}; "
+        f"{len(report.included_versions)} contain an update of this site."
+    )
+    if report.uncovered_versions:
+        print_line(
+            f"{len(report.uncovered_versions)} of these updates cannot be checked, because the log begins "
+            f"after them. The last is in version {report.uncovered_versions[-1]}.",
+            style="yellow",
+        )
+    for line in report.discrepancies or [
+        "The log and the manifests agree on the versions that were checked."
+    ]:
+        print_line(line, style="red" if report.discrepancies else "green")

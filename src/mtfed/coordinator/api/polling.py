@@ -9,6 +9,7 @@ from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
+from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.masking import MaskingTerms
 from mtfed.protocol.rounds import Assignment, RoundPlan
 from mtfed.protocol.site_api import (
@@ -83,6 +84,8 @@ class Polling:
             masking=None if assignment else masking,
             masked_only_tasks=view.sites[site.site_id].masked_only_tasks,
             task_names=tuple(federation.tasks),
+            tasks_hash=hash_bytes(encode(federation.tasks)),
+            budget_spending=view.sites[site.site_id].budget_spending,
             label_counts=view.sites[site.site_id].label_counts,
             excluded_tasks=view.sites[site.site_id].excluded_tasks,
             miscalibrated_tasks=view.sites[site.site_id].miscalibrated_tasks,

@@ -23,7 +23,7 @@ from mtfed.coordinator.rounds.envelopes import EnvelopeRelay
 from mtfed.coordinator.rounds.ingest import AnswerIngest, Ingest
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
 from mtfed.protocol import site_api
-from mtfed.protocol.base import decode, hash_bytes
+from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
@@ -154,6 +154,8 @@ class SiteRoutes:
             definition=self._history.definition,
             specification=specification,
             tasks=self._view.settings.settings.tasks,
+            tasks_hash=hash_bytes(encode(self._view.settings.settings.tasks)),
+            is_suspended=record.is_suspended,
             label_counts=record.label_counts,
             excluded_tasks=record.excluded_tasks,
             masked_only_tasks=record.masked_only_tasks,
@@ -175,6 +177,7 @@ class SiteRoutes:
             and not self._view.sites[site.site_id].label_counts
         )
         self._monitor.record_request(site, Phase.CONNECTING)
+        await registry.record_spending(self._view, site.site_id, request.budget_spending)
         if not would_raise_quorums and not self._monitor.table.is_copy(site.caller, time.monotonic()):
             await registry.register_tasks(self._view, site.site_id, request)
         return Empty()
@@ -195,6 +198,7 @@ class SiteRoutes:
             transfer_size=max(0, request.size - request.offset - len(request.data)),
             uplink_kilobits_per_second=request.uplink_kilobits_per_second,
         )
+        await registry.record_spending(self._view, site.site_id, request.budget_spending)
         try:
             response = await self._ingest.receive_piece(site.site_id, site.public_key, request)
         except RequestError as error:

@@ -12,7 +12,7 @@ from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.listings import MAXIMUM_TAG_COUNT, TagRequest, Tags
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import create_enrollment_statement, verify_signature
-from mtfed.protocol.site_api import EnrollRequest, RegisterTasksRequest, ReinstateRequest
+from mtfed.protocol.site_api import BudgetSpending, EnrollRequest, RegisterTasksRequest, ReinstateRequest
 from mtfed.runtime.concurrency import run_concurrently
 from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, TAGS_KEY, SettingsRecord, SiteRecord
 
@@ -104,7 +104,6 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             miscalibrated_tasks=flags,
             masked_only_tasks=tuple(sorted(counts.keys() & request.masked_only_tasks)),
             has_registered=True,
-            budget_spending=request.budget_spending or site.budget_spending,
         )
         puts = {SITE_PREFIX + site_id: encode(record)}
         newly_masked_tasks = (site.label_counts.keys() - site.masked_only_tasks) & set(
@@ -114,6 +113,17 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             puts[SETTINGS_KEY] = encode(replace(settings, generation=settings.generation + 1))
         if await view.commit_transaction(conditions=view.get_conditions(*puts), puts=puts):
             return
+
+
+async def record_spending(view: ClusterView, site_id: str, spending: BudgetSpending | None) -> None:
+    """Raise the copy of the site's spent privacy budget. It never falls, so an outdated view is safe."""
+    stored = view.sites[site_id].budget_spending
+    if spending is not None and spending.merge_copy(stored) != stored:
+        await _update_site(
+            view,
+            site_id,
+            lambda site: replace(site, budget_spending=spending.merge_copy(site.budget_spending)),
+        )
 
 
 async def revoke_site(view: ClusterView, site_id: str) -> None:

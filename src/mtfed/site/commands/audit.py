@@ -4,14 +4,18 @@ import tempfile
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 from mtfed.protocol.base import Struct, decode
+from mtfed.protocol.definition import Definition
 from mtfed.protocol.manifest import Manifest, VersionRecord
+from mtfed.protocol.rounds import Receipt
+from mtfed.protocol.signing import create_update_statement
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.egress_log import read_records
-from mtfed.site.records import InstallRecord, Record, RequestRecord, ResponseRecord, UpdateRecord
-from mtfed.site.state import SiteState
+from mtfed.site.records import Record, RequestRecord, ResponseRecord, UpdateRecord
+from mtfed.site.state import Identity, SiteState
 
 
 class SiteAuditReport(Struct, frozen=True, kw_only=True):
@@ -21,18 +25,34 @@ class SiteAuditReport(Struct, frozen=True, kw_only=True):
     update_count: int
     """The updates in the log. Those of refused or missed rounds are in no version."""
     included_versions: tuple[int, ...]
+    uncovered_versions: tuple[int, ...]
+    """Those of `included_versions` whose update may be older than the log. They are not checked."""
     discrepancies: tuple[str, ...]
+
+
+class Position(NamedTuple):
+    """A version's position in the history. A restore reuses version numbers, but in a higher epoch."""
+
+    epoch: int
+    version: int
 
 
 @dataclass
 class LogSummary:
     request_count: int = 0
-    first_version: int | None = None
-    """The version that the site had installed where the retained log begins."""
+    start: Position | None = None
+    """The latest version where the retained log begins."""
+    is_next_version_covered: bool = False
+    """Whether the site is known to have sent no update for the version after `start` before the log."""
     updates: dict[str, UpdateRecord] = field(default_factory=dict)
     """By digest."""
     acknowledged_rounds: dict[tuple[int, int], str] = field(default_factory=dict)
     """The digest of each receipt, by epoch and round."""
+
+    def covers_version(self, position: Position) -> bool:
+        """Whether any update of the site in that version must be in the log."""
+        assert self.start is not None
+        return position > Position(self.start.epoch, self.start.version + (not self.is_next_version_covered))
 
 
 async def audit_site(
@@ -44,20 +64,26 @@ async def audit_site(
     """Check the versions from `first_version`, by default all that the retained log covers."""
     state = SiteState(state_directory)
     definition = state.read_definition()
-    included_versions, discrepancies = [], []
+    included_versions, uncovered_versions, discrepancies = [], [], []
     async with connect_site(state) as client:
-        site_id = client.egress.identity.site_id
+        identity = client.egress.identity
+        epoch = (await client.get_federation()).epoch
         # The log is read second, so that it covers every update up to the latest version.
         last_version = (await client.get_latest(definition)).version
         log = summarize_log(read_records(state_directory))
+        log.start = log.start or Position(epoch, last_version)
         if first_version is None:
-            first_version = 1 if log.first_version is None else log.first_version + 1
+            first_version = await _find_version_after(client, definition, log.start, last_version)
         records = await client.list_versions(definition, first_version, last_version + 1 - first_version)
         for index, record in enumerate(records, start=1):
             manifest = await _fetch_manifest(client, record)
-            if any(receipt.site_id == site_id for receipt in manifest.receipts):
+            digests = [receipt.digest for receipt in manifest.receipts if receipt.site_id == identity.site_id]
+            if digests:
                 included_versions.append(record.version)
-            if discrepancy := compare_manifest(site_id, manifest, log):
+            is_unlogged = len(digests) == 1 and digests[0] not in log.updates
+            if is_unlogged and not log.covers_version(Position(record.epoch, record.version)):
+                uncovered_versions.append(record.version)
+            elif discrepancy := compare_manifest(identity, manifest, log):
                 discrepancies.append(f"version {record.version} {discrepancy}")
             report_progress("Manifests", index, len(records))
     return SiteAuditReport(
@@ -66,28 +92,47 @@ async def audit_site(
         request_count=log.request_count,
         update_count=len(log.updates),
         included_versions=tuple(included_versions),
+        uncovered_versions=tuple(uncovered_versions),
         discrepancies=tuple(discrepancies),
     )
 
 
+async def _find_version_after(
+    client: SiteClient, definition: Definition, position: Position, last_version: int
+) -> int:
+    """Bisect the history. The result is `last_version + 1` if no version is after `position`."""
+    low, high = 1, last_version + 1
+    while low < high:
+        (record,) = await client.list_versions(definition, (low + high) // 2, 1)
+        is_after = Position(record.epoch, record.version) > position
+        low, high = (low, record.version) if is_after else (record.version + 1, high)
+    return low
+
+
 def summarize_log(records: Iterable[Record]) -> LogSummary:
-    log = LogSummary()
+    log, epoch = LogSummary(), 0
     for record in records:
         if isinstance(record, RequestRecord):
             log.request_count += 1
-        elif isinstance(record, InstallRecord) and log.first_version is None:
-            log.first_version = record.version
+            epoch = max(epoch, record.known_version.epoch if record.known_version else 0)
         elif isinstance(record, UpdateRecord):
             log.updates[record.digest] = record
-        elif isinstance(record, ResponseRecord) and record.message:
-            receipt = record.message.get("receipt")
+        elif isinstance(record, ResponseRecord) and (message := record.message):
+            epoch = max(epoch, message.get("epoch", 0))
+            if log.start is None and message.get("has_registered") is False:  # The site has never run.
+                log.start, log.is_next_version_covered = Position(0, 0), True
+            elif log.start is None and (latest := message.get("latest")):
+                log.start = Position(max(epoch, latest["epoch"]), latest["version"])
+                log.is_next_version_covered = message["assignment"] is not None
+            receipt = message.get("receipt")
             if receipt and (update := log.updates.get(receipt["digest"])):
                 log.acknowledged_rounds[update.epoch, update.round_number] = update.digest
     return log
 
 
-def compare_manifest(site_id: str, manifest: Manifest, log: LogSummary) -> str | None:
+def compare_manifest(identity: Identity, manifest: Manifest, log: LogSummary) -> str | None:
     """Describe how what `manifest` attributes to the site differs from what the site sent, if it does."""
+    site_id = identity.site_id
     receipts = [receipt for receipt in manifest.receipts if receipt.site_id == site_id]
     tasks = {*manifest.list_applied_tasks(site_id), *manifest.list_withheld_tasks(site_id)}
     if len(receipts) > 1:
@@ -98,10 +143,28 @@ def compare_manifest(site_id: str, manifest: Manifest, log: LogSummary) -> str |
         return f"lists this site for the heads {sorted(tasks)} without an update" if tasks else None
     sent = log.updates.get(receipts[0].digest)
     if sent is None:
-        return f"lists update {receipts[0].digest}, which is not in the egress log"
+        return f"lists update {receipts[0].digest}, which is not in the egress log. " + _describe_signer(
+            identity, receipts[0]
+        )
     listed = (manifest.round_number, receipts[0].size, sorted(tasks))
     logged = (sent.round_number, sent.size, sorted(sent.reports))
     return None if listed == logged else f"lists the round, size and tasks {listed}, but the log has {logged}"
+
+
+def _describe_signer(identity: Identity, receipt: Receipt) -> str:
+    statement = create_update_statement(
+        identity.federation_id,
+        site_id=identity.site_id,
+        round_number=receipt.round_number,
+        digest=receipt.digest,
+    )
+    # An Ed25519 signature is deterministic.
+    if any(credential.sign_statement(statement) == receipt.signature for credential in identity.credentials):
+        return (
+            "This site's key signed it, so a copy of the state directory has run, the directory was restored "
+            "from an older copy, or records of the log were deleted"
+        )
+    return "This site's current key did not sign it"
 
 
 async def _fetch_manifest(client: SiteClient, record: VersionRecord) -> Manifest:

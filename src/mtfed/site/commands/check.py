@@ -16,6 +16,7 @@ from mtfed.protocol.site_api import MAXIMUM_PIECE_SIZE, FederationResponse, Prob
 from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.commands.check_result import CheckResult
 from mtfed.site.commands.data_check import check_data
+from mtfed.site.commands.status import SUSPENSION_MESSAGE
 from mtfed.site.egress import Egress
 from mtfed.site.state import SiteState, check_epoch, verify_definition
 from mtfed.site.versions.anchors import MAXIMUM_ANCHOR_COUNT
@@ -64,6 +65,8 @@ async def check_site(state_directory: Path) -> AsyncIterator[CheckResult]:
             "ok",
             f"site {client.egress.identity.site_id} of federation {federation.definition.name}",
         )
+        if federation.is_suspended:
+            yield CheckResult("identity", "failed", SUSPENSION_MESSAGE, "ask the administrator for one")
         yield _check_clock(federation)
         versions = await _check_versions(state, client, federation)
         yield versions

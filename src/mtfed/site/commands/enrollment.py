@@ -20,7 +20,7 @@ from mtfed.protocol.site_api import (
 )
 from mtfed.site.client import connect_site
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings, SiteConfiguration
-from mtfed.site.privacy_ledger import LedgerRecord
+from mtfed.site.privacy_ledger import create_ledger
 from mtfed.site.rounds.training import PermittedData, load_permitted_data
 from mtfed.site.state import (
     AcceptedEpoch,
@@ -28,7 +28,8 @@ from mtfed.site.state import (
     Identity,
     SiteState,
     SiteTrust,
-    read_file,
+    encode_file,
+    read_recomputable_file,
     verify_definition,
 )
 from mtfed.storage.files import create_directory, lock_directory, write_atomically
@@ -76,7 +77,6 @@ async def enroll_site(
         configuration,
         definition,
         federation.tasks,
-        is_preview=True,
     )
 
 
@@ -98,7 +98,7 @@ async def accept_epoch(state_directory: Path, epoch: int) -> None:
             f"cannot accept epoch {epoch}: the coordinator is in epoch {federation.epoch}, "
             f"and this site has accepted epoch {state.read_epoch()}"
         )
-    write_atomically(state.epoch_path, encode(AcceptedEpoch(epoch=epoch)))
+    write_atomically(state.epoch_path, encode_file(AcceptedEpoch(epoch=epoch)))
 
 
 def _write_configuration(
@@ -130,7 +130,7 @@ def _write_configuration(
 
 def _create_identity(state: SiteState, invitation: Invitation) -> Identity:
     """Return the identity with the invitation's key first, followed by those that may still be in use."""
-    previous = read_file(state.identity_path, Identity)
+    previous = read_recomputable_file(state.identity_path, Identity)
     credentials = previous.credentials if previous else ()
     invited_site = (invitation.federation_id, invitation.site_id)
     if previous and (previous.federation_id, previous.site_id) != invited_site:
@@ -151,11 +151,11 @@ def _create_identity(state: SiteState, invitation: Invitation) -> Identity:
 
 async def _register_key(state: SiteState, invitation: Invitation, identity: Identity) -> FederationResponse:
     """The new key is durable before it is sent, and the old ones are dropped only after the response."""
-    previous = read_file(state.identity_path, Identity)
+    previous = read_recomputable_file(state.identity_path, Identity)
     credential = identity.credentials[0]
     # Until the coordinator accepts the invitation, an enrolled site keeps trusting what it trusted.
     trusted = previous if previous and state.definition_path.exists() else identity
-    write_atomically(state.identity_path, encode(replace(trusted, credentials=identity.credentials)))
+    write_atomically(state.identity_path, encode_file(replace(trusted, credentials=identity.credentials)))
     identity = replace(identity, credentials=(credential,))
     async with connect_site(state, identity=identity) as client:
         federation = await client.call_endpoint(
@@ -163,10 +163,10 @@ async def _register_key(state: SiteState, invitation: Invitation, identity: Iden
         )
     verify_definition(identity, federation.definition)
     state.write_trust(SiteTrust(record=client.egress.trust, enrollment_proof=federation.enrollment_proof))
-    write_atomically(state.identity_path, encode(identity))
+    write_atomically(state.identity_path, encode_file(identity))
     if not state.epoch_path.exists():
-        if federation.has_registered and not state.ledger_path.exists():
-            write_atomically(state.ledger_path, encode(LedgerRecord(is_incomplete=True)))
-        write_atomically(state.epoch_path, encode(AcceptedEpoch(epoch=federation.epoch)))
+        create_ledger(state, federation)
+    if read_recomputable_file(state.epoch_path, AcceptedEpoch) is None:
+        write_atomically(state.epoch_path, encode_file(AcceptedEpoch(epoch=federation.epoch)))
     write_atomically(state.definition_path, encode(federation.definition))
     return federation

@@ -1,6 +1,5 @@
 """`mtfed site status`: whether the site's last updates counted, and if not, why."""
 
-import contextlib
 from pathlib import Path
 from typing import Literal
 
@@ -19,14 +18,10 @@ from mtfed.storage.files import lock_directory
 
 Inclusion = Literal["yes", "no", "pending", "unknown"]
 
-_REFUSAL_EXPLANATIONS = {
-    RefusalReason.NO_ENCODER_QUORUM: "too few sites delivered an update",
-    RefusalReason.NON_FINITE_AGGREGATE: "the aggregate was not finite",
-    RefusalReason.UNRECOVERABLE_UPDATE: "the coordinator could not recover one of its updates",
-    RefusalReason.RESTORED: "the coordinator was restored from a backup",
-    RefusalReason.OUTDATED_PLAN: "the coordinator was upgraded during it",
-    RefusalReason.UNKNOWN: "of a condition that this release of mtfed does not know",
-}
+SUSPENSION_MESSAGE = (
+    "the site is suspended, because its update got a round refused; check its installation, "
+    "and run `mtfed site enroll` with a new invitation"
+)
 
 
 class RoundExplanation(Struct, frozen=True, kw_only=True):
@@ -58,33 +53,41 @@ async def get_site_status(state_directory: Path) -> LocalStatus:
     definition, epoch, activity = state.read_definition(), state.read_epoch(), read_activity(state)
     installed = read_installed_version(state, epoch)
     entries = [entry for entry in activity.rounds if entry.epoch == epoch]
-    latest_version, coordinator_error = None, None
+    latest_version, coordinator_error, federation, budget = None, None, None, None
+    blocking_error = activity.blocking_error
     outcomes: dict[int, OutcomeResponse] = {}
-    async with connect_site(state) as client:
-        client.egress.known_version = installed.known_version if installed else None
+    try:
+        budget = state.read_configuration().policy.privacy_budget
+    except ConfigurationError as error:  # Its network settings are unknown too.
+        blocking_error = str(error)
+    else:
         try:
-            latest_version = (await client.get_latest(definition)).version
-            for entry in entries:
-                if entry.result == "acknowledged":
-                    request = OutcomeRequest(round_number=entry.round_number)
-                    outcomes[entry.round_number] = await client.call_endpoint(site_api.GET_OUTCOME, request)
+            async with connect_site(state) as client:
+                client.egress.known_version = installed.known_version if installed else None
+                federation = await client.get_federation()
+                latest_version = (await client.get_latest(definition)).version
+                for entry in entries:
+                    if entry.result == "acknowledged":
+                        request = OutcomeRequest(round_number=entry.round_number)
+                        outcomes[entry.round_number] = await client.call_endpoint(
+                            site_api.GET_OUTCOME, request
+                        )
         except MtfedError as error:
             coordinator_error = str(error)
-    budget = None
-    with contextlib.suppress(ConfigurationError):  # `blocking_error` describes an invalid site.toml.
-        budget = state.read_configuration().policy.privacy_budget
+    if federation is not None and federation.is_suspended:
+        blocking_error = SUSPENSION_MESSAGE
     return LocalStatus(
-        site_id=client.egress.identity.site_id,
+        site_id=state.read_identity().site_id,
         epoch=epoch,
         is_running=_is_running(state),
         installed_version=installed.record.version if installed else None,
         latest_version=latest_version,
         coordinator_error=coordinator_error,
-        blocking_error=activity.blocking_error,
+        blocking_error=blocking_error,
         excluded_tasks=activity.excluded_tasks,
         masked_only_tasks=activity.masked_only_tasks,
         miscalibrated_tasks=activity.miscalibrated_tasks,
-        privacy_budget=get_budget_status(state, budget) if budget else None,
+        privacy_budget=get_budget_status(state, budget, federation) if budget else None,
         rounds=tuple(explain_round(entry, outcomes.get(entry.round_number)) for entry in entries),
     )
 
@@ -103,7 +106,7 @@ def explain_round(entry: RoundActivity, outcome: OutcomeResponse | None) -> Roun
     elif outcome.state == "pending":
         inclusion, explanation = "pending", "the update was acknowledged, and the round has not finished"
     elif outcome.refusal_reason is not None:
-        explanation = f"the round was refused, because {_REFUSAL_EXPLANATIONS[outcome.refusal_reason]}"
+        explanation = f"the round was refused, because {_explain_refusal(outcome.refusal_reason)}"
     elif outcome.receipt is None:
         explanation = (
             f"version {outcome.version} does not list the acknowledged update; run `mtfed site audit`"
@@ -119,6 +122,33 @@ def explain_round(entry: RoundActivity, outcome: OutcomeResponse | None) -> Roun
         explanation=explanation,
         unix_time=entry.unix_time,
     )
+
+
+def _explain_refusal(reason: RefusalReason) -> str:
+    """The type checker rejects a reason without a case."""
+    match reason:
+        case RefusalReason.NO_ENCODER_QUORUM:
+            return "too few sites delivered an update"
+        case RefusalReason.NON_FINITE_AGGREGATE:
+            return "the aggregate was not finite"
+        case RefusalReason.IMPLAUSIBLE_SUM:
+            return "the sum of its updates was out of range"
+        case RefusalReason.SUSPECT_UPDATE:
+            return "the samples of an update were out of range"
+        case RefusalReason.FAULTY_SITE:
+            return "one of its updates was faulty"
+        case RefusalReason.KEY_HOLDERS_LOST:
+            return "too few of its key holders answered"
+        case RefusalReason.BELOW_CLASS_MINIMUM:
+            return "its sites together had too few subjects in a class"
+        case RefusalReason.UNRECOVERABLE_UPDATE:
+            return "the coordinator could not recover one of its updates"
+        case RefusalReason.RESTORED:
+            return "the coordinator was restored from a backup"
+        case RefusalReason.OUTDATED_PLAN:
+            return "the coordinator was upgraded during it"
+        case RefusalReason.UNKNOWN:
+            return "of a condition that this release of mtfed does not know"
 
 
 def _is_running(state: SiteState) -> bool:

@@ -2,12 +2,11 @@
 
 import functools
 import time
-from typing import Literal
 
 from mtfed.aggregation.terms import describe_scalars
 from mtfed.aggregation.updates import TrainingResult, get_update_size
 from mtfed.protocol import site_api
-from mtfed.protocol.base import Name, PositiveCount, Struct, decode, hash_bytes
+from mtfed.protocol.base import Name, PositiveCount, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.rounds import Assignment, Update
 from mtfed.protocol.site_api import DeclineReason, DeclineRequest, Phase
@@ -17,21 +16,22 @@ from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
 from mtfed.site.configuration import Policy
+from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.records import UpdateRecord
+from mtfed.site.rounds.permission import check_policy_is_current
 from mtfed.site.rounds.progress import PhaseTracker
 from mtfed.site.rounds.training import DeclineError, SiteTrainer, translate_errors
 from mtfed.site.rounds.upload import upload_update
-from mtfed.site.state import SiteState, read_recomputable_file
+from mtfed.site.state import SiteState, StateFile, read_recomputable_file
 from mtfed.site.versions.store import VersionStore
 
 _ROUND_CLOSED_CODES = (ErrorCode.LATE, ErrorCode.CONFLICT, ErrorCode.NOT_MEMBER)
 _UPDATE_REFUSED_CODES = (ErrorCode.INVALID_UPDATE, ErrorCode.TOO_LARGE, ErrorCode.DIGEST_MISMATCH)
 
 
-class PendingUpdate(Struct, frozen=True, kw_only=True):
+class PendingUpdate(StateFile, frozen=True, kw_only=True):
     """Durable before the first piece leaves, so that a restarted site sends the same bytes."""
 
-    format_version: Literal[1] = 1
     epoch: PositiveCount
     round_number: PositiveCount
     policy: Policy
@@ -40,10 +40,9 @@ class PendingUpdate(Struct, frozen=True, kw_only=True):
     payload: bytes
 
 
-class StoredBaselines(Struct, frozen=True, kw_only=True):
+class StoredBaselines(StateFile, frozen=True, kw_only=True):
     """The validation losses from which a shift of the data is measured. Lost ones are measured again."""
 
-    format_version: Literal[1] = 1
     tasks: dict[Name, Baseline] = {}
 
 
@@ -55,7 +54,9 @@ class Participation:
         store: VersionStore,
         recorder: ActivityRecorder,
         progress: PhaseTracker,
+        ledger_file: LedgerFile,
     ) -> None:
+        self._ledger_file = ledger_file
         self._state = state
         self._client = client
         self._store = store
@@ -172,8 +173,15 @@ class Participation:
         epoch, round_number = pending.epoch, pending.round_number
         try:
             receipt = await upload_update(
-                self._client, round_number=round_number, payload=pending.payload, is_resumed=is_resumed
+                self._client,
+                round_number=round_number,
+                payload=pending.payload,
+                is_resumed=is_resumed,
+                budget_spending=self._ledger_file.get_spending(),
+                check_permission=functools.partial(check_policy_is_current, self._state, pending.policy),
             )
+        except DeclineError as error:
+            await self.decline_round(epoch, round_number, error)
         except RequestError as error:
             if error.code in _UPDATE_REFUSED_CODES:
                 await self.decline_round(

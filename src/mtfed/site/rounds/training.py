@@ -9,11 +9,12 @@ from dataclasses import dataclass, field, replace
 
 import msgspec
 import numpy as np
+from polars.exceptions import PanicException
 
 from mtfed.aggregation.updates import TrainingResult, encode_update
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
-from mtfed.data.label_scale import find_misscaled_tasks
+from mtfed.data.label_scale import find_conflicting_units, find_misscaled_tasks
 from mtfed.masking.envelopes import list_protected_tasks
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
@@ -23,7 +24,13 @@ from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import DeclineReason, ExclusionReason
 from mtfed.protocol.validation import Baseline
 from mtfed.site.configuration import Policy, SiteConfiguration
-from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger, open_ledger
+from mtfed.site.privacy_ledger import (
+    BudgetSpentError,
+    LedgerFile,
+    PrivacyLedger,
+    check_budget_is_set,
+    open_ledger,
+)
 from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_privately
 from mtfed.site.rounds.bounds import bound_result
 from mtfed.site.state import SiteState
@@ -57,7 +64,7 @@ def translate_errors(reason: DeclineReason) -> Iterator[None]:
         raise DeclineError(DeclineReason.DISK_FULL, str(error)) from error
     except (MtfedError, OSError) as error:
         raise DeclineError(reason, str(error)) from error
-    except Exception as error:
+    except (Exception, PanicException, SystemExit) as error:
         _logger.exception("unexpected %s", reason)
         raise DeclineError(reason, f"{type(error).__name__}: {error}") from error
 
@@ -85,11 +92,11 @@ def load_permitted_data(
     definition: Definition,
     tasks: Mapping[str, TaskSettings],
     *,
-    is_preview: bool = True,
+    ledger_file: LedgerFile | None = None,
 ) -> PermittedData:
     """Load the features through the state directory's cache. Labels of other tasks are never read.
 
-    A preview spends no privacy budget, so nothing that derives from it may be sent.
+    Without `ledger_file` it spends no privacy budget, so nothing that derives from the result may be sent.
     """
     dataset = load_site_dataset(
         configuration.data_directory,
@@ -97,18 +104,21 @@ def load_permitted_data(
         tasks=configuration.policy.select_tasks(tasks),
         cache_directory=state.cache_directory,
     )
-    ledger = open_ledger(state, configuration.policy.privacy_budget, is_preview=is_preview)
+    ledger_file = ledger_file or LedgerFile(state.ledger_path, is_preview=True)
+    ledger = open_ledger(state, configuration.policy.privacy_budget, ledger_file)
     return apply_policy(
         configuration.policy, dataset, tasks, secret_seed=state.load_secret_seed(), ledger=ledger
     )
 
 
 def _exclude_misscaled_tasks(data: PermittedData, tasks: Mapping[str, TaskSettings]) -> PermittedData:
-    """Under a privacy budget, only add a warning: an exclusion would publish an exact test of the labels."""
+    """Under a privacy budget only a stated unit excludes a task, since a test of the labels is a release."""
     messages = find_misscaled_tasks(data.dataset.training, tasks)
     if data.ledger is not None:
-        warnings = tuple(f"task {task}: {message}" for task, message in messages.items())
-        return replace(data, dataset=replace(data.dataset, warnings=data.dataset.warnings + warnings))
+        conflicts = find_conflicting_units(data.dataset.training.label_units, tasks)
+        warnings = tuple(f"task {task}: {text}" for task, text in messages.items() if task not in conflicts)
+        data = replace(data, dataset=replace(data.dataset, warnings=data.dataset.warnings + warnings))
+        messages = conflicts
     for task in sorted(messages.keys() & data.label_counts):
         data.admission.exclude_task(task, ExclusionReason.WRONG_LABEL_SCALE, messages[task])
     return data
@@ -256,9 +266,12 @@ class SiteTrainer:
 class TrainerCache:
     """Rebuilds the trainer when site.toml, the data files, the federation's tasks or its model change."""
 
-    def __init__(self, state: SiteState) -> None:
+    def __init__(self, state: SiteState, ledger_file: LedgerFile) -> None:
         self.admission: Admission | None = None
         """None while the data cannot be read, in which case the registration stays as it is."""
+        self.policy = Policy()
+        """The policy under which `admission` was decided."""
+        self._ledger_file = ledger_file
         self._state = state
         self._inputs: object = None
         self._result: SiteTrainer | DeclineError | None = None
@@ -269,8 +282,11 @@ class TrainerCache:
         """Return the current trainer, or raise `DeclineError`. Blocks."""
         with translate_errors(DeclineReason.POLICY):
             configuration = self._state.read_configuration()
-            ledger = open_ledger(self._state, configuration.policy.privacy_budget, is_preview=True)
-            has_budget = ledger is None or ledger.count_remaining_rounds() > 0
+            budget, file = configuration.policy.privacy_budget, self._ledger_file
+            check_budget_is_set(budget, file.read_record())
+            has_budget = (
+                not budget or PrivacyLedger(budget, secret_seed=b"", file=file).count_remaining_rounds() > 0
+            )
         with translate_errors(DeclineReason.DATA_ERROR):
             inputs = (
                 configuration,
@@ -288,9 +304,9 @@ class TrainerCache:
             try:
                 with translate_errors(DeclineReason.DATA_ERROR):
                     data = load_permitted_data(
-                        self._state, configuration, definition, tasks, is_preview=False
+                        self._state, configuration, definition, tasks, ledger_file=self._ledger_file
                     )
-                self.admission = data.admission
+                self.admission, self.policy = data.admission, configuration.policy
                 self._result = SiteTrainer(configuration, definition, data)
             except DeclineError as error:
                 self._result = error

@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import time
 from collections import Counter
+from collections.abc import Callable
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.endpoint import Endpoint
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError, VerificationError
 from mtfed.protocol.rounds import Receipt
-from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND, UploadRequest, UploadResponse
+from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND, BudgetSpending, UploadRequest, UploadResponse
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.client import SiteClient, is_timeout
@@ -28,12 +29,23 @@ async def upload_update(
     payload: bytes,
     is_resumed: bool = True,
     endpoint: Endpoint[UploadRequest, UploadResponse] = site_api.UPLOAD,
+    budget_spending: BudgetSpending | None = None,
+    check_permission: Callable[[], None] = lambda: None,
 ) -> Receipt:
     """Send `payload` until it has a receipt, or raise the replica's `RequestError`, such as `LATE`.
 
-    Without `is_resumed`, no replica has a part of the update yet.
+    Without `is_resumed`, no replica has a part of the update yet. `check_permission` is called before each
+    piece with data, and ends the upload by raising.
     """
-    upload = _Upload(client, endpoint, round_number, payload, is_resumed=is_resumed)
+    upload = _Upload(
+        client,
+        endpoint,
+        round_number,
+        payload,
+        is_resumed=is_resumed,
+        budget_spending=budget_spending,
+        check_permission=check_permission,
+    )
     while upload.receipt is None:
         await client.retry_operation(upload.send_next_piece)
     return upload.receipt
@@ -48,7 +60,11 @@ class _Upload:
         payload: bytes,
         *,
         is_resumed: bool,
+        budget_spending: BudgetSpending | None,
+        check_permission: Callable[[], None],
     ) -> None:
+        self._budget_spending = budget_spending
+        self._check_permission = check_permission
         self._endpoint = endpoint
         self._client = client
         self._round_number = round_number
@@ -117,6 +133,7 @@ class _Upload:
         unsent_size = len(self._payload) - offset
         if unsent_size <= 0:
             return await self._wait_for_receipt(url)
+        self._check_permission()
         size = self._client.link.get_piece_size(
             acknowledged_size=self._acknowledged_size, unsent_size=unsent_size, has_failed=self._has_failed
         )
@@ -158,6 +175,7 @@ class _Upload:
             uplink_kilobits_per_second=client.link.kilobits_per_second,
             offset=offset,
             data=piece,
+            budget_spending=self._budget_spending,
         )
         if not piece:
             # A replica that has the whole update holds the request for a moment, to answer with the receipt.

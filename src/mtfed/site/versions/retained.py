@@ -9,12 +9,13 @@ from pathlib import Path
 from typing import Literal, get_args
 
 from mtfed.codec import Model, parse_model
-from mtfed.protocol.base import Count, Digest, Name, PositiveCount, Struct, decode, hash_bytes, hash_file
+from mtfed.protocol.base import Count, Digest, Name, PositiveCount, decode, encode, hash_bytes, hash_file
 from mtfed.protocol.errors import ConfigurationError, UnavailableError, VerificationError
 from mtfed.protocol.manifest import Manifest, VersionRecord
 from mtfed.protocol.signing import verify_stored_version
-from mtfed.site.state import SiteState, read_recomputable_file
-from mtfed.site.versions.store import read_installed_version
+from mtfed.site.state import SiteState, StateFile, read_recomputable_file
+from mtfed.site.versions.store import RETAINED_RECORD_NAME, read_installed_version
+from mtfed.storage.files import synchronize_path, write_atomically
 
 Kind = Literal["installed", "tagged"]
 
@@ -22,10 +23,9 @@ _RETENTION_TIMEOUT_SECONDS = 3.0
 """How long a reader waits for the running site to retain a version that it has just installed."""
 
 
-class AnnouncedTags(Struct, frozen=True, kw_only=True):
+class AnnouncedTags(StateFile, frozen=True, kw_only=True):
     """The tags that the coordinator last announced."""
 
-    format_version: Literal[1] = 1
     epoch: PositiveCount
     versions: dict[Name, Count]
 
@@ -36,12 +36,21 @@ class RetainedVersion:
     def __init__(self, state: SiteState, kind: Kind, epoch: int, version: int) -> None:
         self._state, self.version = state, version
         self.directory = state.retained_directory / kind / f"{epoch}-{version}"
-        self.record_path = self.directory / "record.msgpack"
+        self.record_path = self.directory / RETAINED_RECORD_NAME
         self.manifest_path = self.directory / "manifest.msgpack"
         self.snapshot_path = self.directory / "snapshot"
 
     def read_record(self) -> VersionRecord | None:
         return read_recomputable_file(self.record_path, VersionRecord)
+
+    def write_record(self, record: VersionRecord) -> None:
+        """Complete the directory durably, so that no power loss takes the exports back to an older one."""
+        synchronize_path(self.manifest_path)
+        write_atomically(self.record_path, encode(record))
+        synchronize_path(self.directory.parent)
+
+    def has_files(self) -> bool:
+        return all(path.exists() for path in (self.record_path, self.manifest_path, self.snapshot_path))
 
     def matches_record(self, record: VersionRecord) -> bool:
         """Return whether the directory has intact copies of everything that `record` names."""
@@ -75,7 +84,9 @@ def read_retained_version(state: SiteState, *, tag: str | None = None) -> tuple[
     epoch, deadline = state.read_epoch(), time.monotonic() + _RETENTION_TIMEOUT_SECONDS
     while True:
         has_timed_out, version = time.monotonic() > deadline, _select_version(state, epoch, tag)
-        candidates = [RetainedVersion(state, kind, epoch, version) for kind in get_args(Kind)]
+        # A tag can be deleted, so the site's own version comes only from `installed/`, which only advances.
+        kinds = get_args(Kind) if tag else ("installed",)
+        candidates = [RetainedVersion(state, kind, epoch, version) for kind in kinds]
         if has_timed_out and tag is None:
             candidates += list_retained_versions(state, "installed", epoch)
         for candidate in candidates:

@@ -4,11 +4,9 @@ import asyncio
 import contextlib
 import itertools
 import logging
-import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 
 from mtfed.codec import iterate_snapshot_parts
-from mtfed.protocol.base import encode
 from mtfed.protocol.errors import MtfedError, StorageError, VerificationError
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.runtime.concurrency import cancel_tasks
@@ -19,9 +17,6 @@ from mtfed.site.versions.retained import AnnouncedTags, Kind, RetainedVersion, l
 from mtfed.site.versions.store import InstalledVersion, LoadedModel, ModelStore, VersionStore
 from mtfed.storage.files import remove_path, write_atomically
 
-_MANIFEST_BYTES_PER_SECOND = 1000
-_MANIFEST_BURST_SECONDS = 150.0
-"""Fast rounds of many sites skip the manifests that would exceed this average rate and burst."""
 _MAXIMUM_BACKOFF_SECONDS = 60
 _logger = logging.getLogger(__name__)
 
@@ -38,7 +33,6 @@ class VersionRetainer:
         self._installed: InstalledVersion | None = None
         self._tags: AnnouncedTags | None = None
         self._tasks: dict[str, asyncio.Task[None]] = {}
-        self._next_manifest_time = time.monotonic() - _MANIFEST_BURST_SECONDS
 
     @contextlib.contextmanager
     def permit_downloads(self) -> Iterator[None]:
@@ -50,13 +44,18 @@ class VersionRetainer:
             self._is_idle.clear()
 
     def retain_installed_version(self) -> None:
+        """Start to retain the installed version, unless its files are in place."""
+        if (retained := self._installed) is not None:
+            target = RetainedVersion(self._state, "installed", retained.epoch, retained.record.version)
+            if not (target.has_files() and self._store.get_model_path(retained.record).exists()):
+                self._installed = None
         if "installed" not in self._tasks or self._tasks["installed"].done():
             self._tasks["installed"] = asyncio.create_task(_retry_operation(self._follow_installed_version))
 
     async def set_tags(self, epoch: int, versions: Mapping[str, int]) -> None:
         """Record the tags at once, so that a tag that has moved never exports its former version."""
         tags = AnnouncedTags(epoch=epoch, versions=dict(versions))
-        if tags != self._tags:
+        if tags != self._tags or self._has_lost_tags(tags):
             if "tagged" in self._tasks:
                 await cancel_tasks([self._tasks["tagged"]])
             self._tags = None
@@ -71,16 +70,23 @@ class VersionRetainer:
                 _retry_operation(lambda: self._fetch_tagged_versions(tags))
             )
 
+    def _has_lost_tags(self, tags: AnnouncedTags) -> bool:
+        is_complete = all(target.has_files() for target in self._list_tagged_versions(tags))
+        return not self._state.tags_path.exists() or (self._tasks["tagged"].done() and not is_complete)
+
+    def _list_tagged_versions(self, tags: AnnouncedTags) -> list[RetainedVersion]:
+        versions = sorted(set(tags.versions.values()))
+        return [RetainedVersion(self._state, "tagged", tags.epoch, version) for version in versions]
+
     async def stop_downloads(self) -> None:
         await cancel_tasks(self._tasks.values())
 
     async def _follow_installed_version(self) -> None:
         while self._installed != self._store.installed:
-            await asyncio.sleep(self._next_manifest_time - time.monotonic())
             installed = self._store.installed
             if installed is None or not self._store.has_version(installed.record):
                 return
-            await self._store.wait_until_saved()
+            await self._store.repair_files()
             record = installed.record
             target = RetainedVersion(self._state, "installed", installed.epoch, record.version)
             if not await asyncio.to_thread(target.matches_record, record):
@@ -93,15 +99,11 @@ class VersionRetainer:
                 except (MtfedError, OSError):
                     remove_path(target.directory)
                     raise
-                start_time = max(self._next_manifest_time, time.monotonic() - _MANIFEST_BURST_SECONDS)
-                manifest_size = target.manifest_path.stat().st_size
-                self._next_manifest_time = start_time + manifest_size / _MANIFEST_BYTES_PER_SECOND
             await asyncio.to_thread(self._remove_other_versions, "installed", [target])
             self._installed = installed
 
     async def _fetch_tagged_versions(self, tags: AnnouncedTags) -> None:
-        versions = sorted(set(tags.versions.values()))
-        targets = [RetainedVersion(self._state, "tagged", tags.epoch, version) for version in versions]
+        targets = self._list_tagged_versions(tags)
         for target in targets:
             (record,) = await self._client.list_versions(self._store.definition, target.version, 1)
             if not await asyncio.to_thread(target.matches_record, record):
@@ -132,7 +134,7 @@ class VersionRetainer:
 
     async def _complete_version(self, target: RetainedVersion, record: VersionRecord) -> None:
         await self._client.download_manifest(record, target.manifest_path)
-        target.record_path.write_bytes(encode(record))  # No flush: it is verified, and can be fetched again.
+        await asyncio.to_thread(target.write_record, record)
 
     def _remove_other_versions(self, kind: Kind, retained: Iterable[RetainedVersion]) -> None:
         directory = self._state.retained_directory / kind

@@ -1,25 +1,28 @@
 """The model that a site holds, its copy on disk, and the highest version that it ever installed."""
 
 import asyncio
+import contextlib
 import logging
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
 
 from mtfed.codec import Model, iterate_snapshot_parts, parse_model
-from mtfed.protocol.base import Count, Digest, Name, PositiveCount, Struct, hash_bytes
+from mtfed.protocol.base import Count, Digest, Name, PositiveCount, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import StorageError, VerificationError
 from mtfed.protocol.manifest import VersionRecord
-from mtfed.protocol.signing import verify_version
+from mtfed.protocol.signing import verify_stored_version, verify_version
 from mtfed.protocol.site_api import KnownVersion
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.egress import Egress
 from mtfed.site.records import InstallRecord, Source
-from mtfed.site.state import SiteState, read_recomputable_file
+from mtfed.site.state import SiteState, StateFile, read_recomputable_file
 from mtfed.site.versions.anchors import select_anchor_versions
 from mtfed.storage.blobs import BlobStore
+from mtfed.storage.files import create_directory
+
+RETAINED_RECORD_NAME = "record.msgpack"
 
 _logger = logging.getLogger(__name__)
 
@@ -35,10 +38,9 @@ class DivergedHistoryError(VerificationError):
         )
 
 
-class InstalledVersion(Struct, frozen=True, kw_only=True):
+class InstalledVersion(StateFile, frozen=True, kw_only=True):
     """Durable before the version is used, so that no restart takes the site back to an older one."""
 
-    format_version: Literal[1] = 1
     epoch: PositiveCount
     """The accepted epoch. A restored cluster serves records of earlier epochs too."""
     record: VersionRecord
@@ -60,9 +62,21 @@ class LoadedModel:
 
 
 def read_installed_version(state: SiteState, epoch: int) -> InstalledVersion | None:
-    """The installed version of another epoch does not bound the next one, and is ignored."""
-    installed = read_recomputable_file(state.installed_version_path, InstalledVersion)
-    return installed if installed and installed.epoch == epoch else None
+    """Return the highest version of `epoch` that the site has installed. Another epoch bounds nothing.
+
+    The record in `retained/installed/` stands in for a version file that is lost, corrupt or outdated.
+    """
+    stored = read_recomputable_file(state.installed_version_path, InstalledVersion)
+    candidates = [stored] if stored and stored.epoch == epoch else []
+    for path in (state.retained_directory / "installed").glob(f"{epoch}-*/{RETAINED_RECORD_NAME}"):
+        if record := read_recomputable_file(path, VersionRecord):
+            candidates.append(InstalledVersion(epoch=epoch, record=record, anchor_versions={}))
+    definition, trust = state.read_definition(), state.read_trust().record
+    for candidate in sorted(candidates, key=lambda candidate: -candidate.record.version):
+        with contextlib.suppress(VerificationError):  # A file of format version 1 has no checksum.
+            verify_stored_version(definition, candidate.record, trust)
+            return candidate
+    return None
 
 
 def create_model_key(version: int, model_hash: Digest) -> BlobKey:
@@ -146,11 +160,23 @@ class VersionStore(ModelStore):
             self._set_installed(installed)
         self.loaded = LoadedModel(record.version, record.model_hash, model)
         self._is_loaded_installed = not is_recovering
-        await self.wait_until_saved()
-        self._save_task = asyncio.create_task(
-            asyncio.to_thread(self._save_model, self.loaded, self.installed)
-        )
+        await self._start_saving()
         reach_failpoint(Failpoint.SITE_VERSION_STORED, record.round_number)
+
+    async def _start_saving(self) -> None:
+        while self._save_task is not None and not self._save_task.done():
+            await self.wait_until_saved()
+        if self.loaded is not None:
+            self._save_task = asyncio.create_task(
+                asyncio.to_thread(self._save_model, self.loaded, self.installed)
+            )
+
+    async def repair_files(self) -> None:
+        """Write the installed version again if a full disk or a deletion has left it only in memory."""
+        await self.wait_until_saved()
+        if self.installed is not None and not self.get_model_path(self.installed.record).exists():
+            await self._start_saving()
+            await self.wait_until_saved()
 
     async def discard_model(self) -> None:
         await self.wait_until_saved()
@@ -224,7 +250,10 @@ class VersionStore(ModelStore):
         key = create_model_key(loaded.version, loaded.model_hash)
         anchor_versions = set(installed.anchor_versions.values() if installed else ())
         try:
-            if not self._blobs.contains_blob(key) and not self._blobs.link_blob(key):
+            for directory in (self._blobs.temporary_directory, self._blobs.get_path(key).parent):
+                create_directory(directory)  # The operator may have deleted `models/`.
+            has_file = self._blobs.contains_blob(key) or self._blobs.link_blob(key)
+            if not (has_file and self._blobs.verify_blob(key)):
                 self._blobs.put_blob(key, iterate_snapshot_parts(loaded.model))
             for other in self._blobs.list_keys(BlobKind.SNAPSHOT):
                 if other != key and other.round_number not in anchor_versions:
