@@ -34,7 +34,9 @@ class LocalTask:
     training_head: Tensor
     loss_weight: float
     squared_error: float
-    """The mean over the whole federation."""
+    """The mean over the whole federation, or the site's own before the federation has measured it."""
+    minimum_squared_error: float = 0.0
+    """A floor on `squared_error` in the encoder's rate. A site with one class has almost none of its own."""
     error_limit: float = math.inf
     noise_scale: float = 0.0
     """The standard deviation of the encoder's noise, as a weighted sum of errors over all of the steps."""
@@ -60,7 +62,9 @@ class TrainingHeads:
         self._local_fractions = torch.where(self._initial_weights.any(1, keepdim=True), local_fraction, 1.0)
         self._minimum_variance = _VARIANCE_FLOOR * embedding_norm**2
         self._task_types = [task.task_type for task in tasks]
-        self._squared_errors = torch.tensor([task.squared_error for task in tasks])
+        self._expected_squared_errors = torch.tensor(
+            [max(task.squared_error, task.minimum_squared_error) for task in tasks]
+        )
         self._loss_weights = torch.tensor(
             [task.loss_weight * task.task_type.compute_loss_scale(task.squared_error) for task in tasks]
         )
@@ -87,10 +91,11 @@ class TrainingHeads:
         # The biases correct the mean error. If the encoder did so too, its mean output would oscillate.
         # The divisor counts one extra row, so that a task with one row in the batch keeps a gradient.
         mean_errors = bias_gradients / (row_weights.sum(0) + row_weights.amax(0) + 1e-12)
-        gradient = self._propagate_errors((errors - mean_errors) * row_weights)
+        centered_errors = errors - mean_errors
+        gradient = self._propagate_errors(centered_errors * row_weights)
         sensitivities = (row_weights * self._loss_weights).square() * weights.square().sum(1)
-        self._error_sum += float((sensitivities * errors.square()).sum())
-        self._expected_error_sum += float((sensitivities * self._squared_errors).sum())
+        self._error_sum += float((sensitivities * centered_errors.square()).sum())
+        self._expected_error_sum += float((sensitivities * self._expected_squared_errors).sum())
 
         steps, mean = errors * row_weights * self._rates, embeddings.mean(0)
         centered = embeddings - mean
@@ -121,7 +126,10 @@ class TrainingHeads:
         return _WEIGHT_RATE_FACTOR * float(self._rates[index]) / math.sqrt(variance)
 
     def get_error_ratio(self) -> float:
-        """Return the RMS of the errors so far, relative to its expected value in the federation."""
+        """Return the RMS of the centered errors so far, relative to its expected value in the federation.
+
+        They must be the errors behind the encoder's gradient, whose RMS divides this ratio in the rate.
+        """
         if not self._expected_error_sum:
             return 0.0
         return min(math.sqrt(self._error_sum / self._expected_error_sum), _MAXIMUM_ERROR_RATIO)

@@ -14,6 +14,7 @@ from torch import Tensor
 from mtfed.aggregation.heads import get_units
 from mtfed.aggregation.terms import NOISE_SCALE, Terms, create_terms, flatten_terms
 from mtfed.aggregation.updates import TrainingResult
+from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR
 from mtfed.codec import Model, Vector, compute_training_encoder, get_training_head
 from mtfed.codec.subspace import reduce_layout
 from mtfed.data.dataset import SiteDataset
@@ -230,11 +231,15 @@ class LocalTrainer:
         training_head = torch.tensor(get_training_head(self._encoder.layout, inputs.base, name))
         if name not in inputs.base.heads:
             training_head[-1] = bias
+        is_unmeasured_risk = (
+            task_type.settings.type == "binary" and name not in inputs.directive.squared_errors
+        )
         task = LocalTask(
             task_type=task_type,
             training_head=training_head,
             loss_weight=inputs.directive.loss_weights[name],
             squared_error=inputs.directive.squared_errors.get(name, label_variance),
+            minimum_squared_error=DEFAULT_SQUARED_ERROR * is_unmeasured_risk,
         )
         if not self._minimum_subject_count:
             return task
