@@ -1,13 +1,16 @@
 """Adding CSV exports to an existing MEDS directory."""
 
+import os
 import signal
 import subprocess
 import sys
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
 
 import polars as pl
+import pyarrow as pa
 import pytest
+from pyarrow import parquet
 
 from mtfed.data.directory import compute_fingerprint
 from mtfed.data.identifiers import read_original_identifiers
@@ -16,7 +19,7 @@ from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ChangeCounts, ImportOptions, LabelSource
 from mtfed.data.meds import MedsReader
 from mtfed.data.meds_writer import write_table
-from mtfed.protocol.errors import ConfigurationError, DataError
+from mtfed.protocol.errors import ConfigurationError, DataError, StorageError
 
 HEADER = "subject_id,time,code,numeric_value,unit\n"
 
@@ -73,10 +76,16 @@ def test_a_later_export_adds_rows_and_corrects_stored_ones(append_rows, director
     assert compute_fingerprint(directory) == fingerprint
 
 
-def test_results_of_one_date_do_not_replace_each_other(append_rows, directory):
-    for value in (4, 5, 5):
-        append_rows(f"1,2024-01-01,K,{value}")
+@pytest.mark.parametrize(("choice", "expected"), [("add", [4, 5, 6]), ("replace", [6])])
+def test_another_result_of_one_date_needs_an_option(append_rows, directory, choice, expected):
+    append_rows("1,2024-01-01,K,4")
+    append_rows("1,2024-01-01,K,4\n1,2024-01-01,K,5")
+    append_rows("1,2024-01-01,K,5")
+    with pytest.raises(DataError, match=r"line 2 .* --dated-results replace .* --dated-results add"):
+        append_rows("1,2024-01-01,K,6")
     assert read_values(directory) == [(1, 4), (1, 5)]
+    append_rows("1,2024-01-01,K,6", dated_results=choice)
+    assert read_values(directory) == [(1, value) for value in expected]
 
 
 def test_labels_may_arrive_without_events_and_keep_their_type(append_rows, directory):
@@ -155,7 +164,7 @@ def test_the_next_import_completes_a_committed_update(append_rows, directory, mo
             raise OSError("injected")
         return replace_path(source, destination)
 
-    with monkeypatch.context() as patch, pytest.raises(OSError, match="injected"):
+    with monkeypatch.context() as patch, pytest.raises(StorageError, match=r"injected.* is committed"):
         patch.setattr(Path, "replace", fail_on_labels)
         append_rows("2,,K,5", "2,2024-01-01,1")
     assert read_labels(directory) == [(1, 0)]
@@ -218,3 +227,170 @@ def test_a_word_is_no_number_beside_stored_measurements(append_rows, directory):
     append_rows("1,2024-03-01 06:00,HCG,250,IU/L")
     append_rows("2,2024-03-02 06:00,HCG,positive")
     assert read_values(directory) == [(1, 250), (2, None)]
+
+
+def run_import_command(directory, *arguments, prefix=()):
+    """Run the command with four threads: Polars divides a large table among its threads."""
+    command = [*prefix, sys.executable, "-m", "mtfed", "data", "import", *arguments, "--append"]
+    environment = os.environ | {"POLARS_MAX_THREADS": "4"}
+    return subprocess.run(
+        [*command, "--output-directory", directory], env=environment, capture_output=True, text=True
+    )
+
+
+def test_a_large_directory_takes_a_correction(append_rows, directory, tmp_path):
+    rows = (f"{index},2024-01-01 08:00,K,4\n{index},,SEX,{'FM'[index % 2]}\n" for index in range(150_000))
+    append_rows("".join(rows))
+    (tmp_path / "today.csv").write_text(HEADER + "7,2024-01-01 08:00,K,5\n7,2024-01-02 08:00,K,6")
+    result = run_import_command(directory, tmp_path / "today.csv")
+    assert result.returncode == 0, result.stderr
+    events = pl.read_parquet(directory / "data")
+    assert events.height == 300_001
+    assert events.filter(subject_id=7, code="K")["numeric_value"].to_list() == [5, 6]
+
+
+def write_stored_table(path, time_type, **columns):
+    path.parent.mkdir(parents=True)
+    name = "time" if "time" in columns else "prediction_time"
+    parquet.write_table(pa.table({**columns, name: pa.array(columns[name], time_type)}), path)
+
+
+@pytest.mark.parametrize(
+    ("time_type", "stored_time", "new_time", "keeps_type"),
+    [
+        (pa.timestamp("us", "Asia/Shanghai"), datetime(2024, 3, 1, 16), "2024-12-01 09:15+08:00", True),
+        (pa.timestamp("ms", "-05:00"), datetime(2024, 3, 1, 5), "2024-12-01 09:15Z", True),
+        (pa.timestamp("ms", "America/New_York"), datetime(2024, 7, 1, 4), "2024-12-01", False),
+        (pa.timestamp("ns"), datetime(2024, 3, 1), "2024-12-01 09:15", True),
+        (pa.date32(), date(2024, 3, 1), "2024-12-01", True),
+        (pa.date32(), date(2024, 3, 1), "2024-12-01 09:15", False),
+    ],
+)
+@pytest.mark.parametrize("name", ["0", "other"])
+def test_an_append_changes_no_stored_date(
+    append_rows, directory, name, time_type, stored_time, new_time, keeps_type
+):
+    path, subject_ids = directory / f"data/{name}.parquet", pa.array(range(9), pa.int32())
+    write_stored_table(path, time_type, subject_id=subject_ids, time=[stored_time] * 9, code=["SHOCK"] * 9)
+    schema = parquet.read_schema(path)
+    append_rows(f"1,{new_time},HR,80\n99,{new_time},HR,80\n99,{new_time.replace(':15', ':16')},K,4")
+    times = MedsReader(directory).read_events().filter(code="SHOCK")["time"]
+    end_time = pl.Series([stored_time]).cast(pl.Datetime("us"))[0] + timedelta(days=1, microseconds=-1)
+    assert times.to_list() == [end_time] * 9
+    new_schema = parquet.read_schema(path)
+    assert (new_schema.field("time").type == time_type) == keeps_type
+    assert new_schema.field("subject_id") == schema.field("subject_id")
+    zones = {
+        getattr(parquet.read_schema(other).field("time").type, "tz", None) for other in path.parent.iterdir()
+    }
+    assert zones == {getattr(time_type, "tz", None)}
+
+
+def test_nanoseconds_and_an_early_value_column_survive_an_append(append_rows, directory):
+    path, time = directory / "data/0.parquet", 1_709_280_000_000_000_100  # 2024-03-01 08:00 and 100 ns.
+    columns = {"subject_id": [1, 2], "time": [time] * 2, "code": ["K"] * 2, "numerical_value": [4.0, 50.0]}
+    write_stored_table(path, pa.timestamp("ns"), **columns)
+    append_rows("1,2024-03-01 08:00,K,\n2,2024-03-01 08:00,K,5")
+    assert MedsReader(directory).read_events()["numeric_value"].drop_nulls().to_list() == [4, 5]
+    assert time in pl.read_parquet(path)["time"].cast(pl.Int64)
+
+
+def test_a_dated_label_is_corrected_among_millisecond_times(append_rows, directory):
+    append_rows("1,,K,4")
+    columns = {"subject_id": [2], "prediction_time": [datetime(2024, 1, 1, 8)], "boolean_value": [False]}
+    write_stored_table(directory / "labels/death/0.parquet", pa.timestamp("ms"), **columns)
+    for label in (0, 1):
+        append_rows("", f"1,2024-12-01,{label}", prediction_date="end")
+    assert read_labels(directory) == [(1, 1), (2, 0)]
+
+
+def test_a_dated_label_is_corrected_after_the_offset_has_changed(append_rows, directory):
+    append_rows("1,2024-01-05 08:00-05:00,K,4", "1,2024-01-05,0")
+    append_rows("1,2024-07-05 08:00-04:00,K,4", "1,2024-01-05,1")
+    assert read_labels(directory) == [(1, 1)]
+
+
+def test_a_real_result_at_midnight_is_corrected(append_rows, directory):
+    append_rows("".join(f"1,2024-01-02 {hour:02}:00,HR,{75 if hour else 800}\n" for hour in range(24)))
+    append_rows("1,2024-01-02 00:00,HR,80")
+    assert read_values(directory) == [(1, 75)] * 23 + [(1, 80)]
+
+
+@pytest.mark.parametrize("is_label", [False, True])
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_an_older_export_undoes_no_correction(append_rows, directory, tmp_path, is_label, is_copy):
+    def write_export(name, value, modification_time):
+        header = "subject_id,prediction_time,label\n" if is_label else HEADER
+        (path := tmp_path / name).write_text(f"{header}1,2024-01-01 08:00,{'' if is_label else 'K,'}{value}")
+        os.utime(path, (modification_time, modification_time))
+        return {"event_paths": [] if is_label else [path], "labels": [LabelSource(path, "death")] * is_label}
+
+    def append_export(export):
+        import_csv(**export, output_directory=directory, options=ImportOptions(is_append=True))
+
+    append_rows("1,,AGE,60")
+    if is_copy:
+        append_export(write_export("monday.csv", 0, 1000))
+    append_export(write_export("tuesday.csv", 1, 2000))
+    files, older = read_files(directory), write_export("old.csv", 0, 3000 if is_copy else 1000)
+    with pytest.raises(DataError, match=r"old.csv is older .* line 2 .* delete .*exports.json"):
+        append_export(older)
+    assert read_files(directory) == files
+    (directory / "metadata/exports.json").unlink()
+    append_export(older)
+    assert (1, 0) in (read_labels if is_label else read_values)(directory)
+
+
+def test_offsets_are_not_added_to_times_of_an_unknown_zone(append_rows, directory):
+    columns = {"subject_id": [1], "time": [datetime(2024, 1, 1, 8)], "code": ["K"]}
+    write_stored_table(directory / "data/0.parquet", pa.timestamp("us"), **columns)
+    with pytest.raises(DataError, match=r"have none.* create metadata/import.json"):
+        append_rows("1,2024-01-02 09:00+08:00,K,4")
+    (directory / "metadata").mkdir()
+    (directory / "metadata/import.json").write_text('{"utc_offset_seconds": 28800}')
+    append_rows("1,2024-01-02 09:00+08:00,K,4")
+    assert pl.read_parquet(directory / "data")["time"].dt.hour().to_list() == [8, 1]
+
+
+def test_label_files_that_differ_after_a_dot_are_not_one_task(append_rows, directory, tmp_path):
+    def append_labels(name):
+        (tmp_path / name).write_text("subject_id,prediction_time,label\n1,2024-01-02 08:00,1")
+        sources, options = [LabelSource(tmp_path / name)], ImportOptions(is_append=True)
+        return list(import_csv([], directory, labels=sources, options=options).tasks)
+
+    append_rows("1,,K,4", "1,2024-01-02 08:00,0")
+    assert append_labels("stay.30d.csv") + append_labels("stay.365d.CSV") == ["stay.30d", "stay.365d"]
+    with pytest.raises(DataError, match=r"'death' or of a new task 'death.30d'; pass --labels TASK=FILE"):
+        append_labels("death.30d.csv")
+
+
+@pytest.mark.parametrize("rename_count", range(4))
+def test_the_next_import_completes_a_killed_first_one(append_rows, directory, tmp_path, rename_count):
+    program = f"""
+import itertools, os, sys
+from mtfed.cli.main import main
+counter = itertools.count()
+def kill_at_rename(event, arguments):
+    if event == "os.rename" and ".pyc" not in str(arguments[1]) and next(counter) == {rename_count}:
+        os.kill(os.getpid(), 9)
+sys.addaudithook(kill_at_rename)
+main()
+"""
+    (tmp_path / "events.csv").write_text(HEADER + "A1,2024-01-01 08:00,K,4")
+    (tmp_path / "death.csv").write_text("subject_id,prediction_time,label\nA1,2024-01-02 08:00,1")
+    arguments = ["data", "import", "events.csv", "--labels", "death.csv", "--output-directory", directory]
+    status = subprocess.run([sys.executable, "-c", program, *arguments], cwd=tmp_path).returncode
+    append_rows("A1,2024-01-01 08:00,K,4", "A1,2024-01-02 08:00,1")
+    assert status == -signal.SIGKILL
+    assert [len(read_values(directory)), len(read_labels(directory))] == [1, 1]
+    assert read_original_identifiers(directory)["original_subject_id"].to_list() == ["A1"]
+
+
+def test_a_failed_write_names_the_file_and_changes_nothing(append_rows, directory, tmp_path):
+    append_rows("1,,K,4")
+    files, path = read_files(directory), tmp_path / "today.csv"
+    path.write_text(HEADER + "".join(f"{index},,K,{index}\n" for index in range(50_000)))
+    result = run_import_command(directory, path, prefix=["sh", "-c", 'ulimit -f 128; exec "$@"', "sh"])
+    assert (result.returncode, len(result.stderr.splitlines())) == (1, 1), result.stderr
+    assert "cannot write" in result.stderr
+    assert read_files(directory) == files

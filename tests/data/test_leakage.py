@@ -1,6 +1,8 @@
 """Events that must not reveal an outcome before it is known."""
 
-from datetime import date, datetime
+import itertools
+from datetime import UTC, date, datetime, timedelta
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import polars as pl
@@ -73,7 +75,7 @@ def import_texts(directory, events=None, labels=None, **options):
         ("2024-06-01 00:00:00", "2024-06-01 08:00", "start", False),
         ("2024-06-01 00:00+08:00", "2024-06-01 09:00+08:00", "start", False),
         ("2024-06-01 08:00+08:00", "2024-06-01 09:00+08:00", "start", True),
-        ("2024-06-01 00:00", "2024-06-01 00:00", "start", True),
+        ("2024-06-01 00:00", "2024-06-01 00:00", "start", False),
         ("2024-01-01 00:00", "2024-01-01 06:00", "start", False),
         ("2000-01-01 00:00", "2000-01-01 06:00", "start", True),
     ],
@@ -188,3 +190,34 @@ def test_an_earlier_measurement_may_have_the_name_of_its_task(tmp_path):
     labels = create_labels([(subject, NOW, subject - 24.0) for subject in range(9)], "float_value")
     write_meds(tmp_path, events, {"creatinine": labels})
     assert [spec.code for spec in derive_features(tmp_path)] == ["CREATININE"]
+
+
+@pytest.mark.parametrize(
+    ("zone_name", "spelling"),
+    [
+        *itertools.product(["Asia/Shanghai", "America/Los_Angeles", "Europe/London"], ["date", "midnight"]),
+        *itertools.product(["Asia/Shanghai", "America/Phoenix"], ["midnight_in_utc", "utc_date"]),
+    ],
+)
+@pytest.mark.parametrize("are_labels_first", [False, True])
+def test_a_day_ends_at_its_own_offset(tmp_path, zone_name, spelling, are_labels_first):
+    """The labels are in UTC, shortly before and after the end of a day of each month."""
+    events, labels = ["subject_id,time,code"], ["subject_id,prediction_time,label"]
+    for month in range(1, 13):
+        start_time = datetime(2024, month, 15, tzinfo=ZoneInfo(zone_name))
+        texts = {
+            "date": start_time.date(),
+            "midnight": start_time,
+            "utc_date": start_time.replace(tzinfo=UTC),
+        }
+        text = texts.get(spelling, start_time.astimezone(UTC))
+        events += [f"{month},{start_time + timedelta(minutes=431)},Y", f"{month},{text},X"]
+        labels += [f"{month},{(start_time + timedelta(minutes=m)).astimezone(UTC)},1" for m in (1430, 1450)]
+    if are_labels_first:
+        import_texts(tmp_path, ["subject_id,time,code", "1,,AGE"], labels)
+    import_texts(tmp_path, events, labels)
+    is_known = (
+        load_features(tmp_path / "meds", [FeatureSpec(code=code) for code in "XY"])[:, 0, LOG_COUNT] > 0
+    )
+    assert not is_known[::2].any()
+    assert is_known[1::2].all() or spelling == "utc_date"

@@ -15,6 +15,8 @@ from mtfed.data.derivation import derive_features
 from mtfed.data.features import BIRTH_CODE, LAST
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
+from mtfed.data.meds_writer import write_table
+from mtfed.data.parquet import ParquetReader
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 from mtfed.simulation.synthetic import synthesize_cohort
@@ -189,3 +191,13 @@ def test_only_the_current_files_of_a_delta_lake_table_are_read(tmp_path):
     (table_directory / f"_delta_log/{0:020}.json").unlink()
     with pytest.raises(DataError, match=r"version 0 .* as plain Parquet"):
         load_features(tmp_path)
+
+
+def test_every_flipped_bit_of_a_written_footer_is_refused(tmp_path):
+    write_table(path := tmp_path / "0.parquet", EVENTS.with_columns(text_value=pl.lit("F")))
+    content = path.read_bytes()
+    assert pl.read_parquet(content).height == EVENTS.height
+    for index in range(len(content) - 8 - parquet.read_metadata(path).serialized_size, len(content)):
+        path.write_bytes(content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :])
+        with pytest.raises(DataError):
+            ParquetReader(path)

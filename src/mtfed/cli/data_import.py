@@ -69,6 +69,10 @@ def import_data(
         Literal["same", "distinct"] | None,
         typer.Option(help="Whether spellings such as 00417 and 417 are one patient."),
     ] = None,
+    dated_results: Annotated[
+        Literal["add", "replace"] | None,
+        typer.Option(help="Whether a result with only a date adds to the stored ones of that date."),
+    ] = None,
     wide: Annotated[
         bool, typer.Option("--wide", help="An event file without a code column has one column per code.")
     ] = False,
@@ -96,6 +100,7 @@ def import_data(
         is_wide=wide,
         has_literal_quotes=literal_quotes,
         similar_identifiers=similar_identifiers,
+        dated_results=dated_results,
         mapping_path=mapping,
     )
     sources = [_parse_label_source(entry) for entry in labels or []]

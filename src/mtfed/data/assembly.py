@@ -67,7 +67,7 @@ def assemble_unlabelled_dataset(
     directory: Path, features: Sequence[FeatureSpec], index_path: Path | None, split: str | None
 ) -> Dataset:
     paths = [] if index_path is None else list_parquet_files(index_path) or [index_path]
-    reader = MedsReader(directory, paths)
+    reader = MedsReader(directory)
     if not paths:
         tables = (
             events.group_by("subject_id").agg(prediction_time=pl.col("time").max())

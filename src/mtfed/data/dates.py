@@ -24,11 +24,16 @@ class TimeSurvey:
     codes: list[str]
     date_codes: list[str]
     """The codes whose 00:00 stands for a date, as databases and most MEDS tools write it."""
-    has_time_of_day: bool
 
 
 def is_birth(column: str) -> pl.Expr:
     return pl.col(column).str.contains(rf"(?i)^\s*{BIRTH_CODE}")
+
+
+def select_event_date_time() -> pl.Expr:
+    """Convert the column `time` of type DATE to the end of each day, or to its start for a birth."""
+    start_time = pl.col("time").cast(pl.Datetime("us"))
+    return pl.when(is_birth("code")).then(start_time).otherwise(start_time + END_OF_DAY)
 
 
 def is_midnight(local_time: pl.Expr) -> pl.Expr:
@@ -48,9 +53,9 @@ def _has_midnight_peak(column: str) -> pl.Expr:
     return pl.sum(f"midnight_{column}").over("code") > limit
 
 
-def survey_times(batches: Iterable[pl.DataFrame]) -> TimeSurvey:
-    """Summarize events that have `subject_id`, `code` and `local_time`."""
-    time, subject_id, count = map(pl.col, ("local_time", "subject_id", "count"))
+def survey_times(batches: Iterable[pl.DataFrame], time_column: str = "local_time") -> TimeSurvey:
+    """Summarize events that have `subject_id`, `code` and `time_column`."""
+    time, subject_id, count = map(pl.col, (time_column, "subject_id", "count"))
     # Relative times start at a midnight such as that of 2000-01-01.
     is_origin = (time.dt.ordinal_day() == 1) & (time.dt.year() % 10 == 0)
     whole_hour = pl.when(time.dt.epoch("us") % _MICROSECONDS_PER_HOUR == 0).then(time.dt.hour())
@@ -68,7 +73,7 @@ def survey_times(batches: Iterable[pl.DataFrame]) -> TimeSurvey:
             ),
         ]
     if not tables:
-        return TimeSurvey([], [], has_time_of_day=False)
+        return TimeSurvey([], [])
     counts = pl.concat(tables, how="diagonal")
     # Counting subjects finds a few dates beside the long hourly series of other subjects.
     has_peak = _has_midnight_peak("count") | _has_midnight_peak("subject_count")
@@ -77,5 +82,4 @@ def survey_times(batches: Iterable[pl.DataFrame]) -> TimeSurvey:
     return TimeSurvey(
         codes=counts["code"].drop_nulls().unique().to_list(),
         date_codes=dated["code"].drop_nulls().unique().to_list() if is_systematic else [],
-        has_time_of_day=counts["count"].sum() > 0,
     )

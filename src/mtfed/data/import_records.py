@@ -14,7 +14,7 @@ class ZoneRecord(Struct, frozen=True, kw_only=True):
 
     format_version: Literal[1] = 1
     utc_offset_seconds: int | None
-    """The offset of the first time that was imported, or None for times without a zone."""
+    """The offset of the hospital's local time, or None for times without a zone."""
 
 
 class LabelColumnRecord(Struct, frozen=True, kw_only=True):
@@ -23,6 +23,23 @@ class LabelColumnRecord(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     columns: dict[str, list[str]]
     """By task, the names of the CSV columns that held its labels."""
+
+
+class ExportAge(Struct, frozen=True, kw_only=True):
+    modification_time_ns: int
+    latest_time_us: int
+    """The latest time in the file's rows, since the epoch."""
+
+
+class ExportRecord(Struct, frozen=True, kw_only=True):
+    """The content of `EXPORTS_FILE`."""
+
+    format_version: Literal[1] = 1
+    modification_times_ns: dict[str, int]
+    """By the hash of a file's content, its modification time when it was first imported."""
+    codes: dict[str, ExportAge]
+    tasks: dict[str, ExportAge]
+    """By name, the newest file that had rows of the code or task."""
 
 
 def read_record(path: Path, record_type: type[T]) -> T | None:

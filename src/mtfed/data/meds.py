@@ -2,19 +2,24 @@
 
 import functools
 from collections.abc import Iterator, Sequence
-from datetime import timedelta
 from pathlib import Path
 
 import polars as pl
 import pyarrow as pa
-from pyarrow import compute
 
 from mtfed.data import directory as layout
 from mtfed.data.codes import CodeMatcher, apply_mapping
 from mtfed.data.csv_input.table import normalize_column_name
-from mtfed.data.dates import END_OF_DAY, TimeSurvey, is_birth, is_date, is_midnight, survey_times
-from mtfed.data.import_records import LabelColumnRecord, ZoneRecord, read_record
+from mtfed.data.dates import (
+    END_OF_DAY,
+    TimeSurvey,
+    is_midnight,
+    select_event_date_time,
+    survey_times,
+)
+from mtfed.data.import_records import LabelColumnRecord, read_record
 from mtfed.data.label_codes import repeats_labels
+from mtfed.data.local_times import OFFSET_COLUMN, localize_times, read_utc_offset, select_local_time
 from mtfed.data.mapping import normalize_code, read_directory_mapping
 from mtfed.data.parquet import ParquetReader, read_table, translate_errors
 from mtfed.data.result_words import (
@@ -46,7 +51,7 @@ ROW_SCHEMA = pl.Schema({"subject_id": pl.Int64(), "prediction_time": TIME_TYPE})
 IS_REPEATED_ROW = pl.all_horizontal(pl.col(ROW_KEY).eq_missing(pl.col(ROW_KEY).shift()))
 """For a table sorted by `ROW_KEY`. A hash table of 10 million keys would need several times the memory."""
 
-_VALUE_COLUMNS = ("numeric_value", "numerical_value")  # Early MEDS tools wrote the second.
+VALUE_COLUMNS = ("numeric_value", "numerical_value")  # Early MEDS tools wrote the second.
 _SPLIT_SCHEMA = pl.Schema({"subject_id": pl.Int64, "split": pl.String})
 
 
@@ -72,9 +77,8 @@ class TimeZoneCheck:
 class MedsReader:
     """Reads one MEDS directory. Times with a time zone are converted to UTC."""
 
-    def __init__(self, directory: Path, index_paths: Sequence[Path] = ()) -> None:
-        """`index_paths` are files with prediction times besides those of the labels."""
-        self.directory, self._index_paths = directory, index_paths
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
         self._zone_check = TimeZoneCheck()
 
     def count_events(self) -> int:
@@ -86,11 +90,13 @@ class MedsReader:
         `matcher` has the schema, if there is one already.
         """
         mapping, code = read_directory_mapping(self.directory), pl.col("code")
-        date_codes = [
-            name for name in self._date_codes if not ((rule := mapping.find_rule(name)) and rule.is_verified)
-        ]
-        has_only_date = code.is_in(date_codes) & is_midnight(pl.col("local_time"))
-        time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY).otherwise("time")
+        time = pl.col("time")
+        for column, names in self._date_codes.items():
+            codes = [name for name in names if not ((rule := mapping.find_rule(name)) and rule.is_verified)]
+            # A date that a database wrote as 00:00 UTC ends later at a hospital west of Greenwich.
+            delay = (pl.col(column) - pl.col("site_time")).clip(lower_bound=pl.duration())
+            has_only_date = code.is_in(codes) & is_midnight(pl.col(column))
+            time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
         for events in self._iterate_stored_events(has_values=True):
             events = events.remove(code.is_in(list(self.label_codes))).with_columns(time=time)
             events = self._convert_words(events, matcher)
@@ -204,27 +210,32 @@ class MedsReader:
         return survey_times(self._iterate_stored_events(has_values=False))
 
     @functools.cached_property
-    def _date_codes(self) -> list[str]:
-        """If no event or label has a time of day, 00:00 has the same meaning in both, so no event moves."""
-        if self._survey.has_time_of_day:
-            return self._survey.date_codes
-        for file in map(ParquetReader, [*self._index_paths, *layout.list_all_label_files(self.directory)]):
-            for batch in file.iterate_batches(["prediction_time"]):
-                times = self._convert_times(file, batch["prediction_time"])
-                if not pl.select(is_date(pl.lit(self._localize_times(file, times))).all()).item():
-                    return self._survey.date_codes
-        return []
+    def _date_codes(self) -> dict[str, list[str]]:
+        """For `local_time` and `site_time`, the codes whose 00:00 in that column stands for a date."""
+        codes = {"local_time": self._survey.date_codes}
+        has_offset = bool(read_utc_offset(self.directory))
+        files = map(ParquetReader, layout.list_event_files(self.directory))
+        if any(
+            OFFSET_COLUMN in file.column_types or (has_offset and file.get_zone("time")) for file in files
+        ):
+            batches = self._iterate_stored_events(has_values=False)
+            codes["site_time"] = survey_times(batches, "site_time").date_codes
+        return codes
 
     def _iterate_stored_events(self, *, has_values: bool) -> Iterator[pl.DataFrame]:
-        """Yield the columns of `EVENT_SCHEMA`, `text_value` and `local_time`, with the local codes."""
+        """Yield the columns of `EVENT_SCHEMA`, with the local codes, and `text_value`.
+
+        `local_time` is the time as its source wrote it. Where that is UTC, `site_time` is the hospital's.
+        """
+        utc_offset, time = read_utc_offset(self.directory), pl.col("time")
         for file in map(ParquetReader, layout.list_event_files(self.directory)):
             value_columns = _list_value_columns(file) if has_values else []
             text_columns = ["unit", "text_value"] if has_values else []
-            for batch in file.iterate_batches(["subject_id", "time", "code"], value_columns + text_columns):
+            optional_columns, zone = [*value_columns, *text_columns, OFFSET_COLUMN], file.get_zone("time")
+            for batch in file.iterate_batches(["subject_id", "time", "code"], optional_columns):
                 values = (pl.col(name).cast(pl.Float32) for name in value_columns)
                 with translate_errors(file.path):
-                    events = batch.select(
-                        "subject_id",
+                    events = batch.with_columns(
                         self._convert_times(file, batch["time"]),
                         pl.col("code").cast(pl.String),
                         *(
@@ -234,20 +245,16 @@ class MedsReader:
                         numeric_value=pl.coalesce(*values, pl.lit(None, pl.Float32)),
                     ).drop_nulls(["subject_id", "code"])
                     if batch["time"].dtype == pl.Date:
-                        end_time = pl.col("time") + END_OF_DAY
-                        events = events.with_columns(
-                            pl.when(is_birth("code")).then("time").otherwise(end_time)
-                        )
-                    events = events.with_columns(local_time=self._localize_times(file, events["time"]))
+                        events = events.with_columns(select_event_date_time())
+                    events = events.with_columns(local_time=select_local_time(events, zone, utc_offset))
+                    zone_time = pl.lit(localize_times(events["time"], zone, utc_offset))
+                    site_time = pl.coalesce(
+                        *(pl.when(other != time).then(other) for other in (pl.col("local_time"), zone_time)),
+                        time + utc_offset,
+                    )
+                    columns = ["subject_id", "time", "code", *text_columns, "numeric_value", "local_time"]
+                    events = events.select(*columns, site_time=site_time)
                 yield events
-
-    def _localize_times(self, file: ParquetReader, times: pl.Series) -> pl.Series:
-        """Undo the conversion of `times`, a column of `file`, to UTC."""
-        if zone := getattr(file.column_types[times.name], "tz", None):
-            with translate_errors(file.path):
-                return pl.Series(compute.local_timestamp(times.to_arrow().cast(pa.timestamp("us", zone))))
-        record = read_record(self.directory / layout.IMPORT_FILE, ZoneRecord)
-        return times + timedelta(seconds=(record and record.utc_offset_seconds) or 0)
 
     def _convert_times(self, file: ParquetReader, times: pl.Series) -> pl.Series:
         if not times.count():
@@ -278,7 +285,7 @@ def list_label_candidates(directory: Path, codes: Sequence[str]) -> list[tuple[s
 
 def _list_value_columns(file: ParquetReader) -> list[str]:
     """List the columns of `file` that hold the events' numbers, or refuse numbers under another name."""
-    if (names := [name for name in _VALUE_COLUMNS if name in file.column_types]) or not file.row_count:
+    if (names := [name for name in VALUE_COLUMNS if name in file.column_types]) or not file.row_count:
         return names
     for name, data_type in file.column_types.items():
         is_fractional = pa.types.is_floating(data_type) or pa.types.is_decimal(data_type)

@@ -3,7 +3,9 @@
 PyArrow writes them, because the MEDS schemas require `string` where Polars writes `large_string`.
 """
 
+import contextlib
 import json
+from collections.abc import Mapping
 from pathlib import Path
 
 import polars as pl
@@ -12,6 +14,8 @@ from pyarrow import parquet
 
 from mtfed.data import directory as layout
 from mtfed.data.meds import ROW_KEY
+from mtfed.data.parquet import insert_footer_checksum
+from mtfed.storage.files import translate_write_errors
 
 MEDS_VERSION = "0.4.1"
 
@@ -23,11 +27,25 @@ _COLUMN_TYPES = {
 }
 
 
-def write_table(path: Path, table: pl.DataFrame) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
+def write_table(path: Path, table: pl.DataFrame, column_types: Mapping[str, pa.DataType] = {}) -> None:
+    """Write each column with its type in `column_types`, if that type can hold all of its values."""
     content = table.to_arrow()
-    schema = pa.schema([(field.name, _COLUMN_TYPES.get(field.name, field.type)) for field in content.schema])
-    parquet.write_table(content.cast(schema), path, compression="zstd", write_page_checksum=True)
+    columns = {name: _cast_column(name, content[name], column_types.get(name)) for name in table.columns}
+    with translate_write_errors(path):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        parquet.write_table(pa.table(columns), path, compression="zstd", write_page_checksum=True)
+        with path.open("r+b") as file:
+            insert_footer_checksum(file)
+
+
+def _cast_column(name: str, column: pa.ChunkedArray, data_type: pa.DataType | None) -> pa.ChunkedArray:
+    if data_type is not None:
+        with contextlib.suppress(pa.ArrowException):
+            if (result := column.cast(data_type)).cast(column.type).equals(column):
+                return result
+    if zone := getattr(data_type, "tz", None):
+        return column.cast(pa.timestamp(column.type.unit, zone))
+    return column.cast(_COLUMN_TYPES.get(name, column.type))
 
 
 def write_events(directory: Path, events: pl.DataFrame, *, shard_index: int = 0) -> None:

@@ -10,10 +10,10 @@ from pathlib import Path
 import msgspec
 import tomli_w
 
-from mtfed.data.directory import EVENTS_DIRECTORY, LABELS_DIRECTORY
+from mtfed.data.directory import EVENTS_DIRECTORY, LABELS_DIRECTORY, MAPPING_FILE, SPLITS_FILE
 from mtfed.data.schema import write_features
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.errors import ConfigurationError, StorageError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.storage.files import (
     create_directory,
@@ -21,6 +21,7 @@ from mtfed.storage.files import (
     remove_path,
     replace_durably,
     synchronize_path,
+    translate_write_errors,
 )
 
 SITES_DIRECTORY = "sites"
@@ -30,12 +31,16 @@ _STAGING_PREFIX = ".incomplete-"
 _COMMITTED_DIRECTORY = ".committed"
 
 
+def check_empty(output_directory: Path, advice: str = "choose a new one") -> None:
+    if any(output_directory.glob("[!.]*")):
+        raise ConfigurationError(f"output directory {output_directory} is not empty; {advice}")
+
+
 @contextlib.contextmanager
 def stage_output(output_directory: Path) -> Iterator[Path]:
     """Yield a temporary directory whose entries move to `output_directory` if the block succeeds."""
     with _create_staging_directory(output_directory) as staging_directory:
-        if any(output_directory.glob("[!.]*")):
-            raise ConfigurationError(f"output directory {output_directory} is not empty; choose a new one")
+        check_empty(output_directory)
         yield staging_directory
         for path in list(staging_directory.iterdir()):
             path.rename(output_directory / path.name)
@@ -48,15 +53,26 @@ def stage_update(directory: Path) -> Iterator[Path]:
     One rename commits the update. If the process dies after it, the next update completes this one first.
     """
     with _create_staging_directory(directory) as staging_directory:
-        _apply_committed_update(directory)
+        _apply_committed_update(directory, is_interrupted=True)
         update_directory = staging_directory / "update"
         update_directory.mkdir(mode=0o700)
         yield update_directory
-        for path in update_directory.rglob("*"):
-            synchronize_path(path)
-        replace_durably(update_directory, directory / _COMMITTED_DIRECTORY)
+        with translate_write_errors(directory):
+            for path in update_directory.rglob("*"):
+                synchronize_path(path)
+                parent = (directory / path.relative_to(update_directory)).parent
+                if parent.exists() and not os.access(parent, os.W_OK | os.X_OK):
+                    raise StorageError(f"cannot write {parent}: Permission denied")
         try:
-            _apply_committed_update(directory)
+            with translate_write_errors(directory):
+                replace_durably(update_directory, directory / _COMMITTED_DIRECTORY)
+                _apply_committed_update(directory)
+        except StorageError as error:
+            if update_directory.exists():
+                raise
+            raise StorageError(
+                f"{error}. The import is committed, and the next one with --append completes it"
+            ) from error
         except (KeyboardInterrupt, SystemExit):
             _apply_committed_update(directory)
             raise
@@ -72,10 +88,17 @@ def _create_staging_directory(directory: Path) -> Iterator[Path]:
             yield Path(name)
 
 
-def _apply_committed_update(directory: Path) -> None:
+def _apply_committed_update(directory: Path, *, is_interrupted: bool = False) -> None:
     """Move the metadata, then the events, then the labels, so that no label precedes its events."""
     source_directory = directory / _COMMITTED_DIRECTORY
     paths = [path.relative_to(source_directory) for path in source_directory.rglob("*") if path.is_file()]
+    # An operator may have edited these since an interrupted update. An unlisted subject is in `train`.
+    paths = [
+        path
+        for path in paths
+        if not (path.as_posix() in (MAPPING_FILE, SPLITS_FILE) and is_interrupted)
+        or not _is_newer(directory / path, source_directory / path)
+    ]
     ranks = {EVENTS_DIRECTORY: 1, LABELS_DIRECTORY: 2}
     parents = {(directory / path).parent for path in paths}
     for parent in parents:
@@ -89,6 +112,10 @@ def _apply_committed_update(directory: Path) -> None:
     for parent in parents:
         synchronize_path(parent)
     remove_path(source_directory)
+
+
+def _is_newer(path: Path, other_path: Path) -> bool:
+    return path.exists() and path.stat().st_mtime_ns > other_path.stat().st_mtime_ns
 
 
 def format_site_name(site_index: int) -> str:

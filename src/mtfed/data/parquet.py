@@ -4,17 +4,23 @@ PyArrow decodes the file, because it verifies page checksums and reads a fixed o
 """
 
 import contextlib
+import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import BinaryIO
 
 import polars as pl
 import pyarrow as pa
+from blake3 import blake3
 from pyarrow import parquet
 
 from mtfed.protocol.errors import DataError
 
 BATCH_ROW_COUNT = 500_000
 _MAXIMUM_EXACT_FLOAT = 2**53
+_CHECKSUM_MARKER = b"mtfed footer checksum 1"
+_TRAILER_SIZE = 8
+"""A Parquet file ends with its footer, the footer's size in 4 bytes, and `PAR1`."""
 
 
 @contextlib.contextmanager
@@ -42,6 +48,27 @@ def read_table(path: Path, schema: pl.Schema) -> pl.DataFrame:
         return pl.concat([schema.to_frame(), *(batch.cast(schema) for batch in batches)])
 
 
+def insert_footer_checksum(file: BinaryIO) -> None:
+    """Protect the footer, which page checksums omit, with a hash in the unreferenced bytes before it.
+
+    Other readers skip those bytes, and a tool that rewrites the file drops them.
+    """
+    file.seek(offset := _find_footer_offset(file))
+    footer = file.read()
+    file.seek(offset)
+    file.write(_CHECKSUM_MARKER + blake3(footer).digest() + footer)
+
+
+def _has_corrupt_footer(file: BinaryIO) -> bool:
+    file.seek(max(_find_footer_offset(file) - len(_CHECKSUM_MARKER) - blake3.digest_size, 0))
+    marker, checksum = file.read(len(_CHECKSUM_MARKER)), file.read(blake3.digest_size)
+    return marker == _CHECKSUM_MARKER and checksum != blake3(file.read()).digest()
+
+
+def _find_footer_offset(file: BinaryIO) -> int:
+    return file.seek(-_TRAILER_SIZE, os.SEEK_END) - int.from_bytes(file.read(4), "little")
+
+
 class ParquetReader:
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -50,6 +77,9 @@ class ParquetReader:
             self.column_types: dict[str, pa.DataType] = {
                 field.name: field.type for field in file.schema_arrow
             }
+
+    def get_zone(self, column: str) -> str | None:
+        return getattr(self.column_types.get(column), "tz", None)
 
     def iterate_batches(
         self, columns: Sequence[str], optional_columns: Sequence[str] = ()
@@ -77,9 +107,12 @@ class ParquetReader:
     @contextlib.contextmanager
     def _open_file(self) -> Iterator[parquet.ParquetFile]:
         with translate_errors(self.path), self.path.open("rb") as file:
-            yield parquet.ParquetFile(
+            parquet_file = parquet.ParquetFile(
                 file, pre_buffer=False, coerce_int96_timestamp_unit="us", page_checksum_verification=True
             )
+            if _has_corrupt_footer(file):
+                raise DataError(f"cannot read {self.path}: its footer does not match its checksum")
+            yield parquet_file
 
     def _convert_column(self, name: str, column: pa.Array) -> pl.Series:
         if pa.types.is_timestamp(column.type):

@@ -44,8 +44,10 @@ class ResultWords:
 
     def observe_results(self, batch: pl.DataFrame, code: str, number: pl.Expr, text: pl.Expr) -> None:
         """`code` is the column of `batch` that has the codes."""
-        self._quantitative_codes.update(batch.filter(is_quantity(number))[code].unique())
-        words = batch.filter(is_result_word(text)).select(code, word=_normalize_word(text))
+        # `select` broadcasts a literal. `filter` evaluates it once for each thread's slice of the rows.
+        results = batch.select(code, is_quantity=is_quantity(number), word=_normalize_word(text))
+        self._quantitative_codes.update(results.filter("is_quantity")[code].unique())
+        words = results.filter(pl.col("word").is_in(list(_RESULT_WORDS))).select(code, "word")
         for name, word in words.unique().iter_rows():
             self._words[name].add(word)
 

@@ -1,19 +1,24 @@
 """Importing event files. Memory holds one batch or one shard."""
 
+import io
 from datetime import timedelta
 from pathlib import Path
 
 import polars as pl
 
-from mtfed.data.dates import is_birth, is_date
+from mtfed.data.dates import is_birth
+from mtfed.data.importing.corrections import create_event_key
+from mtfed.data.importing.exports import ExportHistory
 from mtfed.data.importing.layouts import open_export, read_event_rows
-from mtfed.data.importing.parsing import FileParser, is_missing, is_placeholder, record_remark
+from mtfed.data.importing.parsing import FileParser, format_path, is_missing, is_placeholder, record_remark
 from mtfed.data.importing.records import FileSummary, ImportOptions
-from mtfed.data.importing.shards import ShardSet
+from mtfed.data.importing.shards import ShardSet, convert_stored_rows
 from mtfed.data.importing.zones import ZoneTracker
+from mtfed.data.local_times import OFFSET_COLUMN, localize_times, select_local_time
 from mtfed.data.result_words import ResultWords, select_word_number
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback
+from mtfed.storage.files import translate_write_errors
 
 _COLUMNS = ["subject_id", "time", "code", "numeric_value", "text_value", "unit"]
 _ROW_GROUP_SIZE = 8192
@@ -25,10 +30,12 @@ class EventImporter:
         scratch_directory: Path,
         options: ImportOptions,
         zones: ZoneTracker,
+        history: ExportHistory,
         report_progress: ProgressCallback,
     ) -> None:
         self._scratch_directory, self._options, self._zones = scratch_directory, options, zones
-        self._report_progress = report_progress
+        self._history, self._report_progress = history, report_progress
+        self._outdated_codes: dict[FileParser, list[str]] = {}
         self._batches: list[tuple[FileParser, Path]] = []
         self.subjects = pl.DataFrame(
             schema={"identifier": pl.String, "subject_id": pl.Int64, "row_count": pl.get_index_type()}
@@ -59,23 +66,28 @@ class EventImporter:
         for batch in shards.iterate_batches(["code", "text_value"]):
             self._words.observe_results(batch, "code", pl.lit(None), pl.col("text_value").cast(pl.String))
         self._resolve_batches(subjects.join(assignments, on="subject_id"))
-        # A result replaces a stored one of the same time, but one day can have several results.
-        # Release 0.2.0 stored a date as 00:00, so both times that stand for a date have one key.
-        local_time = pl.col("time") + self._zones.utc_offset
-        key = [
-            *map(pl.col, ("subject_id", "code")),
-            pl.when(is_date(local_time)).then(local_time.dt.truncate("1d")).otherwise(local_time),
-            pl.when(is_date(local_time)).then(
-                pl.coalesce("text_value", pl.col("numeric_value").cast(pl.String))
-            ),
-        ]
         indexes = assignments["shard_index"].unique()
         for completed_count, index in enumerate(indexes, 1):
             rows = self._scan_batches().filter(shard_index=index).collect()
-            stored = shards.read_shard(index, rows.select(_COLUMNS).schema)
-            rows = self._correct_births(rows, stored).select(*_COLUMNS, "is_primary")
-            shards.merge_rows(index, stored, _complete_units(rows, stored), key)
+            self._merge_shard(shards, index, rows)
             self._report_progress("Writing shards", completed_count, len(indexes))
+
+    def _merge_shard(self, shards: ShardSet, index: int, rows: pl.DataFrame) -> None:
+        schema, zone, utc_offset = (
+            rows.select(_COLUMNS).schema,
+            shards.get_zone(index),
+            self._zones.utc_offset,
+        )
+        stored = shards.read_shard(index, pl.Schema({**schema, OFFSET_COLUMN: pl.Int32()}))
+        comparable = convert_stored_rows(stored, schema)
+        comparable = comparable.with_columns(local_time=select_local_time(comparable, zone, utc_offset))
+        has_other_offset = pl.col("local_time") != localize_times(rows["time"], zone, utc_offset)
+        offset = (pl.col("local_time") - pl.col("time")).dt.total_seconds().cast(pl.Int32)
+        rows = rows.with_columns(pl.when(has_other_offset).then(offset).alias(OFFSET_COLUMN))
+        rows = _complete_units(self._correct_births(rows, comparable), comparable)
+        rows = rows.with_columns(local_time=select_local_time(rows, zone, utc_offset))
+        key = create_event_key(comparable, rows, self._options.dated_results)
+        self._history.check_corrections(shards.merge_rows(index, stored, comparable, rows, _COLUMNS, key))
 
     def _scan_batches(self) -> pl.LazyFrame:
         return pl.scan_parquet([path for _, path in self._batches], glob=False)
@@ -84,13 +96,15 @@ class EventImporter:
         required_columns = ["subject_id", "time"] + ([] if self._options.is_wide else ["code"])
         with open_export(path, required_columns, self._options) as (table, file):
             parser = FileParser(table, self._options, self._zones, has_labels=False)
+            codes: set[str] = set()
             for batch in parser.iterate_batches(read_event_rows(table)):
                 batch = batch.with_columns(
                     unit=pl.coalesce("value_unit", pl.when(~is_missing("unit")).then("unit"))
                 )
                 self._summarize_batch(parser.summary, batch)
                 batch_path = self._scratch_directory / f"{len(self._batches)}.parquet"
-                batch.write_parquet(batch_path, compression="lz4")
+                _write_batch(batch_path, batch)
+                codes.update(batch["name"].unique())
                 self._batches.append((parser, batch_path))
                 if file.seekable():
                     self._report_progress(f"Reading {path.name}", file.tell(), path.stat().st_size)
@@ -98,11 +112,14 @@ class EventImporter:
             parser.summary.diagnostics or not self._options.is_append
         ):
             raise DataError(f"{path} has no row with a subject_id and a code")
+        self.codes |= codes
+        self._outdated_codes[parser] = self._history.add_file(
+            path, codes, parser.latest_time_us, is_label=False
+        )
         return parser.summary
 
     def _summarize_batch(self, summary: FileSummary, batch: pl.DataFrame) -> None:
         summary.imported_row_count += batch.height
-        self.codes.update(batch["name"].unique())
         number = pl.coalesce("number_0", "number_1")
         self._words.observe_results(batch, "name", number, pl.col("value"))
         results = batch.select("name", pl.col("unit").fill_null(""), "line", number).drop_nulls()
@@ -134,19 +151,22 @@ class EventImporter:
             batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=number)
             description = "value is not a number, kept only as text_value"
             record_remark(parser.summary, description, batch.filter(is_text), "value")
-            batch.select(
+            batch = parser.add_times(batch, ~is_birth("name")).select(
                 "identifier",
+                "time",
+                "local_time",
                 "numeric_value",
                 "unit",
                 "has_century",
                 "line",
                 batch_index=batch_index,
-                time=parser.select_time(~is_birth("name")),
+                path=pl.lit(format_path(parser.summary.path), pl.Categorical),
+                is_outdated=pl.col("name").is_in(self._outdated_codes[parser]),
                 code="name",
                 text_value=pl.when(has_text).then("value"),
-            ).join(assignments, on="identifier", maintain_order="left").drop("identifier").sort(
-                "shard_index", maintain_order=True
-            ).write_parquet(path, compression="lz4", row_group_size=_ROW_GROUP_SIZE)
+            )
+            batch = batch.join(assignments, on="identifier", maintain_order="left").drop("identifier")
+            _write_batch(path, batch.sort("shard_index", maintain_order=True))
 
     def _correct_births(self, rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:
         """Report births after most of the subject's events, and move those with a two-digit year."""
@@ -170,10 +190,18 @@ class EventImporter:
         )
 
 
+def _write_batch(path: Path, batch: pl.DataFrame) -> None:
+    """Polars would report a full disk as an error of its own, without the path."""
+    content = io.BytesIO()
+    batch.write_parquet(content, compression="lz4", row_group_size=_ROW_GROUP_SIZE)
+    with translate_write_errors(path):
+        path.write_bytes(content.getbuffer())
+
+
 def _complete_units(rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:
     """Give a result without a unit the unit of the equal stored result, which it would otherwise erase."""
     key = _COLUMNS[:4]
-    units = stored.select(_COLUMNS).cast(rows.select(_COLUMNS).schema).drop_nulls("unit")
+    units = stored.select(_COLUMNS).drop_nulls("unit")
     units = units.select(*key, stored_unit="unit").unique(key, keep="first")
     rows = rows.join(units, key, "left", nulls_equal=True, maintain_order="left")
     return rows.with_columns(unit=pl.coalesce("unit", "stored_unit")).drop("stored_unit")

@@ -10,6 +10,7 @@ import polars as pl
 from mtfed.data import directory as layout
 from mtfed.data.identifiers import read_original_identifiers
 from mtfed.data.importing.events import EventImporter
+from mtfed.data.importing.exports import ExportHistory
 from mtfed.data.importing.labels import LabelImporter
 from mtfed.data.importing.records import ImportOptions, ImportSummary, LabelSource
 from mtfed.data.importing.shards import ShardSet
@@ -19,9 +20,9 @@ from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.mapping import CodeMapping, read_directory_mapping, read_mapping
 from mtfed.data.meds import MedsReader, list_label_candidates
 from mtfed.data.meds_writer import write_metadata, write_table
-from mtfed.data.output import stage_output, stage_update
+from mtfed.data.output import check_empty, stage_update
 from mtfed.data.parquet import ParquetReader, translate_errors
-from mtfed.protocol.errors import ConfigurationError, DataError
+from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 
@@ -36,20 +37,19 @@ def import_csv(
     """Write or extend a MEDS directory. After an error, `output_directory` is unchanged."""
     options = options or ImportOptions()
     events_directory = output_directory / layout.EVENTS_DIRECTORY
-    if events_directory.exists() and not options.is_append:
-        raise ConfigurationError(
-            f"output directory {output_directory} is not empty; choose a new one, or pass --append"
-        )
-    stage = stage_update if events_directory.exists() else stage_output
-    with stage(output_directory) as staging, tempfile.TemporaryDirectory(dir=staging) as scratch:
+    with stage_update(output_directory) as staging, tempfile.TemporaryDirectory(dir=staging) as scratch:
+        if not events_directory.exists():
+            check_empty(output_directory)
+        elif not options.is_append:
+            check_empty(output_directory, "choose a new one, or pass --append")
         (staging / layout.METADATA_FILE).parent.mkdir()
         mapping = _stage_mapping(output_directory, staging, options.mapping_path)
         shards = ShardSet(events_directory, staging / layout.EVENTS_DIRECTORY, "time")
-        zones = ZoneTracker(output_directory, has_zoned_columns=shards.has_zoned_columns)
+        zones, history = ZoneTracker(output_directory, shards), ExportHistory(output_directory)
 
-        label_importer = LabelImporter(output_directory, options, zones)
+        label_importer = LabelImporter(output_directory, options, zones, history)
         files = [label_importer.read_file(source) for source in labels]  # Small, so their errors come early.
-        event_importer = EventImporter(Path(scratch), options, zones, report_progress)
+        event_importer = EventImporter(Path(scratch), options, zones, history, report_progress)
         files += event_importer.read_files(list(event_paths))
         if not (shards.files or event_importer.codes):
             raise DataError(
@@ -58,7 +58,7 @@ def import_csv(
 
         check_units(shards, event_importer.unit_locations, mapping)
         subjects = _resolve_subjects(output_directory, shards, event_importer, label_importer, options)
-        tasks = label_importer.write_tasks(staging, subjects, has_zoned_columns=shards.has_zoned_columns)
+        tasks = label_importer.write_tasks(staging, subjects, zone=shards.zone)
         event_importer.write_shards(shards, subjects.select("identifier", "subject_id"))
 
         codes = event_importer.codes.union(
@@ -68,12 +68,8 @@ def import_csv(
         _write_metadata(output_directory, staging, subjects, pl.Series("code", sorted(codes)))
         mapped_count = _write_identifiers(staging, subjects)
         zones.write_record(staging)
-    is_zone_unknown = bool(shards.files) and not (zones.is_recorded or shards.has_zoned_columns)
+        history.write_record(staging)
     warnings = []
-    if is_zone_unknown and zones.has_zone:
-        warnings.append(
-            f"the new times were converted to UTC; make sure that {output_directory} was in UTC too"
-        )
     with contextlib.suppress(DataError):  # The import is committed, even if other stored files are invalid.
         if list_label_candidates(output_directory, list(codes)):
             warnings += [

@@ -2,6 +2,7 @@
 
 import re
 import unicodedata
+from datetime import timedelta
 from pathlib import Path
 
 import msgspec
@@ -9,20 +10,26 @@ import polars as pl
 
 from mtfed.data.directory import LABEL_COLUMNS_FILE, LABELS_DIRECTORY
 from mtfed.data.import_records import LabelColumnRecord, read_record
+from mtfed.data.importing.exports import ExportHistory
 from mtfed.data.importing.layouts import open_export, read_label_rows
-from mtfed.data.importing.parsing import FileParser, is_placeholder, record_remark
+from mtfed.data.importing.parsing import FileParser, format_path, is_placeholder, record_remark
 from mtfed.data.importing.records import FileSummary, ImportOptions, LabelSource, TaskSummary
-from mtfed.data.importing.shards import ShardSet
+from mtfed.data.importing.shards import ShardSet, convert_stored_rows
 from mtfed.data.importing.units import stage_label_unit
 from mtfed.data.importing.zones import ZoneTracker
-from mtfed.data.meds import ROW_KEY
+from mtfed.data.meds import ROW_KEY, ROW_SCHEMA
 from mtfed.protocol.base import Name, format_json
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.text import has_control_character
 
+_EXTENSION = re.compile(r"(\.(csv|tsv|psv|txt|tab|dat))*(\.gz)?$", re.IGNORECASE)
+
 
 class LabelImporter:
-    def __init__(self, directory: Path, options: ImportOptions, zones: ZoneTracker) -> None:
+    def __init__(
+        self, directory: Path, options: ImportOptions, zones: ZoneTracker, history: ExportHistory
+    ) -> None:
+        self._history = history
         self._directory, self._options, self._zones = directory / LABELS_DIRECTORY, options, zones
         self._stored_record = read_record(directory / LABEL_COLUMNS_FILE, LabelColumnRecord)
         self._columns = dict(self._stored_record.columns) if self._stored_record else {}
@@ -33,7 +40,9 @@ class LabelImporter:
     def read_file(self, source: LabelSource) -> FileSummary:
         with open_export(source.path, ROW_KEY, self._options) as (table, _):
             parser = FileParser(table, self._options, self._zones, has_labels=True)
-            task = source.task or source.path.name.partition(".")[0]
+            task = source.task or _EXTENSION.sub("", source.path.name)
+            if not source.task and table.find_column("task") is None:
+                self._check_file_name(source.path, task)
             row_source = read_label_rows(table, task)
             batches = list(parser.iterate_batches(row_source))
         if not any(batch.height for batch in batches):
@@ -60,11 +69,13 @@ class LabelImporter:
             record_remark(parser.summary, description, rows.filter("is_date"), "time")
         parser.summary.imported_row_count = rows.height
         self.subject_ids.update(rows.select("identifier", "subject_id").unique().iter_rows())
-        self._files.append((parser, rows.with_columns(task=pl.col("name").replace(names))))
+        tasks = self._history.add_file(source.path, set(names.values()), parser.latest_time_us, is_label=True)
+        rows = rows.with_columns(task=pl.col("name").replace(names))
+        self._files.append((parser, rows.with_columns(is_outdated=pl.col("task").is_in(tasks))))
         return parser.summary
 
     def write_tasks(
-        self, staging_directory: Path, subjects: pl.DataFrame, *, has_zoned_columns: bool
+        self, staging_directory: Path, subjects: pl.DataFrame, *, zone: str | None
     ) -> dict[str, TaskSummary]:
         """`subjects` has `subject_id` and `has_events` for each `identifier`."""
         if not self._files:
@@ -72,13 +83,15 @@ class LabelImporter:
         if (record := LabelColumnRecord(columns=self._columns)) != self._stored_record:
             (staging_directory / LABEL_COLUMNS_FILE).write_bytes(format_json(record))
         labels = pl.concat(
-            rows.select(
+            parser.add_times(rows, pl.lit(self._options.prediction_date == "end")).select(
                 "identifier",
+                "is_outdated",
                 "task",
                 "line",
                 "unit",
-                path=pl.lit(str(parser.summary.path)),
-                prediction_time=parser.select_time(pl.lit(self._options.prediction_date == "end")),
+                path=pl.lit(format_path(parser.summary.path)),
+                prediction_time="time",
+                date_time=pl.when("is_date").then("local_time"),
                 label=pl.coalesce(parser.select_number(), "number_0", "number_1").cast(pl.Float32),
                 is_float=pl.col("value_column") == "float_value",
             )
@@ -89,17 +102,27 @@ class LabelImporter:
             shards = ShardSet(
                 self._directory / task, staging_directory / LABELS_DIRECTORY / task, "prediction_time"
             )
-            shards.has_zoned_columns |= has_zoned_columns
+            shards.zone = shards.zone or zone
             if not (shards.files or rows["has_events"].any()):
                 raise DataError(
                     f"no subject with a {task} label has events: {_locate_row(rows, 0)} has subject_id "
                     f"{rows['identifier'][0]!r}, and the events have identifiers like "
                     f"{subjects.filter('has_events')['identifier'].min()!r}"
                 )
-            summaries[task] = _write_task(shards, task, rows)
+            rows = _adopt_stored_times(shards, rows, self._zones.offsets)
+            summaries[task] = _write_task(shards, task, rows, self._history)
             if summaries[task].type == "regression":
                 stage_label_unit(self._directory.parent, staging_directory, task, rows)
         return summaries
+
+    def _check_file_name(self, path: Path, task: str) -> None:
+        """Refuse a name such as mortality.30d.csv beside the task `mortality`: its suffix may be a date."""
+        stem = self._task_names.get(_normalize_task(task.partition(".")[0]))
+        if stem and _normalize_task(task) not in self._task_names:
+            raise DataError(
+                f"{path} may hold labels of the task {stem!r} or of a new task {task!r}; "
+                "pass --labels TASK=FILE"
+            )
 
     def _resolve_task_name(self, path: Path, spelling: str) -> str:
         """Return the stored spelling of a task's name, or else the first that was passed."""
@@ -124,7 +147,24 @@ def _locate_row(rows: pl.DataFrame, index: int) -> str:
     return f"{rows['path'][index]}, line {rows['line'][index]}"
 
 
-def _write_task(shards: ShardSet, task: str, rows: pl.DataFrame) -> TaskSummary:
+def _adopt_stored_times(shards: ShardSet, rows: pl.DataFrame, offsets: set[int]) -> pl.DataFrame:
+    """Give a label that has only a date the time at which that date is stored under another offset."""
+    if len(offsets) == 1 or not shards.files:
+        return rows
+    dates = rows.select("subject_id", "date_time").drop_nulls().unique()
+    candidates = pl.concat(
+        dates.with_columns(prediction_time=pl.col("date_time") - timedelta(seconds=offset))
+        for offset in sorted(offsets)
+    )
+    stored = pl.concat(batch.cast(ROW_SCHEMA) for batch in shards.iterate_batches(ROW_KEY))
+    matches = candidates.join(stored, ROW_KEY, "semi", maintain_order="left").unique(
+        dates.columns, keep="first"
+    )
+    rows = rows.join(matches, dates.columns, "left", suffix="_stored", maintain_order="left")
+    return rows.with_columns(prediction_time=pl.coalesce("prediction_time_stored", "prediction_time"))
+
+
+def _write_task(shards: ShardSet, task: str, rows: pl.DataFrame, history: ExportHistory) -> TaskSummary:
     rows = rows.unique([*ROW_KEY, "label"], keep="first", maintain_order=True)
     if (conflicts := rows.filter(rows.select(ROW_KEY).is_duplicated())).height:
         conflicts = conflicts.sort(ROW_KEY, maintain_order=True)
@@ -143,11 +183,12 @@ def _write_task(shards: ShardSet, task: str, rows: pl.DataFrame) -> TaskSummary:
         )
     label = pl.col("label")
     value = label.cast(pl.Boolean).alias("boolean_value") if is_binary else label.alias("float_value")
-    labels = rows.select(*ROW_KEY, value)
+    labels, schema = rows.with_columns(value), rows.select(*ROW_KEY, value).schema
     assignments = shards.assign_shards(labels.group_by("subject_id").len("row_count"))
     for (index,), group in labels.join(assignments, on="subject_id").group_by("shard_index"):
-        stored = shards.read_shard(index, labels.schema)
-        shards.merge_rows(index, stored, group.drop("shard_index"), list(map(pl.col, ROW_KEY)))
+        stored = shards.read_shard(index, schema)
+        comparable, key = convert_stored_rows(stored, schema), list(map(pl.col, ROW_KEY))
+        history.check_corrections(shards.merge_rows(index, stored, comparable, group, schema.names(), key))
     return TaskSummary(
         type="binary" if is_binary else "regression",
         label_count=rows.height,

@@ -7,6 +7,7 @@ until the end of the file has shown which one applies.
 import itertools
 from collections.abc import Callable, Iterator
 from datetime import UTC, date, datetime, timedelta
+from pathlib import Path
 from typing import Any
 
 import polars as pl
@@ -30,14 +31,15 @@ BATCH_ROW_COUNT = 200_000
 
 _EPOCH = datetime(1970, 1, 1)
 _UTC_EPOCH = _EPOCH.replace(tzinfo=UTC)
+_FIRST_STANDARD_YEAR = 1972
 _MICROSECOND = timedelta(microseconds=1)
 _MISSING_IDENTIFIERS = ["", "null", "\\n", "nan", "na", "n/a", "#n/a", "none"]
 _EVENT_COLUMNS = {"identifier": "subject_id", "time": "time", "name": "code", "value": "numeric_value"}
 _LABEL_COLUMNS = {"identifier": "subject_id", "time": "prediction_time", "name": "task", "value": "label"}
 _FIELDS = ("identifier", "time", "name", "value", "unit", "value_column")
 _TIME_SCHEMA = {
-    **dict.fromkeys(["time_0", "time_1"], pl.Int64),
-    **dict.fromkeys(["is_date", "has_zone", "has_century"], pl.Boolean),
+    **dict.fromkeys(["time_0", "time_1", "offset"], pl.Int64),
+    **dict.fromkeys(["is_date", "has_century"], pl.Boolean),
 }
 _VALUE_SCHEMA = {
     **dict.fromkeys(["number_0", "number_1"], pl.Float64),
@@ -51,6 +53,11 @@ def is_placeholder(*time_columns: str) -> pl.Expr:
     day = pl.coalesce(time_columns).cast(TIME_TYPE).dt.date()
     is_epoch = day.is_in([date(year, 1, 1) for year in EPOCH_YEARS])
     return (day <= date(1904, 1, 1)) | is_epoch | (day >= date(9999, 1, 1))
+
+
+def format_path(path: Path) -> str:
+    """Escape the bytes of a name that is not UTF-8, which a Polars string cannot hold."""
+    return str(path).encode(errors="backslashreplace").decode()
 
 
 def is_missing(field: str) -> pl.Expr:
@@ -76,6 +83,7 @@ class FileParser:
         self._dates = DateOrderResolver(table.path, options.date_order)
         self._numbers = DecimalMarkResolver(table, options.number_format, "pass --number-format")
         self.summary = FileSummary(table.path)
+        self.latest_time_us = 0
 
     def iterate_batches(self, source: RowSource) -> Iterator[pl.DataFrame]:
         """Yield batches that have the same columns for every layout of a file."""
@@ -93,15 +101,20 @@ class FileParser:
             batch = self._parse_batch(pl.DataFrame({"line": lines, **columns}).with_columns(**defaults))
             yield batch.select("line", *_FIELDS, "subject_id", *_TIME_SCHEMA, *_VALUE_SCHEMA)
 
-    def select_time(self, is_end_of_day: pl.Expr) -> pl.Expr:
-        """Return each row's time. Call it after the last batch of the last file.
+    def add_times(self, batch: pl.DataFrame, is_end_of_day: pl.Expr) -> pl.DataFrame:
+        """Set each row's `time` and `local_time`. Call it after the last batch of the last file.
 
         A date without a time of day gives the start of that day, or its end where `is_end_of_day` holds.
         """
-        index = self._dates.resolve_index()
-        offset = pl.when("has_zone").then(0).otherwise(self._zones.utc_offset // _MICROSECOND)
-        time_of_day = pl.when(pl.col("is_date") & is_end_of_day).then(END_OF_DAY // _MICROSECOND).otherwise(0)
-        return (pl.coalesce(f"time_{index}", f"time_{1 - index}") - offset + time_of_day).cast(TIME_TYPE)
+        index, is_end = self._dates.resolve_index(), pl.col("is_date") & is_end_of_day
+        time_of_day = pl.when(is_end).then(END_OF_DAY // _MICROSECOND).otherwise(0)
+        time = (pl.coalesce(f"time_{index}", f"time_{1 - index}") + time_of_day).cast(TIME_TYPE)
+        default_offset = self._zones.select_offset(time, is_end)
+        return batch.with_columns(
+            time=time
+            - pl.duration(seconds=pl.when(pl.col("offset").is_null()).then(default_offset).otherwise(0)),
+            local_time=time + pl.duration(seconds=pl.col("offset").fill_null(0)),
+        )
 
     def select_number(self) -> pl.Expr:
         """Return each row's number. Call it after the last batch."""
@@ -136,6 +149,8 @@ class FileParser:
             batch, "identifier", lambda _, text: (map_identifier(text),), {"subject_id": pl.Int64}
         )
         batch = self._parse_column(batch, "time", self._parse_time, _TIME_SCHEMA)
+        times = batch.remove(is_placeholder("time_0", "time_1")).select(pl.min_horizontal("time_0", "time_1"))
+        self.latest_time_us = max(self.latest_time_us, times.max().item() or 0)
         parse_value = _parse_label if self._has_labels else _parse_result
         batch = self._parse_column(batch, "value", lambda _, text: parse_value(text), _VALUE_SCHEMA)
         self._observe_values(batch)
@@ -171,7 +186,7 @@ class FileParser:
 
     def _parse_time(self, line_number: int, text: str) -> tuple[object, ...]:
         if text.lower() in MISSING_MARKERS:
-            return None, None, False, False, True
+            return None, None, None, False, True
         if self._options.time_unit:
             cell = parse_offset(text, self._options.time_unit)
         else:
@@ -183,12 +198,17 @@ class FileParser:
         if has_zone not in self._zone_kinds and (has_zone or cell.has_time_of_day):
             self._zone_kinds.add(has_zone)
             column = f"column {self._column_names['time']} of {self._table.path}"
-            self._zones.observe_offset(f"{column} (line {line_number}: {text!r})", offset)
+            self._zones.observe_zone(f"{column} (line {line_number}: {text!r})", has_zone=has_zone)
+        seconds = None if offset is None else int(offset.total_seconds())
+        # Before standard time, a zone's offset was the local mean time, as on a placeholder date.
+        for reading in filter(None, cell.readings if seconds is not None else ()):
+            if _FIRST_STANDARD_YEAR <= reading.year < 9999:
+                self._zones.observe_offset(reading.date(), seconds or 0, is_label=self._has_labels)
         if first == second:
             second = None
         else:
             self._dates.observe_cell(line_number, text, cell.readings)
-        flags = not cell.has_time_of_day, has_zone, cell.has_century
+        flags = seconds, not cell.has_time_of_day, cell.has_century
         return _count_microseconds(first), _count_microseconds(second), *flags
 
 

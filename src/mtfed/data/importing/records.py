@@ -27,6 +27,8 @@ class ImportOptions:
     """Whether a quotation mark is an ordinary character."""
     similar_identifiers: Literal["same", "distinct"] | None = None
     """Whether spellings such as 00417 and 417 are one subject. None refuses them."""
+    dated_results: Literal["add", "replace"] | None = None
+    """What a result with only a date does to another stored one of that date. None refuses it."""
     mapping_path: Path | None = None
     """The code mapping to store in the output directory."""
 

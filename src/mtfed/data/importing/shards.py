@@ -1,13 +1,18 @@
 """Merging imported rows into the shards of a MEDS directory's events, or of one task's labels."""
 
 from collections.abc import Iterator, Sequence
+from datetime import datetime
 from pathlib import Path
 
 import polars as pl
+import pyarrow as pa
 
+from mtfed.data.dates import select_event_date_time
 from mtfed.data.delta_log import LOG_DIRECTORY
 from mtfed.data.directory import list_parquet_files
 from mtfed.data.importing.records import ChangeCounts
+from mtfed.data.local_times import OFFSET_COLUMN
+from mtfed.data.meds import TIME_TYPE, VALUE_COLUMNS
 from mtfed.data.meds_writer import write_table
 from mtfed.data.parquet import ParquetReader, translate_errors
 from mtfed.protocol.errors import DataError
@@ -16,6 +21,7 @@ SHARD_ROW_COUNT = 2_000_000
 
 _HAS_VALUE = pl.any_horizontal(pl.col("^.*_value$").is_not_null())
 _ASSIGNMENT_SCHEMA = pl.Schema({"subject_id": pl.Int64, "shard_index": pl.Int64})
+_NANOSECOND_RANGE = (datetime(1678, 1, 1), datetime(2262, 1, 1))
 
 
 class ShardSet:
@@ -33,7 +39,15 @@ class ShardSet:
             )
         self.files = [file for file in map(ParquetReader, list_parquet_files(directory)) if file.row_count]
         self._paths = [file.path for file in self.files]
-        self.has_zoned_columns = any(time_column in _list_zoned_columns(file) for file in self.files)
+        self._zones = {
+            file.path: file.get_zone(time_column)
+            for file in self.files
+            if any(batch[time_column].count() for batch in file.iterate_batches([time_column]))
+        }
+        self.has_times = bool(self._zones)
+        # Releases up to 0.3.1 replaced the zone of each shard that they changed with UTC.
+        self.zone = min(filter(None, self._zones.values()), key=lambda zone: zone == "UTC", default=None)
+        """The time zone of the stored times, and so of a new file."""
         self.changes = ChangeCounts()
         tables = (
             batch.unique().with_columns(shard_index=pl.lit(index, pl.Int64))
@@ -76,48 +90,91 @@ class ShardSet:
             ]
         ).with_columns(is_primary=pl.col("subject_id").is_first_distinct())
 
+    def get_zone(self, index: int) -> str | None:
+        return self._zones.get(self._paths[index], self.zone)
+
     def read_shard(self, index: int, schema: pl.Schema) -> pl.DataFrame:
-        """Return every stored column of a shard, and at least those of `schema`."""
-        files = self.files[index : index + 1]
-        batches = (batch for file in files for batch in file.iterate_batches(list(file.column_types)))
-        with translate_errors(self._paths[index]):
-            return pl.concat([schema.to_frame(), *batches], how="diagonal_relaxed")
+        """Return every stored column of a shard, and at least those of `schema`. A date becomes a time."""
+        if index >= len(self.files):
+            return schema.to_frame()
+        file, name = self.files[index], self._time_column
+        with translate_errors(file.path):
+            stored = pl.concat(file.iterate_batches(list(file.column_types)))
+            missing = (pl.lit(None, schema[other]).alias(other) for other in schema if other not in stored)
+            stored = stored.with_columns(missing)
+            if stored[name].dtype == pl.Date:
+                return stored.with_columns(self._select_date_time())
+            has_nanoseconds = stored[name].dtype == pl.Datetime("ns")
+            return stored if has_nanoseconds else stored.cast({name: TIME_TYPE})
 
     def merge_rows(
-        self, index: int, stored: pl.DataFrame, rows: pl.DataFrame, key: Sequence[pl.Expr]
-    ) -> None:
+        self,
+        index: int,
+        stored: pl.DataFrame,
+        comparable: pl.DataFrame,
+        rows: pl.DataFrame,
+        columns: Sequence[str],
+        key: Sequence[pl.Expr],
+    ) -> pl.DataFrame:
         """Replace the `stored` rows that share a `key` with `rows`, and stage the shard if it changed.
 
-        A row without a value, such as an order, corrects no value.
+        `comparable` is `stored` with the types of `rows`, and two rows are equal if their `columns` are. A
+        row without a value, such as an order, corrects no value. Return the `rows` that correct one.
         """
-        primary_rows, rows = rows.filter("is_primary").drop("is_primary"), rows.drop("is_primary")
-        added, replaced_indexes = primary_rows, pl.Series(dtype=pl.get_index_type())
+        primary_rows = rows.filter("is_primary")
+        added, replaced_indexes, corrections = (
+            primary_rows,
+            pl.Series(dtype=pl.get_index_type()),
+            rows.clear(),
+        )
         if stored.height:
-            comparable = stored.select(rows.columns).cast(rows.schema)
-            added = added.join(comparable, rows.columns, "anti", nulls_equal=True, maintain_order="left")
-            others = comparable.with_row_index().join(primary_rows, rows.columns, "anti", nulls_equal=True)
+            added = added.join(comparable, columns, "anti", nulls_equal=True, maintain_order="left")
+            others = comparable.with_columns(stored_index=pl.int_range(pl.len(), dtype=pl.get_index_type()))
+            others = others.join(primary_rows, columns, "anti", nulls_equal=True)
             replaced_indexes = pl.concat(
-                old_rows.join(new_rows, key, "semi", nulls_equal=True)["index"]
+                old_rows.join(new_rows, key, "semi", nulls_equal=True)["stored_index"]
                 for old_rows, new_rows in (
                     (others.filter(_HAS_VALUE), rows.filter(_HAS_VALUE)),
                     (others.remove(_HAS_VALUE), rows),
                 )
             )
+            changed = others.filter(_HAS_VALUE).join(rows, columns, "anti", nulls_equal=True)
+            corrections = rows.filter(_HAS_VALUE).join(changed, key, "semi", nulls_equal=True)
         self.changes.added_row_count += added.height
         self.changes.replaced_row_count += len(replaced_indexes)
         self.changes.unchanged_row_count += primary_rows.height - added.height
-        if not added.height and replaced_indexes.is_empty():
-            return
-        kept = stored.filter(~pl.int_range(pl.len()).is_in(replaced_indexes.implode()))
-        shard = pl.concat([kept, added], how="diagonal_relaxed")
-        if "unit" in shard and not shard["unit"].count():
-            shard = shard.drop("unit")
-        zoned_columns = {name for file in self.files[index : index + 1] for name in _list_zoned_columns(file)}
-        zoned_columns |= {self._time_column} if self.has_zoned_columns else set()
-        shard = shard.with_columns(pl.col(name).dt.replace_time_zone("UTC") for name in zoned_columns)
-        path = self._staging_directory / self._paths[index].relative_to(self._directory)
-        write_table(path, shard.sort("subject_id", self._time_column, maintain_order=True))
+        if added.height or len(replaced_indexes):
+            kept = stored.filter(~pl.int_range(pl.len()).is_in(replaced_indexes.implode()))
+            self._write_shard(index, kept, added.select(*columns, pl.col(f"^{OFFSET_COLUMN}$")))
+        return corrections
+
+    def _select_date_time(self) -> pl.Expr:
+        name = self._time_column
+        return select_event_date_time() if name == "time" else pl.col(name).cast(TIME_TYPE)
+
+    def _write_shard(self, index: int, kept: pl.DataFrame, added: pl.DataFrame) -> None:
+        """Keep the stored time zone, and each stored type that can hold the `added` values."""
+        name = self._time_column
+        types = dict(self.files[index].column_types) if index < len(self.files) else {}
+        if added[name].is_between(*_NANOSECOND_RANGE).all():
+            added = added.cast({name: kept[name].dtype})
+        shard = pl.concat([kept, added], how="diagonal_relaxed").sort("subject_id", name, maintain_order=True)
+        shard = shard.drop(
+            column
+            for column in ("unit", OFFSET_COLUMN)
+            if column in shard and column not in types and not shard[column].count()
+        )
+        data_type = types.pop(name, pa.null())
+        if pa.types.is_date(data_type):
+            dates = shard.with_columns(pl.col(name).dt.date())
+            shard = dates if dates.select(self._select_date_time())[name].equals(shard[name]) else shard
+        if shard[name].dtype != pl.Date:
+            types[name] = pa.timestamp(getattr(data_type, "unit", "us"), self.get_zone(index))
+        write_table(self._staging_directory / self._paths[index].relative_to(self._directory), shard, types)
 
 
-def _list_zoned_columns(file: ParquetReader) -> list[str]:
-    return [name for name, data_type in file.column_types.items() if getattr(data_type, "tz", None)]
+def convert_stored_rows(stored: pl.DataFrame, schema: pl.Schema) -> pl.DataFrame:
+    """Give the columns of `schema` the types of imported rows."""
+    if names := [name for name in VALUE_COLUMNS if name in stored]:
+        stored = stored.with_columns(numeric_value=pl.coalesce(pl.col(names).cast(pl.Float32)))
+    return stored.cast(schema)

@@ -1,36 +1,110 @@
-"""Keeping the times of a MEDS directory all local or all in UTC, across imports."""
+"""Keeping the times of a MEDS directory all local or all in UTC, and finding when a local day ends."""
 
-from datetime import timedelta
+import functools
+from collections import defaultdict
+from datetime import date, datetime, timedelta
 from pathlib import Path
+
+import polars as pl
 
 from mtfed.data.directory import IMPORT_FILE
 from mtfed.data.import_records import ZoneRecord, read_record
+from mtfed.data.importing.shards import ShardSet
+from mtfed.data.local_times import OFFSET_COLUMN, localize_times
 from mtfed.data.meds import TimeZoneCheck
 from mtfed.protocol.base import format_json
+from mtfed.protocol.errors import DataError
+
+_DAYLIGHT_SAVING_SECONDS = 3600
+_SEASONS = pl.Series([datetime(2020, 1, 1), datetime(2020, 7, 1)])
 
 
 class ZoneTracker(TimeZoneCheck):
-    def __init__(self, directory: Path, *, has_zoned_columns: bool) -> None:
+    """Offsets are in seconds. The properties are valid after the last file has been read."""
+
+    def __init__(self, directory: Path, shards: ShardSet) -> None:
         super().__init__()
+        self._directory, self._shards = directory, shards
         self._record = read_record(directory / IMPORT_FILE, ZoneRecord)
-        self.is_recorded = self._record is not None
-        if has_zoned_columns:
+        self._recorded_offset = (self._record and self._record.utc_offset_seconds) or 0
+        self._has_observed_time = False
+        self._offsets_by_day: defaultdict[date, set[int]] = defaultdict(set)
+        self._first_offsets: dict[bool, int] = {}
+        """The first offset other than UTC, by whether a label has it."""
+        if shards.zone:
             self.observe_column(f"the data in {directory}", has_zone=True)
         if self._record:
             has_zone = self._record.utc_offset_seconds is not None
             self.observe_column(f"an earlier import into {directory}", has_zone=has_zone)
 
-    @property
-    def utc_offset(self) -> timedelta:
-        """The offset at which a date without a zone begins."""
-        return timedelta(seconds=(self._record and self._record.utc_offset_seconds) or 0)
-
-    def observe_offset(self, description: str, offset: timedelta | None) -> None:
+    def observe_zone(self, description: str, *, has_zone: bool) -> None:
         """Raise `DataError` if some times have a zone and others have none."""
-        self.observe_column(description, has_zone=offset is not None)
-        seconds = None if offset is None else int(offset.total_seconds())
-        self._record = self._record or ZoneRecord(utc_offset_seconds=seconds)
+        self.observe_column(description, has_zone=has_zone)
+        self._has_observed_time = True
+        if has_zone and self._shards.has_times and not (self._record or self._shards.zone):
+            raise DataError(
+                f"{description} has a time zone, but the times in {self._directory} have none. If they are "
+                f"local, export local times without an offset. If they are in UTC, create {IMPORT_FILE} "
+                'with the offset of the local time, such as {"utc_offset_seconds": 28800}'
+            )
+
+    def observe_offset(self, day: date, offset: int, *, is_label: bool) -> None:
+        if offset or not is_label:  # Labels come from a script, which writes UTC in any zone.
+            self._offsets_by_day[day].add(offset)
+        if offset:
+            self._first_offsets.setdefault(is_label, offset)
+
+    @functools.cached_property
+    def utc_offset(self) -> timedelta:
+        """The directory's offset. It does not change once stored events rely on it."""
+        offset = self._recorded_offset
+        if not self._shards.has_times:
+            offset = self._first_offsets.get(False, offset or self._first_offsets.get(True, 0))
+        return timedelta(seconds=offset)
+
+    @functools.cached_property
+    def offsets(self) -> set[int]:
+        """Every offset of the stored events and the imported rows."""
+        offsets = {self._recorded_offset if self._record else int(self.utc_offset.total_seconds())}
+        batches = self._shards.iterate_batches([OFFSET_COLUMN])
+        stored = (batch[OFFSET_COLUMN].drop_nulls().unique() for batch in batches)
+        return offsets.union(*stored, *self._offsets_by_day.values())
+
+    def select_offset(self, local_time: pl.Expr, is_end_of_day: pl.Expr) -> pl.Expr:
+        """Return the offset of a time that states none.
+
+        Among the offsets of the adjacent days, or else among all, a day ends at the latest and starts at the
+        earliest. No prediction then uses an event too early.
+        """
+        zone = self._shards.zone
+        if zone and not localize_times(_SEASONS, zone, timedelta()).equals(_SEASONS):
+            return local_time.map_batches(functools.partial(_find_zone_offsets, zone), pl.Int64)
+        # Beside another zone, UTC is how a program writes times, and not the hospital's time.
+        is_utc_local = max(map(abs, self.offsets)) <= _DAYLIGHT_SAVING_SECONDS
+        offsets = self.offsets - (set() if is_utc_local else {0})
+        if len(offsets) == 1:
+            return pl.lit(min(offsets), pl.Int64)
+        adjacent: defaultdict[int, set[int]] = defaultdict(set)
+        for day, observed in self._offsets_by_day.items():
+            for shift in (-1, 0, 1):
+                adjacent[(day - date(1970, 1, 1)).days + shift] |= observed & offsets
+        lowest, highest = (
+            local_time.dt.epoch("d").replace_strict(
+                {day: select(values) for day, values in adjacent.items() if values},
+                default=select(offsets),
+                return_dtype=pl.Int64,
+            )
+            for select in (min, max)
+        )
+        return pl.when(is_end_of_day).then(lowest).otherwise(highest)
 
     def write_record(self, staging_directory: Path) -> None:
-        if self._record and not self.is_recorded:
-            (staging_directory / IMPORT_FILE).write_bytes(format_json(self._record))
+        seconds = int(self.utc_offset.total_seconds()) if self.has_zone else None
+        if self._has_observed_time and (record := ZoneRecord(utc_offset_seconds=seconds)) != self._record:
+            (staging_directory / IMPORT_FILE).write_bytes(format_json(record))
+
+
+def _find_zone_offsets(zone: str, local_times: pl.Series) -> pl.Series:
+    """The first estimate of the UTC times is wrong only near a change of the offset."""
+    times = local_times - (localize_times(local_times, zone, timedelta()) - local_times)
+    return (localize_times(times, zone, timedelta()) - times).dt.total_seconds()

@@ -1,0 +1,66 @@
+"""Recognizing an export that is older than one that was imported, whose corrections it would undo."""
+
+import time
+from collections.abc import Collection
+from pathlib import Path
+
+import polars as pl
+from blake3 import blake3
+
+from mtfed.data.directory import EXPORTS_FILE
+from mtfed.data.import_records import ExportAge, ExportRecord, read_record
+from mtfed.protocol.base import format_json
+from mtfed.protocol.errors import DataError
+
+
+class ExportHistory:
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / EXPORTS_FILE
+        empty = ExportRecord(modification_times_ns={}, codes={}, tasks={})
+        self._stored = stored = read_record(self._path, ExportRecord) or empty
+        self._record = ExportRecord(
+            modification_times_ns=dict(stored.modification_times_ns),
+            codes=dict(stored.codes),
+            tasks=dict(stored.tasks),
+        )
+
+    def add_file(
+        self, path: Path, names: Collection[str], latest_time_us: int, *, is_label: bool
+    ) -> list[str]:
+        """Record a file with the codes or tasks `names`, and return those that a newer file had.
+
+        Copying changes a modification time, so a file with later rows is never older, and a known content
+        keeps its first time.
+        """
+        if not names:
+            return []
+        modification_time = time.time_ns()
+        if path.is_file():
+            modification_time = self._record.modification_times_ns.setdefault(
+                blake3().update_mmap(path).hexdigest(), min(path.stat().st_mtime_ns, modification_time)
+            )
+        age = ExportAge(modification_time_ns=modification_time, latest_time_us=latest_time_us)
+        stored, ages = (record.tasks if is_label else record.codes for record in (self._stored, self._record))
+        outdated_names = [name for name in names if _is_older(age, stored.get(name, age))]
+        ages.update({name: age for name in names if not _is_older(age, ages.get(name, age))})
+        return outdated_names
+
+    def check_corrections(self, rows: pl.DataFrame) -> None:
+        """`rows` replace stored ones, and have `path`, `line` and `is_outdated`."""
+        if (outdated := rows.filter("is_outdated")).height:
+            path, line_number = outdated.sort("path", "line").select("path", "line").row(0)
+            raise DataError(
+                f"{path} is older than an export that was imported already, and its line {line_number} would "
+                f"replace a stored row. Import a current export. If this file has the correct rows, delete "
+                f"{self._path} first"
+            )
+
+    def write_record(self, staging_directory: Path) -> None:
+        if self._record != self._stored:
+            (staging_directory / EXPORTS_FILE).write_bytes(format_json(self._record))
+
+
+def _is_older(age: ExportAge, other: ExportAge) -> bool:
+    return (
+        age.modification_time_ns < other.modification_time_ns and age.latest_time_us <= other.latest_time_us
+    )

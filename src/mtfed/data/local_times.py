@@ -1,0 +1,32 @@
+"""The local time of events that are stored in UTC. It shows which of them have only a date."""
+
+from datetime import timedelta
+from pathlib import Path
+
+import polars as pl
+import pyarrow as pa
+from pyarrow import compute
+
+from mtfed.data.directory import IMPORT_FILE
+from mtfed.data.import_records import ZoneRecord, read_record
+
+OFFSET_COLUMN = "utc_offset_seconds"
+"""Not part of MEDS: the offset with which an event was imported, where it is not the directory's."""
+
+
+def read_utc_offset(directory: Path) -> timedelta:
+    record = read_record(directory / IMPORT_FILE, ZoneRecord)
+    return timedelta(seconds=(record and record.utc_offset_seconds) or 0)
+
+
+def localize_times(times: pl.Series, zone: str | None, utc_offset: timedelta) -> pl.Series:
+    """Convert UTC `times` to their column's `zone` or, without one, to the directory's `utc_offset`."""
+    if zone is None:
+        return times + utc_offset
+    return pl.Series(times.name, compute.local_timestamp(times.to_arrow().cast(pa.timestamp("us", zone))))
+
+
+def select_local_time(events: pl.DataFrame, zone: str | None, utc_offset: timedelta) -> pl.Expr:
+    """Return the `time` of `events` as its source wrote it."""
+    offset = pl.duration(seconds=OFFSET_COLUMN if OFFSET_COLUMN in events else pl.lit(None, pl.Int32))
+    return pl.coalesce(pl.col("time") + offset, pl.lit(localize_times(events["time"], zone, utc_offset)))
