@@ -19,7 +19,7 @@ from mtfed import codec
 from mtfed.admin.client import AdminClient
 from mtfed.admin.provisioning import initialize_cluster
 from mtfed.protocol.base import decode, encode, hash_bytes
-from mtfed.protocol.cluster import MetadataDump, ReplicaAddress, ReplicaPaths
+from mtfed.protocol.cluster import ReplicaAddress, ReplicaPaths
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, IncludedUpdate, Manifest, RoundResult
 from mtfed.protocol.rounds import Receipt, UpdateSummary
@@ -27,6 +27,8 @@ from mtfed.protocol.validation import ValidationSummary
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore
+from mtfed.storage.checksums import write_hashed_file
+from mtfed.storage.seed import read_seed
 
 TASKS = [f"clinical_task_{index}" for index in range(14)]
 COMMANDS = ["", "--json", "--site site-0", "--site site-0 --json"]
@@ -62,7 +64,7 @@ def add_sites(manifest: Manifest, site_count: int) -> Manifest:
 
 
 def write_history(paths: ReplicaPaths, site_count: int, version_count: int) -> None:
-    dump, blobs = decode(paths.seed.read_bytes(), MetadataDump), BlobStore(paths.blob_directory)
+    dump, blobs = read_seed(paths.seed), BlobStore(paths.blob_directory)
     current = seed.get_round(dump)
     genesis = decode(blobs.get_path(records.get_manifest_key(current.latest)).read_bytes(), Manifest)
     manifest = add_sites(genesis, site_count)
@@ -89,7 +91,7 @@ def write_history(paths: ReplicaPaths, site_count: int, version_count: int) -> N
         blobs.get_path(records.get_snapshot_key(replace(record, round_number=version))).hardlink_to(
             snapshot_path
         )
-    paths.seed.write_bytes(encode(dump))
+    write_hashed_file(paths.seed, dump)
 
 
 async def wait_for_ranking(admin_directory: Path) -> None:

@@ -13,7 +13,7 @@ from aiohttp import web
 
 from mtfed.admin.provisioning import initialize_cluster
 from mtfed.coordinator.replica import _start_listeners, run_replica
-from mtfed.protocol.base import encode
+from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.simulation.ports import HOST, reserve_ports
@@ -60,7 +60,7 @@ async def test_a_corrupt_signing_key_or_seed_stops_the_replica_and_is_named(path
 
 @pytest.mark.parametrize("contents", [bytes(9), encode([ReplicaAddress(name="unknown", host=HOST, port=1)])])
 async def test_a_corrupt_address_file_is_ignored(paths, tmp_path, contents):
-    (paths.data_directory / "addresses.v1.msgpack").write_bytes(contents)
+    (paths.data_directory / "addresses.v2.msgpack").write_bytes(hash_bytes(contents).encode() + contents)
     async with run_replicas(paths.root):
         assert (await wait_for_status(tmp_path / "admin", are_replicas_ready)).latest.version == 0
 

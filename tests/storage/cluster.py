@@ -126,8 +126,11 @@ class Replica:
         self.wipe_disk()
         shutil.copytree(copy, self.paths.data_directory)
 
+    async def fetch_status(self):
+        return await retry_until_available(lambda: fetch_status(self.gateway))
+
     async def fetch_member_id(self):
-        return (await retry_until_available(lambda: fetch_status(self.gateway))).header.member_id
+        return (await self.fetch_status()).header.member_id
 
 
 class Cluster:
@@ -177,9 +180,10 @@ class Cluster:
         copy.restore_disk(replica.copy_disk())
         return copy
 
-    async def replace_replica(self, old_replica):
-        """Create the next generation at a new address, which only its own configuration has."""
+    async def replace_replica(self, old_replica, *, port=None):
+        """Create the next generation at a new address or `port`, which only its own configuration has."""
         address = self.reserve_address(old_replica.name, old_replica.address.generation + 1)
+        address = replace(address, port=port or address.port)
         others = [replica.address for replica in self.replicas if replica is not old_replica]
         index = self.replicas.index(old_replica)
         has_relays = old_replica.configuration.listen_port != old_replica.address.port

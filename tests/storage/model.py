@@ -113,7 +113,7 @@ def create_attempt(name, term, position, failure_count):
         attempt_id=f"{name}{failure_count}",
         log=log if log.last_index else None,
         is_marked_for_bootstrap=False,
-        follows_failure=failure_count > 0,
+        failure_count=failure_count,
     )
 
 

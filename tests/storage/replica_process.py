@@ -6,6 +6,7 @@ The file `ready` exists while the supervisor has yielded. The process exits when
 import argparse
 import asyncio
 import contextlib
+import errno
 import inspect
 import logging
 import os
@@ -19,6 +20,7 @@ import msgspec
 from aiohttp import web
 
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths, Service
+from mtfed.storage.etcd import wal
 from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.gateway import Gateway
 from mtfed.storage.etcd.member import RunningMember
@@ -63,6 +65,15 @@ def limit_file_size(size):
     signal.signal(signal.SIGUSR1, lambda *_: resource.setrlimit(resource.RLIMIT_FSIZE, limits))
 
 
+def fail_log_reads():
+    """Make this process's reads of the log fail as on a bad sector."""
+
+    def read_records(segment):
+        raise OSError(errno.EIO, os.strerror(errno.EIO), str(segment))
+
+    wal._iterate_records = read_records
+
+
 async def run_replica(paths):
     configuration = msgspec.toml.decode(paths.configuration.read_bytes(), type=ReplicaConfiguration)
     ready_path = paths.root / "ready"
@@ -98,12 +109,15 @@ def main():
     parser.add_argument("--step", choices=STEPS)
     parser.add_argument("--signal", type=int, default=signal.SIGKILL)
     parser.add_argument("--file-size-limit", type=int)
+    parser.add_argument("--unreadable-log", action="store_true")
     arguments = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message).600s")
     if arguments.step:
         install_fault(arguments.step, arguments.signal, arguments.directory / "fired")
     if arguments.file_size_limit:
         limit_file_size(arguments.file_size_limit)
+    if arguments.unreadable_log:
+        fail_log_reads()
     asyncio.run(run_replica(ReplicaPaths(arguments.directory)))
 
 

@@ -1,4 +1,6 @@
 import contextlib
+import errno
+import os
 import resource
 from concurrent.futures import ThreadPoolExecutor
 
@@ -112,3 +114,16 @@ def test_listing_without_a_free_descriptor_is_a_storage_error(blobs):
         stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
         resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
         blobs.list_keys(BlobKind.UPDATE)
+
+
+def test_a_store_opens_on_a_disk_that_cannot_create_a_directory(tmp_path, monkeypatch):
+    def create_no_directory(path, *arguments, **options):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
+
+    temporary_directory = BlobStore(tmp_path / "used").temporary_directory
+    (temporary_directory / "partial").touch()
+    monkeypatch.setattr(os, "mkdir", create_no_directory)
+    assert list(BlobStore(tmp_path / "used").temporary_directory.iterdir()) == []
+    store = BlobStore(tmp_path / "empty")
+    with pytest.raises(StorageError, match="No space left"):
+        store.create_directories()

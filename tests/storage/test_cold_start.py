@@ -4,11 +4,15 @@ import asyncio
 import signal
 
 import pytest
+from msgspec.structs import replace
 
+from mtfed.protocol.base import encode
+from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.errors import ConfigurationError, FormatError, UnavailableError
 from mtfed.storage.dump import dump_stopped_member
 from mtfed.storage.etcd.disk import mark_for_bootstrap
 from mtfed.storage.etcd.gateway import Message
+from mtfed.storage.records import FEDERATION_KEY, FederationRecord
 from tests.storage.corruption import find_log, overwrite_database_header
 
 
@@ -99,6 +103,48 @@ async def test_crash_during_bootstrap(new_cluster, step):
     await new_cluster.start()
     await new_cluster.write_keys(new_cluster.replicas[0])
     await new_cluster.verify_writes()
+
+
+async def test_an_unreadable_log_blocks_no_cold_start(cluster):
+    cluster.kill_all()
+    cluster.replicas[0].start("--unreadable-log")
+    await cluster.start()
+    await cluster.verify_writes()
+    assert "Input/output error" in cluster.replicas[0].read_log()
+
+
+async def test_a_new_cluster_starts_with_one_empty_disk(new_cluster):
+    new_cluster.replicas[0].wipe_disk()
+    await new_cluster.start()
+    await new_cluster.write_keys(new_cluster.replicas[0])
+    await new_cluster.verify_writes()
+
+
+@pytest.mark.parametrize("is_first_start", [False, True])
+async def test_a_disk_from_before_a_restore_blocks_no_start(cluster, is_first_start):
+    replica = cluster.replicas[0]
+    federation = FederationRecord(epoch=1, definition_hash="0" * 64, initial_snapshot_hash=None)
+    if is_first_start:  # Otherwise the log's cluster ID shows it.
+        await replica.store.commit_transaction(conditions={}, puts={FEDERATION_KEY: encode(federation)})
+    for _ in range(2):  # It gives the former cluster the higher term.
+        cluster.kill_all()
+        await cluster.start()
+    await replica.gateway.call_endpoint("/v3/maintenance/hash", {}, Message)  # It flushes the database.
+    cluster.kill_all()
+    copy = replica.copy_disk()
+    for other in cluster.replicas:
+        other.wipe_disk()
+        other.paths.configuration.write_bytes(format_toml(replace(other.configuration, epoch=2)))
+        mark_for_bootstrap(other.paths)
+    cluster.acknowledged_revisions.clear()
+    if not is_first_start:
+        await cluster.start()
+        await cluster.write_keys(replica)
+        cluster.kill_all()
+    replica.restore_disk(copy)
+    await cluster.start()
+    await cluster.write_keys(replica)
+    await cluster.verify_writes()
 
 
 async def test_lost_majority_halts_and_founds_no_second_cluster(new_cluster):

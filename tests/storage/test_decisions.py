@@ -28,7 +28,7 @@ def create_agreed_reports(logs, *, is_marked=False, follows_failure=False, attem
             attempt_id=name + attempt_id,
             log=log,
             is_marked_for_bootstrap=is_marked,
-            follows_failure=follows_failure,
+            failure_count=int(follows_failure),
         )
         for name, log in zip("abcde", logs, strict=False)
     ]

@@ -127,11 +127,28 @@ async def test_sqlite_keeps_keys_and_revisions_across_restarts(tmp_path):
     assert (await dump_stopped_member(paths, configuration)).entries == {"a": b"1", "b": b"2"}
 
 
+@pytest.mark.parametrize("is_upgraded", [False, True])
+async def test_sqlite_refuses_an_altered_value(tmp_path, is_upgraded):
+    path = tmp_path / FILE_NAME
+    async with SqliteStore(path) as store:
+        await put_keys(store, a=b"the stored value")
+    if is_upgraded:
+        with contextlib.closing(sqlite3.connect(path)) as connection:
+            connection.executescript(
+                "UPDATE entries SET value = CAST('the stored value' AS BLOB); PRAGMA user_version = 1;"
+            )
+    async with SqliteStore(path) as store:
+        assert (await store.get_range("a")).entries[0].value == b"the stored value"
+    path.write_bytes(path.read_bytes().replace(b"stored value", b"stored valuf"))
+    with pytest.raises(FormatError, match="does not match its checksum"):
+        await SqliteStore(path).__aenter__()
+
+
 async def test_sqlite_refuses_another_format(tmp_path):
     path = tmp_path / FILE_NAME
     with contextlib.closing(sqlite3.connect(path)) as connection:
-        connection.execute("PRAGMA user_version = 2")
-    with pytest.raises(FormatError, match="format version 2, expected 1"):
+        connection.execute("PRAGMA user_version = 3")
+    with pytest.raises(FormatError, match="format version 3, expected 2"):
         await SqliteStore(path).__aenter__()
     path.write_bytes(b"not a database" * 100)
     with pytest.raises(StorageError, match="not a database"):

@@ -1,6 +1,7 @@
 """A replica returns while the others have a quorum."""
 
 import asyncio
+import shutil
 import signal
 
 import pytest
@@ -178,6 +179,37 @@ async def test_old_generation_never_evicts_its_replacement(cluster, is_leader):
         await retry_until_available(membership.register_member)
     await cluster.verify_writes()
     assert await new_replica.fetch_member_id() == member_id
+
+
+async def test_a_replacement_that_never_starts_evicts_no_replica(cluster):
+    _, healthy, lost = cluster.replicas
+    member_id = await healthy.fetch_member_id()
+    await cluster.replace_replica(healthy)
+    lost.kill()
+    replacement = await cluster.replace_replica(lost)  # Its configuration names the unused replacement.
+    cluster.replicas[1] = healthy
+    replacement.start()
+    await cluster.wait_until(lambda: replacement.is_ready or not healthy.is_running)
+    assert healthy.is_running
+    await cluster.verify_writes()
+    assert await healthy.fetch_member_id() == member_id
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+async def test_a_disk_that_is_exchanged_under_a_running_replica_catches_up(cluster, is_empty):
+    replica = await cluster.find_follower()
+    replica.kill()
+    other_disk = replica.copy_disk()
+    if is_empty:
+        shutil.rmtree(other_disk / "metadata")
+    await cluster.start()
+    await cluster.write_keys(replica, 20)
+    replica.send_signal(signal.SIGSTOP)
+    replica.paths.data_directory.rename(replica.paths.root / "copy-detached")
+    other_disk.rename(replica.paths.data_directory)
+    replica.send_signal(signal.SIGCONT)
+    await cluster.wait_for_log(replica, "rejoining as a learner")
+    await cluster.verify_writes()
 
 
 async def test_replica_of_another_epoch_is_not_joined(cluster):

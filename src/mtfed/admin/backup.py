@@ -13,20 +13,20 @@ from pathlib import Path
 from mtfed.admin.archive import Archive
 from mtfed.admin.client import AdminClient
 from mtfed.aggregation.ranking import VersionRanking
-from mtfed.protocol.base import Struct, decode, encode, hash_bytes
+from mtfed.protocol.base import Struct, decode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind, MetadataDump
-from mtfed.protocol.errors import ConfigurationError, FormatError, VerificationError
+from mtfed.protocol.errors import ConfigurationError, VerificationError
 from mtfed.protocol.listings import SiteContribution, extract_contribution, extract_validation
 from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL, RoundResult, VersionRecord
 from mtfed.protocol.trust import TrustRecord
 from mtfed.protocol.validation import BestVersion, VersionValidation
 from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore, get_blob_path, list_blob_keys
-from mtfed.storage.files import lock_directory, write_atomically
+from mtfed.storage.checksums import read_hashed_file, write_hashed_file
+from mtfed.storage.files import lock_directory
 
 METADATA_FILE_NAME = "metadata.msgpack"
 BLOB_DIRECTORY_NAME = "blobs"
-_DIGEST_LENGTH = 64
 _TEMPORARY_KINDS = (BlobKind.SNAPSHOT, BlobKind.OPTIMIZER, BlobKind.PLAN, BlobKind.UPDATE, BlobKind.MIGRATION)
 
 
@@ -47,6 +47,8 @@ class OfflineArchive(Archive):
         self.federation = seed.get_federation(dump)
         super().__init__(self.federation.definition_hash)
         self.blob_directories = blob_directories
+        self.new_blobs: dict[BlobKey, bytes] = {}
+        """The blobs that a recovery has created, which are in no directory."""
         self.results = seed.list_results(dump)
         self.versions = [result.version for result in self.results if result.version is not None]
 
@@ -110,23 +112,18 @@ class OfflineArchive(Archive):
             path = get_blob_path(directory, key)
             if path.exists() and hash_bytes(data := path.read_bytes()) == key.digest:
                 return data
-        return None
+        return self.new_blobs.get(key)
 
 
 def open_backup(directory: Path) -> OfflineArchive:
     path = directory / METADATA_FILE_NAME
     if not path.is_file():
         raise ConfigurationError(f"{directory} is not a complete backup: it has no {METADATA_FILE_NAME}")
-    data = path.read_bytes()
-    digest, encoded_dump = data[:_DIGEST_LENGTH], data[_DIGEST_LENGTH:]
-    if digest != hash_bytes(encoded_dump).encode():
-        raise FormatError(f"{path} is corrupt: its contents do not match the hash at its start")
-    return OfflineArchive(decode(encoded_dump, MetadataDump), [directory / BLOB_DIRECTORY_NAME])
+    return OfflineArchive(read_hashed_file(path, MetadataDump), [directory / BLOB_DIRECTORY_NAME])
 
 
 def write_backup_metadata(directory: Path, dump: MetadataDump) -> None:
-    encoded_dump = encode(dump)
-    write_atomically(directory / METADATA_FILE_NAME, [hash_bytes(encoded_dump).encode(), encoded_dump])
+    write_hashed_file(directory / METADATA_FILE_NAME, dump)
 
 
 async def create_backup(client: AdminClient, directory: Path) -> BackupSummary:

@@ -3,15 +3,13 @@
 import asyncio
 import os
 import shutil
-from collections.abc import AsyncIterator, Sequence
-from contextlib import ExitStack, asynccontextmanager
-from dataclasses import dataclass
+from collections.abc import Sequence
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from mtfed.admin.backup import OfflineArchive, list_temporary_blobs, open_backup
+from mtfed.admin.backup import OfflineArchive, list_temporary_blobs
 from mtfed.admin.directory import ADMIN_DIRECTORY_NAME, AdminConfiguration, AdminDirectory, get_pending_path
 from mtfed.admin.provisioning import select_metadata_store, stage_directories, write_replica_directory
 from mtfed.admin.revocations import reapply_revocations
@@ -19,30 +17,19 @@ from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import (
     MetadataDump,
     ReplicaAddress,
-    ReplicaConfiguration,
     ReplicaPaths,
 )
-from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.errors import ConfigurationError, VerificationError
-from mtfed.protocol.manifest import RoundResult, VersionRecord
+from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.signing import sign_version, verify_stored_version, verify_version
 from mtfed.protocol.trust import TrustRecord
-from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore
-from mtfed.storage.dump import dump_stopped_member
+from mtfed.storage.checksums import write_hashed_file
 from mtfed.storage.etcd.disk import mark_for_bootstrap
-from mtfed.storage.files import lock_directory, write_atomically
+from mtfed.storage.files import lock_directory
 
 _COPY_BATCH_LENGTH = 256
-
-
-@dataclass(frozen=True)
-class Recovery:
-    archive: OfflineArchive
-    """The longest history whose blobs all survive."""
-    recorded_version: int
-    """The highest version in the survivors' metadata."""
 
 
 async def restore_cluster(
@@ -91,7 +78,7 @@ async def restore_cluster(
             for address in configuration.replicas:
                 paths = ReplicaPaths(staging_directory / address.name)
                 write_replica_directory(paths, admin, configuration, address)
-                write_atomically(paths.seed, encode(restored_dump))
+                write_hashed_file(paths.seed, restored_dump)
                 mark_for_bootstrap(paths)
                 stores.append(BlobStore(paths.blob_directory))
                 for key, data in new_blobs.items():
@@ -156,71 +143,3 @@ async def _copy_history(archive: OfflineArchive, stores: Sequence[BlobStore]) ->
         archive.report_progress("Copying blobs", start, len(keys))
         await asyncio.to_thread(copy_batch, start)
     await asyncio.to_thread(os.sync)
-
-
-@asynccontextmanager
-async def open_survivors(
-    directories: Sequence[Path],
-    *,
-    backup_directory: Path | None = None,
-    report_progress: ProgressCallback = ignore_progress,
-) -> AsyncIterator[Recovery]:
-    """Read the newest state from the stopped replicas in `directories`, which stay locked.
-
-    A backup supplies the blobs that the survivors lack, and the metadata if its own is newer.
-    """
-    archives = [] if backup_directory is None else [open_backup(backup_directory)]
-    with ExitStack() as stack:
-        for directory in directories:
-            paths = ReplicaPaths(directory)
-            configuration = read_toml(paths.configuration, ReplicaConfiguration)
-            stack.enter_context(lock_directory(directory))
-            dump = await dump_stopped_member(paths, configuration)
-            if records.ROUND_KEY not in dump.entries:
-                raise ConfigurationError(f"{directory} has no metadata; use another survivor or a backup")
-            archives.append(OfflineArchive(dump, [paths.blob_directory]))
-        if len({archive.definition_hash for archive in archives}) > 1:
-            raise ConfigurationError("the directories belong to different federations")
-        blob_directories = [directory for archive in archives for directory in archive.blob_directories]
-        newest = OfflineArchive(max(reversed(archives), key=_measure_progress).dump, blob_directories)
-        newest.report_progress = report_progress
-        yield Recovery(await _drop_incomplete_rounds(newest), recorded_version=newest.versions[-1].version)
-
-
-def _measure_progress(archive: OfflineArchive) -> tuple[int, int, int]:
-    current = seed.get_round(archive.dump)
-    receipt_count = sum(key.startswith(records.RECEIPT_PREFIX) for key in archive.dump.entries)
-    return current.last_finished_round, current.round_number, receipt_count
-
-
-async def _drop_incomplete_rounds(archive: OfflineArchive) -> OfflineArchive:
-    """Truncate the history before the first round that lacks a blob.
-
-    A commit needs its blobs on a majority only, so a survivor may hold the metadata without them.
-    """
-
-    async def has_blobs(result: RoundResult) -> bool:
-        return all([await archive.find_blob(key) is not None for key in records.list_result_blobs(result)])
-
-    is_complete = await archive.map_items("Verifying blobs", has_blobs, archive.results)
-    if all(is_complete):
-        return archive
-    kept_results = archive.results[: is_complete.index(False)]
-    if not kept_results:
-        raise VerificationError("the manifest of version 0 is missing or corrupt; add --backup")
-    entries = {
-        key: value
-        for key, value in archive.dump.entries.items()
-        if not key.startswith((records.HISTORY_PREFIX, records.RECEIPT_PREFIX))
-    }
-    for result in kept_results:
-        entries |= records.encode_result(result)
-    entries[records.ROUND_KEY] = encode(
-        replace(
-            seed.get_round(archive.dump),
-            round_number=kept_results[-1].round_number,
-            state=records.RoundState.FINISHED,
-            latest=next(result.version for result in reversed(kept_results) if result.version is not None),
-        )
-    )
-    return OfflineArchive(MetadataDump(entries=entries), archive.blob_directories)

@@ -124,7 +124,7 @@ async def recover_from_survivors(
 
     Versions that only the lost replicas had are gone. If those machines can return, wait for them.
     """
-    from mtfed.admin.restore import open_survivors
+    from mtfed.admin.survivors import open_survivors
 
     async with contextlib.AsyncExitStack() as stack:
         with show_progress() as report_progress:
@@ -134,11 +134,19 @@ async def recover_from_survivors(
                 )
             )
         version = recovery.archive.versions[-1].version
+        print_line(f"The newest metadata is that of {recovery.source_directory}.")
         print_line(f"The new epoch continues from version {version}. The risks:", style="bold")
         if recovery.recorded_version > version:
             print_line(
                 f"  - Versions {version + 1} to {recovery.recorded_version} were committed and will be "
                 "lost, because a blob is missing. --backup may supply it."
+            )
+        for error in recovery.metadata_errors:
+            print_line(f"  - A survivor supplies only its blobs, and may have had newer metadata: {error}")
+        if recovery.lost_refusal_rounds:
+            print_line(
+                "  - The records of these refused rounds are lost, unless --backup supplies them: "
+                + ", ".join(map(str, recovery.lost_refusal_rounds))
             )
         print_line(
             "  - Any later version, receipt, enrollment or setting that only the lost replicas had is "

@@ -10,16 +10,13 @@ from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.credentials import Credentials
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
-from mtfed.protocol.base import decode, encode
-from mtfed.protocol.cluster import MetadataDump, ReplicaConfiguration, ReplicaPaths
+from mtfed.protocol.base import encode
+from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError, FormatError, UnavailableError
 from mtfed.storage import records
 from mtfed.storage.metadata import MetadataStore
 from mtfed.storage.records import RoundState
-from mtfed.storage.seed import apply_seed
-
-_VERIFIED_ROUND_COUNT = 64
-"""A rejoin hashes the blobs of this many recent rounds. The scrub that follows it hashes all."""
+from mtfed.storage.seed import apply_seed, read_seed
 
 _logger = logging.getLogger(__name__)
 
@@ -36,13 +33,14 @@ async def catch_up_replica(
     history: History,
     repair: BlobRepair,
 ) -> None:
-    """Raise this replica's incarnation, then fetch every referenced blob. The disk may be old or empty.
+    """Raise this replica's incarnation, then verify or fetch every retained blob. The disk may be faulty.
 
     The order matters. Once the incarnation is raised, no transaction succeeds on the strength of an
     earlier acknowledgement from this replica, so the references that are read afterwards include every
     blob that depends on one.
     """
     replicator.incarnation = None
+    await asyncio.to_thread(replicator.blobs.create_directories)
     await _seed_store(store, paths.seed, has_peers=bool(peers.get_names()))
     await view.attach_store(store)
     if view.federation.epoch != configuration.epoch:
@@ -65,7 +63,7 @@ async def catch_up_replica(
         ]
         # These are legitimately gone if the round has finished and expired in the meantime.
         await replicator.repair_blobs([records.get_plan_key(record), *update_keys])
-    await repair.repair_history(first_verified_round=record.round_number - _VERIFIED_ROUND_COUNT)
+    await repair.repair_all_blobs()
     await history.load_definition()
     credentials.get_signing_key(history.definition)  # A wrong key stops the replica now, not at a commit.
     replicator.incarnation = incarnation
@@ -81,9 +79,11 @@ async def _seed_store(store: MetadataStore, seed_path: Path, *, has_peers: bool)
                 "lost, run `mtfed coordinator restore`"
             )
         try:
-            seed = decode(await asyncio.to_thread(seed_path.read_bytes), MetadataDump)
+            seed = await asyncio.to_thread(read_seed, seed_path)
         except FormatError as error:
-            raise FormatError(f"{seed_path} is corrupt: {error}") from error
+            if has_peers:
+                raise UnavailableError(f"waiting for another replica's seed, because {error}") from error
+            raise
         await apply_seed(store, seed)
     # A seed that outlived its store would silently restart the history in the same epoch.
     seed_path.unlink(missing_ok=True)

@@ -54,6 +54,8 @@ class Maintenance:
             0, self._view.round.last_finished_round - self._view.settings.settings.retained_round_count + 1
         )
         self._pruned_snapshot_index = -1
+        self._is_scrub_due = False
+        """The replica has verified every blob when it joined."""
         self._compactable_revision = self._view.revision
 
     async def run_jobs(self) -> None:
@@ -64,6 +66,7 @@ class Maintenance:
             tasks.create_task(_repeat_job(self._scrub_blobs, SCRUB_SECONDS))
             tasks.create_task(_repeat_job(self._compact_metadata, COMPACTION_SECONDS))
             tasks.create_task(_repeat_job(self._update_addresses, HOST_CHECK_SECONDS))
+            tasks.create_task(_repeat_job(self._repair.repair_migration, HOST_CHECK_SECONDS))
 
     async def _repeat_on_round_change(self, job: Callable[[], Awaitable[None]]) -> NoReturn:
         while True:
@@ -95,8 +98,10 @@ class Maintenance:
 
     async def _scrub_blobs(self) -> None:
         await self._retention.delete_unreferenced_blobs()
-        await self._repair.repair_history(first_verified_round=0)
+        if self._is_scrub_due:
+            await self._repair.repair_all_blobs()
         await self._retention.repair_checkpoints()
+        self._is_scrub_due = True
 
     async def _compact_metadata(self) -> None:
         # The history of one interval stays, so that a watch that lags a little need not reload.

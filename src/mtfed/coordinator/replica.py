@@ -168,8 +168,8 @@ class _Replica:
         self._replicator = replicator = Replicator(BlobStore(paths.blob_directory), peers)
         history = History(view, replicator)
         listings = Listings(history, replicator)
-        repair = BlobRepair(view, history, replicator, alerts)
         retention = BlobRetention(view, history, replicator)
+        repair = BlobRepair(view, history, replicator, retention, alerts)
 
         self._monitor = monitor = SiteMonitor(view, peers)
         aggregator = Aggregator(history, replicator, alerts, thread_count=thread_count)
@@ -266,7 +266,7 @@ class _Replica:
             supervisor = EtcdSupervisor(
                 paths=self._paths,
                 configuration=self._configuration,
-                get_addresses=self._peers.get_addresses,
+                get_addresses=self._peers.get_confirmed_addresses,
                 session=self._session,
             )
             tasks.create_task(monitor_supervisor(self._alerts, supervisor))

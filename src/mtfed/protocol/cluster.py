@@ -1,7 +1,7 @@
 """The addresses, configuration and blob names of the coordinator replicas."""
 
 import enum
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -40,17 +40,6 @@ class ReplicaAddress(Struct, frozen=True, kw_only=True):
         return f"https://{host}:{self.port + service}"
 
 
-def select_newer_addresses(
-    known: Mapping[str, ReplicaAddress], addresses: Iterable[ReplicaAddress]
-) -> dict[str, ReplicaAddress]:
-    """Return, by name, those of `addresses` that are a later generation of a `known` replica."""
-    return {
-        address.name: address
-        for address in addresses
-        if address.generation > known.get(address.name, address).generation
-    }
-
-
 class ReplicaConfiguration(Struct, frozen=True, kw_only=True):
     """The contents of replica.toml."""
 
@@ -73,12 +62,40 @@ class ReplicaConfiguration(Struct, frozen=True, kw_only=True):
         """A round without its quorum stays open at least this long after its deadline."""
         return 10 * self.leader_timeout_seconds
 
+    @property
+    def cluster_name(self) -> str:
+        return f"{self.federation_id}/{self.epoch}"
+
     def get_own_address(self) -> ReplicaAddress:
         return {address.name: address for address in self.replicas}[self.name]
 
     def get_listen_address(self) -> ReplicaAddress:
         address = self.get_own_address()
         return replace(address, host=self.listen_host, port=self.listen_port or address.port)
+
+
+class AddressBook:
+    """The address of each replica, by name.
+
+    replica.toml can name a replacement that never starts. So a generation is confirmed only by a process of
+    that generation, directly or through a peer or the metadata, and then overrides the configured one.
+    """
+
+    def __init__(self, configuration: ReplicaConfiguration) -> None:
+        self.addresses = {address.name: address for address in configuration.replicas}
+        self.confirmed = {configuration.name: configuration.get_own_address()}
+
+    def confirm_addresses(self, addresses: Iterable[ReplicaAddress]) -> bool:
+        """Return whether any of `addresses` is a newer generation than the confirmed one."""
+        has_changed = False
+        for address in addresses:
+            current, confirmed = self.addresses.get(address.name), self.confirmed.get(address.name)
+            if current is not None and (confirmed is None or address.generation > confirmed.generation):
+                self.confirmed[address.name] = address
+                if address.generation != current.generation:
+                    self.addresses[address.name] = address
+                has_changed = True
+        return has_changed
 
 
 class ReplicaPaths:
@@ -125,8 +142,17 @@ class BlobKey(Struct, frozen=True, kw_only=True):
         return f"{self.kind}/{self.round_number}/{self.digest}"
 
 
+class MetadataPosition(Struct, frozen=True, kw_only=True, order=True):
+    """It orders the states of one epoch. A later Raft term discards the uncommitted writes of an earlier."""
+
+    term: Count
+    revision: Count
+
+
 class MetadataDump(Struct, frozen=True, kw_only=True):
     """The keys and values of the metadata store at one revision."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     entries: dict[str, bytes]
+    position: MetadataPosition | None = None
+    """None in a seed, and in a backup of format version 1."""

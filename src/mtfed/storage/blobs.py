@@ -1,10 +1,10 @@
 """Immutable, content-addressed files on one replica's disk."""
 
+import contextlib
 import errno
 import logging
 import os
 import re
-import shutil
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import BinaryIO
@@ -17,6 +17,7 @@ from mtfed.protocol.errors import StorageError, VerificationError
 from mtfed.storage.files import (
     create_directory,
     iterate_parts,
+    remove_path,
     synchronize_path,
     translate_write_errors,
     write_atomically,
@@ -48,8 +49,14 @@ class BlobStore:
         self._directory = directory
         self.temporary_directory = directory / "temporary"
         """For files that `adopt_files` will move into the store. Emptied at construction."""
-        shutil.rmtree(self.temporary_directory, ignore_errors=True)
-        for path in (self.temporary_directory, *(directory / kind for kind in BlobKind)):
+        with contextlib.suppress(OSError):  # The directory stays, because a full disk cannot create one.
+            for path in self.temporary_directory.iterdir():
+                remove_path(path)
+        with contextlib.suppress(StorageError):  # A replica must answer its peers without them.
+            self.create_directories()
+
+    def create_directories(self) -> None:
+        for path in (self.temporary_directory, *(self._directory / kind for kind in BlobKind)):
             create_directory(path)
 
     def get_path(self, key: BlobKey) -> Path:

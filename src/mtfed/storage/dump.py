@@ -1,9 +1,9 @@
 """Reads the metadata of a stopped replica, for recovery from a lost majority."""
 
 import asyncio
-import contextlib
 import shutil
 import tempfile
+import time
 from pathlib import Path
 
 import aiohttp
@@ -12,66 +12,113 @@ from msgspec.structs import replace
 from mtfed.protocol.cluster import MetadataDump, ReplicaConfiguration, ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError, FormatError, UnavailableError
 from mtfed.storage import sqlite
+from mtfed.storage.checksums import CorruptRecordError
+from mtfed.storage.etcd.binary import require_etcd
 from mtfed.storage.etcd.disk import MemberDisk
+from mtfed.storage.etcd.gateway import Gateway
 from mtfed.storage.etcd.membership import KEY_PREFIX
-from mtfed.storage.etcd.process import EtcdLauncher
+from mtfed.storage.etcd.process import EtcdProcess, run_etcd
 from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.etcd.wal import commit_log
 from mtfed.storage.files import translate_write_errors
-from mtfed.storage.metadata import Listing
-from mtfed.storage.tls import create_client_context
+from mtfed.storage.metadata import MetadataStore, iterate_pages
 
 _POLL_SECONDS = 0.1
+_TIMEOUT_SECONDS = 120.0
+_CLIENT_SOCKET, _PEER_SOCKET = "client:1", "peer:1"
+"""etcd names a Unix socket like a host and a port, and creates it in its working directory."""
+
+
+class MissingMetadataError(ConfigurationError):
+    """A replica's directory has no metadata."""
 
 
 async def dump_stopped_member(paths: ReplicaPaths, configuration: ReplicaConfiguration) -> MetadataDump:
-    """Return the replica's keys, without the supervisor's own. The replica's log is not modified.
+    """Return the replica's keys, without the supervisor's own. Only a copy of its files is opened.
 
     The dump includes writes that the member stored without learning whether they committed, because
-    another member may have acknowledged them. Raise `ConfigurationError` if there is no metadata, and
+    another member may have acknowledged them. Raise `MissingMetadataError` if there is no metadata, and
     `FormatError` if it is corrupt.
     """
-    if configuration.metadata_store == "sqlite":
-        listing = await _read_sqlite(paths.metadata_directory / sqlite.FILE_NAME)
-    else:
-        listing = await _read_etcd_copy(paths, configuration)
-    entries = {entry.key: entry.value for entry in listing.entries if not entry.key.startswith(KEY_PREFIX)}
-    return MetadataDump(entries=entries)
+    try:
+        if configuration.metadata_store == "sqlite":
+            return await _dump_sqlite_copy(paths.metadata_directory / sqlite.FILE_NAME)
+        return await _dump_etcd_copy(MemberDisk(paths))
+    except (CorruptRecordError, FormatError) as error:
+        raise FormatError(f"cannot use {paths.metadata_directory}: {error}") from error
 
 
-async def _read_sqlite(path: Path) -> Listing:
+async def _dump_store(store: MetadataStore) -> MetadataDump:
+    entries = {
+        entry.key: entry.value
+        async for page in iterate_pages(store)
+        for entry in page
+        if not entry.key.startswith(KEY_PREFIX)
+    }
+    return MetadataDump(entries=entries, position=await store.fetch_position())
+
+
+async def _dump_sqlite_copy(path: Path) -> MetadataDump:
     if not path.exists():
-        raise ConfigurationError(f"the replica has no metadata: {path} does not exist")
-    async with sqlite.SqliteStore(path) as store:
-        return await store.get_range("")
+        raise MissingMetadataError(f"the replica has no metadata: {path} does not exist")
+    with tempfile.TemporaryDirectory(prefix="mtfed-dump-") as directory:
+        with translate_write_errors(Path(directory)):
+            shutil.copytree(path.parent, directory, dirs_exist_ok=True)
+        async with sqlite.SqliteStore(Path(directory) / path.name) as store:
+            return await _dump_store(store)
 
 
-async def _read_etcd_copy(
-    paths: ReplicaPaths, configuration: ReplicaConfiguration, minimum_commit_index: int = 0
-) -> Listing:
-    """Run a copy of the member as a cluster of one, on the loopback interface and the member's ports."""
-    disk = MemberDisk(paths)
+async def _dump_etcd_copy(disk: MemberDisk, minimum_commit_index: int = 0) -> MetadataDump:
+    """Run a copy of the member as a cluster of one.
+
+    It has the member's identity, and takes its peers for removed. So that it cannot tell them so, it listens
+    only on Unix sockets in a private directory, and has no certificate.
+    """
     log = disk.read_log()
     if log is None:
-        raise ConfigurationError(f"the replica has no metadata: {disk.etcd_directory} has no complete log")
+        raise MissingMetadataError(f"the replica has no metadata: {disk.etcd_directory} has no complete log")
+    term = max(log.last_term, disk.verify_database().term)
     commit_index = max(log.last_index, minimum_commit_index)
-    with tempfile.TemporaryDirectory(prefix="mtfed-dump-") as directory:
-        copy = Path(directory) / "etcd"
-        launcher = EtcdLauncher(paths, replace(configuration, listen_host="127.0.0.1"), copy)
+    with tempfile.TemporaryDirectory(prefix="mtfed-dump-") as name:
+        directory = Path(name)
+        copy = directory / "etcd"
         with translate_write_errors(copy):
             shutil.copytree(disk.etcd_directory, copy, ignore=shutil.ignore_patterns("*.tmp"))
             commit_log(copy, log, commit_index)  # --force-new-cluster discards the uncommitted entries.
-        connector = aiohttp.TCPConnector(ssl=create_client_context(paths))
+        options = {
+            "data-dir": copy,
+            "force-new-cluster": "true",
+            "listen-client-urls": f"unix://{_CLIENT_SOCKET}",
+            "advertise-client-urls": f"unix://{_CLIENT_SOCKET}",
+            "listen-peer-urls": f"unix://{_PEER_SOCKET}",
+        }
+        connector = aiohttp.UnixConnector(str(directory / _CLIENT_SOCKET))
         async with (
             aiohttp.ClientSession(connector=connector) as session,
-            launcher.start({"force-new-cluster": "true"}) as process,
+            run_etcd(require_etcd(), options, working_directory=directory) as process,
         ):
-            store = EtcdStore(launcher.create_gateway(session))
-            while not process.exited.done():
-                with contextlib.suppress(UnavailableError):
-                    return await store.get_range("")
-                await asyncio.sleep(_POLL_SECONDS)
+            dump = await _wait_for_dump(EtcdStore(Gateway(session, "http://localhost")), process, disk)
+    if dump is not None:
+        assert dump.position is not None
+        return replace(dump, position=replace(dump.position, term=term))  # The copy has held an election.
     # After a power loss the database can have applied entries that the log lacks. Empty ones replace them.
     if (required_index := process.output.required_log_index or 0) > commit_index:
-        return await _read_etcd_copy(paths, configuration, required_index)
-    raise FormatError(f"cannot read {disk.etcd_directory}: {process.output.describe_exit()}")
+        return await _dump_etcd_copy(disk, required_index)
+    raise FormatError(process.output.describe_exit())
+
+
+async def _wait_for_dump(store: MetadataStore, process: EtcdProcess, disk: MemberDisk) -> MetadataDump | None:
+    """Return None if etcd exits."""
+    deadline = time.monotonic() + _TIMEOUT_SECONDS
+    while not process.exited.done():
+        try:
+            return await _dump_store(store)
+        except CorruptRecordError:
+            raise
+        except UnavailableError as error:
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"cannot read a copy of {disk.etcd_directory} within {_TIMEOUT_SECONDS:.0f} s: {error}"
+                ) from error
+        await asyncio.sleep(_POLL_SECONDS)
+    return None

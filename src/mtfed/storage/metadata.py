@@ -3,9 +3,12 @@
 from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
+from mtfed.protocol.cluster import MetadataPosition
+
 ABSENT = 0
 """The revision of a key that does not exist."""
 MAXIMUM_OPERATION_COUNT = 128
+_PAGE_SIZE = 2000
 
 
 class Entry(NamedTuple):
@@ -35,6 +38,9 @@ class MetadataStore(Protocol):
     async def get_range(self, prefix: str, *, first_key: str | None = None, limit: int = 0) -> Listing:
         """Linearizably read up to `limit` (0: all) keys with `prefix`, from `first_key` on."""
 
+    async def fetch_position(self) -> MetadataPosition:
+        """Linearizably read the store's term and revision."""
+
     async def commit_transaction(
         self,
         *,
@@ -52,6 +58,20 @@ class MetadataStore(Protocol):
 
     async def compact_history(self, revision: int) -> None:
         """Discard the history below `revision`."""
+
+
+async def iterate_pages(store: MetadataStore) -> AsyncIterator[list[Entry]]:
+    """Yield all entries, in requests of a bounded size. Each page has its own revision."""
+    first_key = None
+    while entries := (await store.get_range("", first_key=first_key, limit=_PAGE_SIZE)).entries:
+        yield entries
+        first_key = entries[-1].key + "\0"
+
+
+async def verify_entries(store: MetadataStore) -> None:
+    """Read every entry, which raises `CorruptRecordError` unless each matches its checksum."""
+    async for _ in iterate_pages(store):
+        pass
 
 
 def get_range_end(prefix: str) -> bytes:

@@ -1,6 +1,8 @@
 """The metadata that a new cluster starts from: version 0, or a backup in a new epoch."""
 
+import contextlib
 import itertools
+from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
@@ -9,14 +11,14 @@ from mtfed.codec import Model, iterate_snapshot_parts, measure_snapshot_size
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, MetadataDump, ReplicaPaths
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.errors import FormatError, RefusalReason
 from mtfed.protocol.listings import Tags
 from mtfed.protocol.manifest import Manifest, Refusal, RoundResult
 from mtfed.protocol.rounds import Receipt
 from mtfed.protocol.trust import TrustChain
 from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
-from mtfed.storage.files import write_atomically
+from mtfed.storage.checksums import read_hashed_file, write_hashed_file
 from mtfed.storage.metadata import ABSENT, MAXIMUM_OPERATION_COUNT, MetadataStore
 from mtfed.storage.records import FederationRecord, RoundRecord, RoundState, SettingsRecord
 
@@ -56,7 +58,15 @@ def write_genesis(
         records.ROUND_KEY: encode(RoundRecord(round_number=0, state=RoundState.FINISHED, latest=version)),
         **records.encode_result(RoundResult(round_number=0, version=version)),
     }
-    write_atomically(paths.seed, encode(MetadataDump(entries=entries)))
+    write_hashed_file(paths.seed, MetadataDump(entries=entries))
+
+
+def read_seed(path: Path) -> MetadataDump:
+    """Raise `FormatError` if the seed is corrupt."""
+    with contextlib.suppress(FormatError):  # Format version 1 has no hash.
+        if (seed := decode(path.read_bytes(), MetadataDump)).format_version == 1:
+            return seed
+    return read_hashed_file(path, MetadataDump)
 
 
 def _select_values(dump: MetadataDump, prefix: str) -> list[bytes]:

@@ -9,13 +9,16 @@ from pathlib import Path
 from typing import Self
 
 from mtfed.protocol.base import T
+from mtfed.protocol.cluster import MetadataPosition
 from mtfed.protocol.errors import FormatError, StorageError, UnavailableError
+from mtfed.storage.checksums import CorruptRecordError, add_checksum, verify_checksum
 from mtfed.storage.files import create_directory
 from mtfed.storage.metadata import ABSENT, Change, Entry, Listing, check_transaction, get_range_end
 
 FILE_NAME = "metadata.sqlite"
 """The name of the database in a replica's `metadata_directory`."""
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 1 has no checksums, and is upgraded on opening."""
 _SCHEMA = f"""
 BEGIN;
 CREATE TABLE entries (key BLOB PRIMARY KEY, value BLOB NOT NULL, revision INTEGER NOT NULL);
@@ -24,6 +27,11 @@ INSERT INTO store VALUES (1);
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
+
+
+def _parse_row(key: bytes, stored_value: bytes, revision: int) -> Entry:
+    value = verify_checksum(key, stored_value)
+    return Entry(key.decode(), value, revision)
 
 
 class SqliteStore:
@@ -58,10 +66,13 @@ class SqliteStore:
                 "SELECT * FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
                 (max(prefix, first_key or "").encode(), get_range_end(prefix), limit or -1),
             )
-            entries = [Entry(key.decode(), value, revision) for key, value, revision in rows]
+            entries = [_parse_row(*row) for row in rows]
             return Listing(entries, self._read_revision())
 
         return await self._execute_operation(read_range)
+
+    async def fetch_position(self) -> MetadataPosition:
+        return MetadataPosition(term=0, revision=await self._execute_operation(self._read_revision))
 
     async def commit_transaction(
         self,
@@ -117,12 +128,40 @@ class SqliteStore:
             (version,) = self._connection.execute("PRAGMA user_version").fetchone()
             if version == 0:
                 self._connection.executescript(_SCHEMA)
-            elif version != FORMAT_VERSION:
+            elif version not in (1, FORMAT_VERSION):
                 raise FormatError(f"{self._path} has format version {version}, expected {FORMAT_VERSION}")
+            self._verify_database()
+            if version == 1:
+                self._add_checksums()
             self._compacted_revision = self._read_revision()
         except BaseException:
             self._connection.close()
             raise
+
+    def _verify_database(self) -> None:
+        try:
+            (result,) = self._connection.execute("PRAGMA integrity_check(1)").fetchone()
+            if result != "ok":
+                raise CorruptRecordError(result)
+            last_revision = self._read_revision()
+            for row in self._connection.execute("SELECT * FROM entries"):
+                if not ABSENT < _parse_row(*row).revision <= last_revision:
+                    raise CorruptRecordError(
+                        f"the record {row[0]!r} has revision {row[2]} of {last_revision}"
+                    )
+        except (
+            CorruptRecordError,
+            TypeError,
+            UnicodeDecodeError,
+        ) as error:  # A column's type can change too.
+            raise FormatError(f"{self._path} is corrupt: {error}; run `mtfed coordinator restore`") from error
+
+    def _add_checksums(self) -> None:
+        self._connection.create_function("add_checksum", 2, add_checksum)
+        self._connection.executescript(
+            "BEGIN; UPDATE entries SET value = add_checksum(key, value);"
+            f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
+        )
 
     def _read_revision(self) -> int:
         return int(self._connection.execute("SELECT revision FROM store").fetchone()[0])
@@ -143,7 +182,8 @@ class SqliteStore:
             changes += (Change(key.decode(), None, revision) for (key,) in rows)
             execute("DELETE FROM entries WHERE key >= ? AND key < ?", bounds)
         for key, value in puts.items():
-            execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", (key.encode(), value, revision))
+            row = (key.encode(), add_checksum(key.encode(), value), revision)
+            execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", row)
             changes.append(Change(key, value, revision))
         if changes:
             execute("UPDATE store SET revision = ?", (revision,))

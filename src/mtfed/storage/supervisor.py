@@ -6,13 +6,15 @@ import itertools
 import logging
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from typing import NamedTuple
 
 import aiohttp
 
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, ReplicaPaths, Service
-from mtfed.protocol.errors import ConfigurationError, UnavailableError
+from mtfed.protocol.errors import ConfigurationError, FormatError, UnavailableError
 from mtfed.storage.etcd import decisions
 from mtfed.storage.etcd.binary import check_cluster_version
+from mtfed.storage.etcd.comparison import compare_databases
 from mtfed.storage.etcd.decisions import Attempt, ReplicaReport, Role
 from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.exchange import PeerReports, ReportExchange
@@ -22,7 +24,9 @@ from mtfed.storage.etcd.member import RunningMember
 from mtfed.storage.etcd.membership import Membership, check_generation, promote_learner
 from mtfed.storage.etcd.process import EtcdLauncher, describe_cluster, get_member_name
 from mtfed.storage.etcd.store import EtcdStore
-from mtfed.storage.metadata import MetadataStore
+from mtfed.storage.etcd.upgrade import add_missing_checksums
+from mtfed.storage.etcd.wal import LogState
+from mtfed.storage.metadata import MetadataStore, verify_entries
 
 CatchUp = Callable[[MetadataStore], Awaitable[None]]
 
@@ -33,6 +37,13 @@ _LOG_INTERVAL_SECONDS = 30.0
 _DUPLICATE_REPORT_SECONDS = 3600.0
 _LEADERLESS_TIMEOUT_SECONDS = 15.0
 """Each consecutive expiry adds this much again, so that slow machines get enough time."""
+_HALT_RETRY_SECONDS = 10.0
+_COMPARISON_RETRY_SECONDS = 1.0
+
+
+class _Leader(NamedTuple):
+    report: ReplicaReport
+    membership: Membership
 
 
 class EtcdSupervisor:
@@ -45,6 +56,7 @@ class EtcdSupervisor:
                 await supervisor.wait_until_failed()
 
     `session` presents the replica's certificate, and the peer listener must require one.
+    `get_addresses` returns those of the generations that are known to have run.
     """
 
     def __init__(
@@ -65,6 +77,7 @@ class EtcdSupervisor:
         self.start_failure: str | None = None
         """Why the last attempt failed, until the member has caught up."""
         self._retry_seconds = 0.0
+        self._failure_count = 0
         self._timeout_count = 0
         self._log_times: dict[str, float] = {}
         self.routes = [self._exchange.route]
@@ -85,10 +98,11 @@ class EtcdSupervisor:
                     await self._start_member(stack, catch_up)
                 except UnavailableError as error:
                     self._log_state(f"restarting: {error}", logging.WARNING)
-                    self.start_failure = f"the metadata store does not start: {error}"
+                    self._record_failure(str(error))
+                    self._failure_count += 1
                     continue
                 start_time = time.monotonic()
-                yield EtcdStore(self._gateway)
+                yield self._member.store
                 # On a full disk etcd starts, and exits at its next large write.
                 if time.monotonic() - start_time > _MAXIMUM_RETRY_SECONDS:
                     self._retry_seconds = 0.0
@@ -115,16 +129,19 @@ class EtcdSupervisor:
         permission = await self._wait_for_permission()
         if isinstance(permission, PeerReports):
             await self._start_without_quorum(stack, permission.reports)
-        elif attempt.log is not None and await permission.can_restart(attempt.log):
+        elif attempt.log is not None and await permission.membership.can_restart(attempt.log):
+            if decisions.needs_database_copy(attempt.log, permission.report.snapshot_index):
+                await self._verify_leader(permission)
             _logger.info("the disk is current: restarting the member")
             await self._launch_etcd(stack, Role.VOTER, {})
         else:
+            await self._verify_leader(permission)
             _logger.info("the disk is empty, old or corrupt: catching up, then rejoining as a learner")
-            await catch_up(EtcdStore(permission.gateway))
-            await self._rejoin_as_learner(stack, permission)
+            await catch_up(EtcdStore(permission.membership.gateway))
+            await self._rejoin_as_learner(stack, permission.membership)
         await self._member.run_unless_failed(self._finish_start(catch_up))
         self.start_failure = None
-        self._timeout_count = 0
+        self._failure_count = self._timeout_count = 0
         self._log_times.clear()
         _logger.info("the member is a voter, and has caught up")
 
@@ -140,16 +157,39 @@ class EtcdSupervisor:
 
     def _create_attempt(self) -> Attempt:
         self._launcher.probe_ports()
+        self._disk.reset_token()
         return Attempt(
             name=self._address.name,
             attempt_id=self._exchange.create_attempt_id(),
-            log=None if self._has_unusable_data else self._disk.read_log(),
+            log=self._read_usable_log(),
             is_marked_for_bootstrap=self._disk.bootstrap_marker.exists(),
-            follows_failure=self.start_failure is not None,
+            failure_count=self._failure_count,
         )
 
-    async def _wait_for_permission(self) -> Membership | PeerReports:
+    def _read_usable_log(self) -> LogState | None:
+        try:
+            if self._has_unusable_data or (log := self._disk.read_log()) is None:
+                return None
+            epoch = self._disk.verify_database().epoch
+        except FormatError as error:
+            self._log_state(f"the disk is corrupt: {error}", logging.WARNING)
+            return None
+        if epoch is not None and epoch < self._configuration.epoch:
+            message = f"the disk is of epoch {epoch}, but the replica of epoch {self._configuration.epoch}"
+            self._log_state(message, logging.WARNING)
+            return None
+        return log
+
+    async def _verify_leader(self, leader: _Leader) -> None:
+        """Raise `UnavailableError` unless the leader's database may replace this member's."""
+        name, gateway = leader.report.attempt.name, leader.membership.gateway
+        if not (await compare_databases(gateway, self._exchange.list_peer_gateways(name))).is_confirmed:
+            raise UnavailableError(f"no majority confirms the database of {name}, so it is not copied")
+        await verify_entries(EtcdStore(gateway))
+
+    async def _wait_for_permission(self) -> _Leader | PeerReports:
         """Return the leader that committed the barrier, or an agreed view in which this member starts."""
+        retry_time = time.monotonic() + _HALT_RETRY_SECONDS
         while True:
             peers, _ = await asyncio.gather(
                 self._exchange.collect_reports(), self._exchange.probe_own_address()
@@ -162,7 +202,13 @@ class EtcdSupervisor:
                 if self._address.name in decisions.list_first_members(peers.reports):
                     return peers
             state = _describe_reports(peers)
-            for name in (report.attempt.name for report in peers.reports if report.role == Role.LEADER):
+            is_halted = state.startswith("halted")
+            if is_halted and peers.reports[0].attempt.log is None and time.monotonic() > retry_time:
+                # The disk is examined again, because the cause of its failure may have ended.
+                self._has_unusable_data = False
+                raise UnavailableError(state)
+            for report in (report for report in peers.reports if report.role == Role.LEADER):
+                name = report.attempt.name
                 # A copy of this directory on another host must not evict the member that the peers use.
                 if name not in self._exchange.caller_names:
                     url = self._exchange.advertised_address.get_url(Service.PEER)
@@ -176,8 +222,8 @@ class EtcdSupervisor:
                 except UnavailableError as error:
                     state = f"waiting for a write to commit through {name}: {error}"
                 else:
-                    return membership
-            self._log_state(state, logging.WARNING if state.startswith("halted") else logging.INFO)
+                    return _Leader(report, membership)
+            self._log_state(state, logging.WARNING if is_halted else logging.INFO)
             await asyncio.sleep(_POLL_SECONDS)
 
     async def _start_without_quorum(
@@ -192,7 +238,7 @@ class EtcdSupervisor:
         self._has_unusable_data = False
         addresses = self._exchange.get_addresses().values()
         peer_urls = {get_member_name(address): address.get_url(Service.ETCD_PEER) for address in addresses}
-        token = f"{self._configuration.federation_id}/{self._configuration.epoch}"
+        token = self._configuration.cluster_name
         options = {**describe_cluster(peer_urls, is_new=True), "initial-cluster-token": token}
         await self._launch_etcd(stack, Role.VOTER, options)
 
@@ -227,21 +273,38 @@ class EtcdSupervisor:
                 await self._create_membership(self._gateway).register_member(
                     applied_index=status.raft_applied_index
                 )
-                await self._member.verify_contents()
-                await catch_up(EtcdStore(self._gateway))
+                await self._confirm_contents()
+                await add_missing_checksums(self._member.store)
+                await catch_up(self._member.store)
                 return
             except UnavailableError as error:
                 self._log_state(f"waiting to catch up: {error}")
                 await asyncio.sleep(5 * _POLL_SECONDS)
 
+    async def _confirm_contents(self) -> None:
+        """Wait for a majority's confirmation. A dispute causes no writes, which would force a snapshot."""
+        while not (comparison := await self._member.compare_contents()).is_confirmed:
+            if not comparison.different_count:
+                raise UnavailableError("too few members answer to confirm the database")
+            message = "the member's database differs from a peer's, and no majority confirms either"
+            self._record_failure(message)
+            self._log_state(message, logging.WARNING)
+            await asyncio.sleep(_COMPARISON_RETRY_SECONDS)
+
+    def _record_failure(self, message: str) -> None:
+        self.start_failure = f"the metadata store does not start: {message}"
+
     async def _launch_etcd(
         self, stack: contextlib.AsyncExitStack, role: Role, options: Mapping[str, str]
     ) -> None:
+        if not await asyncio.to_thread(self._disk.renew_token):
+            raise UnavailableError("the disk has been exchanged since its log was examined")
         self._exchange.update_report(role=role)
         self._member = RunningMember(
             await stack.enter_async_context(self._launcher.start(options)),
             self._gateway,
             self._exchange,
+            self._disk,
             leaderless_timeout_seconds=_LEADERLESS_TIMEOUT_SECONDS * (1 + self._timeout_count),
         )
         stack.push_async_callback(self._close_member)
@@ -273,7 +336,8 @@ def _describe_reports(peers: PeerReports) -> str:
         return "every replica answers: waiting for a leader, or for all members to stop for a cold start"
     if names := decisions.list_first_members(peers.reports):
         return f"waiting for {', '.join(names)} to elect a leader"
-    names = sorted(report.attempt.name for report in peers.reports if report.attempt.log is None)
+    usable_logs = decisions.select_usable_logs(peers.reports)
+    names = sorted({report.attempt.name for report in peers.reports} - usable_logs.keys())
     return (
         f"halted: the disks of {', '.join(names)} are empty or corrupt, so no majority has the metadata."
         " Run `mtfed coordinator recover` on a surviving replica, or `mtfed coordinator restore`"

@@ -17,7 +17,7 @@ from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol import admin_api, listings
 from mtfed.protocol.base import decode
-from mtfed.protocol.cluster import MetadataDump
+from mtfed.protocol.cluster import MetadataDump, MetadataPosition
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.site_api import VersionsRequest, VersionsResponse
@@ -126,6 +126,7 @@ class AdminRoutes:
 
     async def _dump_metadata(self, _: Empty) -> MetadataDump:
         """Read the live keys at one revision, and add the immutable history up to that revision."""
+        term = (await self._view.store.fetch_position()).term
         listing = await self._view.store.get_range(records.LIVE_PREFIX)
         entries = {entry.key: entry.value for entry in listing.entries}
         last_round = decode(entries[records.ROUND_KEY], RoundRecord).last_finished_round
@@ -133,7 +134,7 @@ class AdminRoutes:
             for result in page:
                 if result.round_number <= last_round:
                     entries |= records.encode_result(result)
-        return MetadataDump(entries=entries)
+        return MetadataDump(entries=entries, position=MetadataPosition(term=term, revision=listing.revision))
 
     async def _download_blob(self, request: web.Request) -> web.StreamResponse:
         self._authorize(request)

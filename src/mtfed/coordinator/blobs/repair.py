@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
+from mtfed.coordinator.blobs.retention import BlobRetention
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import UnavailableError
@@ -21,36 +23,38 @@ class BlobRepair:
     _view: ClusterView
     _history: History
     _replicator: Replicator
+    _retention: BlobRetention
     _alerts: Alerts
+    _verified_keys: set[BlobKey] = field(default_factory=set)
+    """The progress of an interrupted `repair_all_blobs`. Hashing a long history takes minutes."""
 
-    async def repair_history(self, *, first_verified_round: int) -> None:
-        """Fetch the permanent blobs that are missing, or corrupt from `first_verified_round` on."""
+    async def repair_all_blobs(self) -> None:
+        """Hash every blob that retention keeps, and fetch those that are missing or corrupt.
 
-        def select_damaged_blobs(keys: list[BlobKey]) -> list[BlobKey]:
-            """Check a batch in one call, because a task per blob would occupy the event loop for minutes."""
-            blobs = self._replicator.blobs
-            return [
-                key
-                for key in keys
-                if not (
-                    blobs.contains_blob(key)
-                    if key.round_number < first_verified_round
-                    else blobs.verify_blob(key)
-                )
-            ]
-
-        await self._replicator.repair_blobs(records.list_settings_blobs(self._view.settings))
-        lost_keys = await self._replicator.repair_blobs(records.list_federation_blobs(self._view.federation))
+        A blob that no replica has is skipped, with an alert if it is permanent.
+        """
+        await self._retention.delete_expired_payloads()  # A full disk would fail the repair.
+        await self._repair_keys(records.list_settings_blobs(self._view.settings))
+        lost_keys = await self._repair_keys(records.list_federation_blobs(self._view.federation))
+        retained_results: list[RoundResult] = []
         async for page in self._history.iterate_result_pages(0):
-            keys = [key for result in page for key in records.list_result_blobs(result)]
-            for start in range(0, len(keys), _CHECK_BATCH_SIZE):
-                damaged_keys = await asyncio.to_thread(
-                    select_damaged_blobs, keys[start : start + _CHECK_BATCH_SIZE]
-                )
-                lost_keys += await self._replicator.repair_blobs(damaged_keys)
+            lost_keys += await self._repair_keys(
+                [key for item in page for key in records.list_result_blobs(item)]
+            )
+            retained_results += filter(self._retention.has_retained_payloads, page)
+        for key in await self._retention.list_snapshot_keys():
+            await self._repair_keys([key])  # One at a time, because a snapshot can take 160 MB.
+        for result in retained_results:
+            if records.list_result_blobs(result)[0] not in lost_keys:  # That blob lists the updates.
+                await self._repair_keys(await self._list_payloads(result))
+        for version in await self._retention.list_recent_versions():
+            if records.get_manifest_key(version) not in lost_keys:
+                optimizer_key = records.get_optimizer_key(await self._history.get_manifest(version))
+                await self._repair_keys([optimizer_key] if optimizer_key else [])
+        self._verified_keys.clear()
         if lost_keys:
             self._report_lost_blobs(lost_keys)
-        elif first_verified_round <= 0:
+        else:
             self._alerts.update_alert(AlertKind.LOST_BLOB, None)
 
     async def repair_round(self, result: RoundResult) -> None:
@@ -59,16 +63,40 @@ class BlobRepair:
             records.list_result_blobs(result), verifies_hash=False
         ):
             self._report_lost_blobs(lost_keys)
-        age = self._view.round.last_finished_round - result.round_number
-        if result.plan_hash is not None and age < self._view.settings.settings.retained_round_count:
+        elif self._retention.has_retained_payloads(result):
             with contextlib.suppress(UnavailableError):  # Only an audit or a recomputation needs these.
-                receipts = await self._history.get_receipts(result)
-                if result.version is not None:
-                    receipts = (await self._history.get_manifest(result.version)).input_receipts
-                update_keys = map(records.get_update_key, receipts)
-                await self._replicator.repair_blobs(
-                    [records.get_plan_key(result), *update_keys], verifies_hash=False
-                )
+                await self._replicator.repair_blobs(await self._list_payloads(result), verifies_hash=False)
+
+    async def repair_migration(self) -> None:
+        """Fetch a pending migration whose push did not reach this replica."""
+        keys = records.list_settings_blobs(self._view.settings)
+        await self._replicator.repair_blobs(keys, verifies_hash=False)
+
+    async def _list_payloads(self, result: RoundResult) -> list[BlobKey]:
+        if result.plan_hash is None:
+            return []
+        if result.version is None:
+            receipts = await self._history.get_receipts(result)
+        else:
+            receipts = (await self._history.get_manifest(result.version)).input_receipts
+        return [records.get_plan_key(result), *map(records.get_update_key, receipts)]
+
+    async def _repair_keys(self, keys: Sequence[BlobKey]) -> list[BlobKey]:
+        """Return the lost blobs."""
+
+        def select_damaged_blobs(batch: list[BlobKey]) -> list[BlobKey]:
+            """Check a batch in one call, because a task per blob would occupy the event loop for minutes."""
+            return [key for key in batch if not self._replicator.blobs.verify_blob(key)]
+
+        lost_keys = []
+        remaining_keys = [key for key in keys if key not in self._verified_keys]
+        for start in range(0, len(remaining_keys), _CHECK_BATCH_SIZE):
+            batch = remaining_keys[start : start + _CHECK_BATCH_SIZE]
+            lost_keys += await self._replicator.repair_blobs(
+                await asyncio.to_thread(select_damaged_blobs, batch)
+            )
+            self._verified_keys |= set(batch).difference(lost_keys)
+        return lost_keys
 
     def _report_lost_blobs(self, lost_keys: list[BlobKey]) -> None:
         self._alerts.update_alert(

@@ -13,7 +13,7 @@ from mtfed.coordinator.cluster.peer_api import (
 )
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.protocol.base import Buffer, hash_bytes
-from mtfed.protocol.cluster import BlobKey
+from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.errors import ErrorCode, StorageError, UnavailableError
 from mtfed.runtime.concurrency import create_shared_task
 from mtfed.storage import records
@@ -22,6 +22,8 @@ from mtfed.storage.blobs import BlobStore
 _FETCH_COUNT = 16
 """The limit on the concurrent fetches of one call. It bounds memory."""
 _PUSH_TIMEOUT_SECONDS = 120.0
+_DISPENSABLE_KINDS = (BlobKind.PLAN, BlobKind.UPDATE, BlobKind.OPTIMIZER, BlobKind.SNAPSHOT)
+"""Without one of these, a round is refused or the blob is computed again."""
 
 _logger = logging.getLogger(__name__)
 
@@ -158,6 +160,7 @@ class Replicator:
 
         A durable blob was on a majority, so it is lost once a majority lacks it. A replica that is
         catching up may have lost its disk, and proves nothing unless every other replica answers too.
+        Nor does a majority for an irreplaceable blob, because one of them may have had a corrupt copy.
         """
         missing_count = int(self.incarnation is not None)
         errors = []
@@ -170,6 +173,6 @@ class Replicator:
             if isinstance(data, bytes) and await asyncio.to_thread(hash_bytes, data) == key.digest:
                 return data
             missing_count += data is not ErrorCode.NOT_CAUGHT_UP
-        if errors and missing_count < self._peers.majority:
+        if errors and (missing_count < self._peers.majority or key.kind not in _DISPENSABLE_KINDS):
             raise UnavailableError(f"cannot fetch blob {key}: {'; '.join(errors)}")
         return None

@@ -9,7 +9,7 @@ from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.cluster import BlobKey, BlobKind
-from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL
+from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL, RoundResult, VersionRecord
 from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
 
@@ -34,21 +34,44 @@ class BlobRetention:
     _history: History
     _replicator: Replicator
 
-    async def delete_expired_payloads(self) -> None:
-        """Delete the plans, updates and optimizer states older than `retained_round_count` rounds."""
-        record = self._view.round
-        last_expired_round = record.last_finished_round - self._view.settings.settings.retained_round_count
-
-        def is_expired(key: BlobKey) -> bool:
-            # After a run of refused rounds, the latest version is itself older than the limit.
-            return key.round_number <= last_expired_round and key.round_number != record.latest.round_number
-
-        await asyncio.to_thread(
-            _delete_blobs,
-            self._replicator.blobs,
-            (BlobKind.PLAN, BlobKind.UPDATE, BlobKind.OPTIMIZER),
-            is_expired,
+    def has_retained_payloads(self, result: RoundResult) -> bool:
+        """Whether `result` is among the last `retained_round_count` rounds, or as many versions."""
+        record, count = self._view.round, self._view.settings.settings.retained_round_count
+        is_recent_version = (
+            result.version is not None and result.version.version > record.latest.version - count
         )
+        return is_recent_version or result.round_number > record.last_finished_round - count
+
+    async def list_recent_versions(self) -> list[VersionRecord]:
+        """Return the last `retained_round_count` versions and, if it exists, the parent of the oldest."""
+        latest_version = self._view.round.latest.version
+        first_version = max(latest_version - self._view.settings.settings.retained_round_count, 0)
+        return await self._history.list_versions(first_version, latest_version + 1 - first_version)
+
+    async def delete_expired_payloads(self) -> None:
+        """Delete the plans, updates and optimizer states that no retained round is computed from."""
+        record, count = self._view.round, self._view.settings.settings.retained_round_count
+        versions = await self.list_recent_versions()
+        for kinds, kept_versions in (
+            ((BlobKind.PLAN, BlobKind.UPDATE), versions[-count:]),
+            ((BlobKind.OPTIMIZER,), versions),
+        ):
+            kept_rounds = {version.round_number for version in kept_versions}
+
+            def is_expired(key: BlobKey, kept_rounds: set[int] = kept_rounds) -> bool:
+                is_old = key.round_number <= record.last_finished_round - count
+                return is_old and key.round_number not in kept_rounds
+
+            await asyncio.to_thread(_delete_blobs, self._replicator.blobs, kinds, is_expired)
+
+    async def list_snapshot_keys(self) -> list[BlobKey]:
+        """Return the snapshots to keep, other than the latest version's, which is written on demand."""
+        versions = {
+            *list_retained_snapshots(self._view.round.latest.version),
+            *(version - version % SNAPSHOT_INTERVAL for version in self._view.tags.versions.values()),
+        }
+        keys = [records.get_snapshot_key(await self._history.get_version(item)) for item in sorted(versions)]
+        return [key for key in dict.fromkeys(keys) if key.round_number > 0]
 
     async def delete_expired_snapshots(self) -> None:
         latest = self._view.round.latest

@@ -9,25 +9,30 @@ import aiohttp
 
 from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.cluster.view import Signal
-from mtfed.protocol.base import decode, encode
+from mtfed.protocol.base import Struct
 from mtfed.protocol.client import call_endpoint, fetch_bytes
 from mtfed.protocol.cluster import (
+    AddressBook,
     BlobKey,
     ReplicaAddress,
     ReplicaConfiguration,
     ReplicaPaths,
     Service,
     get_majority,
-    select_newer_addresses,
 )
 from mtfed.protocol.endpoint import Endpoint, RequestT, ResponseT
 from mtfed.protocol.errors import ConfigurationError, ErrorCode, FormatError, RequestError, UnavailableError
-from mtfed.storage.files import write_atomically
+from mtfed.storage.checksums import read_hashed_file, write_hashed_file
 
 TIMEOUT_SECONDS = 3.0
 _MISSING_BLOB_CODES = (ErrorCode.NOT_FOUND, ErrorCode.NOT_CAUGHT_UP)
 
 _logger = logging.getLogger(__name__)
+
+
+class _AddressFile(Struct, frozen=True, kw_only=True):
+    cluster_name: str
+    addresses: tuple[ReplicaAddress, ...]
 
 
 class Peers:
@@ -36,18 +41,23 @@ class Peers:
     ) -> None:
         self.name = configuration.name
         self._session = session
-        self._addresses = {address.name: address for address in configuration.replicas}
-        if self.name not in self._addresses:
+        self._cluster_name = configuration.cluster_name
+        if self.name not in (address.name for address in configuration.replicas):
             raise ConfigurationError(f"{paths.configuration}: name {self.name!r} is not among `replicas`")
+        self._book = AddressBook(configuration)
+        self._addresses = self._book.addresses
         self._failed_at: dict[str, float] = {}
         self.disconnected_at: dict[str, float] = {}
         """When a connection to a peer first closed or was refused, since its last response."""
         self.peer_disconnected = Signal()
         # A cold start has no metadata to read, so the addresses of replacements are also kept on disk.
-        self._address_path = paths.data_directory / "addresses.v1.msgpack"
+        # Version 1 of the file had no hash, and is not read.
+        self._address_path = paths.data_directory / "addresses.v2.msgpack"
         if self._address_path.exists():
             try:
-                self._merge_addresses(decode(self._address_path.read_bytes(), tuple[ReplicaAddress, ...]))
+                stored = read_hashed_file(self._address_path, _AddressFile)
+                # A restore can start the generations again.
+                self._merge_addresses(stored.addresses if stored.cluster_name == self._cluster_name else ())
             except FormatError as error:  # The peers and the metadata have the addresses too.
                 _logger.warning("ignoring the corrupt file %s: %s", self._address_path, error)
 
@@ -63,6 +73,10 @@ class Peers:
         """Return the address of every replica, including this one."""
         return list(self._addresses.values())
 
+    def get_confirmed_addresses(self) -> list[ReplicaAddress]:
+        """Return the addresses of the generations that are known to have run."""
+        return list(self._book.confirmed.values())
+
     def list_api_urls(self) -> tuple[str, ...]:
         return tuple(address.get_url(Service.API) for address in self._addresses.values())
 
@@ -72,9 +86,12 @@ class Peers:
         return sorted(names, key=lambda name: self._failed_at.get(name, 0.0))
 
     async def update_addresses(self, addresses: Iterable[ReplicaAddress]) -> None:
-        """Adopt the addresses of newer generations. Raise `ConfigurationError` if this one is old."""
+        """Adopt the metadata's addresses. Raise `ConfigurationError` if this one is old."""
         if self._merge_addresses(addresses):
-            await asyncio.to_thread(write_atomically, self._address_path, encode(self.get_addresses()))
+            stored = _AddressFile(
+                cluster_name=self._cluster_name, addresses=tuple(self.get_confirmed_addresses())
+            )
+            await asyncio.to_thread(write_hashed_file, self._address_path, stored)
 
     async def call_endpoint(
         self,
@@ -114,11 +131,11 @@ class Peers:
         return UnavailableError(f"replica {name}: {error}")
 
     def _merge_addresses(self, addresses: Iterable[ReplicaAddress]) -> bool:
-        newer = select_newer_addresses(self._addresses, addresses)
-        if self.name in newer:
+        own_generation = self.address.generation
+        has_changed = self._book.confirm_addresses(addresses)
+        if self.address.generation > own_generation:
             raise ConfigurationError(
-                f"replica {self.name} of generation {self.address.generation} was replaced by generation "
-                f"{newer[self.name].generation} at {newer[self.name].host}; do not start this directory again"
+                f"replica {self.name} of generation {own_generation} was replaced by generation "
+                f"{self.address.generation} at {self.address.host}; do not start this directory again"
             )
-        self._addresses |= newer
-        return bool(newer)
+        return has_changed

@@ -4,6 +4,7 @@ Fault model: any number of replicas crash, but at most a minority have a faulty 
 corrupt) disk at one time. A disk is faulty until its replica has rejoined.
 """
 
+import collections
 import enum
 from collections.abc import Sequence
 
@@ -13,6 +14,8 @@ from mtfed.storage.etcd.wal import LogState
 
 _BOOTSTRAP_TERM = 1
 """The term of the entries that list the initial members. The first leader has a higher term."""
+_COPY_FAILURE_COUNT = 4
+"""After this many failures, a cold start also tries members that need a copy of the leader's database."""
 
 
 class Role(enum.StrEnum):
@@ -30,8 +33,8 @@ class Attempt(Struct, frozen=True, kw_only=True):
     log: LogState | None
     """The log at the beginning of the attempt. None if the disk is known to be faulty."""
     is_marked_for_bootstrap: bool
-    follows_failure: bool
-    """Whether the previous attempt failed before the member had caught up."""
+    failure_count: int
+    """The consecutive earlier attempts that failed before the member had caught up."""
 
     @property
     def is_unused(self) -> bool:
@@ -43,6 +46,8 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
     role: Role = Role.STOPPED
     view: Digest | None = None
     """The hash of all replicas' attempts, as last seen while this member was stopped."""
+    snapshot_index: int = 0
+    """The current `LogState.snapshot_index` of a running member."""
 
 
 def compute_view(reports: Sequence[ReplicaReport]) -> Digest:
@@ -60,7 +65,24 @@ def is_view_agreed(reports: Sequence[ReplicaReport]) -> bool:
 
 
 def can_bootstrap(reports: Sequence[ReplicaReport]) -> bool:
-    return all(report.attempt.is_unused for report in reports)
+    """A cluster that had a leader left a log on a majority, so one of them would have it still."""
+    attempts = [report.attempt for report in reports]
+    if any(attempt.log and not attempt.is_unused for attempt in attempts):
+        return False
+    return sum(attempt.is_unused for attempt in attempts) >= get_majority(len(attempts))
+
+
+def select_usable_logs(reports: Sequence[ReplicaReport]) -> dict[str, LogState]:
+    """Return the logs by replica name, without those of another cluster than the most common one."""
+    logs = {report.attempt.name: report.attempt.log for report in reports if report.attempt.log}
+    counts = collections.Counter(log.cluster_id for log in logs.values())
+    cluster_id = max(sorted(counts), key=counts.__getitem__, default=None)
+    return {name: log for name, log in logs.items() if log.cluster_id == cluster_id}
+
+
+def needs_database_copy(log: LogState, leader_snapshot_index: int) -> bool:
+    """Whether the leader may replace the member's database by its own, which makes them no two witnesses."""
+    return log.commit_index < leader_snapshot_index
 
 
 def list_first_members(reports: Sequence[ReplicaReport]) -> list[str]:
@@ -68,7 +90,7 @@ def list_first_members(reports: Sequence[ReplicaReport]) -> list[str]:
     if not is_view_agreed(reports):
         return []
     if can_bootstrap(reports):
-        return sorted(report.attempt.name for report in reports)
+        return sorted(report.attempt.name for report in reports if report.attempt.is_unused)
     return _choose_cold_start(reports)
 
 
@@ -79,15 +101,18 @@ def _choose_cold_start(reports: Sequence[ReplicaReport]) -> list[str]:
     contains every committed entry, and one has the highest term, so that no term is used twice.
     """
     majority = get_majority(len(reports))
-    logs = {report.attempt.name: report.attempt.log for report in reports if report.attempt.log}
+    logs = select_usable_logs(reports)
     if len(logs) < majority:
         return []
     names = sorted(logs, key=lambda name: (logs[name].position, name), reverse=True)
-    if any(report.attempt.follows_failure for report in reports):
+    failure_counts = {report.attempt.name: report.attempt.failure_count for report in reports}
+    if any(failure_counts.values()):
         # A disk may be full, or the logs may end in different memberships: try another subset.
         view = compute_view(reports)
         names.sort(key=lambda name: hash_bytes(encode([view, name])))
     newest_name = max(names, key=lambda name: logs[name].position)
+    if failure_counts[newest_name] < _COPY_FAILURE_COUNT:
+        names.sort(key=lambda name: needs_database_copy(logs[name], logs[newest_name].snapshot_index))
     highest_term_name = max(names, key=lambda name: logs[name].current_term)
     return list(dict.fromkeys([newest_name, highest_term_name, *names]))[:majority]
 

@@ -1,13 +1,26 @@
 """The files of one member: etcd's data directory and the marker files."""
 
+import contextlib
+import errno
+import os
+import secrets
 import shutil
+from collections.abc import Iterator
 
 from mtfed.protocol.cluster import ReplicaPaths
-from mtfed.protocol.errors import ConfigurationError, StorageError
-from mtfed.storage.etcd.wal import LogState, read_log_state
-from mtfed.storage.files import synchronize_path, translate_write_errors, write_atomically
+from mtfed.protocol.errors import ConfigurationError, FormatError, StorageError
+from mtfed.storage.etcd.database import DatabaseState, verify_database
+from mtfed.storage.etcd.wal import LogState, find_snapshot_index, read_log_state
+from mtfed.storage.files import (
+    create_directory,
+    synchronize_path,
+    translate_write_errors,
+    write_atomically,
+    write_range,
+)
 
 _MARKER_CONTENTS = b"format_version = 1\n"
+_TOKEN_SIZE = 16
 
 
 class MemberDisk:
@@ -20,13 +33,51 @@ class MemberDisk:
         """Exists from the decision to discard etcd's data until the new member is a voter."""
         self.fence_marker = self._directory / "fenced"
         """Exists once this directory has run as a copy of a running replica."""
+        self._token_path = self._directory / "token"
+        self._token: bytes | None = None
 
     def read_log(self) -> LogState | None:
         """Return the state of the log, or None if the member cannot start from it."""
-        try:
+        with self._translate_read_errors():
             return None if self.rejoin_marker.exists() else read_log_state(self.etcd_directory)
+
+    def verify_database(self) -> DatabaseState:
+        """Raise `FormatError` if the stopped member's database is corrupt."""
+        with self._translate_read_errors():
+            return verify_database(self.etcd_directory)
+
+    def find_snapshot_index(self) -> int:
+        try:
+            return find_snapshot_index(self.etcd_directory)
         except OSError as error:
-            raise StorageError(f"cannot read {self.etcd_directory}: {error}") from error
+            raise StorageError(f"cannot list the snapshots of {self.etcd_directory}: {error}") from error
+
+    def reset_token(self) -> None:
+        """Accept the current disk, whose log is about to be examined, by writing a random token to it."""
+        self._token, token = None, secrets.token_bytes(_TOKEN_SIZE)
+        with contextlib.suppress(StorageError):  # A full disk must still report its log.
+            create_directory(self._directory)
+            write_range(self._token_path, 0, token)
+            self._token = token
+
+    def renew_token(self) -> bool:
+        """Return whether the disk has the last token, which another disk or an earlier state lacks.
+
+        The next token overwrites it, which needs no space. It is not flushed.
+        """
+        if self._token is None:
+            self.reset_token()
+            return True
+        try:
+            with self._token_path.open("r+b", buffering=0) as file:
+                if file.read(_TOKEN_SIZE) != self._token:
+                    return False
+                token = secrets.token_bytes(_TOKEN_SIZE)
+                os.pwrite(file.fileno(), token, 0)
+                self._token = token
+        except OSError as error:
+            return not isinstance(error, FileNotFoundError)
+        return True
 
     def mark_fenced(self) -> None:
         write_atomically(self.fence_marker, _MARKER_CONTENTS)
@@ -49,9 +100,18 @@ class MemberDisk:
             for directory in (self.etcd_directory / "member", self.etcd_directory, self._directory):
                 synchronize_path(directory)
 
+    @contextlib.contextmanager
+    def _translate_read_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            # A bad sector is corruption. Another failure, such as a missing permission, loses no data.
+            error_type = FormatError if error.errno == errno.EIO else StorageError
+            raise error_type(f"cannot read {self.etcd_directory}: {error}") from error
+
 
 def mark_for_bootstrap(paths: ReplicaPaths) -> None:
-    """Allow a new replica to found a cluster, which happens once all replicas are marked and unused."""
+    """Allow a new replica to found a cluster, which happens once a majority is marked and none is used."""
     disk = MemberDisk(paths)
     if disk.etcd_directory.exists():
         raise ConfigurationError(f"cannot mark a replica for bootstrap: {disk.etcd_directory} exists")

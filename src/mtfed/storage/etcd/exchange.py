@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from mtfed.protocol.base import Name, PositiveCount, Struct, decode, encode
 from mtfed.protocol.client import call_endpoint
-from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, Service, select_newer_addresses
+from mtfed.protocol.cluster import AddressBook, ReplicaAddress, ReplicaConfiguration, Service
 from mtfed.protocol.endpoint import CONTENT_TYPE, Endpoint
 from mtfed.protocol.errors import FormatError, RequestError, UnavailableError
 from mtfed.runtime.concurrency import create_shared_task
@@ -25,12 +25,15 @@ _TIMEOUT_SECONDS = 3.0
 
 
 class PeerState(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
+    """Release 0.3.1 has version 1, and cannot read records with checksums."""
     federation_id: str
     epoch: PositiveCount
     name: Name
     generation: PositiveCount
     addresses: tuple[ReplicaAddress, ...]
+    """Where the sender calls each replica."""
+    confirmed_addresses: tuple[ReplicaAddress, ...]
     report: ReplicaReport | None
 
 
@@ -65,7 +68,7 @@ class ReportExchange:
         self._configuration = configuration
         self._get_addresses = get_addresses
         self._session = session
-        self._addresses = {address.name: address for address in configuration.replicas}
+        self._book = AddressBook(configuration)
         self.own_address = configuration.get_own_address()
         self.advertised_address = self.own_address
         """The address at which the peers call this replica, which its own file may contradict."""
@@ -84,8 +87,8 @@ class ReportExchange:
 
     def get_addresses(self) -> dict[str, ReplicaAddress]:
         """Return the newest known address of each replica, by name."""
-        self._addresses |= select_newer_addresses(self._addresses, self._get_addresses())
-        return dict(self._addresses)
+        self._book.confirm_addresses(self._get_addresses())
+        return dict(self._book.addresses)
 
     def is_replaced(self) -> bool:
         return self.get_addresses()[self.own_address.name].generation > self.own_address.generation
@@ -93,8 +96,12 @@ class ReportExchange:
     def create_gateway(self, address: ReplicaAddress) -> Gateway:
         return Gateway(self._session, address.get_url(Service.ETCD_CLIENT))
 
-    def list_peer_gateways(self) -> list[Gateway]:
-        return [self.create_gateway(address) for address in self._list_peer_addresses()]
+    def list_peer_gateways(self, name: str | None = None) -> list[Gateway]:
+        """Return the gateways of all replicas but `name`, which defaults to this one."""
+        name = name or self.own_address.name
+        return [
+            self.create_gateway(address) for address in self.get_addresses().values() if address.name != name
+        ]
 
     @contextlib.contextmanager
     def publish_report(self, report: ReplicaReport) -> Iterator[None]:
@@ -116,7 +123,7 @@ class ReportExchange:
         assert self._report is not None
         peers = PeerReports([self._report], {})
         for address, result in zip(addresses, results, strict=True):
-            if self._addresses[address.name] != address:
+            if self._book.addresses[address.name] != address:
                 peers.failures[address.name] = "it has been replaced"
             elif isinstance(result, str):
                 peers.failures[address.name] = result
@@ -178,7 +185,7 @@ class ReportExchange:
 
     def _start_callback(self, name: str) -> None:
         """A starting replica waits for a call from the leader, and the periodic one takes seconds."""
-        if name in self._addresses and (name not in self._callbacks or self._callbacks[name].done()):
+        if name in self._book.addresses and (name not in self._callbacks or self._callbacks[name].done()):
             self._callbacks[name] = create_shared_task(self.is_reachable(name))
 
     def _get_own_state(self) -> PeerState:
@@ -188,6 +195,7 @@ class ReportExchange:
             name=self.own_address.name,
             generation=self.own_address.generation,
             addresses=tuple(self.get_addresses().values()),
+            confirmed_addresses=tuple(self._book.confirmed.values()),
             report=self._report,
         )
 
@@ -196,5 +204,5 @@ class ReportExchange:
         configuration = self._configuration
         if (peer_state.federation_id, peer_state.epoch) != (configuration.federation_id, configuration.epoch):
             return False
-        self._addresses |= select_newer_addresses(self._addresses, peer_state.addresses)
+        self._book.confirm_addresses(peer_state.confirmed_addresses)
         return True

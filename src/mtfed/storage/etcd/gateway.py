@@ -24,6 +24,7 @@ class Message(msgspec.Struct, frozen=True, kw_only=True):
 class Header(Message, frozen=True, kw_only=True):
     member_id: int = 0
     revision: int = 0
+    raft_term: int = 0
 
 
 def decode_response(data: bytes | bytearray, response_type: type[T]) -> T:

@@ -1,18 +1,12 @@
-"""etcd's status, hash, alarm and defragmentation API."""
-
-import asyncio
-import collections
-from collections.abc import Sequence
+"""etcd's status, alarm and defragmentation API."""
 
 import msgspec
 
-from mtfed.protocol.cluster import get_majority
 from mtfed.protocol.errors import UnavailableError
 from mtfed.storage.etcd.gateway import Gateway, Header, Message
 from mtfed.storage.etcd.store import EtcdStore
 
 _DEFRAGMENT_TIMEOUT_SECONDS = 120.0
-_HASH_TIMEOUT_SECONDS = 1.0
 
 
 class Status(Message, frozen=True, kw_only=True, rename="camel"):
@@ -36,12 +30,6 @@ class LeaderState(Message, frozen=True, kw_only=True):
 
 class _Variables(Message, frozen=True, kw_only=True):
     raft_status: LeaderState = msgspec.field(name="raft.status")
-
-
-class _Hash(Message, frozen=True, kw_only=True):
-    header: Header
-    hash: int = 0
-    compact_revision: int = 0
 
 
 class _Alarm(Message, frozen=True, kw_only=True):
@@ -71,27 +59,6 @@ async def fetch_leader_state(gateway: Gateway) -> LeaderState:
     if not state.progress:
         raise UnavailableError(f"etcd at {gateway.url} is no longer the leader")
     return state
-
-
-async def is_diverged(gateway: Gateway, peers: Sequence[Gateway]) -> bool:
-    """Whether a majority of all members agrees on a hash of the database that differs from `gateway`'s.
-
-    A peer that is slow, behind, or at another compaction is not counted.
-    """
-
-    async def fetch_peer_hash(peer: Gateway) -> int | None:
-        try:
-            response = await peer.call_endpoint(path, request, _Hash, timeout_seconds=_HASH_TIMEOUT_SECONDS)
-        except UnavailableError:
-            return None
-        return response.hash if response.compact_revision == own_hash.compact_revision else None
-
-    path = "/v3/maintenance/hashkv"
-    request = {"revision": (await fetch_status(gateway)).header.revision}
-    own_hash = await gateway.call_endpoint(path, request, _Hash)
-    counts = collections.Counter(await asyncio.gather(*map(fetch_peer_hash, peers)))
-    majority = get_majority(len(peers) + 1)
-    return any(count >= majority for value, count in counts.items() if value not in (None, own_hash.hash))
 
 
 async def reclaim_space(gateway: Gateway, revision: int) -> None:

@@ -5,20 +5,28 @@ import contextlib
 import logging
 import time
 from collections.abc import Coroutine
+from typing import Any
 
 from mtfed.protocol.errors import UnavailableError
 from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.storage.etcd.comparison import Comparison, compare_databases
 from mtfed.storage.etcd.decisions import Role, is_blocking_cold_start
+from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.exchange import ReportExchange
 from mtfed.storage.etcd.gateway import Gateway
-from mtfed.storage.etcd.maintenance import Status, fetch_status, is_diverged, reclaim_space
+from mtfed.storage.etcd.maintenance import Status, fetch_status, reclaim_space
 from mtfed.storage.etcd.process import EtcdProcess
+from mtfed.storage.etcd.store import EtcdStore
+from mtfed.storage.metadata import verify_entries
 
 _logger = logging.getLogger(__name__)
 _STATUS_POLL_SECONDS = 0.05
 _HEALTH_INTERVAL_SECONDS = 1.5
 _GENERATION_INTERVAL_SECONDS = 3.0
+_DISK_INTERVAL_SECONDS = 1.0
 _COMPARISON_INTERVAL_SECONDS = 60.0
+_DISPUTE_INTERVAL_SECONDS = 3.0
+_DISPUTE_COUNT_LIMIT = 3
 
 
 class RunningMember:
@@ -29,25 +37,32 @@ class RunningMember:
         process: EtcdProcess,
         gateway: Gateway,
         exchange: ReportExchange,
+        disk: MemberDisk,
         *,
         leaderless_timeout_seconds: float,
     ) -> None:
         self._process = process
         self._gateway = gateway
         self._exchange = exchange
-        self._is_diverged = asyncio.Event()
+        self._disk = disk
+        self._corruption: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+        self._is_outvoted = False
+        self.store = EtcdStore(gateway, self._report_corruption)
+        """A corrupt record fails the member. The check of the stopped database then decides on its data."""
         self.has_timed_out = False
         """Whether it had no leader for `leaderless_timeout_seconds` while every replica answered."""
-        self._watchers = [
+        self._watchers: list[asyncio.Future[str]] = [
+            self._corruption,
             asyncio.create_task(self._watch_exit()),
             asyncio.create_task(self._watch_leader(leaderless_timeout_seconds)),
             asyncio.create_task(self._watch_contents()),
             asyncio.create_task(self._watch_identity()),
+            asyncio.create_task(self._watch_disk()),
         ]
 
     @property
     def has_unusable_data(self) -> bool:
-        return self._process.output.has_unusable_data or self._is_diverged.is_set()
+        return self._process.output.has_unusable_data or self._is_outvoted
 
     async def close(self) -> None:
         await cancel_tasks(self._watchers)
@@ -61,7 +76,8 @@ class RunningMember:
         """Await `coroutine`. If the member fails first, cancel it and raise `UnavailableError`."""
         task = asyncio.create_task(coroutine)
         try:
-            await asyncio.wait([task, *self._watchers], return_when=asyncio.FIRST_COMPLETED)
+            futures: list[asyncio.Future[Any]] = [task, *self._watchers]
+            await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
             if not task.done():
                 raise UnavailableError(await self.wait_until_failed())
             task.result()
@@ -75,17 +91,29 @@ class RunningMember:
                 return await self._refresh_status()
             await asyncio.sleep(_STATUS_POLL_SECONDS)
 
-    async def verify_contents(self) -> None:
-        """Fail the member if a majority disagrees with its database, which has no checksums."""
-        if await is_diverged(self._gateway, self._exchange.list_peer_gateways()):
-            self._is_diverged.set()
-            raise UnavailableError("the member's database differs from that of a majority")
+    async def compare_contents(self) -> Comparison:
+        """Compare the database with the peers'. Fail the member and raise if it is shown to be corrupt."""
+        comparison = await compare_databases(self._gateway, self._exchange.list_peer_gateways())
+        if comparison.is_outvoted:
+            self._is_outvoted = True
+            error = UnavailableError("it differs from that of a majority")
+            self._report_corruption(error)
+            raise error
+        if comparison.different_count:
+            await verify_entries(self.store)
+        return comparison
+
+    def _report_corruption(self, error: UnavailableError) -> None:
+        if not self._corruption.done():
+            self._corruption.set_result(f"the member's database is corrupt: {error}")
 
     async def _refresh_status(self) -> Status:
         status = await fetch_status(self._gateway)
         if not status.is_learner:
             is_leader = status.leader == status.header.member_id
-            self._exchange.update_report(role=Role.LEADER if is_leader else Role.VOTER)
+            self._exchange.update_report(
+                role=Role.LEADER if is_leader else Role.VOTER, snapshot_index=self._disk.find_snapshot_index()
+            )
         return status
 
     async def _watch_exit(self) -> str:
@@ -93,13 +121,14 @@ class RunningMember:
         return self._process.output.describe_exit()
 
     async def _watch_contents(self) -> str:
-        while not self._is_diverged.is_set():
-            try:
-                await asyncio.wait_for(self._is_diverged.wait(), _COMPARISON_INTERVAL_SECONDS)
-            except TimeoutError:
-                with contextlib.suppress(UnavailableError):
-                    await self.verify_contents()
-        return "the member's database is corrupt"
+        dispute_count = 0
+        while dispute_count < _DISPUTE_COUNT_LIMIT:
+            await asyncio.sleep(_DISPUTE_INTERVAL_SECONDS if dispute_count else _COMPARISON_INTERVAL_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                comparison = await self.compare_contents()
+                is_disputed = comparison.different_count > 0 and not comparison.is_confirmed
+                dispute_count = dispute_count + 1 if is_disputed else 0
+        return "the member's database differs from a peer's, and no majority confirms either"
 
     async def _watch_leader(self, timeout_seconds: float) -> str:
         deadline = time.monotonic() + timeout_seconds
@@ -113,6 +142,12 @@ class RunningMember:
             elif time.monotonic() > deadline:
                 self.has_timed_out = True
                 return f"every replica answers, but the member has had no leader for {timeout_seconds:.0f} s"
+
+    async def _watch_disk(self) -> str:
+        """etcd keeps writing to the files that it has open, even if their disk is no longer in `data/`."""
+        while await asyncio.to_thread(self._disk.renew_token):
+            await asyncio.sleep(_DISK_INTERVAL_SECONDS)
+        return "the disk has been exchanged or rolled back under the running member"
 
     async def _watch_identity(self) -> str:
         # Peers stop calling a replaced replica. If it leads, its replacement cannot register until it stops.

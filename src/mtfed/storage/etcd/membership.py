@@ -52,7 +52,7 @@ class _Registration(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     generation: PositiveCount = 1
     peer_urls: frozenset[str] = frozenset()
-    """The URLs of all generations of the replica."""
+    """The URLs of all generations of the replica. Another replica may use a former one."""
     applied_index: Count = 0
 
 
@@ -129,9 +129,14 @@ class Membership:
         """Replace the replica's members by a learner. Return its ID and all peer URLs by member name."""
         members, revision = await self._wait_for_other_rejoin(is_reachable)
         # etcd allows one learner, and a delayed request may have left one behind.
-        removed_ids = frozenset(
-            member.member_id for member in members if member.is_learner or self._is_own_member(member)
-        )
+        learners = [member for member in members if member.is_learner]
+        removed_ids = frozenset(member.member_id for member in learners + self._select_own_voters(members))
+        for member in members:
+            if member.peer_urls[0] == self._peer_url and member.member_id not in removed_ids:
+                raise UnavailableError(
+                    f"the etcd member of another replica still has the address {self._peer_url}; start that"
+                    " replica's replacement, or replace this replica at another address"
+                )
         record = _Replacement(name=self._address.name, peer_url=self._peer_url, removed_ids=removed_ids)
         await self._remove_members(record, revision, members)
         members = await self._add_member(self._peer_url, is_learner=True)
@@ -144,9 +149,22 @@ class Membership:
         request = {"linearizable": True}
         return (await self.gateway.call_endpoint("/v3/cluster/member/list", request, _MemberResponse)).members
 
-    def _is_own_member(self, member: EtcdMember) -> bool:
-        is_own_url = member.peer_urls[0] in self._registration.peer_urls
-        return is_own_url or member.name == get_member_name(self._address)
+    def _select_own_voters(self, members: Sequence[EtcdMember]) -> list[EtcdMember]:
+        """Return the voters to remove, which leaves one for each other replica.
+
+        A placeholder has no name, and its address may have passed to another replica. It never runs, so it
+        can stand for any replica: the number of voters decides whether one is removed.
+        """
+        voters = [member for member in members if not member.is_learner]
+        named = [member for member in voters if member.name == get_member_name(self._address)]
+        placeholders = sorted(
+            (member for member in voters if not member.name),
+            key=lambda member: (
+                member.peer_urls[0] != self._peer_url,
+                member.peer_urls[0] not in self._registration.peer_urls,
+            ),
+        )
+        return named + placeholders[: max(len(voters) - len(named) - (self._replica_count - 1), 0)]
 
     async def _wait_for_other_rejoin(self, is_reachable: Probe) -> tuple[list[EtcdMember], int]:
         """Wait until no other replica lacks a voter. Return the members and the record's revision.
@@ -175,9 +193,11 @@ class Membership:
             await self._add_member(record.peer_url, is_learner=False)
 
     def _is_finished(self, record: _Replacement, members: Sequence[EtcdMember]) -> bool:
-        voter_ids = {member.member_id for member in members if not member.is_learner}
+        voter_urls = [member.peer_urls[0] for member in members if not member.is_learner]
         has_removed_member = any(member.member_id in record.removed_ids for member in members)
-        return len(voter_ids) >= self._replica_count and not has_removed_member
+        # Release 0.3.1 could remove a second replica's voter, which that replica must then add again.
+        has_voter = len(voter_urls) >= self._replica_count or record.peer_url in voter_urls
+        return has_voter and not has_removed_member
 
     async def _remove_members(
         self, record: _Replacement, revision: int, members: Sequence[EtcdMember]

@@ -10,13 +10,19 @@ _UNUSABLE_DATA = re.compile(
     "permanently removed"
     "|crc mismatch|proto: |unexpected EOF|(?:wal|walpb|snap): |is out of range"  # The log and its snapshots.
     "|invalid database|checksum error|file size too small|failed to get all reachable pages"  # bbolt.
+    r"|read \S+: input/output error"
     "|failed to unmarshal|failed to recover (?:v3 backend )?from snapshot"
     "|'put' with an unexpected smaller revision|range failed to find revision pair"
 )
 _STORAGE_FRAME = re.compile(r"go\.etcd\.io/(bbolt|etcd/\S*/(wal|mvcc))[./]")
+_RESOURCE_FAILURE = re.compile(
+    "no space left|quota exceeded|file too large|read-only file system|too many open files"
+    "|out of memory|cannot allocate"
+)
+"""It counts in any line, because etcd can log the cause as a warning, and only its effect as fatal."""
 _ENVIRONMENT_FAILURE = re.compile(
-    "no space left|quota exceeded|file too large|read-only file system|permission denied|too many open files"
-    "|out of memory|cannot allocate|temporarily unavailable|already in use|already locked|tls: "
+    "permission denied|temporarily unavailable|already in use|already locked|tls: "
+    "|failed to repair WAL"  # A torn last record is no corruption, but its repair copies the segment.
 )
 _DOWNGRADE = re.compile(
     r'invalid downgrade.*"(?:determined|target)-cluster-version":"([0-9.]+)"'
@@ -31,11 +37,14 @@ class EtcdOutput:
         self._last_error_line = "it logged no error, and may have been killed"
         self._goroutine_count = 0
         self._has_crashed_in_storage = False
+        self._resource_failure = ""
 
     def add_line(self, line: str) -> None:
         if '"level":"warn"' not in line:
             self._last_error_line = line
         if not self._fatal_line:
+            if match := _RESOURCE_FAILURE.search(line):
+                self._resource_failure = match[0]
             if _FATAL_LINE.search(line):
                 self._fatal_line = line.partition(',"stacktrace":')[0]
         elif line.startswith("goroutine "):
@@ -47,7 +56,7 @@ class EtcdOutput:
     @property
     def has_unusable_data(self) -> bool:
         """Whether etcd exited because its data is corrupt or belongs to a removed member."""
-        if _ENVIRONMENT_FAILURE.search(self._fatal_line):
+        if self._resource_failure or _ENVIRONMENT_FAILURE.search(self._fatal_line):
             return False
         return self._has_crashed_in_storage or _UNUSABLE_DATA.search(self._fatal_line) is not None
 
@@ -64,4 +73,5 @@ class EtcdOutput:
         return int(match[1]) if match else None
 
     def describe_exit(self) -> str:
-        return f"etcd exited: {(self._fatal_line or self._last_error_line)[:1000]}"
+        cause = f" ({self._resource_failure})" if self._resource_failure else ""
+        return f"etcd exited{cause}: {(self._fatal_line or self._last_error_line)[:1000]}"

@@ -66,28 +66,9 @@ class EtcdLauncher:
 
     @contextlib.asynccontextmanager
     async def start(self, options: Mapping[str, str]) -> AsyncIterator["EtcdProcess"]:
-        """Run etcd in this process group, with the additional command-line `options`.
-
-        Leaving the block raises `ConfigurationError` if etcd exited because it is older than its data.
-        """
-        arguments = [f"--{name}={value}" for name, value in {**self._create_options(), **options}.items()]
-        shell = await asyncio.create_subprocess_exec(
-            *("/bin/sh", "-c", _WATCHDOG_SCRIPT, "etcd-watchdog", str(self.executable), *arguments),
-            stdin=asyncio.subprocess.PIPE,
-            stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.STDOUT,
-            # Inherited ETCD_* and proxy variables would change its configuration. With more threads,
-            # Go's scheduler spends more CPU on finding work than this load needs.
-            env={"GOMAXPROCS": "1"},
-            limit=_LINE_SIZE_LIMIT,
-        )
-        process = EtcdProcess(shell)
-        try:
+        """Run the member, with the additional command-line `options`."""
+        async with run_etcd(self.executable, {**self._create_options(), **options}) as process:
             yield process
-        finally:
-            await process.stop()
-            if (version := process.output.required_version) is not None:
-                raise create_version_error(self.executable, version)
 
     def _get_listen_url(self, host: str, service: Service) -> str:
         return replace(self.listen_address, host=host).get_url(service)
@@ -112,8 +93,6 @@ class EtcdLauncher:
             # A write is durable through the WAL. The default of 100 ms only wakes an idle member.
             "backend-batch-interval": "2s",
             "auto-compaction-retention": "1h",
-            "log-level": "warn",
-            "log-outputs": "stderr",
         }
         for prefix in ("", "peer-"):
             options[f"{prefix}cert-file"] = options[f"{prefix}key-file"] = self.paths.certificate
@@ -143,6 +122,36 @@ class EtcdProcess:
             line = data.decode(errors="replace").rstrip()
             _logger.debug("etcd: %s", line)
             self.output.add_line(line)
+
+
+@contextlib.asynccontextmanager
+async def run_etcd(
+    executable: Path, options: Mapping[str, object], *, working_directory: Path | None = None
+) -> AsyncIterator[EtcdProcess]:
+    """Run etcd in this process group.
+
+    Leaving the block raises `ConfigurationError` if etcd exited because it is older than its data.
+    """
+    options = {"log-level": "warn", "log-outputs": "stderr", **options}
+    arguments = [f"--{name}={value}" for name, value in options.items()]
+    shell = await asyncio.create_subprocess_exec(
+        *("/bin/sh", "-c", _WATCHDOG_SCRIPT, "etcd-watchdog", str(executable), *arguments),
+        stdin=asyncio.subprocess.PIPE,
+        stdout=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.STDOUT,
+        cwd=working_directory,
+        # Inherited ETCD_* and proxy variables would change its configuration. With more threads,
+        # Go's scheduler spends more CPU on finding work than this load needs.
+        env={"GOMAXPROCS": "1"},
+        limit=_LINE_SIZE_LIMIT,
+    )
+    process = EtcdProcess(shell)
+    try:
+        yield process
+    finally:
+        await process.stop()
+        if (version := process.output.required_version) is not None:
+            raise create_version_error(executable, version)
 
 
 def get_member_name(address: ReplicaAddress) -> str:

@@ -1,13 +1,17 @@
 """The replicated metadata store."""
 
 import asyncio
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 
 import aiohttp
 
+from mtfed.protocol.cluster import MetadataPosition
 from mtfed.protocol.errors import UnavailableError
+from mtfed.storage.checksums import CorruptRecordError, add_checksum, verify_checksum
 from mtfed.storage.etcd.gateway import TIMEOUT_SECONDS, Gateway, Header, Message, decode_response
 from mtfed.storage.metadata import Change, Entry, Listing, check_transaction, get_range_end
+
+_EMPTY_RANGE = {"key": b"\0"}
 
 
 class _KeyValue(Message, frozen=True, kw_only=True):
@@ -37,23 +41,21 @@ class _WatchResponse(Message, frozen=True, kw_only=True):
 
 
 class EtcdStore:
-    """A `MetadataStore` that sends every request to one etcd member."""
+    """A `MetadataStore` that sends every request to one etcd member, and verifies each value's checksum."""
 
-    def __init__(self, gateway: Gateway) -> None:
+    def __init__(
+        self, gateway: Gateway, report_corruption: Callable[[CorruptRecordError], None] = lambda _: None
+    ) -> None:
         self._gateway = gateway
+        self._report_corruption = report_corruption
 
     async def get_range(self, prefix: str, *, first_key: str | None = None, limit: int = 0) -> Listing:
-        request = {**_describe_range(prefix, first_key), "limit": limit}
-        while True:
-            try:
-                response = await self._gateway.call_endpoint("/v3/kv/range", request, _Response)
-            except UnavailableError as error:
-                # etcd fails the reads that are pending at an election; the new leader serves them.
-                if "leader changed" not in str(error):
-                    raise
-            else:
-                entries = [Entry(item.key.decode(), item.value, item.mod_revision) for item in response.kvs]
-                return Listing(entries, response.header.revision)
+        response = await self._read_range({**_describe_range(prefix, first_key), "limit": limit})
+        return Listing(list(map(self._parse_entry, response.kvs)), response.header.revision)
+
+    async def fetch_position(self) -> MetadataPosition:
+        header = (await self._read_range(_EMPTY_RANGE)).header
+        return MetadataPosition(term=header.raft_term, revision=header.revision)
 
     async def commit_transaction(
         self,
@@ -68,9 +70,12 @@ class EtcdStore:
             for key, revision in conditions.items()
         ]
         operations = [{"request_delete_range": _describe_range(prefix)} for prefix in deleted_prefixes]
-        operations += ({"request_put": {"key": key.encode(), "value": value}} for key, value in puts.items())
+        operations += (
+            {"request_put": {"key": key.encode(), "value": add_checksum(key.encode(), value)}}
+            for key, value in puts.items()
+        )
         # etcd treats a transaction without operations as serializable, and evaluates it locally.
-        linearizable_read = {"request_range": {"key": b"\0"}}
+        linearizable_read = {"request_range": _EMPTY_RANGE}
         request = {"compare": comparisons, "success": operations or [linearizable_read]}
         response = await self._gateway.call_endpoint("/v3/kv/txn", request, _Response)
         return response.header.revision if response.succeeded else None
@@ -84,7 +89,7 @@ class EtcdStore:
                 if b"\n" in chunk:
                     *lines, buffer = buffer.split(b"\n")
                     for line in lines:
-                        if changes := _parse_changes(line):
+                        if changes := self._parse_changes(line):
                             yield changes
         raise UnavailableError(f"etcd at {self._gateway.url} closed the watch")
 
@@ -94,6 +99,35 @@ class EtcdStore:
         except UnavailableError as error:
             if "has been compacted" not in str(error):
                 raise
+
+    async def _read_range(self, request: Mapping[str, object]) -> _Response:
+        while True:
+            try:
+                return await self._gateway.call_endpoint("/v3/kv/range", request, _Response)
+            except UnavailableError as error:
+                # etcd fails the reads that are pending at an election; the new leader serves them.
+                if "leader changed" not in str(error):
+                    raise
+
+    def _parse_entry(self, item: _KeyValue) -> Entry:
+        try:
+            value = verify_checksum(item.key, item.value)
+        except CorruptRecordError as error:
+            self._report_corruption(error)
+            raise
+        return Entry(item.key.decode(), value, item.mod_revision)
+
+    def _parse_changes(self, line: bytearray) -> list[Change]:
+        """Parse one watch response. etcd puts all events of a revision in the same response."""
+        result = decode_response(line, _WatchResponse).result
+        if result is None or result.canceled:
+            raise UnavailableError(f"etcd ended the watch: {line.decode(errors='replace')}")
+        return [
+            Change(*self._parse_entry(event.kv))
+            if event.type == "PUT"
+            else Change(event.kv.key.decode(), None, event.kv.mod_revision)
+            for event in result.events
+        ]
 
     async def _read_chunk(self, stream: aiohttp.StreamReader) -> bytes:
         """Wait for data for as long as the member answers other requests."""
@@ -108,14 +142,3 @@ class EtcdStore:
 def _describe_range(prefix: str, first_key: str | None = None) -> dict[str, bytes]:
     # etcd has no empty key: the lowest one is a zero byte.
     return {"key": max(prefix, first_key or "\0").encode(), "range_end": get_range_end(prefix)}
-
-
-def _parse_changes(line: bytearray) -> list[Change]:
-    """Parse one watch response. etcd puts all events of a revision in the same response."""
-    result = decode_response(line, _WatchResponse).result
-    if result is None or result.canceled:
-        raise UnavailableError(f"etcd ended the watch: {line.decode(errors='replace')}")
-    return [
-        Change(event.kv.key.decode(), event.kv.value if event.type == "PUT" else None, event.kv.mod_revision)
-        for event in result.events
-    ]

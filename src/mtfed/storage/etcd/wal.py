@@ -5,6 +5,7 @@ protobuf `Record` (type, running CRC-32C, data), and padding to a multiple of 8 
 """
 
 import enum
+import re
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,12 +13,14 @@ from typing import NamedTuple
 
 import google_crc32c
 from google.protobuf.message import DecodeError
+from msgspec.structs import replace
 
 from mtfed.protocol.base import Struct
 from mtfed.storage.etcd import wal_messages
 
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
+_SNAPSHOT_NAME = re.compile(r"[0-9a-f]{16}-([0-9a-f]{16})")
 
 
 class _RecordType(enum.IntEnum):
@@ -41,6 +44,10 @@ class LogState(Struct, frozen=True, kw_only=True):
     """The highest term in which the member may have voted."""
     last_term: int
     last_index: int
+    cluster_id: int = 0
+    commit_index: int = 0
+    snapshot_index: int = 0
+    """As the leader, the member can send its entries above this index. For others it sends its database."""
 
     @property
     def position(self) -> tuple[int, int]:
@@ -52,7 +59,14 @@ def read_log_state(etcd_directory: Path) -> LogState | None:
     """Describe the log up to its first torn or corrupt record, or return None if it has no entry."""
     segments = _list_segments(etcd_directory)
     # A new segment has no entry until the next write, so the last entry may be in the one before it.
-    return _summarize_segments(segments[-1:]) or _summarize_segments(segments[-2:])
+    log = _summarize_segments(segments[-1:]) or _summarize_segments(segments[-2:])
+    return log and replace(log, snapshot_index=find_snapshot_index(etcd_directory))
+
+
+def find_snapshot_index(etcd_directory: Path) -> int:
+    """Return the log index of the newest snapshot, or 0. A running member may be read too."""
+    paths = (etcd_directory / "member" / "snap").glob("*.snap")
+    return max((int(match[1], 16) for path in paths if (match := _SNAPSHOT_NAME.match(path.name))), default=0)
 
 
 def commit_log(etcd_directory: Path, log: LogState, commit_index: int) -> None:
@@ -96,8 +110,11 @@ def _summarize_segments(segments: list[Path]) -> LogState | None:
     last_index, last_term = max((end.index, end.term) for end in ends)
     if last_index == 0 or _RecordType.METADATA not in latest:
         return None
+    metadata = wal_messages.Metadata.FromString(latest[_RecordType.METADATA])
     return LogState(
-        member_id=wal_messages.Metadata.FromString(latest[_RecordType.METADATA]).node_id,
+        member_id=metadata.node_id,
+        cluster_id=metadata.cluster_id,
+        commit_index=min(state.commit, last_index),
         current_term=max(state.term, last_term),
         last_term=last_term,
         last_index=last_index,

@@ -1,0 +1,89 @@
+"""Compares running members' databases. That finds what no checksum shows, such as a lost write."""
+
+import asyncio
+import enum
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from mtfed.protocol.cluster import get_majority
+from mtfed.protocol.errors import UnavailableError
+from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.storage.etcd.gateway import Gateway, Message
+from mtfed.storage.etcd.store import EtcdStore
+from mtfed.storage.metadata import verify_entries
+
+_HASH_TIMEOUT_SECONDS = 30.0
+
+
+class _Hash(Message, frozen=True, kw_only=True):
+    hash: int = 0
+    compact_revision: int = 0
+
+
+class _Result(enum.Enum):
+    EQUAL = enum.auto()
+    DIFFERENT = enum.auto()
+    UNKNOWN = enum.auto()
+
+
+@dataclass
+class Comparison:
+    """It is undecided unless the member `is_confirmed` or `is_outvoted`."""
+
+    replica_count: int
+    equal_count: int = 1
+    """It includes the member itself."""
+    different_count: int = 0
+
+    @property
+    def is_confirmed(self) -> bool:
+        return self.equal_count >= get_majority(self.replica_count)
+
+    @property
+    def is_outvoted(self) -> bool:
+        """A majority includes an intact disk, so the member's own is faulty."""
+        return self.different_count >= get_majority(self.replica_count)
+
+
+async def compare_databases(gateway: Gateway, peers: Sequence[Gateway]) -> Comparison:
+    """Compare the member at `gateway` with all others, until that is decided or none is left."""
+    revision = await _read_revision(gateway)
+    own_hash = await _fetch_hash(gateway, revision)
+    comparison = Comparison(len(peers) + 1)
+    tasks = [asyncio.create_task(_compare_peer(gateway, peer, revision, own_hash)) for peer in peers]
+    try:
+        for task in asyncio.as_completed(tasks):
+            result = await task
+            comparison.equal_count += result is _Result.EQUAL
+            comparison.different_count += result is _Result.DIFFERENT
+            if comparison.is_confirmed or comparison.is_outvoted:
+                break
+    finally:
+        await cancel_tasks(tasks)
+    return comparison
+
+
+async def _compare_peer(gateway: Gateway, peer: Gateway, revision: int, own_hash: _Hash) -> _Result:
+    """A peer that is down, at another compaction, or corrupt by its own checksums is not counted."""
+    try:
+        # Linearizable reads of equal databases return ascending revisions.
+        if revision <= await _read_revision(peer) <= await _read_revision(gateway):
+            peer_hash = await _fetch_hash(peer, revision)
+            if peer_hash.compact_revision != own_hash.compact_revision:
+                return _Result.UNKNOWN
+            if peer_hash.hash == own_hash.hash:
+                return _Result.EQUAL
+        await verify_entries(EtcdStore(peer))
+    except UnavailableError:
+        return _Result.UNKNOWN
+    return _Result.DIFFERENT
+
+
+async def _read_revision(gateway: Gateway) -> int:
+    return (await EtcdStore(gateway).fetch_position()).revision
+
+
+async def _fetch_hash(gateway: Gateway, revision: int) -> _Hash:
+    return await gateway.call_endpoint(
+        "/v3/maintenance/hashkv", {"revision": revision}, _Hash, timeout_seconds=_HASH_TIMEOUT_SECONDS
+    )

@@ -1,0 +1,104 @@
+"""A replica is ready only with a verified copy of every retained blob, so a rolling repair loses nothing."""
+
+import shutil
+
+import pytest
+
+from mtfed.admin.audit import audit_federation
+from mtfed.protocol.base import hash_bytes
+from mtfed.protocol.cluster import BlobKind
+from mtfed.protocol.errors import UnavailableError
+from mtfed.runtime.failpoints import Failpoint
+from mtfed.storage import records
+from tests.cluster.scenarios import ENDLESS_CYCLE
+from tests.coordinator.clusters import (
+    apply_settings,
+    get_replica_blob_path,
+    list_blob_paths,
+    list_round_numbers,
+    train_until,
+)
+from tests.coordinator.test_recovery import restart_without
+from tests.support.system import corrupt_file
+
+
+def is_intact(path):
+    return path.exists() and hash_bytes(path.read_bytes()) == path.name.partition("-")[2]
+
+
+async def test_a_ready_replica_has_repaired_every_retained_blob(start_cluster):
+    last_version = 70
+    cluster = await start_cluster(
+        replica_count=3, site_count=2, last_version=last_version, options=ENDLESS_CYCLE.cluster
+    )
+    await cluster.wait_for_version(last_version)
+    replica, peer, _ = cluster.replicas.values()
+    last_round = cluster.last_round
+    await cluster.wait_until(
+        lambda: all(last_round in list_round_numbers(item, BlobKind.OPTIMIZER) for item in (replica, peer)),
+        "the optimizer state",
+    )
+    await replica.kill()
+    paths = [
+        *list_blob_paths(replica, BlobKind.STEP),
+        *list_blob_paths(replica, BlobKind.MANIFEST),
+        *(
+            list_blob_paths(replica, kind)[-1]
+            for kind in (BlobKind.PLAN, BlobKind.UPDATE, BlobKind.OPTIMIZER)
+        ),
+        get_replica_blob_path(replica, records.get_snapshot_key(await cluster.admin.get_version(64))),
+    ]
+    for path in paths:
+        corrupt_file(path)
+    await replica.start()
+    await cluster.wait_until_ready()
+    await replica.kill()
+    assert [path for path in paths if not is_intact(path)] == []
+
+
+async def test_a_rolling_disk_replacement_after_refusals_keeps_the_updates(start_cluster):
+    cluster = await start_cluster(replica_count=3, site_count=3, last_version=2, retained_round_count=1)
+    await cluster.wait_for_version(2)
+    for name in list(cluster.sites):
+        await cluster.sites.pop(name).kill()
+    with cluster.breakpoints.arm_breakpoint(Failpoint.OPEN_WRITTEN, lambda _: True) as hold:
+        await apply_settings(cluster, last_version=3, round_seconds=1)
+        await cluster.supervise_operation(hold, "round 3")
+        await cluster.admin.pause_training()
+    await cluster.wait_until(lambda: cluster.last_round == 3, "the refusal")
+    assert cluster.rounds[3].version is None
+
+    for replica in cluster.replicas.values():
+        await replica.kill()
+        shutil.rmtree(replica.paths.data_directory)
+        await replica.start()
+        await cluster.wait_until_ready()
+    report = await audit_federation(cluster.admin)
+    assert (report.violations, report.recomputed_versions) == ((), (2,))
+
+
+async def test_a_migration_is_not_lost_while_a_replica_that_may_have_it_is_unreachable(start_cluster):
+    cluster = await start_cluster(replica_count=3)
+    reader, _, holder = cluster.replicas.values()
+    step = b"the pending step"
+    key = records.get_migration_key(hash_bytes(step))
+    get_replica_blob_path(holder, key).write_bytes(step)
+    get_replica_blob_path(reader, key).write_bytes(step[::-1])
+    await holder.kill()
+    await cluster.admin.pause_training()
+    with pytest.raises(UnavailableError, match="cannot fetch blob"):
+        await reader.admin.find_blob(key)
+    await holder.start()
+    await cluster.wait_until_ready()
+    assert await reader.admin.find_blob(key) == step
+
+
+async def test_the_state_from_which_the_latest_optimizer_state_follows_is_kept(start_cluster):
+    """All replicas can lose power after a commit, and before any has stored the new state."""
+    cluster = await start_cluster(site_count=3, last_version=4, retained_round_count=1)
+    await cluster.wait_for_version(4)
+    replica = cluster.replicas["replica-1"]
+    await cluster.wait_until(lambda: list_round_numbers(replica, BlobKind.UPDATE) == {4}, "the retention")
+    await restart_without(cluster, optimizer_rounds={4})
+    await train_until(cluster, 5)
+    assert not (await cluster.admin.get_manifest(5)).is_optimizer_reset

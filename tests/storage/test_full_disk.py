@@ -1,0 +1,55 @@
+"""A disk without space for the repair of a torn log is not a corrupt disk."""
+
+import signal
+
+from tests.storage.corruption import tear_log
+
+FILE_SIZE_LIMIT = 1 << 20
+"""etcd copies the 64 MB segment before it repairs it."""
+
+
+async def test_a_full_disk_with_the_only_copy_of_a_write_keeps_its_log(cluster):
+    holder, rolled_back, behind = cluster.replicas
+    rolled_back.kill()
+    copy = rolled_back.copy_disk()
+    await cluster.start()
+    behind.kill()
+    await cluster.write_keys(holder)
+    cluster.kill_all()
+    rolled_back.restore_disk(copy)
+    tear_log(holder.disk.etcd_directory)
+
+    holder.start("--file-size-limit", FILE_SIZE_LIMIT)
+    rolled_back.start()
+    behind.start()
+    await cluster.wait_until(lambda: holder.read_log().count("failed to repair WAL") >= 2 or behind.is_ready)
+    assert not any(replica.is_ready for replica in cluster.replicas)
+    holder.process.send_signal(signal.SIGUSR1)
+    await cluster.verify_writes()
+
+
+async def test_the_cluster_resumes_once_its_disks_have_space(cluster):
+    cluster.kill_all()
+    for replica in cluster.replicas:
+        tear_log(replica.disk.etcd_directory)
+        replica.start("--file-size-limit", FILE_SIZE_LIMIT)
+    await cluster.wait_until(
+        lambda: sum("failed to repair WAL" in replica.read_log() for replica in cluster.replicas) >= 2
+    )
+    for replica in cluster.replicas:
+        replica.process.send_signal(signal.SIGUSR1)
+    await cluster.verify_writes()
+    assert not any("coordinator recover" in replica.read_log() for replica in cluster.replicas)
+
+
+async def test_a_halt_ends_when_the_disks_are_readable_again(cluster):
+    cluster.kill_all()
+    directories = [replica.disk.etcd_directory for replica in cluster.replicas[:2]]
+    for directory in directories:
+        directory.rename(directory.with_name("unmounted"))
+    for replica in cluster.replicas:
+        replica.start()
+    await cluster.wait_for_log(cluster.replicas[2], "halted: the disks of")
+    for directory in directories:
+        directory.with_name("unmounted").rename(directory)
+    await cluster.verify_writes()
