@@ -85,6 +85,29 @@ async def test_a_site_with_long_batches_returns_from_its_backoff(start_cluster, 
     await wait_for_contribution(cluster, "slow")
 
 
+async def test_rounds_wait_for_a_slower_site_again_after_one_absence(start_cluster, add_site):
+    cluster = await start_cluster(site_count=2, last_version=1, round_seconds=ROUND_SECONDS)
+    await cluster.wait_for_version(1)
+    site = await add_site(cluster, "slow", training_seconds=4)
+    await train_until(cluster, 2)
+    with cluster.breakpoints.arm_breakpoint(
+        Failpoint.SITE_TRAINED, lambda arrival: arrival.name == "site-000"
+    ) as hold:
+        await apply_settings(cluster, last_version=3)
+        await cluster.supervise_operation(hold, "the training of round 3")
+        site.pause()
+    await cluster.wait_for_version(3)
+    site.resume()
+
+    async def is_idle():
+        status = await get_site_status(cluster.admin, "slow")
+        return (status.installed_version, status.phase) == (3, "idle")
+
+    await wait_until(is_idle)
+    await train_until(cluster, 4)
+    assert "slow" in await list_contributors(cluster, 4)
+
+
 async def test_a_site_that_crashes_in_every_round_stops_holding_rounds(start_cluster, add_site):
     cluster = await start_cluster(site_count=2, last_version=1, round_seconds=ROUND_SECONDS)
     await cluster.wait_for_version(1)

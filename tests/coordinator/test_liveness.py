@@ -133,6 +133,38 @@ def test_a_backoff_outlasts_any_number_of_restarts():
     assert list_awaited_times(table, 163, round_number=6, opened_at=162) == [163]
 
 
+def test_only_a_repeated_absence_without_an_update_in_between_starts_a_backoff():
+    table = create_table()
+    table.record_miss("a", create_context(114.1), wait_seconds=13)
+    table.record_request(SITE, Phase.TRAINING, create_context(115, round_number=6, opened_at=114.5))
+    assert list_awaited_times(table, 116, round_number=7, opened_at=115.5) == [116]
+    table.record_miss("a", create_context(128.5, round_number=7, opened_at=115.5), wait_seconds=13)
+    assert table.get_backoff("a").ends_at == 128.5 + 8 * 13
+
+
+def test_a_wait_for_an_absent_site_after_a_restart_of_the_replica_is_no_miss():
+    table = create_table()
+    table.record_miss("a", create_context(213, opened_at=200, outage=(-math.inf, 200)), wait_seconds=13)
+    assert table.get_backoff("a").miss_count == 0
+
+
+def test_a_backoff_after_missed_default_deadlines_ends_within_an_hour():
+    table = create_table()
+    for round_number in range(5, 10):
+        table.record_miss("a", create_context(102, round_number=round_number), wait_seconds=500)
+    assert table.get_backoff("a").ends_at == 102 + 3600
+
+
+@pytest.mark.parametrize("phase", [Phase.CONNECTING, Phase.LOADING, Phase.CATCHING_UP])
+def test_the_next_rounds_wait_for_a_starting_process_for_5_seconds_and_start_no_backoff(phase):
+    table = LivenessTable(1)
+    table.record_request(SITE, phase, create_context(101))
+    assert list_awaited_times(table, 102) == []
+    assert list_awaited_times(table, 105.9, 106, round_number=6, opened_at=102) == [105.9]
+    table.record_miss("a", create_context(106, round_number=6, opened_at=102), wait_seconds=4)
+    assert table.get_backoff("a").miss_count == 0
+
+
 def test_a_wait_for_a_catch_up_starts_a_backoff_only_if_the_site_is_gone():
     table = create_table()
     table.record_request(SITE, Phase.DOWNLOADING, create_context(102, latest_version=4))

@@ -2,7 +2,8 @@
 
 The rule: a round waits for a member that was ready when the round started, for as long as it keeps working.
 A process is ready from its first poll until it falls behind or is absent when a round opens. A site for
-which a round waited in vain is not ready during a backoff that is proportional to that wait.
+which a round waited in vain is not ready during a backoff that is proportional to that wait. A process
+that has just started gets a few seconds to become ready, since short rounds would otherwise outrun it.
 
 This decides only when a round seals and what the status shows, so it is kept outside the metadata store.
 journal/liveness.md explains the constants.
@@ -26,8 +27,12 @@ RECONNECT_TIMEOUT_SECONDS = 3.0
 """A site is absent this long after its connection closed, unless it has reached any replica again."""
 _READINESS_TOLERANCE_SECONDS = 3.0
 """A process that is ready this long after the start of a round delays it by at most as much."""
+_STARTUP_SECONDS = 5.0
+"""Rounds that open after a process's first request wait for it until this long after that request."""
 _BACKOFF_FACTORS = (2, 8, 32, 128)
 """The backoff as a multiple of the wait, by the number of misses since the site's last update."""
+_MAXIMUM_BACKOFF_SECONDS = 3600.0
+"""A repaired site is awaited again after this time, or after the first multiple of the wait if longer."""
 _CATCH_UP_PHASES = (Phase.IDLE, Phase.DOWNLOADING, Phase.CATCHING_UP)
 _MAXIMUM_TRANSFER_SECONDS = 30.0
 _ASSUMED_KILOBITS_PER_SECOND = 1000
@@ -200,18 +205,24 @@ class LivenessTable:
     def record_miss(self, site_id: str, context: RoundContext, *, wait_seconds: float) -> None:
         """Record that the round waited `wait_seconds` after its last receipt for the site, and got no update.
 
-        A wait for a catch-up is no miss, because a backoff would put the site further behind.
+        A wait for a catch-up or a startup is no miss, because a backoff would put the site further behind.
+        Neither is a wait, after an outage of this replica, for a site that was already absent. A first miss
+        does not count the time in which the site was silent, so one absence costs no round after its end.
         """
-        processes = self.list_processes([site_id])
-        if any(
-            item.catch_up_round == context.round_number and is_running(item, context) for item in processes
+        processes, wait_started_at = self.list_processes([site_id]), context.now - wait_seconds
+        if all(item.expires_at < wait_started_at for item in processes) or any(
+            _is_preparing(item, context) for item in processes
         ):
             return
         miss_count = min(self.get_backoff(site_id).miss_count + 1, len(_BACKOFF_FACTORS))
+        awaited = [item for item in processes if item.first_seen_at <= wait_started_at]
+        if miss_count == 1:
+            wait_seconds -= min((_get_silent_seconds(item, context.now) for item in awaited), default=0.0)
+        limit_seconds = max(_MAXIMUM_BACKOFF_SECONDS, _BACKOFF_FACTORS[0] * wait_seconds)
         backoff = Backoff(
             missed_round=context.round_number,
             miss_count=miss_count,
-            ends_at=context.now + _BACKOFF_FACTORS[miss_count - 1] * wait_seconds,
+            ends_at=context.now + min(_BACKOFF_FACTORS[miss_count - 1] * max(wait_seconds, 0), limit_seconds),
         )
         for previous in processes:
             self._change_process(previous, backoff=backoff)
@@ -237,12 +248,19 @@ class LivenessTable:
             context.round_opened_at, ready_times[quorum - 1] if len(running) >= quorum else math.inf
         )
         cutoff_time = started_at + _READINESS_TOLERANCE_SECONDS
+
+        def is_awaited(process: ProcessRecord) -> bool:
+            if process.phase is Phase.STALLED or _has_answered(process, context.round_number):
+                return False
+            if process.first_seen_at <= context.round_opened_at and _is_starting(process, context.now):
+                return True
+            is_ready = process.ready_at <= cutoff_time or process.phase is Phase.UPLOADING
+            return is_ready and process.phase is not Phase.CATCHING_UP
+
         return {
             process.site_id
             for process in running
-            if _is_working(process, context.round_number)
-            and self.get_backoff(process.site_id).ends_at <= cutoff_time
-            and (process.ready_at <= cutoff_time or process.phase is Phase.UPLOADING)
+            if is_awaited(process) and self.get_backoff(process.site_id).ends_at <= cutoff_time
         } | {site_id for site_id in members if context.is_recovering and site_id not in self._sites}
 
     def is_copy(self, caller: Caller, now: float) -> bool:
@@ -264,6 +282,9 @@ class LivenessTable:
             for site_id, instances in self._sites.items()
             if any(itertools.starmap(is_overlapping, itertools.combinations(instances.values(), 2)))
         )
+
+    def has_process(self, caller: Caller) -> bool:
+        return caller.instance_id in self._sites.get(caller.site_id, {})
 
     def iterate_site_ids(self) -> Iterator[str]:
         return iter(self._sites)
@@ -328,6 +349,21 @@ def is_running(process: ProcessRecord, context: RoundContext) -> bool:
     return (context.now < process.expires_at or may_be_reconnecting) and not process.failure_reason
 
 
-def _is_working(process: ProcessRecord, round_number: int) -> bool:
-    has_answered = process.handled_round >= round_number or process.declined_round == round_number
-    return not has_answered and process.phase not in (Phase.CATCHING_UP, Phase.STALLED)
+def _has_answered(process: ProcessRecord, round_number: int) -> bool:
+    return process.handled_round >= round_number or process.declined_round == round_number
+
+
+def _is_starting(process: ProcessRecord, time: float) -> bool:
+    return process.first_seen_at <= time < process.first_seen_at + _STARTUP_SECONDS
+
+
+def _is_preparing(process: ProcessRecord, context: RoundContext) -> bool:
+    """Whether the running `process` has spent the current round on a catch-up or on its startup."""
+    was_ready = process.ready_at <= context.round_opened_at + _READINESS_TOLERANCE_SECONDS
+    was_starting = _is_starting(process, context.round_opened_at) and not was_ready
+    return is_running(process, context) and (was_starting or process.catch_up_round == context.round_number)
+
+
+def _get_silent_seconds(process: ProcessRecord, now: float) -> float:
+    """Return the time since the last request of a process that has timed out or stalled, or else 0."""
+    return now - process.seen_at if now >= process.expires_at or process.phase is Phase.STALLED else 0.0

@@ -116,6 +116,11 @@ class SiteMonitor:
                 uplink_kilobits_per_second=uplink_kilobits_per_second,
             )
 
+    def record_startup(self, site: AuthenticatedSite) -> None:
+        """Record the first request of a process, a second before its first heartbeat."""
+        if not self.table.has_process(site.caller):
+            self.record_request(site, Phase.CONNECTING)
+
     def record_poll_end(self, site: AuthenticatedSite) -> None:
         """The site may have abandoned this poll for another request, whose timeout then stands."""
         key = (site.site_id, site.caller.instance_id)
