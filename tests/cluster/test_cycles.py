@@ -49,7 +49,6 @@ async def test_a_cycle_ends_and_a_request_starts_one_more(start_cluster):
     await run_command("admin", "retrain", *options)
     assert (await cluster.admin.get_status()).cycle.has_pending_request
     await run_until_version(cluster, converged.version + 1)
-    await cluster.admin.call_endpoint(admin_api.RETRAIN, admin_api.RetrainRequest(retraining_count=1))
     retrained = await run_until_version(cluster, converged.version + 2)
     assert (await cluster.admin.get_status()).cycle == admin_api.CycleStatus(
         state="training",

@@ -27,6 +27,7 @@ from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.history.checker import check_history
 from mtfed.simulation.history.events import Response, merge_events
 from mtfed.simulation.history.observer import observe_cluster
+from mtfed.simulation.members import SiteOptions
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.commands.audit import audit_site
 from mtfed.site.commands.check import check_site
@@ -35,6 +36,7 @@ from mtfed.site.commands.export import export_site_version
 from mtfed.site.versions.retained import RetainedVersion
 from mtfed.storage.files import write_atomically
 from mtfed.storage.records import get_step_key
+from tests.cluster.test_slow_sites import wait_until_awaited_alone
 from tests.formats.sample import run_in_background
 from tests.site.federation import get_site_status, list_installations, wait_for_installation, wait_until
 from tests.support.commands import invoke_successfully
@@ -195,7 +197,7 @@ async def test_a_site_declines_a_new_encoder_until_its_policy_permits_it(start_c
 
 @pytest.mark.parametrize("is_step_corrupt", [False, True])
 async def test_a_pending_migration_can_be_cancelled_and_is_restored_if_intact(
-    start_cluster, features, tmp_path, is_step_corrupt
+    start_cluster, small_cohort, features, tmp_path, is_step_corrupt
 ):
     cluster = await start_cluster(site_count=3, last_version=1)
     await cluster.wait_for_version(1)
@@ -206,18 +208,24 @@ async def test_a_pending_migration_can_be_cancelled_and_is_restored_if_intact(
     await cluster.wait_for_version(2)
     settings = (await cluster.admin.get_status()).settings
     step = await cluster.admin.get_blob(get_step_key(await cluster.admin.get_version(2)))
-    await cluster.admin.apply_model(settings, step, base_specification_version=0)  # A retry has no effect.
+    # A second command that has planned the same migration applies only its settings.
+    settings = replace(settings, retained_round_count=7)
+    await cluster.admin.apply_model(settings, step, base_specification_version=0)
+    status = await cluster.admin.get_status()
+    assert (status.settings, status.has_pending_migration) == (settings, False)
     with pytest.raises(RequestError, match="version 2 has just changed the model"):
         await cluster.admin.apply_model(settings, b"", base_specification_version=0)
 
-    with cluster.breakpoints.arm_breakpoint(Failpoint.SITE_TRAINED, lambda _: True) as training:
-        await apply_changes(cluster, last_version=3)
-        await cluster.supervise_operation(training, "an open round")
-        await apply_changes(cluster, features=features)
-        assert "cancels the pending change" in await apply_changes(cluster, features=changed)
-        assert not (await cluster.admin.get_status()).has_pending_migration
-        await apply_changes(cluster, features=features)
-        await create_backup(cluster.admin, tmp_path / "backup")
+    # It holds the next round open. A site that is blocked at a breakpoint would time out after 13 s.
+    endless = SiteOptions(data_directory=small_cohort / "sites" / "site-003", training_seconds=3600)
+    await cluster.add_sites({"endless": endless})
+    await apply_changes(cluster, last_version=3, round_seconds=3600)
+    await wait_until_awaited_alone(cluster, "endless")
+    await apply_changes(cluster, features=features)
+    assert "cancels the pending change" in await apply_changes(cluster, features=changed)
+    assert not (await cluster.admin.get_status()).has_pending_migration
+    await apply_changes(cluster, features=features)
+    await create_backup(cluster.admin, tmp_path / "backup")
     await assert_valid_history(open_backup(tmp_path / "backup"), migration_versions=[2])
     if is_step_corrupt:
         (path,) = (tmp_path / "backup").rglob("migration/*")

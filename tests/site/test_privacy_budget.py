@@ -14,8 +14,6 @@ from mtfed.aggregation.terms import flatten_terms, parse_terms
 from mtfed.codec.residues import CHECKSUM_LENGTH, FIXED_POINT_TYPE, decode_fixed_point
 from mtfed.model.encoders.architectures import EMBEDDING_SIZE
 from mtfed.model.noise import convert_to_normal, draw_normal_vector
-from mtfed.protocol import admin_api
-from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import FormatError, StorageError, UnavailableError
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import ExclusionReason
@@ -136,7 +134,7 @@ async def test_a_new_state_directory_does_not_renew_the_budget(start_federation,
 
     async def exclude_site():
         with contextlib.suppress(UnavailableError):
-            return (await federation.admin.call_endpoint(admin_api.EXCLUDE_ABSENT, Empty())).site_ids
+            return await federation.admin.exclude_absent_sites()
 
     if is_excluded:
         await wait_until(exclude_site)

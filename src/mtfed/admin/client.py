@@ -8,22 +8,23 @@ import asyncio
 import secrets
 import ssl
 from collections import Counter
-from collections.abc import Awaitable, Callable, Container, Sequence
+from collections.abc import Awaitable, Callable, Container, Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from mtfed.admin.archive import Archive
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.revocations import IssuedInvitation, Revocation, record_invitation, record_revocation
-from mtfed.protocol import admin_api, listings, trust
+from mtfed.protocol import admin_api, commands, listings, trust
 from mtfed.protocol.base import Name, T, hash_bytes
 from mtfed.protocol.client import call_endpoint, fetch_bytes
 from mtfed.protocol.cluster import BlobKey, MetadataDump, Service, get_majority
 from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
-from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, UnavailableError
+from mtfed.protocol.errors import ConfigurationError, ErrorCode, MtfedError, RequestError, UnavailableError
 from mtfed.protocol.failover import Failover
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.settings import Settings
@@ -56,6 +57,9 @@ class AdminClient(Archive):
         super().__init__(self.configuration.definition_hash)
         self._advertised_urls = tuple(address.get_url(Service.API) for address in self.configuration.replicas)
         self._failover = Failover(urls or self._advertised_urls, retry_seconds=timeout_seconds)
+        self._command_lock = asyncio.Lock()
+        self._next_position: commands.LogPosition | None = None
+        """It saves a request, unless another client has sent a command since this one's last."""
 
     async def __aenter__(self) -> Self:
         context = ssl.create_default_context(cafile=self._directory.ca_certificate)
@@ -74,7 +78,7 @@ class AdminClient(Archive):
         request = admin_api.InviteRequest(
             site_id=validate_new_name("site ID", site_id), token_hash=hash_bytes(token)
         )
-        round_number = (await self.call_endpoint(admin_api.INVITE, request)).last_round_number
+        round_number = (await self.execute_command(admin_api.INVITE, request)).last_round_number
         record_invitation(
             self._directory,
             IssuedInvitation(site_id=site_id, round_number=round_number, token_hash=request.token_hash),
@@ -90,18 +94,17 @@ class AdminClient(Archive):
 
     async def revoke_site(self, site_id: str) -> None:
         request = admin_api.RevokeRequest(site_id=_validate_name("site ID", site_id))
-        round_number = (await self.call_endpoint(admin_api.REVOKE, request)).last_round_number
+        round_number = (await self.execute_command(admin_api.REVOKE, request)).last_round_number
         record_revocation(self._directory, Revocation(site_id=site_id, round_number=round_number))
 
     async def pause_training(self) -> None:
-        await self.call_endpoint(admin_api.PAUSE, admin_api.PauseRequest(is_paused=True))
+        await self.execute_command(admin_api.PAUSE, admin_api.PauseRequest(is_paused=True))
 
     async def request_retraining(self) -> None:
-        request = admin_api.RetrainRequest(retraining_count=(await self.get_status()).retraining_count + 1)
-        await self.call_endpoint(admin_api.RETRAIN, request)
+        await self.execute_command(admin_api.RETRAIN, Empty())
 
     async def resume_training(self) -> None:
-        await self.call_endpoint(admin_api.PAUSE, admin_api.PauseRequest(is_paused=False))
+        await self.execute_command(admin_api.PAUSE, admin_api.PauseRequest(is_paused=False))
 
     async def apply_settings(self, settings: Settings) -> None:
         """Apply `settings` to the current model. This cancels a pending migration."""
@@ -110,17 +113,21 @@ class AdminClient(Archive):
 
     async def apply_model(
         self, settings: Settings, migration: bytes, *, base_specification_version: int
-    ) -> None:
-        """Apply `settings`, and schedule the step `migration`. An empty one cancels a pending migration."""
+    ) -> bool:
+        """Apply `settings`, and schedule the step `migration`, if it is not empty.
+
+        Return whether that has replaced or cancelled a pending migration.
+        """
         request = admin_api.ApplyModelRequest(
             settings=settings, base_specification_version=base_specification_version, migration=migration
         )
         timeout_seconds = _REQUEST_TIMEOUT_SECONDS + len(migration) / _MINIMUM_BYTES_PER_SECOND
-        await self.call_endpoint(admin_api.APPLY_MODEL, request, timeout_seconds=timeout_seconds)
+        result = await self.execute_command(admin_api.APPLY_MODEL, request, timeout_seconds=timeout_seconds)
+        return result.has_dropped_migration
 
     async def exclude_absent_sites(self) -> tuple[str, ...]:
         """Recompute the quorums without the members that cannot take part, and return those."""
-        return (await self.call_endpoint(admin_api.EXCLUDE_ABSENT, Empty())).site_ids
+        return (await self.execute_command(admin_api.EXCLUDE_ABSENT, Empty())).excluded_sites
 
     async def dump_metadata(self) -> MetadataDump:
         return await self.call_endpoint(
@@ -198,13 +205,14 @@ class AdminClient(Archive):
         request = listings.TagRequest(
             tag=validate_new_name("tag", tag), version=version, allows_move=allows_move
         )
-        await self.call_endpoint(listings.SET_TAG, request)
+        await self.execute_command(listings.SET_TAG, request)
 
     async def delete_tag(self, tag: str) -> int:
         """Delete `tag`, and return the version that it named."""
-        version = await self.get_tagged_version(tag)
-        await self.call_endpoint(listings.SET_TAG, listings.TagRequest(tag=tag, version=None))
-        return version
+        await self.get_tagged_version(tag)  # Its error lists the tags.
+        result = await self.execute_command(listings.SET_TAG, listings.TagRequest(tag=tag, version=None))
+        assert result.former_tag_version is not None
+        return result.former_tag_version
 
     async def find_blob(self, key: BlobKey) -> bytes | None:
         async def fetch_verified_blob(url: str, headers: dict[str, str]) -> bytes:
@@ -234,20 +242,64 @@ class AdminClient(Archive):
         is_retained = status.latest.epoch == status.epoch and await self.get_latest() == status.latest
         return missing_keys if is_retained else []
 
+    async def execute_command(
+        self,
+        endpoint: commands.CommandEndpoint[RequestT],
+        request: RequestT,
+        *,
+        timeout_seconds: float = _REQUEST_TIMEOUT_SECONDS,
+    ) -> commands.CommandResult:
+        """Make a change exactly once. After an error it has no effect, unless the message says otherwise."""
+        command_id = secrets.token_hex(16)
+        async with self._command_lock:  # Concurrent commands would compete for each position.
+            while True:
+                position, self._next_position = self._next_position, None
+                position = position or await self.call_endpoint(commands.GET_NEXT_POSITION, Empty())
+                header = commands.CommandHeader(position=position, command_id=command_id)
+                try:
+                    result = await self.call_endpoint(
+                        endpoint,
+                        request,
+                        headers={commands.COMMAND_HEADER: header.format_value()},
+                        timeout_seconds=timeout_seconds,
+                    )
+                except MtfedError as error:
+                    if isinstance(error, RequestError) and error.code is ErrorCode.LATE:
+                        continue
+                    result = await self._cancel_command(header, error)
+                self._next_position = replace(position, index=position.index + 1)
+                return result
+
+    async def _cancel_command(
+        self, header: commands.CommandHeader, error: MtfedError
+    ) -> commands.CommandResult:
+        """Return the result if a request of the command has taken effect after all, or else raise `error`."""
+        try:
+            result = (await self.call_endpoint(commands.CANCEL_COMMAND, header)).result
+        except UnavailableError as cancel_error:
+            raise UnavailableError(
+                "the change may have taken effect, or may still do so before the next change. "
+                f"Check `mtfed status`, or repeat the command. Cause: {error}"
+            ) from cancel_error
+        if result is None:
+            raise error
+        return result
+
     async def call_endpoint(
         self,
         endpoint: Endpoint[RequestT, ResponseT],
         request: RequestT,
         *,
+        headers: Mapping[str, str] = {},
         timeout_seconds: float = _REQUEST_TIMEOUT_SECONDS,
     ) -> ResponseT:
         return await self._run_with_failover(
-            lambda url, headers: call_endpoint(
+            lambda url, authorization: call_endpoint(
                 self._session,
                 url,
                 endpoint,
                 request,
-                headers=headers,
+                headers={**headers, **authorization},
                 timeout_seconds=timeout_seconds,
                 maximum_size=_MAXIMUM_RESPONSE_SIZE,
             )

@@ -49,11 +49,9 @@ async def write_invitations(client: AdminClient, paths: Mapping[str, Path]) -> N
                 f"{path} exists and is not an invitation for {site_id}; set --output or --output-directory"
             )
         create_directory(path.parent)
-
-    async def write_invitation(site_id: str) -> None:
-        write_atomically(paths[site_id], format_json(await client.invite_site(site_id)))
-
-    await client.map_items("Inviting", write_invitation, list(paths))
+    for index, (site_id, path) in enumerate(paths.items()):
+        write_atomically(path, format_json(await client.invite_site(site_id)))
+        client.report_progress("Inviting", index + 1, len(paths))
 
 
 def _read_invited_site(path: Path) -> str | None:

@@ -196,14 +196,16 @@ async def apply_settings(
         migration = b""
         if has_model_change(federation, definition):
             migration = await _plan_migration(client, federation, definition, manifest)
-        if status.has_pending_migration:
+        drops_migration = status.has_pending_migration
+        if not is_dry_run:
+            drops_migration = await client.apply_model(
+                settings, migration, base_specification_version=manifest.specification_version
+            )
+        if drops_migration:
             print_line(f"This {'replaces' if migration else 'cancels'} the pending change of the model.")
         if is_dry_run:
             print_line("Nothing was applied, because of --dry-run.")
         else:
-            await client.apply_model(
-                settings, migration, base_specification_version=manifest.specification_version
-            )
             print_line("Applied. The next round uses these settings, and its quorums are computed anew.")
             if migration:
                 print_line("The model changes in a version of its own, as soon as no round is open.")

@@ -7,6 +7,7 @@ from msgspec import Meta
 
 from mtfed.protocol.base import Count, Digest, Name, PositiveCount, Struct
 from mtfed.protocol.cluster import MetadataDump, ReplicaAddress
+from mtfed.protocol.commands import CommandEndpoint
 from mtfed.protocol.endpoint import Empty, Endpoint
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.learning import CycleReason
@@ -37,21 +38,10 @@ class RevokeRequest(Struct, frozen=True, kw_only=True):
     site_id: Name
 
 
-class RegistryResponse(Struct, frozen=True, kw_only=True):
-    last_round_number: Count
-    """Just after the change. A restore compares it with the backup's."""
-
-
 class PauseRequest(Struct, frozen=True, kw_only=True):
     """While paused, no round opens. An open round finishes."""
 
     is_paused: bool
-
-
-class RetrainRequest(Struct, frozen=True, kw_only=True):
-    """Raises the federation's count of requests to `retraining_count`, so a repetition has no effect."""
-
-    retraining_count: PositiveCount
 
 
 class ApplyModelRequest(Struct, frozen=True, kw_only=True):
@@ -62,12 +52,6 @@ class ApplyModelRequest(Struct, frozen=True, kw_only=True):
     """The request is refused unless the latest version has this `Manifest.specification_version`."""
     migration: bytes
     """The step. If it is empty, the model keeps its specification."""
-
-
-class ExcludeResponse(Struct, frozen=True, kw_only=True):
-    """The members that could not take part. Their label counts are withdrawn until they register again."""
-
-    site_ids: tuple[Name, ...]
 
 
 class RoundsRequest(Struct, frozen=True, kw_only=True):
@@ -209,12 +193,13 @@ def format_names(names: Sequence[str]) -> str:
     return ", ".join(names[:_LISTED_NAME_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
 
 
-INVITE = Endpoint("/v1/admin/invite", InviteRequest, RegistryResponse)
-REVOKE = Endpoint("/v1/admin/revoke", RevokeRequest, RegistryResponse)
-PAUSE = Endpoint("/v1/admin/pause", PauseRequest, Empty)
-RETRAIN = Endpoint("/v1/admin/retrain", RetrainRequest, Empty)
-APPLY_MODEL = Endpoint("/v1/admin/apply-model", ApplyModelRequest, Empty)
-EXCLUDE_ABSENT = Endpoint("/v1/admin/exclude-absent", Empty, ExcludeResponse)
+INVITE = CommandEndpoint("/v1/admin/invite", InviteRequest)
+REVOKE = CommandEndpoint("/v1/admin/revoke", RevokeRequest)
+PAUSE = CommandEndpoint("/v1/admin/pause", PauseRequest)
+RETRAIN = CommandEndpoint("/v1/admin/retrain", Empty)
+APPLY_MODEL = CommandEndpoint("/v1/admin/apply-model", ApplyModelRequest)
+EXCLUDE_ABSENT = CommandEndpoint("/v1/admin/exclude-absent", Empty)
+"""Withdraws the label counts of the members that cannot take part, until they register again."""
 GET_STATUS = Endpoint("/v1/admin/status", Empty, ClusterStatus)
 LIST_ROUNDS = Endpoint("/v1/admin/rounds", RoundsRequest, RoundsResponse)
 LIST_VERSIONS = Endpoint(

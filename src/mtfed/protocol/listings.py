@@ -3,6 +3,7 @@
 import msgspec
 
 from mtfed.protocol.base import Buffer, Count, Digest, Name, Struct, decode
+from mtfed.protocol.commands import CommandEndpoint
 from mtfed.protocol.endpoint import Empty, Endpoint
 from mtfed.protocol.site_api import VersionsRequest
 from mtfed.protocol.validation import BestVersion, MetricSummary, ValidationSummary, VersionValidation
@@ -52,7 +53,7 @@ class BestVersionsResponse(Struct, frozen=True, kw_only=True):
 
 
 GET_TAGS = Endpoint("/v1/admin/tags", Empty, Tags)
-SET_TAG = Endpoint("/v1/admin/tag", TagRequest, Empty)
+SET_TAG = CommandEndpoint("/v1/admin/tag", TagRequest)
 LIST_CONTRIBUTIONS = Endpoint("/v1/admin/contributions", ContributionsRequest, ContributionsResponse)
 LIST_VALIDATION = Endpoint("/v1/admin/validation", VersionsRequest, ValidationResponse)
 GET_BEST_VERSIONS = Endpoint("/v1/admin/best-versions", Empty, BestVersionsResponse)

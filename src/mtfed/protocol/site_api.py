@@ -86,6 +86,8 @@ class ExclusionReason(enum.StrEnum):
     PRIVACY_BUDGET_SPENT = "privacy_budget_spent"
     WRONG_LABEL_SCALE = "wrong_label_scale"
     """Many of a regression task's labels are too far from its `mean`, in units of its `std`."""
+    NOT_ALLOWED = "not_allowed"
+    """The site had registered the task, which is no longer in its `allowed_tasks`."""
 
 
 ExcludedTasks = Annotated[dict[Name, ExclusionReason], Meta(max_length=256)]

@@ -18,6 +18,7 @@ from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import (
     BudgetSpending,
     DeclineReason,
+    ExclusionReason,
     FederationResponse,
     Phase,
     PollResponse,
@@ -279,6 +280,13 @@ class _SiteLoop:
         self._recorder.set_excluded_tasks(admission.explanations)
         self._recorder.set_masked_only_tasks(admission.masked_only_tasks)
         registration = self._calibration.create_registration(admission)
+        # Only a task that is withdrawn with a reason stops counting toward its quorum.
+        withdrawn_tasks = {
+            task: ExclusionReason.NOT_ALLOWED
+            for task in (*self._registration.label_counts, *self._registration.excluded_tasks)
+            if not self._trainers.policy.allows_task(task)
+        }
+        registration = replace(registration, excluded_tasks=registration.excluded_tasks | withdrawn_tasks)
         spending = self._ledger_file.get_spending()
         if registration != self._registration or spending not in (None, self._spending):
             request = replace(registration, budget_spending=spending)

@@ -5,6 +5,8 @@ Keys under `LIVE_PREFIX` are mutable and mirrored in every replica's memory. Key
 """
 
 import enum
+import time
+from collections.abc import Container
 from typing import Literal, Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -13,12 +15,13 @@ from msgspec.structs import replace
 
 from mtfed.protocol.base import Count, Digest, Name, PositiveCount, PublicKey, Struct, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
+from mtfed.protocol.commands import CommandId, CommandResult
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
 from mtfed.protocol.rounds import Quorums, Receipt
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import sign_version
-from mtfed.protocol.site_api import BudgetSpending, ExcludedTasks, MiscalibratedTasks, TaskNames
+from mtfed.protocol.site_api import BudgetSpending, ExclusionReason, MiscalibratedTasks
 
 LIVE_PREFIX = "live/"
 FEDERATION_KEY = "live/federation"
@@ -29,6 +32,8 @@ TAGS_KEY = "live/tags"
 """It holds `mtfed.protocol.listings.Tags`, and is absent until the first version is tagged."""
 TRUST_KEY = "live/trust"
 """The `TrustChain`. It is absent until the first rotation."""
+COMMAND_COUNT_KEY = "live/command-count"
+"""The length of the log of administrative commands. It is absent until the epoch's first command."""
 SITE_PREFIX = "live/sites/"
 RECEIPT_PREFIX = "live/receipts/"
 """The receipts of the current round, by site. The transaction that finishes the round deletes them."""
@@ -40,6 +45,9 @@ REPLICA_PREFIX = "live/replicas/"
 HISTORY_PREFIX = "history/"
 RESULT_PREFIX = "history/rounds/"
 VERSION_PREFIX = "history/versions/"
+
+_COMMAND_PREFIX = "commands/"
+"""The `CommandRecord`s of this epoch, by index. They are written once, and are in no backup."""
 
 _PENDING_ROUND_NUMBER = 10**12 - 1
 """It is above every round's number, so the end of a round discards no blob or transfer that has it."""
@@ -56,7 +64,7 @@ class FederationRecord(Struct, frozen=True, kw_only=True):
 class SettingsRecord(Struct, frozen=True, kw_only=True):
     settings: Settings
     generation: Count = 0
-    """Raised by each `admin apply`."""
+    """Raised by each `admin apply` and `admin exclude-absent`, which recompute the quorums."""
     is_paused: bool = False
     removed_tasks: dict[Name, TaskSettings] = {}
     """Their heads stay in the model, so they can return only with the same type and scaling."""
@@ -107,11 +115,18 @@ class LeaderRecord(Struct, frozen=True, kw_only=True):
     round_age_seconds: float
 
 
+class CommandRecord(Struct, frozen=True, kw_only=True):
+    command_id: CommandId
+    result: CommandResult | None
+    """None if the command was cancelled."""
+
+
 class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     public_key: PublicKey | None = None
     label_counts: dict[Name, PositiveCount] = {}
-    excluded_tasks: ExcludedTasks = {}
-    masked_only_tasks: TaskNames = ()
+    """This and the next two fields keep the entries of removed tasks, so they have no maximum length."""
+    excluded_tasks: dict[Name, ExclusionReason] = {}
+    masked_only_tasks: tuple[Name, ...] = ()
     miscalibrated_tasks: MiscalibratedTasks = {}
     is_revoked: bool = False
     is_suspended: bool = False
@@ -123,9 +138,48 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Whether the site may ever have sent label counts. None before enrollment, and up to release 0.2.0."""
     budget_spending: BudgetSpending | None = None
     withdrawal_times: dict[Name, float] = {}
-    """The Unix time at which the site stopped registering each former task, for display only."""
+    """The Unix time at which the site stopped registering each former task. The time is for display only."""
+    loss_generations: dict[Name, Count] = {}
+    """The `SettingsRecord.generation` in which the site stopped training each task. See `cluster.quorums`."""
     revoked_at: float | None = None
     """Unix time, for display only."""
+
+    @property
+    def has_departed(self) -> bool:
+        """Whether the site is in no round until it enrolls again."""
+        return self.is_revoked or self.is_suspended
+
+    def record_departure(self, generation: int) -> Self:
+        """Return the copy for a revocation or a suspension in the settings generation `generation`."""
+        losses = dict.fromkeys(() if self.has_departed else self.label_counts, generation)
+        return replace(self, loss_generations=self.loss_generations | losses)
+
+    def replace_label_counts(self, label_counts: dict[str, int], generation: int) -> Self:
+        """Return a copy with `label_counts`, which records the tasks that it loses in `generation`."""
+        times = dict.fromkeys(self.label_counts, time.time()) | self.withdrawal_times
+        losses = self.record_departure(generation).loss_generations
+        return replace(
+            self,
+            label_counts=label_counts,
+            has_registered=True,
+            masked_only_tasks=tuple(task for task in self.masked_only_tasks if task in label_counts),
+            withdrawal_times={task: times[task] for task in times if task not in label_counts},
+            loss_generations={
+                task: losses[task] for task in losses if self.has_departed or task not in label_counts
+            },
+        )
+
+    def select_tasks(self, tasks: Container[str]) -> Self:
+        """Return a copy whose registration has only `tasks`."""
+        return replace(
+            self,
+            label_counts={task: count for task, count in self.label_counts.items() if task in tasks},
+            excluded_tasks={task: reason for task, reason in self.excluded_tasks.items() if task in tasks},
+            masked_only_tasks=tuple(task for task in self.masked_only_tasks if task in tasks),
+            miscalibrated_tasks={
+                task: flag for task, flag in self.miscalibrated_tasks.items() if task in tasks
+            },
+        )
 
     def mark_revoked(self) -> Self:
         """Return a copy that accepts neither the key nor an unused invitation."""
@@ -135,6 +189,10 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 def format_history_key(prefix: str, number: int) -> str:
     """Return a key that sorts by `number`."""
     return f"{prefix}{number:013d}"
+
+
+def get_command_key(index: int) -> str:
+    return format_history_key(_COMMAND_PREFIX, index)
 
 
 def encode_result(result: RoundResult) -> dict[str, bytes]:

@@ -1,7 +1,7 @@
 """The handlers of `mtfed.protocol.admin_api` and `mtfed.protocol.listings`."""
 
 import functools
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -11,15 +11,16 @@ from mtfed.coordinator.api.status import StatusReporter
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.listings import Listings
 from mtfed.coordinator.blobs.replication import Replicator
-from mtfed.coordinator.cluster import registry
+from mtfed.coordinator.cluster import changes, command_log, quorums
+from mtfed.coordinator.cluster.command_log import Change
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
-from mtfed.protocol import admin_api, listings
+from mtfed.protocol import admin_api, commands, listings
 from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import MetadataDump, MetadataPosition
-from mtfed.protocol.endpoint import Empty
-from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.endpoint import Empty, RequestT
+from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.site_api import VersionsRequest, VersionsResponse
 from mtfed.storage import records
 from mtfed.storage.records import RoundRecord
@@ -40,53 +41,70 @@ class AdminRoutes:
         create_route = functools.partial(serving.create_route, authorize=self._authorize)
         blob_path = admin_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN)
         return [
-            create_route(admin_api.INVITE, self._invite_site),
-            create_route(admin_api.REVOKE, self._revoke_site),
-            create_route(admin_api.PAUSE, self._set_paused),
-            create_route(admin_api.RETRAIN, self._request_retraining),
-            create_route(
-                admin_api.APPLY_MODEL, self._apply_model, maximum_size=admin_api.MAXIMUM_MIGRATION_SIZE
+            self._create_command_route(admin_api.INVITE, changes.invite_site),
+            self._create_command_route(admin_api.REVOKE, changes.revoke_site),
+            self._create_command_route(admin_api.PAUSE, changes.set_paused),
+            self._create_command_route(admin_api.RETRAIN, changes.request_retraining),
+            self._create_command_route(listings.SET_TAG, changes.set_tag),
+            self._create_command_route(admin_api.EXCLUDE_ABSENT, self._exclude_absent),
+            self._create_command_route(
+                admin_api.APPLY_MODEL,
+                lambda _, request: self._migrator.schedule_migration(request),
+                maximum_size=admin_api.MAXIMUM_MIGRATION_SIZE,
             ),
-            create_route(admin_api.EXCLUDE_ABSENT, self._exclude_absent),
+            create_route(commands.GET_NEXT_POSITION, lambda _: command_log.fetch_next_position(self._view)),
+            web.post(commands.CANCEL_COMMAND.path, self._cancel_command),
             create_route(admin_api.GET_STATUS, self._get_status),
             create_route(admin_api.LIST_ROUNDS, self._list_rounds),
             create_route(admin_api.LIST_VERSIONS, self._list_versions),
             create_route(admin_api.DUMP_METADATA, self._dump_metadata),
             create_route(listings.GET_TAGS, self._get_tags),
-            create_route(listings.SET_TAG, self._set_tag),
             create_route(listings.LIST_CONTRIBUTIONS, self._list_contributions),
             create_route(listings.LIST_VALIDATION, self._list_validation),
             create_route(listings.GET_BEST_VERSIONS, self._find_best_versions),
             web.get(blob_path, self._download_blob, allow_head=False),
         ]
 
-    async def _invite_site(self, request: admin_api.InviteRequest) -> admin_api.RegistryResponse:
-        await registry.invite_site(self._view, request.site_id, request.token_hash)
-        return admin_api.RegistryResponse(last_round_number=self._view.round.round_number)
+    def _create_command_route(
+        self,
+        endpoint: commands.CommandEndpoint[RequestT],
+        create_change: Callable[[ClusterView, RequestT], Awaitable[Change]],
+        *,
+        maximum_size: int | None = None,
+    ) -> web.RouteDef:
+        async def handle_request(request: web.Request) -> web.Response:
+            message = await serving.read_request(
+                request, endpoint, authorize=self._authorize, maximum_size=maximum_size
+            )
+            header = commands.CommandHeader.parse_value(request.headers.get(commands.COMMAND_HEADER, ""))
+            result = await command_log.execute_command(
+                self._view,
+                header,
+                lambda: create_change(self._view, message),
+                authorize=lambda: self._authorize(request),
+            )
+            if result is None:
+                raise RequestError(ErrorCode.LATE, f"index {header.position.index} of the log is not free")
+            return serving.create_response(result)
 
-    async def _revoke_site(self, request: admin_api.RevokeRequest) -> admin_api.RegistryResponse:
-        await registry.revoke_site(self._view, request.site_id)
-        return admin_api.RegistryResponse(last_round_number=self._view.round.round_number)
+        return web.post(endpoint.path, handle_request)
 
-    async def _set_paused(self, request: admin_api.PauseRequest) -> Empty:
-        await registry.set_paused(self._view, is_paused=request.is_paused)
-        return Empty()
+    async def _cancel_command(self, request: web.Request) -> web.Response:
+        header = await serving.read_request(request, commands.CANCEL_COMMAND, authorize=self._authorize)
+        result = await command_log.execute_command(
+            self._view, header, command_log.create_cancellation, authorize=lambda: self._authorize(request)
+        )
+        return serving.create_response(commands.CancelResponse(result=result))
 
-    async def _request_retraining(self, request: admin_api.RetrainRequest) -> Empty:
-        await registry.request_retraining(self._view, request.retraining_count)
-        return Empty()
-
-    async def _apply_model(self, request: admin_api.ApplyModelRequest) -> Empty:
-        await self._migrator.schedule_migration(request)
-        return Empty()
-
-    async def _exclude_absent(self, _: Empty) -> admin_api.ExcludeResponse:
+    async def _exclude_absent(self, view: ClusterView, _: Empty) -> Change:
         if self._monitor.get_context().is_recovering:
             raise UnavailableError("running sites may still be reconnecting to this replica")
-        sites = (await self._status.get_cluster_status()).sites
-        site_ids = tuple(site.site_id for site in sites if site.label_counts and not site.is_available)
-        await registry.exclude_sites(self._view, site_ids)
-        return admin_api.ExcludeResponse(site_ids=site_ids)
+        sites = await self._status.list_site_statuses()
+        counted_tasks = quorums.select_counted_tasks(view.sites, view.settings, view.round)
+        absent_ids = (site.site_id for site in sites if not site.is_available)
+        return changes.exclude_sites(
+            view, [item for item in absent_ids if item in counted_tasks and not view.sites[item].has_departed]
+        )
 
     async def _get_status(self, _: Empty) -> admin_api.ClusterStatus:
         return await self._status.get_cluster_status()
@@ -102,10 +120,6 @@ class AdminRoutes:
     async def _get_tags(self, _: Empty) -> listings.Tags:
         await self._view.synchronize_revision()
         return self._view.tags
-
-    async def _set_tag(self, request: listings.TagRequest) -> Empty:
-        await registry.set_tag(self._view, request)
-        return Empty()
 
     async def _list_contributions(
         self, request: listings.ContributionsRequest

@@ -77,18 +77,18 @@ class Polling:
         self._check_access(site.site_id)
         assignment = await self._find_assignment(site, request.handled_round)
         masking = await self._find_held_terms(site)
-        federation = view.settings.settings
+        federation, registered = view.settings.settings, view.get_current_site(site.site_id)
         return PollResponse(
             latest=view.round.latest,
             assignment=assignment,
             masking=None if assignment else masking,
-            masked_only_tasks=view.sites[site.site_id].masked_only_tasks,
+            masked_only_tasks=registered.masked_only_tasks,
             task_names=tuple(federation.tasks),
             tasks_hash=hash_bytes(encode(federation.tasks)),
-            budget_spending=view.sites[site.site_id].budget_spending,
-            label_counts=view.sites[site.site_id].label_counts,
-            excluded_tasks=view.sites[site.site_id].excluded_tasks,
-            miscalibrated_tasks=view.sites[site.site_id].miscalibrated_tasks,
+            budget_spending=registered.budget_spending,
+            label_counts=registered.label_counts,
+            excluded_tasks=registered.excluded_tasks,
+            miscalibrated_tasks=registered.miscalibrated_tasks,
             urls=self._peers.list_api_urls(),
             tags=view.tags.versions,
             trust_generation=view.trust.generation,

@@ -77,19 +77,28 @@ def create_route(
     handler: Callable[[RequestT], Awaitable[ResponseT]],
     *,
     authorize: Callable[[web.Request], None] | None = None,
-    maximum_size: int | None = None,
 ) -> web.RouteDef:
-    """`maximum_size` replaces the application's limit on the body of an authorized request."""
-
     async def handle_request(request: web.Request) -> web.Response:
-        check_protocol_version(request)
-        if authorize is not None:
-            authorize(request)
-        if maximum_size is not None:
-            request = request.clone(client_max_size=maximum_size)
-        return create_response(await handler(decode(await read_body(request), endpoint.request_type)))
+        return create_response(await handler(await read_request(request, endpoint, authorize=authorize)))
 
     return web.post(endpoint.path, handle_request)
+
+
+async def read_request(
+    request: web.Request,
+    endpoint: Endpoint[RequestT, ResponseT],
+    *,
+    authorize: Callable[[web.Request], None] | None,
+    maximum_size: int | None = None,
+) -> RequestT:
+    """`maximum_size` replaces the application's limit on the body of an authorized request."""
+    check_protocol_version(request)
+    if authorize is not None:
+        authorize(request)
+    body = await read_body(request if maximum_size is None else request.clone(client_max_size=maximum_size))
+    if authorize is not None:
+        authorize(request)  # The token may have been rotated while the body arrived.
+    return decode(body, endpoint.request_type)
 
 
 def check_protocol_version(request: web.Request) -> None:

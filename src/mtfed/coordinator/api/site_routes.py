@@ -146,9 +146,10 @@ class SiteRoutes:
         )
 
     async def _get_federation(self, site: AuthenticatedSite, _: Empty) -> site_api.FederationResponse:
+        self._monitor.record_startup(site)
         await self._synchronize_view(site)
         specification = await self._history.get_specification(self._view.round.latest.version)
-        record = self._view.sites[site.site_id]
+        record = self._view.get_current_site(site.site_id)
         return site_api.FederationResponse(
             epoch=self._view.federation.epoch,
             definition=self._history.definition,

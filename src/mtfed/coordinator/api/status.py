@@ -8,7 +8,6 @@ from collections import Counter
 from dataclasses import dataclass
 from typing import NoReturn
 
-from mtfed.aggregation.planning import compute_quorums
 from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api.site_status import (
     describe_missing_key_holders,
@@ -26,11 +25,12 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.liveness import RoundContext
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
-from mtfed.protocol.admin_api import ClusterStatus, CycleStatus, ReplicaStatus, RoundStatus
+from mtfed.protocol.admin_api import ClusterStatus, CycleStatus, ReplicaStatus, RoundStatus, SiteStatus
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.learning import Cycle
+from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.storage.records import RoundRecord, RoundState, SettingsRecord
 
@@ -66,24 +66,11 @@ class StatusReporter:
         }
         plan = await self._history.find_plan(record)
         refused_round_count, refusal_reason = await self._history.describe_refusals(record)
-        is_current = view.round.round_number == record.round_number
         context = dataclasses.replace(self._monitor.get_context(), round_number=record.round_number)
         settings = view.settings
-        label_counts, is_masked = view.select_members()
-        sites = list_site_statuses(
-            view.sites,
-            self._monitor.table,
-            context,
-            label_counts=label_counts,
-            plan=plan,
-            uploaded=view.receipts if is_current else {},
-            included={receipt.site_id: receipt for receipt in manifest.receipts},
-            last_finished_round=record.last_finished_round,
-        )
-        has_same_settings = record.settings_generation == settings.generation
-        quorums = compute_quorums(
-            settings.settings, label_counts, record.quorums if has_same_settings else None
-        )
+        _, is_masked = view.select_members()
+        sites = self._describe_sites(record, manifest, plan)
+        quorums = view.compute_next_quorums()
         tasks = {
             task: describe_task(
                 task,
@@ -134,6 +121,25 @@ class StatusReporter:
                 *list_site_alerts(sites, self._monitor.table, context.now),
                 *self._alerts.task_messages.values(),
             ),
+        )
+
+    async def list_site_statuses(self) -> tuple[SiteStatus, ...]:
+        record = self._view.round
+        return self._describe_sites(record, await self._history.get_manifest(record.latest), None)
+
+    def _describe_sites(
+        self, record: RoundRecord, manifest: Manifest, plan: RoundPlan | None
+    ) -> tuple[SiteStatus, ...]:
+        view = self._view
+        return list_site_statuses(
+            {site_id: view.get_current_site(site_id) for site_id in view.sites},
+            self._monitor.table,
+            dataclasses.replace(self._monitor.get_context(), round_number=record.round_number),
+            label_counts=view.select_members()[0],
+            plan=plan,
+            uploaded=view.receipts if view.round.round_number == record.round_number else {},
+            included={receipt.site_id: receipt for receipt in manifest.receipts},
+            last_finished_round=record.last_finished_round,
         )
 
     async def monitor_site_alerts(self) -> NoReturn:

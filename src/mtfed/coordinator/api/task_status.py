@@ -19,6 +19,7 @@ _REMEDIES: dict[str, str] = {
     ExclusionReason.TOO_FEW_SUBJECTS: (
         "have the sites with too few subjects lower `minimum_subject_count` or set a privacy budget"
     ),
+    ExclusionReason.NOT_ALLOWED: "have a site add the task to its `allowed_tasks` again",
     ExclusionReason.WRONG_LABEL_SCALE: "have the sites correct the labels that `mtfed site check` reports",
 }
 

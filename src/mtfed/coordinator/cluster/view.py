@@ -11,12 +11,12 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import select_members
-from mtfed.coordinator.cluster import schedule
+from mtfed.coordinator.cluster import quorums, schedule
 from mtfed.protocol.base import T, decode
 from mtfed.protocol.cluster import ReplicaAddress
 from mtfed.protocol.errors import MetadataStoreError, UnavailableError
 from mtfed.protocol.listings import Tags
-from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.rounds import Quorums, Receipt, RoundPlan
 from mtfed.protocol.trust import TrustChain
 from mtfed.runtime.concurrency import cancel_tasks, create_shared_task
 from mtfed.storage import records
@@ -75,6 +75,7 @@ class ClusterView:
         self.answers: dict[str, Receipt] = {}
         self.replicas: dict[str, ReplicaAddress] = {}
         self.tags = Tags()
+        self.command_count = 0
         self.trust = TrustChain()
         self.round_changed = Signal()
         """Notified when the round, the settings or the tags change."""
@@ -140,6 +141,19 @@ class ClusterView:
             {site_id: site.masked_only_tasks for site_id, site in sites.items()},
             suspended_sites={site_id for site_id, site in sites.items() if site.is_suspended},
         )
+
+    def compute_next_quorums(self) -> Quorums:
+        return quorums.compute_next_quorums(self.sites, self.settings, self.round, self.select_members()[0])
+
+    def has_lower_quorum(self) -> bool:
+        """Whether the next round would have a lower encoder quorum than the current one."""
+        current = self.round.quorums
+        return current is not None and self.compute_next_quorums().encoder < current.encoder
+
+    def get_current_site(self, site_id: str) -> SiteRecord:
+        """Return the site's record without the removed tasks, which it keeps for their return."""
+        site, settings = self.sites[site_id], self.settings
+        return site.select_tasks(settings.settings.tasks) if settings.removed_tasks else site
 
     async def attach_store(self, store: MetadataStore) -> None:
         """Use `store` from now on, and load its current state."""
@@ -284,6 +298,8 @@ class ClusterView:
             case records.TAGS_KEY:
                 self.tags = decode(value, Tags)
                 self.round_changed.notify_waiters()
+            case records.COMMAND_COUNT_KEY:
+                self.command_count = decode(value, int)
             case records.TRUST_KEY:
                 self.trust = decode(value, TrustChain)
             case records.ROUND_KEY:

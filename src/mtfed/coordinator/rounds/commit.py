@@ -74,14 +74,19 @@ class RoundCommitter:
             if expects_answer and error.reason in ANSWER_REFUSAL_REASONS:
                 return False
             has_new_settings = record.settings_generation != self._view.settings.generation
-            is_superseded = has_new_settings or error.reason in _REPEATED_REASONS
+            is_superseded = (
+                has_new_settings or self._view.has_lower_quorum() or error.reason in _REPEATED_REASONS
+            )
             result, blobs = self._prepare_refusal(result, receipts, error)
             record = replace(record, suspect_sites=error.suspect_sites)
             for site_id in (
                 error.site_ids[:_MAXIMUM_SUSPENSION_COUNT] if isinstance(error, FaultySiteError) else ()
             ):
                 puts[records.SITE_PREFIX + site_id] = encode(
-                    replace(self._view.sites[site_id], is_suspended=True)
+                    replace(
+                        self._view.sites[site_id].record_departure(self._view.settings.generation),
+                        is_suspended=True,
+                    )
                 )
             conditions |= self._view.get_conditions(*puts)
         except OptimizerStateLostError as error:

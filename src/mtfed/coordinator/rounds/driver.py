@@ -9,7 +9,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from mtfed.aggregation.planning import compute_quorums, plan_round
+from mtfed.aggregation.planning import plan_round
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.election import Election
@@ -33,7 +33,7 @@ from mtfed.protocol.masking import KeyHolders
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
-from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
+from mtfed.storage.records import COMMAND_COUNT_KEY, ROUND_KEY, SETTINGS_KEY, RoundRecord, RoundState
 
 _TICK_SECONDS = 0.2
 _IDLE_SECONDS = 5.0
@@ -100,7 +100,9 @@ class RoundDriver:
             case RoundState.FINISHED if self._view.settings.migration_hash:
                 await self._migrator.commit_migration()
             case RoundState.FINISHED:
-                await self._open_round(record, conditions | self._view.get_conditions(SETTINGS_KEY))
+                await self._open_round(
+                    record, conditions | self._view.get_conditions(SETTINGS_KEY, COMMAND_COUNT_KEY)
+                )
             case RoundState.OPEN:
                 await self._seal_round(record, conditions)
             case RoundState.SEALED:
@@ -114,13 +116,13 @@ class RoundDriver:
         label_counts, is_masked = view.select_members()
         if len(label_counts) < round_logic.get_required_site_count(previous, settings, is_masked=is_masked):
             return
+        quorums = view.compute_next_quorums()
         base = await history.get_manifest(previous.latest)
         _, refusal_reason = await history.describe_refusals(previous)
         self._holder_history.record_outcome(previous.round_number, refusal_reason)
         key_holders = self._select_key_holders(previous.round_number + 1, label_counts) if is_masked else None
         if is_masked and key_holders is None:
             return
-        has_same_settings = previous.settings_generation == settings.generation
         plan = plan_round(
             definition=await history.get_definition(base.version),
             epoch=view.federation.epoch,
@@ -128,7 +130,7 @@ class RoundDriver:
             base=base,
             settings=settings.settings,
             label_counts=label_counts,
-            previous_quorums=previous.quorums if has_same_settings else None,
+            previous_quorums=quorums,
             previous_refusal=refusal_reason,
             suspect_sites=previous.suspect_sites,
             tasks_below_minimum=previous.tasks_below_minimum,
@@ -205,7 +207,7 @@ class RoundDriver:
             plan,
             receipt_count=receipt_count,
             awaited_count=len(self._awaited_sites),
-            has_outdated_quorums=not self._awaited_sites and self._has_outdated_quorums(record, plan),
+            has_outdated_quorums=not self._awaited_sites and self._has_outdated_quorums(plan),
             age_seconds=view.round_age_seconds,
             minimum_extension_seconds=self._configuration.minimum_extension_seconds,
         ):
@@ -224,11 +226,7 @@ class RoundDriver:
         _logger.info("sealing round %d", plan.round_number, extra=details)
         return True
 
-    def _has_outdated_quorums(self, record: RoundRecord, plan: RoundPlan) -> bool:
-        settings = self._view.settings
-        if settings.migration_hash:
+    def _has_outdated_quorums(self, plan: RoundPlan) -> bool:
+        if self._view.settings.migration_hash:
             return True  # The sites may be unable to train the model that it replaces.
-        if record.settings_generation == settings.generation:
-            return False
-        members, _ = self._view.select_members()
-        return compute_quorums(settings.settings, members, None).encoder < plan.quorums.encoder
+        return len(self._view.receipts) < plan.quorums.encoder and self._view.has_lower_quorum()

@@ -15,13 +15,15 @@ from mtfed.aggregation.aggregate import Aggregate
 from mtfed.aggregation.migration import migrate_version
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
-from mtfed.coordinator.cluster.registry import create_settings_record
+from mtfed.coordinator.cluster.changes import create_settings_record
+from mtfed.coordinator.cluster.command_log import Change
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.aggregator import Aggregator
 from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.protocol.admin_api import ApplyModelRequest
 from mtfed.protocol.base import encode, hash_bytes
-from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, UnavailableError
+from mtfed.protocol.commands import CommandResult
+from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
 from mtfed.protocol.manifest import RoundResult
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, TRUST_KEY, RoundRecord
@@ -37,30 +39,27 @@ class Migrator:
     _aggregator: Aggregator
     _committer: RoundCommitter
 
-    async def schedule_migration(self, request: ApplyModelRequest) -> None:
-        """Store the settings and the migration in one transaction. They replace any pending migration."""
+    async def schedule_migration(self, request: ApplyModelRequest) -> Change:
+        """Store the migration, and return the change that replaces the settings and any pending migration."""
         view, migration_hash = self._view, hash_bytes(request.migration)
-        await view.synchronize_revision()
         conditions = view.get_conditions(SETTINGS_KEY)
+        result = CommandResult(has_dropped_migration=bool(view.settings.migration_hash))
         record = replace(create_settings_record(view.settings, request.settings), migration_hash=UNSET)
         specification_version = (await self._history.get_manifest(view.round.latest)).specification_version
         if specification_version != request.base_specification_version:
-            if (await self._history.get_version(specification_version)).step_hash == migration_hash:
-                return  # The response to the first attempt was lost.
-            raise RequestError(
-                ErrorCode.CONFLICT,
-                f"nothing was applied, because version {specification_version} has just changed the model; "
-                "repeat the command",
-            )
-        if request.migration:
+            # An earlier command may have scheduled the same migration, so that only the settings remain.
+            if (await self._history.get_version(specification_version)).step_hash != migration_hash:
+                raise RequestError(
+                    ErrorCode.CONFLICT,
+                    f"nothing was applied, because version {specification_version} has just changed the "
+                    "model; repeat the command",
+                )
+        elif request.migration:
             conditions |= await self._replicator.store_blobs_durably(
                 {records.get_migration_key(migration_hash): request.migration}
             )
             record = replace(record, migration_hash=migration_hash)
-        if not await view.commit_transaction(conditions=conditions, puts={SETTINGS_KEY: encode(record)}):
-            raise UnavailableError(
-                "the settings or the replicas changed while the migration was being stored"
-            )
+        return Change(puts={SETTINGS_KEY: encode(record)}, conditions=conditions, result=result)
 
     async def commit_migration(self) -> None:
         """Commit the pending migration as a round of its own. The current round must be finished."""

@@ -1,0 +1,21 @@
+# A rare head's quorum fell without the administrator
+
+**Found by** the project's own records, and by independent tests of the masked round and of the cluster.
+
+**How it showed.** With 3 of a task's 7 sites revoked, any site's exclusion of any task lowered that quorum from 5 to 3. A task that was dropped and added again started with a quorum of 2. Conversely, a site that removed
+a task from `allowed_tasks` kept counting, so the head stayed stale.
+
+**Cause.** Quorums were a high-water mark that one counter reset for all tasks, and a site's registration could raise that counter. `allowed_tasks` gave no reason, so it did not. Sites forgot a removed task.
+
+**Fix.** `coordinator/cluster/quorums.py` counts sites. A member counts, and so does a site that was revoked, suspended or silently dropped the task since the last `apply` or `exclude-absent`; its record has the
+settings generation of that loss. A site that gives a reason stops counting for that task alone, and `not_allowed` is a new reason. Only the administrator raises the generation. A site's record keeps the entries of a removed task.
+Losses that 0.3.1 stored have no generation, so they can keep the stored quorum but never raise it.
+
+| Option | Outcome |
+|---|---|
+| A counter of withdrawals for each task | Not built. One site that leaves and returns would lower the quorum each time |
+| Every dropped task is a withdrawal | Not built. An unmounted label directory, or a registration that predates the task's return, would lower it |
+
+**What remains.** No site is known to have a task that was never in the federation, so its first quorum follows the sites that have registered it. A site of 0.3.1 gives no reason for `allowed_tasks`, and counts until the next `apply`.
+
+**Cost.** One optional field in a site's record, and one exclusion reason. **Tests.** `tests/cluster/test_quorums.py`; all four fail on 0.3.1.

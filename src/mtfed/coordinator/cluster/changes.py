@@ -1,0 +1,105 @@
+"""What each administrative command writes. `command_log` commits it."""
+
+import time
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from mtfed.coordinator.cluster.command_log import Change, take_batch
+from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.protocol.admin_api import InviteRequest, PauseRequest, RevokeRequest
+from mtfed.protocol.base import Struct, encode
+from mtfed.protocol.commands import CommandResult
+from mtfed.protocol.endpoint import Empty
+from mtfed.protocol.errors import ErrorCode, RequestError
+from mtfed.protocol.listings import MAXIMUM_TAG_COUNT, TagRequest, Tags
+from mtfed.protocol.settings import Settings
+from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, TAGS_KEY, SettingsRecord, SiteRecord
+
+MAXIMUM_SITE_COUNT = 4096
+
+
+async def invite_site(view: ClusterView, request: InviteRequest) -> Change:
+    if request.site_id not in view.sites and len(view.sites) >= MAXIMUM_SITE_COUNT:
+        raise RequestError(ErrorCode.TOO_LARGE, f"a federation has at most {MAXIMUM_SITE_COUNT} sites")
+    site = replace(view.sites.get(request.site_id, SiteRecord()), unused_token_hash=request.token_hash)
+    return _replace_record(view, SITE_PREFIX + request.site_id, site)
+
+
+async def revoke_site(view: ClusterView, request: RevokeRequest) -> Change:
+    if (site := view.sites.get(request.site_id)) is None:
+        raise RequestError(ErrorCode.NOT_FOUND, f"site {request.site_id} was never invited")
+    site = site.record_departure(view.settings.generation).mark_revoked()
+    return _replace_record(
+        view, SITE_PREFIX + request.site_id, replace(site, revoked_at=site.revoked_at or time.time())
+    )
+
+
+def exclude_sites(view: ClusterView, site_ids: Collection[str]) -> Change:
+    """Withdraw the sites' label counts, and have the next round compute its quorums anew.
+
+    The sites of an incomplete change still count toward the quorums, until the generation rises.
+    """
+    generation = view.settings.generation
+    pending = [site_id for site_id in site_ids if view.sites[site_id].label_counts]
+    puts = take_batch(
+        (SITE_PREFIX + site_id, encode(view.sites[site_id].replace_label_counts({}, generation)))
+        for site_id in pending
+    )
+    if is_complete := len(puts) == len(pending):
+        puts[SETTINGS_KEY] = encode(replace(view.settings, generation=generation + 1))
+    return Change(
+        puts=puts,
+        conditions=view.get_conditions(*puts),
+        result=CommandResult(excluded_sites=tuple(site_ids)),
+        is_complete=is_complete,
+    )
+
+
+async def set_paused(view: ClusterView, request: PauseRequest) -> Change:
+    return _replace_record(view, SETTINGS_KEY, replace(view.settings, is_paused=request.is_paused))
+
+
+async def request_retraining(view: ClusterView, _: Empty) -> Change:
+    count = (view.settings.retraining_count or 0) + 1
+    return _replace_record(view, SETTINGS_KEY, replace(view.settings, retraining_count=count))
+
+
+async def set_tag(view: ClusterView, request: TagRequest) -> Change:
+    """Create, move or delete a tag."""
+    versions, latest_version = dict(view.tags.versions), view.round.latest.version
+    former_version = versions.pop(request.tag, None)
+    if request.version is not None:
+        if request.version > latest_version:
+            raise RequestError(
+                ErrorCode.NOT_FOUND, f"there is no version {request.version}; the latest is {latest_version}"
+            )
+        if former_version not in (None, request.version) and not request.allows_move:
+            raise RequestError(
+                ErrorCode.CONFLICT, f"tag {request.tag} already names version {former_version}; add --move"
+            )
+        if len(versions) >= MAXIMUM_TAG_COUNT:
+            raise RequestError(
+                ErrorCode.TOO_LARGE,
+                f"a federation has at most {MAXIMUM_TAG_COUNT} tags; delete one with `mtfed admin untag`",
+            )
+        versions[request.tag] = request.version
+    elif former_version is None:
+        raise RequestError(ErrorCode.NOT_FOUND, f"there is no tag {request.tag}")
+    return Change(
+        puts={TAGS_KEY: encode(Tags(versions=versions))},
+        result=CommandResult(former_tag_version=former_version),
+    )
+
+
+def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsRecord:
+    known_tasks = old.removed_tasks | old.settings.tasks
+    for name, old_task in known_tasks.items():
+        if old_task.list_forbidden_changes(settings.tasks.get(name, old_task)):
+            raise RequestError(ErrorCode.CONFLICT, f"the type and scaling of task {name} cannot change")
+    removed_tasks = {name: task for name, task in known_tasks.items() if name not in settings.tasks}
+    return replace(old, settings=settings, generation=old.generation + 1, removed_tasks=removed_tasks)
+
+
+def _replace_record(view: ClusterView, key: str, record: Struct) -> Change:
+    return Change(puts={key: encode(record)}, conditions=view.get_conditions(key))

@@ -1,0 +1,74 @@
+"""How every administrative change takes effect at most once, and never after its command has returned.
+
+The cluster keeps a log of commands. A request names the one index at which it may commit, so each copy of a
+request, however late, has no effect once any command has that index. A command that fails fills its index.
+"""
+
+from dataclasses import dataclass
+from typing import Annotated, Self
+
+import msgspec
+from msgspec import Meta
+
+from mtfed.protocol.base import Count, Name, PositiveCount, Struct
+from mtfed.protocol.endpoint import Empty, Endpoint, RequestT
+from mtfed.protocol.errors import ErrorCode, RequestError
+
+COMMAND_HEADER = "Mtfed-Command"
+
+CommandId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
+
+
+class LogPosition(Struct, frozen=True, kw_only=True):
+    """Each epoch has its own log."""
+
+    epoch: PositiveCount
+    index: Count
+
+
+class CommandHeader(Struct, frozen=True, kw_only=True):
+    """The value of `COMMAND_HEADER`, as JSON."""
+
+    position: LogPosition
+    command_id: CommandId
+
+    def format_value(self) -> str:
+        return msgspec.json.encode(self).decode()
+
+    @classmethod
+    def parse_value(cls, value: str) -> Self:
+        try:
+            return msgspec.json.decode(value.encode(errors="replace"), type=cls)
+        except msgspec.DecodeError as error:
+            raise RequestError(
+                ErrorCode.PROTOCOL_MISMATCH,
+                f"nothing was changed, because the request has no valid {COMMAND_HEADER} header; "
+                "install the coordinator's release of mtfed",
+            ) from error
+
+
+class CommandResult(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What a command did. The log has it, so a repeated request gets the result of the first."""
+
+    last_round_number: Count = 0
+    """At the time of the response, and so after the change. A restore compares it with the backup's."""
+    excluded_sites: tuple[Name, ...] = ()
+    former_tag_version: Count | None = None
+    has_dropped_migration: bool = False
+    """Whether the command has replaced or cancelled a pending migration."""
+
+
+@dataclass(frozen=True)
+class CommandEndpoint(Endpoint[RequestT, CommandResult]):
+    """A request needs `COMMAND_HEADER`. It is refused as `LATE` if another command has its position."""
+
+    response_type: type[CommandResult] = CommandResult
+
+
+class CancelResponse(Struct, frozen=True, kw_only=True):
+    result: CommandResult | None
+    """Set if the command had already taken effect. Otherwise it never does."""
+
+
+GET_NEXT_POSITION = Endpoint("/v1/admin/next-command", Empty, LogPosition)
+CANCEL_COMMAND = Endpoint("/v1/admin/cancel-command", CommandHeader, CancelResponse)

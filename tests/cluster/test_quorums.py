@@ -1,0 +1,83 @@
+"""Without the administrator, only a site's own withdrawal of a task lowers a quorum, and only that task's."""
+
+import pytest
+
+from mtfed.simulation.cluster import run_cluster
+from mtfed.site.configuration import Policy
+from tests.admin.federation import write_federation
+from tests.coordinator.clusters import apply_settings, train_until
+from tests.formats.sample import update_site_configuration
+from tests.site.federation import get_site_status, wait_until, write_dataset
+
+TASKS = ("mortality", "sepsis")
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    """Seven sites, a to g, that have trained version 1 of both tasks with quorums of 5."""
+    write_dataset(tmp_path / "data", tasks=TASKS)
+    path = write_federation(tmp_path, last_version=1)
+    async with run_cluster(path, tmp_path / "run", replica_count=1) as cluster:
+        await cluster.add_sites(dict.fromkeys("abcdefg", tmp_path / "data"))
+        await cluster.wait_for_version(1)
+        yield cluster
+
+
+async def get_quorums(cluster):
+    return tuple(task.quorum for task in (await cluster.admin.get_status()).tasks.values())
+
+
+async def set_policy(cluster, site_id, policy, *, expected_tasks):
+    await cluster.sites[site_id].kill()
+    update_site_configuration(cluster.sites[site_id].state, policy=policy)
+    await cluster.sites[site_id].start()
+
+    async def has_registered():
+        return tuple((await get_site_status(cluster.admin, site_id)).label_counts) == expected_tasks
+
+    await wait_until(has_registered)
+
+
+async def revoke_sites(cluster, site_ids):
+    for site_id in site_ids:
+        await cluster.sites[site_id].kill()
+        await cluster.admin.revoke_site(site_id)
+
+
+async def test_a_withdrawal_does_not_make_revoked_sites_lower_a_quorum(cluster):
+    await revoke_sites(cluster, "efg")
+    await set_policy(cluster, "a", Policy(minimum_subject_count=1000), expected_tasks=())
+    assert await get_quorums(cluster) == (4, 4)
+    await set_policy(cluster, "a", Policy(), expected_tasks=TASKS)
+    assert await get_quorums(cluster) == (5, 5)
+    await apply_settings(cluster)
+    assert await get_quorums(cluster) == (3, 3)
+
+
+async def test_dropping_a_task_from_allowed_tasks_lowers_only_its_quorum(cluster):
+    await revoke_sites(cluster, "g")
+    for site_id in "abc":
+        await set_policy(cluster, site_id, Policy(allowed_tasks=("mortality",)), expected_tasks=TASKS[:1])
+    assert await get_quorums(cluster) == (5, 3)
+
+
+async def test_a_revocation_just_after_an_apply_lowers_no_quorum(cluster):
+    await cluster.admin.pause_training()
+    await apply_settings(cluster, last_version=2)
+    await revoke_sites(cluster, "efg")
+    await cluster.admin.resume_training()
+    await cluster.wait_for_version(2)
+    manifest = await cluster.admin.get_manifest(2)
+    assert [(head.quorum, head.is_stale) for head in manifest.heads.values()] == [(5, True)] * 2
+
+
+async def test_a_task_that_returns_counts_the_sites_that_have_not_registered_it_again(cluster):
+    tasks = (await cluster.admin.get_status()).settings.tasks
+    await apply_settings(cluster, tasks={"mortality": tasks["mortality"]})
+    await train_until(cluster, 3)
+    for site_id in "efg":
+        await cluster.sites[site_id].kill()
+    await apply_settings(cluster, tasks=tasks)
+    await train_until(cluster, 5)
+    head = (await cluster.admin.get_manifest(5)).heads["sepsis"]
+    assert (head.quorum, head.is_stale, head.changed_version) == (5, True, 1)
