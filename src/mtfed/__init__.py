@@ -66,12 +66,18 @@ def export_site_version(
     return result.manifest.version
 
 
-def load_model(directory: str | Path, *, device: str = "auto") -> "Predictor":
+def load_model(
+    directory: str | Path, *, device: str = "auto", permitted_encoder: str | None = None
+) -> "Predictor":
     """Load and verify an exported version.
 
-    predictions = mtfed.load_model("model").predict("meds", split="held_out")
+        predictions = mtfed.load_model("model").predict("meds", split="held_out")
+
+    A custom encoder is imported only if `permitted_encoder` is its "package.module:factory".
     """
-    from mtfed.model.inference.export import load_export
+    from mtfed.model.inference.export import check_encoder_is_permitted, load_export
     from mtfed.model.inference.prediction import Predictor
 
-    return Predictor(load_export(Path(directory)), device=device)
+    export = load_export(Path(directory))
+    check_encoder_is_permitted(export, permitted_encoder)
+    return Predictor(export, device=device)

@@ -110,7 +110,9 @@ async def _write_sample(directory, port):
         await admin.revoke_site("revoked")
         await export_version(admin, output_directory=directory / "export")
 
-    predictions = mtfed.load_model(directory / "export").predict(directory / "data")
+    predictions = mtfed.load_model(directory / "export", permitted_encoder=ENCODER).predict(
+        directory / "data"
+    )
     (directory / "predictions.json").write_bytes(format_json(predictions["prediction"].to_list()))
     for state in list_sites(directory):
         update_site_configuration(state, data_directory=Path("../data"))

@@ -10,6 +10,7 @@ from mtfed.admin.audit import audit_federation
 from mtfed.admin.client import AdminClient
 from mtfed.admin.export import export_version
 from mtfed.coordinator.replica import run_replica
+from mtfed.model.inference.export import load_export
 from mtfed.protocol.errors import StaleHeadWarning
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.state import SiteState
@@ -22,7 +23,10 @@ from tests.support.commands import invoke_successfully
 
 async def predict_version(admin, version, directory):
     await export_version(admin, version, output_directory=directory / "export")
-    return mtfed.load_model(directory / "export").predict(directory / "data")["prediction"]
+    encoder = load_export(directory / "export").definition.encoder
+    return mtfed.load_model(directory / "export", permitted_encoder=encoder).predict(directory / "data")[
+        "prediction"
+    ]
 
 
 async def test_a_released_federation_gains_a_code_and_keeps_its_architecture(tmp_path):

@@ -13,6 +13,7 @@ from mtfed.admin.audit import audit_federation
 from mtfed.admin.backup import open_backup
 from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import AdminDirectory
+from mtfed.admin.export import export_version
 from mtfed.admin.provisioning import rotate_certificates
 from mtfed.admin.restore import restore_cluster
 from mtfed.codec import create_initial_model
@@ -164,9 +165,15 @@ def test_the_site_means_of_release_0_1_0_are_listed_under_the_parent_version():
 
 
 def test_an_export_gives_the_same_predictions(sample):
-    predictions = mtfed.load_model(sample / "export").predict(sample / "data")
+    predictions = mtfed.load_model(sample / "export", permitted_encoder=ENCODER).predict(sample / "data")
     expected = json.loads((sample / "predictions.json").read_bytes())
     assert predictions["prediction"].to_list() == pytest.approx(expected, abs=1e-5)
+
+
+async def test_a_version_is_exported_again_with_its_signed_manifest_hash(sample, version):
+    await export_version(open_backup(sample / "backup"), version, output_directory=sample / "again")
+    old, new = (json.loads((sample / name / "export.json").read_bytes()) for name in ("export", "again"))
+    assert new["manifest_hash"] == old["manifest_hash"]
 
 
 def test_a_federation_file_is_read(sample):

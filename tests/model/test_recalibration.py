@@ -19,10 +19,16 @@ from mtfed.protocol.learning import TaskSettings
 from mtfed.simulation.in_process import InProcessFederation, define_federation, load_sites
 from tests.support.commands import invoke_successfully
 
+ENCODER = "tests.model.encoders:Plain"
+PERMISSION = ("--permit-encoder", ENCODER)
 TASKS = {
     "sepsis": TaskSettings(type="binary", quorum=1),
     "days": TaskSettings(type="regression", mean=5, std=2, quorum=1),
 }
+
+
+def load_model(directory):
+    return mtfed.load_model(directory, permitted_encoder=ENCODER)
 
 
 def write_hospital(directory, *, offset, subject_count=3000, eventless_count=0):
@@ -57,7 +63,7 @@ def model_directory(tmp_path_factory):
         name="test",
         features=directory / "features.csv",
         tasks=TASKS,
-        model=ModelConfiguration(encoder="tests.model.encoders:Plain"),
+        model=ModelConfiguration(encoder=ENCODER),
     )
     definition, model = define_federation(configuration)
     settings = replace(configuration.get_settings(), encoder_quorum=1)
@@ -77,8 +83,10 @@ def data_directory(tmp_path_factory):
 def test_a_recalibrated_export_matches_the_held_out_prevalence_and_says_so(
     model_directory, data_directory, tmp_path
 ):
-    invoke_successfully("recalibrate", model_directory, data_directory, "--output-directory", tmp_path)
-    before, after = mtfed.load_model(model_directory), mtfed.load_model(tmp_path)
+    invoke_successfully(
+        "recalibrate", *PERMISSION, model_directory, data_directory, "--output-directory", tmp_path
+    )
+    before, after = load_model(model_directory), load_model(tmp_path)
     assert after.recalibrations["sepsis"].row_count == 2000
     for task, tolerance in (("sepsis", 0.03), ("days", 0.2)):
         old, new = (
@@ -89,19 +97,21 @@ def test_a_recalibrated_export_matches_the_held_out_prevalence_and_says_so(
         assert new["is_recalibrated"].all()
     old, new = (model.evaluate(data_directory)["sepsis"].auroc for model in (before, after))
     assert new == pytest.approx(old, abs=1e-5)
-    assert "recalibrated" in invoke_successfully("evaluate", tmp_path, data_directory).stdout
-    result = invoke_successfully("predict", tmp_path, data_directory, "--output-directory", tmp_path / "out")
+    assert "recalibrated" in invoke_successfully("evaluate", *PERMISSION, tmp_path, data_directory).stdout
+    result = invoke_successfully(
+        "predict", *PERMISSION, tmp_path, data_directory, "--output-directory", tmp_path / "out"
+    )
     assert "recalibrated for" in result.stdout
 
 
 def test_a_second_recalibration_replaces_the_first_and_keeps_other_tasks(
     model_directory, data_directory, tmp_path
 ):
-    original = mtfed.load_model(model_directory)
+    original = load_model(model_directory)
     expected = original.recalibrate(data_directory, tmp_path / "direct")
     first = original.recalibrate(write_hospital(tmp_path / "data", offset=2), tmp_path / "first")
-    mtfed.load_model(tmp_path / "first").recalibrate(data_directory, tmp_path / "second", tasks=["sepsis"])
-    actual = mtfed.load_model(tmp_path / "second").recalibrations
+    load_model(tmp_path / "first").recalibrate(data_directory, tmp_path / "second", tasks=["sepsis"])
+    actual = load_model(tmp_path / "second").recalibrations
     assert actual["sepsis"].offset == pytest.approx(expected["sepsis"].offset, abs=1e-5)
     assert actual["days"] == first["days"]
 
@@ -110,7 +120,7 @@ def test_a_second_recalibration_replaces_the_first_and_keeps_other_tasks(
 def test_a_changed_tensor_of_a_recalibrated_export_is_refused(
     model_directory, data_directory, tmp_path, name
 ):
-    mtfed.load_model(model_directory).recalibrate(data_directory, tmp_path, tasks=["sepsis"])
+    load_model(model_directory).recalibrate(data_directory, tmp_path, tasks=["sepsis"])
     tensors = safetensors.torch.load((tmp_path / "model.safetensors").read_bytes())
     safetensors.torch.save_file(tensors | {name: tensors[name] + 1}, tmp_path / "model.safetensors")
     with pytest.raises(VerificationError, match=r"model\.safetensors"):
@@ -121,7 +131,7 @@ def write_adapted_export(model_directory, data_directory, output_directory):
     export = load_export(model_directory)
     dataset = load_site_dataset(data_directory, features=export.definition.features, tasks=TASKS)
     write_export(output_directory, adapt_export(export, dataset))
-    return mtfed.load_model(output_directory)
+    return load_model(output_directory)
 
 
 def test_an_adapted_export_can_be_recalibrated_and_is_verified(model_directory, data_directory, tmp_path):
@@ -149,6 +159,7 @@ def test_labels_in_another_unit_adapt_no_head(model_directory, tmp_path):
 def test_a_task_without_positives_is_left_as_it_is(model_directory, tmp_path):
     arguments = (
         "recalibrate",
+        *PERMISSION,
         model_directory,
         write_hospital(tmp_path / "data", offset=-18),
         "--output-directory",
@@ -174,20 +185,44 @@ def test_an_export_with_an_invalid_encoder_scores_nothing(model_directory, tmp_p
     export = load_export(model_directory)
     definition = replace(export.definition, encoder=f"tests.model.encoders:{encoder}")
     export_model(tmp_path, definition=definition, manifest=export.manifest, model=export.model)
-    for score_dataset in (mtfed.load_model(tmp_path).predict, mtfed.load_model(tmp_path).evaluate):
+    model = mtfed.load_model(tmp_path, permitted_encoder=definition.encoder)
+    for score_dataset in (model.predict, model.evaluate):
         with pytest.warns(DataWarning), pytest.raises(ConfigurationError, match=message):
             score_dataset(data_directory)
 
 
 def test_nan_is_never_written_as_a_positive_prediction(model_directory, data_directory, tmp_path):
-    model = mtfed.load_model(model_directory)
+    model = load_model(model_directory)
     with pytest.raises(DataError, match="NaN"):
         model.write_predictions(model.predict(data_directory).with_columns(prediction=np.nan), tmp_path)
 
 
 def test_the_encoders_noise_leaves_a_custom_encoders_mean_prediction_calibrated(model_directory):
     """Uncentered noise in the output bias once halved it."""
-    rows = mtfed.load_model(model_directory).predict(
+    rows = load_model(model_directory).predict(
         model_directory.parent / "sites" / "other", tasks=["sepsis"], split="train"
     )
     assert rows["prediction"].mean() == pytest.approx(rows["label"].mean(), abs=0.03)
+
+
+def test_an_export_runs_no_code_that_its_reader_has_not_named(
+    model_directory, data_directory, tmp_path, monkeypatch
+):
+    (tmp_path / "unreviewed.py").write_text(f"open({str(tmp_path / 'imported')!r}, 'w').close()")
+    monkeypatch.syspath_prepend(tmp_path)
+    export, directory = load_export(model_directory), tmp_path / "model"
+    definition = replace(export.definition, encoder="unreviewed:create_encoder")
+    export_model(directory, definition=definition, manifest=export.manifest, model=export.model)
+    with pytest.raises(ConfigurationError, match="permitted_encoder"):
+        mtfed.load_model(directory).predict(data_directory)
+    output = ("--output-directory", tmp_path / "output")
+    for command in (("evaluate",), ("predict", *output), ("recalibrate", *output)):
+        with pytest.raises(ConfigurationError, match="--permit-encoder"):
+            invoke_successfully(*command, directory, data_directory, *PERMISSION)
+    assert not (tmp_path / "imported").exists()
+
+
+def test_only_its_owner_can_read_an_export_with_changed_heads(model_directory, data_directory, tmp_path):
+    load_model(model_directory).recalibrate(data_directory, tmp_path)
+    assert {path.stat().st_mode & 0o777 for path in tmp_path.iterdir()} == {0o600}
+    assert {path.stat().st_mode & 0o777 for path in model_directory.iterdir()} == {0o644}

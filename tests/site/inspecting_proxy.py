@@ -105,7 +105,7 @@ class InspectingProxy:
         with contextlib.suppress(OSError, asyncio.IncompleteReadError):
             self.tunnel_requests.append(await reader.readuntil(b"\r\n\r\n"))
             inner_reader, inner_writer = await asyncio.open_connection(*self._runner.addresses[0])
-            writer.write(f"HTTP/1.1 {self.tunnel_status}\r\n\r\n".encode())
+            writer.write(f"HTTP/1.1 {self.tunnel_status}\r\n\r\n".encode(errors="surrogateescape"))
             uplink = asyncio.create_task(copy_bytes(reader, inner_writer, True))
             downlink = asyncio.create_task(copy_bytes(inner_reader, writer, False))
             try:

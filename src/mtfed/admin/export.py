@@ -32,7 +32,13 @@ async def export_version(
         from mtfed.model.inference.export import export_model  # Imports PyTorch.
 
         definition, manifest = await archive.get_definition(), await archive.read_manifest(record)
-        export_model(output_directory, definition=definition, manifest=manifest, model=model)
+        export_model(
+            output_directory,
+            definition=definition,
+            manifest=manifest,
+            model=model,
+            manifest_hash=record.manifest_hash,
+        )
     if snapshot_path is not None:
         write_atomically(snapshot_path, codec.iterate_snapshot_parts(model), mode=0o644)
     return record

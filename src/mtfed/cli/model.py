@@ -27,6 +27,9 @@ DataArgument = Annotated[Path, typer.Argument(help="A MEDS directory.", exists=T
 TasksOption = Annotated[list[str] | None, typer.Option("--task", help="Only this task. Repeatable.")]
 SplitOption = Annotated[str | None, typer.Option(help="Only this split, such as held_out.")]
 DeviceOption = Annotated[str, typer.Option(help="auto, cpu or a PyTorch device such as cuda:1.")]
+EncoderOption = Annotated[
+    str | None, typer.Option(help="The custom encoder that may be imported, as package.module:factory.")
+]
 
 METRIC_TITLES = {
     "auroc": "AUROC",
@@ -43,13 +46,14 @@ def evaluate_export(
     tasks: TasksOption = None,
     split: SplitOption = None,
     device: DeviceOption = "auto",
+    permit_encoder: EncoderOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Score an exported version against the labels of a MEDS dataset."""
     from mtfed.data.directory import TRAIN_SPLIT
     from mtfed.data.meds import MedsReader
 
-    with _open_predictor(model_directory, device) as predictor:
+    with _open_predictor(model_directory, device, permit_encoder) as predictor:
         metrics = predictor.evaluate(data_directory, tasks=tasks or (), split=split)
     if split is None and TRAIN_SPLIT in MedsReader(data_directory).read_splits()["split"]:
         print_warning("the scores include the train split; if the model was trained on it, set --split")
@@ -95,10 +99,11 @@ def write_predictions(
         ),
     ] = None,
     device: DeviceOption = "auto",
+    permit_encoder: EncoderOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write an exported version's predictions for a MEDS dataset."""
-    with _open_predictor(model_directory, device) as predictor:
+    with _open_predictor(model_directory, device, permit_encoder) as predictor:
         predictions = predictor.predict(data_directory, tasks=tasks or (), split=split, index_path=index_path)
         paths = predictor.write_predictions(predictions, output_directory)
     if as_json:
@@ -130,10 +135,11 @@ def recalibrate_export(
         str | None, typer.Option(help="Only this split.", show_default="train and tuning")
     ] = None,
     device: DeviceOption = "auto",
+    permit_encoder: EncoderOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Copy an export, shifting each head so that its mean prediction equals this dataset's prevalence."""
-    with _open_predictor(model_directory, device) as predictor:
+    with _open_predictor(model_directory, device, permit_encoder) as predictor:
         recalibrations = predictor.recalibrate(
             data_directory, output_directory, tasks=tasks or (), split=split
         )
@@ -167,10 +173,14 @@ def print_warnings() -> Iterator[None]:
 
 
 @contextmanager
-def _open_predictor(model_directory: Path, device: str) -> Iterator["Predictor"]:
+def _open_predictor(
+    model_directory: Path, device: str, permitted_encoder: str | None
+) -> Iterator["Predictor"]:
     """Load an export, with progress bars and with its warnings in the commands' format."""
-    from mtfed.model.inference.export import load_export
+    from mtfed.model.inference.export import check_encoder_is_permitted, load_export
     from mtfed.model.inference.prediction import Predictor
 
     with print_warnings(), show_progress() as report_progress:
-        yield Predictor(load_export(model_directory), device=device, report_progress=report_progress)
+        export = load_export(model_directory)
+        check_encoder_is_permitted(export, permitted_encoder)
+        yield Predictor(export, device=device, report_progress=report_progress)

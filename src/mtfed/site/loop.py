@@ -243,7 +243,8 @@ class _SiteLoop:
         except DeclineError as error:
             await self._participation.decline_round(assignment.epoch, assignment.round_number, error)
         else:
-            await self._participation.answer_assignment(assignment, trainer, deadline=deadline)
+            if not await self._participation.answer_assignment(assignment, trainer, deadline=deadline):
+                return
             await self._check_calibration(federation, trainer)
         self._handled_round = assignment.round_number
 

@@ -10,6 +10,7 @@ import typer
 from mtfed.cli.access import make_synchronous
 from mtfed.cli.output import JsonOption, print_json, print_line, print_table, show_progress
 from mtfed.cli.site.options import DEFAULT_STATE_DIRECTORY, StateDirectoryOption, limit_threads
+from mtfed.storage.files import write_atomically
 
 if TYPE_CHECKING:
     from mtfed.site.commands.audit import SiteAuditReport
@@ -106,7 +107,7 @@ def show_dry_run(
 
     preview, payload = asyncio.run(perform_dry_run(state_directory))
     if output_file is not None:
-        output_file.write_bytes(payload)
+        write_atomically(output_file, payload)  # Only its owner can read it: it has no masks.
     if as_json:
         print_json(preview)
         return

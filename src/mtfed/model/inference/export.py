@@ -38,7 +38,7 @@ from mtfed.protocol.base import (
     format_json,
     hash_bytes,
 )
-from mtfed.protocol.definition import Definition
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError, FormatError, StorageError, VerificationError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest
@@ -117,13 +117,21 @@ class Export:
     model: Model
     """Its heads include the offsets of `recalibrations`."""
     recalibrations: Mapping[str, Recalibration] = field(default_factory=dict)
+    manifest_hash: Digest | None = None
+    """The signed one. A manifest that an earlier release stored can have other bytes if encoded again."""
 
 
-def export_model(output_directory: Path, *, definition: Definition, manifest: Manifest, model: Model) -> None:
+def export_model(
+    output_directory: Path,
+    *,
+    definition: Definition,
+    manifest: Manifest,
+    model: Model,
+    manifest_hash: Digest | None = None,
+) -> None:
     """Write `model` to `output_directory`. The encoder's code need not be installed."""
-    write_export(
-        output_directory, Export(definition.apply_specification(model.specification), manifest, model)
-    )
+    definition = definition.apply_specification(model.specification)
+    write_export(output_directory, Export(definition, manifest, model, manifest_hash=manifest_hash))
 
 
 def shift_head(
@@ -184,7 +192,7 @@ def write_export(output_directory: Path, export: Export) -> None:
         federation=definition.name,
         version=manifest.version,
         model_hash=manifest.model_hash,
-        manifest_hash=hash_bytes(encode(manifest)),
+        manifest_hash=export.manifest_hash or hash_bytes(encode(manifest)),
         file_hashes={file_name: hash_bytes(text) for file_name, text in documents.items()},
         tasks={
             task: TaskSummary(
@@ -198,9 +206,10 @@ def write_export(output_directory: Path, export: Export) -> None:
     )
     if export.recalibrations:
         documents[_NOTICE_FILE_NAME] = _NOTICE
-    _write_tensors(output_directory / _TENSORS_FILE_NAME, tensors)
+    mode = 0o600 if export.recalibrations else 0o644  # A changed head can reveal single patients.
+    _write_tensors(output_directory / _TENSORS_FILE_NAME, tensors, mode=mode)
     for file_name, text in (documents | {_SUMMARY_FILE_NAME: format_json(summary)}).items():
-        write_atomically(output_directory / file_name, text, mode=0o644)
+        write_atomically(output_directory / file_name, text, mode=mode)
     for file_name in _OPTIONAL_FILE_NAMES - documents.keys():
         (output_directory / file_name).unlink(missing_ok=True)
 
@@ -246,7 +255,16 @@ def load_export(directory: Path) -> Export:
                 f"{directory / file_name} has hash {actual}, but version {summary.version} records "
                 f"{expected}; export the version again"
             )
-    return Export(definition, manifest, model, recalibrations)
+    return Export(definition, manifest, model, recalibrations, summary.manifest_hash)
+
+
+def check_encoder_is_permitted(export: Export, permitted_encoder: str | None) -> None:
+    """An export is not signed, so whoever has written it must not choose the code that its reader runs."""
+    if (name := export.definition.encoder) not in (*BUILTIN_ENCODERS, permitted_encoder):
+        raise ConfigurationError(
+            f"the export names the custom encoder {name!r}, which would be imported and called. If that is "
+            "your federation's encoder, name it with --permit-encoder, or as permitted_encoder in Python"
+        )
 
 
 def _restore_heads(path: Path, model: Model, recalibrations: Mapping[str, Recalibration]) -> Model:
@@ -273,7 +291,7 @@ def _concatenate_tensors(tensors: Iterable[torch.Tensor]) -> Vector:
     return np.concatenate([tensor.float().numpy().ravel() for tensor in tensors])
 
 
-def _write_tensors(path: Path, tensors: dict[str, torch.Tensor]) -> None:
+def _write_tensors(path: Path, tensors: dict[str, torch.Tensor], *, mode: int) -> None:
     """Write atomically, without the two copies in memory that `safetensors.torch.save` makes."""
     create_directory(path.parent)
     with tempfile.TemporaryDirectory(prefix=".incomplete-", dir=path.parent) as directory:
@@ -282,7 +300,7 @@ def _write_tensors(path: Path, tensors: dict[str, torch.Tensor]) -> None:
             safetensors.torch.save_file(tensors, temporary_path)
         except safetensors.SafetensorError as error:
             raise StorageError(f"cannot write {path}: {error}") from error
-        temporary_path.chmod(0o644)
+        temporary_path.chmod(mode)
         replace_durably(temporary_path, path)
 
 

@@ -26,7 +26,7 @@ from mtfed.site.configuration import NetworkSettings, ResourceSettings
 from mtfed.site.loop import run_site
 from mtfed.site.rounds.progress import PhaseTracker
 from mtfed.site.rounds.training import PermittedData
-from mtfed.site.state import SecretSeed, SiteState
+from mtfed.site.state import SecretSeed, SiteState, encode_file
 from mtfed.storage.files import write_atomically
 
 _ENROLLMENT_TIMEOUT_SECONDS = 300.0
@@ -90,5 +90,5 @@ def _enroll_site(
     failover = Failover(invitation.urls[:1], retry_seconds=_ENROLLMENT_TIMEOUT_SECONDS)
     data = asyncio.run(failover.retry_operation(attempt_enrollment))
     seed = SecretSeed(seed=derive_site_seed(arguments.federation_seed, control.name))
-    write_atomically(SiteState(site.state_directory).secret_seed_path, encode(seed))
+    write_atomically(SiteState(site.state_directory).secret_seed_path, encode_file(seed))
     control.markers_path.write_bytes(encode(markers + sample_feature_markers(data.dataset.training)))

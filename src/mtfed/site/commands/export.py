@@ -40,8 +40,9 @@ def export_site_version(
 
 
 def read_shared_export(state: SiteState, *, tag: str | None) -> Export:
-    manifest, model = read_retained_version(state, tag=tag)
-    return Export(state.read_definition().apply_specification(model.specification), manifest, model)
+    record, manifest, model = read_retained_version(state, tag=tag)
+    definition = state.read_definition().apply_specification(model.specification)
+    return Export(definition, manifest, model, manifest_hash=record.manifest_hash)
 
 
 def _load_adaptation_dataset(configuration: SiteConfiguration, export: Export) -> SiteDataset:

@@ -68,24 +68,26 @@ class Participation:
         pending = read_recomputable_file(self._state.pending_update_path, PendingUpdate)
         if pending is None:
             return 0
-        is_current = pending.epoch == epoch and pending.policy == self._state.read_configuration().policy
-        if not is_current or hash_bytes(pending.payload) != pending.digest:
+        if pending.epoch != epoch or hash_bytes(pending.payload) != pending.digest:
             self._state.pending_update_path.unlink()
             return 0
         self._enter_upload_phase(pending.round_number)
-        await self._upload_update(pending, is_resumed=True)
-        return pending.round_number
+        return pending.round_number if await self._upload_update(pending, is_resumed=True) else 0
 
     async def answer_assignment(
         self, assignment: Assignment, trainer: SiteTrainer, *, deadline: float
-    ) -> None:
-        """Answer `assignment`, whose base version the store holds. `deadline` is a monotonic time."""
+    ) -> bool:
+        """Answer `assignment`, whose base version the store holds. `deadline` is a monotonic time.
+
+        Return False if the policy has changed meanwhile, so that the round needs another answer.
+        """
         self._progress.closed_round = assignment.round_number - 1
         reach_failpoint(Failpoint.SITE_ASSIGNED, assignment.round_number)
         try:
-            await self._train_and_upload(assignment, trainer, deadline)
+            return await self._train_and_upload(assignment, trainer, deadline)
         except DeclineError as error:
             await self.decline_round(assignment.epoch, assignment.round_number, error)
+            return True
 
     async def decline_round(self, epoch: int, round_number: int, error: DeclineError) -> None:
         self._recorder.record_round(epoch, round_number, "declined", f"{error.reason}: {error}")
@@ -97,7 +99,7 @@ class Participation:
             if refusal.code not in _ROUND_CLOSED_CODES:
                 raise
 
-    async def _train_and_upload(self, assignment: Assignment, trainer: SiteTrainer, deadline: float) -> None:
+    async def _train_and_upload(self, assignment: Assignment, trainer: SiteTrainer, deadline: float) -> bool:
         loaded = self._store.loaded
         assert loaded is not None
         layout = self._store.definition.apply_specification(loaded.model.specification).layout
@@ -133,7 +135,7 @@ class Participation:
         self._enter_upload_phase(assignment.round_number)
         pending = await run_computation(store_update)
         reach_failpoint(Failpoint.SITE_UPDATE_STORED, assignment.round_number)
-        await self._upload_update(pending, is_resumed=False)
+        return await self._upload_update(pending, is_resumed=False)
 
     def _enter_upload_phase(self, round_number: int) -> None:
         self._progress.enter_phase(Phase.UPLOADING, f"the upload of its update for round {round_number}")
@@ -169,7 +171,8 @@ class Participation:
         self._state.write_file(self._state.pending_update_path, pending)
         return pending
 
-    async def _upload_update(self, pending: PendingUpdate, *, is_resumed: bool) -> None:
+    async def _upload_update(self, pending: PendingUpdate, *, is_resumed: bool) -> bool:
+        """Return False if the update was dropped, because its policy no longer applies."""
         epoch, round_number = pending.epoch, pending.round_number
         try:
             receipt = await upload_update(
@@ -180,8 +183,9 @@ class Participation:
                 budget_spending=self._ledger_file.get_spending(),
                 check_permission=functools.partial(check_policy_is_current, self._state, pending.policy),
             )
-        except DeclineError as error:
-            await self.decline_round(epoch, round_number, error)
+        except DeclineError:
+            self._state.pending_update_path.unlink(missing_ok=True)
+            return False
         except RequestError as error:
             if error.code in _UPDATE_REFUSED_CODES:
                 await self.decline_round(
@@ -195,3 +199,4 @@ class Participation:
             reach_failpoint(Failpoint.SITE_RECEIPT_RECEIVED, round_number)
             self._recorder.record_round(epoch, round_number, "acknowledged", f"{receipt.size} bytes")
         self._state.pending_update_path.unlink(missing_ok=True)
+        return True

@@ -61,7 +61,7 @@ class RetainedVersion:
             return False
         return self.read_record() == record and hashes == (record.manifest_hash, record.model_hash)
 
-    def read_contents(self) -> tuple[Manifest, Model]:
+    def read_contents(self) -> tuple[VersionRecord, Manifest, Model]:
         """Return the verified version. Raise `FileNotFoundError` if the directory is incomplete."""
         record, definition = self.read_record(), self._state.read_definition()
         if record is None:
@@ -69,7 +69,7 @@ class RetainedVersion:
         verify_stored_version(definition, record, self._state.read_trust().record)
         manifest = decode(_read_verified_file(self.manifest_path, record.manifest_hash), Manifest)
         snapshot = _read_verified_file(self.snapshot_path, record.model_hash)
-        return manifest, parse_model(definition.layout, snapshot)
+        return record, manifest, parse_model(definition.layout, snapshot)
 
 
 def list_retained_versions(state: SiteState, kind: Kind, epoch: int) -> list[RetainedVersion]:
@@ -79,7 +79,9 @@ def list_retained_versions(state: SiteState, kind: Kind, epoch: int) -> list[Ret
     return [RetainedVersion(state, kind, epoch, version) for version in versions]
 
 
-def read_retained_version(state: SiteState, *, tag: str | None = None) -> tuple[Manifest, Model]:
+def read_retained_version(
+    state: SiteState, *, tag: str | None = None
+) -> tuple[VersionRecord, Manifest, Model]:
     """Return the version that has `tag`, or else the newest installed version whose manifest is here."""
     epoch, deadline = state.read_epoch(), time.monotonic() + _RETENTION_TIMEOUT_SECONDS
     while True:

@@ -128,8 +128,8 @@ class VersionRetainer:
         for base in list_retained_versions(self._state, "tagged", epoch):
             with contextlib.suppress(FileNotFoundError, VerificationError):
                 if base.version < version:
-                    manifest, model = base.read_contents()
-                    return LoadedModel(base.version, manifest.model_hash, model)
+                    record, _, model = base.read_contents()
+                    return LoadedModel(base.version, record.model_hash, model)
         return None
 
     async def _complete_version(self, target: RetainedVersion, record: VersionRecord) -> None:
