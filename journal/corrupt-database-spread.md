@@ -25,7 +25,8 @@ I first meant to treat different compaction revisions as a difference. They are 
 
 Records of 0.3.1 are written again with checksums at the first start, after the confirmation. Replicas of 0.3.1 cannot join, because the supervisors' message has a new version.
 
-**Cost.** 12 bytes a record, and a walk of the database at each start. If two databases differ, both match their checksums and the third member is far behind, the cluster
+**Cost.** 12 bytes a record. With a year's 105,120 records of 450 bytes, in one run on a loaded machine: 0.9 s for the walk at each start, 3.7 s for the leader's
+checksums before a copy, and 33 s for the first start after the upgrade. If two databases differ, both match their checksums and the third member is far behind, the cluster
 halts for the operator. It also halts, without a loss, if a bit flips in a *running* leader and a paused member gets its snapshot before the next comparison.
 
 **Tests.** `tests/storage/test_corrupt_database.py`, whose cases all fail on 0.3.1.

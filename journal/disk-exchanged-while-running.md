@@ -2,7 +2,7 @@
 
 **Found by** reading the project's records: the fault model excluded this case and a resumed memory snapshot, instead of handling them.
 
-**How it showed.** etcd kept writing to its open files on the detached disk, and the replica stayed ready with an empty or old `data/`. An operator who waited for
+**How it showed.** etcd kept writing to its open files on the detached disk, and the replica stayed ready with an old `data/`. (With an empty one it did rejoin, so only the old disk fails the test on 0.3.1.) An operator who waited for
 `/readyz` would go on to the next disk.
 
 **Cause.** A disk was examined only when its member started.

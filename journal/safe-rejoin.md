@@ -123,7 +123,7 @@ model treats elections as atomic and leaves out membership changes, which only t
 2. A voter **restarts in place** if its log reaches both the index recorded at its last start and the one that the leader has seen it acknowledge.
 3. Any other disk **rejoins as a learner**: it fetches its blobs, discards etcd's data, and is promoted once it has the log. One replica at a
    time does so, which keeps every quorum a majority of all replicas.
-4. The replica serves once it is a voter, has applied a new write, and has every referenced blob.
+4. The replica serves once it is a voter, has applied a new write, has the same database as a majority, and has verified every retained blob.
 
 The leader calls only the process at the replica's address, so a copy of its directory never passes step 1. A copy that finds another
 process there marks its directory as **fenced**, and never starts again. A replaced replica has an older generation, and exits.
@@ -136,7 +136,8 @@ process there marks its directory as **fenced**, and never starts again. A repla
 3. **Exactly a majority** starts, including the newest log and the highest term. The first election needs all of them, so the leader has every
    committed entry. The rest join through the barrier.
 
-A new cluster is founded only if `init` or `restore` has marked every disk, and no log shows that there was ever a leader.
+A new cluster is founded only if `init` or `restore` has marked a majority of the disks, and no log shows that there was ever a leader. A disk whose
+[database is corrupt](corrupt-database-spread.md) or [of another cluster](one-disk-blocked-start.md) reports no log.
 
 ### Voting before catching up
 

@@ -72,7 +72,7 @@ async def test_recover_needs_no_certificate_and_uses_the_blobs_of_a_survivor_wit
     key = records.get_step_key(await cluster.admin.get_version(2))
     first, second, _ = cluster.replicas.values()
     await cluster.wait_until(get_replica_blob_path(second, key).exists, "the step")
-    await first.admin.get_status()
+    await cluster.wait_until_ready()
     for replica in cluster.replicas.values():
         await replica.kill()
     first.paths.certificate.unlink()

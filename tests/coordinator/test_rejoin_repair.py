@@ -85,7 +85,7 @@ async def test_a_migration_is_not_lost_while_a_replica_that_may_have_it_is_unrea
     get_replica_blob_path(holder, key).write_bytes(step)
     get_replica_blob_path(reader, key).write_bytes(step[::-1])
     await holder.kill()
-    await cluster.admin.pause_training()
+    await cluster.wait_until_ready("replica-1")
     with pytest.raises(UnavailableError, match="cannot fetch blob"):
         await reader.admin.find_blob(key)
     await holder.start()

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.protocol.configuration import format_toml
-from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.storage.etcd.membership import Membership
 from tests.storage.cluster import retry_until_available
 from tests.storage.corruption import DETECTABLE_CORRUPTIONS, alter_database_values, truncate_log
@@ -179,6 +179,16 @@ async def test_old_generation_never_evicts_its_replacement(cluster, is_leader):
         await retry_until_available(membership.register_member)
     await cluster.verify_writes()
     assert await new_replica.fetch_member_id() == member_id
+
+
+@pytest.mark.parametrize("new_cluster", [1], indirect=True)
+async def test_a_member_is_not_removed_while_it_leads(cluster):
+    """A former generation can win an election after its replacement has passed the barrier."""
+    (leader,) = cluster.replicas
+    membership = Membership(leader.gateway, cluster.reserve_address(leader.name, 2), 1)
+    await retry_until_available(membership.register_member)
+    with pytest.raises(UnavailableError, match="is still the leader"):
+        await membership.replace_member(is_reachable=None)
 
 
 async def test_a_replacement_that_never_starts_evicts_no_replica(cluster):

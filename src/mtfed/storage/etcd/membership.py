@@ -19,7 +19,7 @@ from mtfed.protocol.cluster import ReplicaAddress, Service
 from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.storage.etcd.decisions import is_log_current
 from mtfed.storage.etcd.gateway import Gateway, Message
-from mtfed.storage.etcd.maintenance import fetch_leader_state
+from mtfed.storage.etcd.maintenance import fetch_leader_state, fetch_status
 from mtfed.storage.etcd.process import get_member_name
 from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.etcd.wal import LogState
@@ -202,6 +202,9 @@ class Membership:
     async def _remove_members(
         self, record: _Replacement, revision: int, members: Sequence[EtcdMember]
     ) -> None:
+        # Before etcd 3.5.36, a leader that has removed itself can answer a read with an old value.
+        if (await fetch_status(self.gateway)).leader in record.removed_ids:
+            raise UnavailableError(f"an earlier member of replica {record.name} is still the leader")
         await self._write_record(_REPLACEMENT_KEY, record, revision)
         for member in members:
             if member.member_id in record.removed_ids:
