@@ -1,6 +1,6 @@
 # What one faulty site costs
 
-**The first design, which clipped each site at the coordinator, is replaced** by the one [under masks](#under-masks).
+**The first design, which clipped each site at the coordinator, is replaced** by the one [under masks](#under-masks). [A range proof](correct-sites-named-as-faulty.md) has since replaced that design's samples.
 
 **Problem.** One site that scales its delta by 1,000, or overstates its counts, should cost no task more than 0.01. The
 starting rules were to clip a delta to 3 times the median norm, and to cap a count at 10 times the task's median. In the

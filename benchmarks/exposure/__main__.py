@@ -19,7 +19,6 @@ from scipy.stats import norm, rankdata
 from benchmarks.exposure.observer import Observer, RoundScores, Scores
 from benchmarks.exposure.probes import COMMON_TASK, TASKS, add_probes
 from benchmarks.exposure.recording import record_cycles
-from benchmarks.exposure.sample_observer import measure_sample_aurocs
 from benchmarks.exposure.validation_observer import ValidationObserver
 from benchmarks.quality.cohort import load_cohort
 from mtfed.simulation.in_process import InProcessFederation
@@ -137,10 +136,6 @@ if __name__ == "__main__":
     for index, record in enumerate(rounds):
         periods[f"cycle {record.cycle_index + 1}"].append(index)
     print(", ".join(f"{name} has {len(indexes) - 1} training rounds" for name, indexes in periods.items()))
-    for period, indexes in periods.items() if options.minimum_subject_count else ():
-        aurocs = measure_sample_aurocs(cohort.definition, design, sites, rounds[indexes[0]])
-        cells = ", ".join(f"{name} {auroc:.2f}" for name, auroc in aurocs.items())
-        print(f"{COMMON_TASK} samples | first round of {period} | {cells}", flush=True)
     if len(periods) > 1:
         periods["all cycles"] = list(range(len(rounds)))
     for task, is_validation in (*((task, False) for task in TASKS), (COMMON_TASK, True)):

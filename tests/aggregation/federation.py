@@ -84,7 +84,7 @@ class Federation:
         self.optimizer_state = None
         self.retraining_count = 0
 
-    def plan_round(self, *, previous_quorums=None, previous_refusal=None):
+    def plan_round(self, *, previous_quorums=None, retry_rms=()):
         return plan_round(
             definition=self.definition,
             epoch=1,
@@ -93,7 +93,7 @@ class Federation:
             settings=self.settings,
             label_counts=self.label_counts,
             previous_quorums=previous_quorums,
-            previous_refusal=previous_refusal,
+            retry_rms=retry_rms,
             retraining_count=self.retraining_count,
         )
 

@@ -30,7 +30,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "d3ef80ca8546208606a632f9d9639c43c57f016231c68fcecc4f2caafeb3bea2"
+GOLDEN_MODEL_HASH = "ee8eeae8d797a5f0f906c04b23201b01e609da3d9d99870da5485322124ea000"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 
@@ -278,7 +278,6 @@ def test_extreme_sums_always_commit_a_finite_version_and_a_valid_manifest(seed, 
     for _ in range(20):
         plan = federation.plan_round()
         assert decode(encode(plan), type(plan)) == plan
-        plan = replace(plan, inspection=None)  # It would refuse the round before its arithmetic is tested.
         results = {
             site_id: create_extreme_result(federation, plan, site_id, generator, magnitudes)
             for site_id in generator.sample(SITE_IDS, generator.randint(8, 12))

@@ -33,9 +33,9 @@ def measure_sizes(**settings):
     return aggregate.manifest.updates[0].receipt.size, len(aggregate.step)
 
 
-def commit_delta(federation, rms, *, previous_refusal=None):
+def commit_delta(federation, rms, *, retry_rms=()):
     """Let every site send one delta, whose RMS is relative to the step scale. Return the relative error."""
-    plan = federation.plan_round(previous_refusal=previous_refusal)
+    plan = federation.plan_round(retry_rms=retry_rms)
     results = {site_id: federation.create_result(plan, site_id) for site_id in SITE_IDS[:6]}
     delta = results[SITE_IDS[0]].coefficients
     delta = delta * np.float32(rms * STEP_SCALE / delta.std())
@@ -108,15 +108,63 @@ def test_an_overflow_refuses_the_round_and_the_next_one_commits(training):
     with pytest.raises(RoundRefusedError, match="overflowed") as error:
         commit_delta(federation, rms)
     assert (error.value.reason, federation.manifest.version) == (RefusalReason.IMPLAUSIBLE_SUM, 2)
-    assert commit_delta(federation, rms, previous_refusal=error.value.reason) < 0.2
+    assert commit_delta(federation, rms, retry_rms=error.value.retry_rms) < 0.2
     assert commit_delta(federation, rms) < 0.2
 
 
-def test_a_task_sum_that_is_out_of_range_refuses_the_round():
+@pytest.mark.parametrize("factor", [1, 1000])
+def test_the_range_widens_until_the_sum_fits(factor):
+    federation = create_large_federation()
+    for _ in range(6):
+        commit_delta(federation, 0.1 / factor)
+    retry_rms, errors = (), []
+    while not errors:
+        assert max(retry_rms, default=0) < 100
+        try:
+            errors.append(commit_delta(federation, 1, retry_rms=retry_rms))
+        except RoundRefusedError as error:
+            assert error.retry_rms[0] > max(retry_rms[:1], default=0)
+            retry_rms = error.retry_rms
+    assert retry_rms and errors[0] < 0.2
+
+
+@pytest.mark.parametrize("factor", [8, 1000])
+def test_one_wrapped_block_refuses_the_round_and_later_ranges_fit_it(factor):
+    """All other blocks of the sum keep their size."""
+    federation = create_large_federation()
+
+    def commit_large_block(factor, retry_rms=()):
+        plan = federation.plan_round(retry_rms=retry_rms)
+        result = federation.create_result(plan, SITE_IDS[0])
+        result.coefficients[:] *= 0.01
+        result.coefficients[-20_000:-12_000] *= factor
+        results = {
+            site_id: dataclasses.replace(
+                federation.create_result(plan, site_id), coefficients=result.coefficients
+            )
+            for site_id in SITE_IDS
+        }
+        federation.commit_results(plan, results)
+
+    for _ in range(4):
+        commit_large_block(1)
+    with pytest.raises(RoundRefusedError, match=r"overflowed in [1-3] of") as refusal:
+        commit_large_block(factor)
+    retry_rms = refusal.value.retry_rms
+    while federation.manifest.version == 4:
+        try:
+            commit_large_block(factor, retry_rms)
+        except RoundRefusedError as error:
+            retry_rms = error.retry_rms
+    for _ in range(4):
+        commit_large_block(factor)
+
+
+def test_a_task_update_that_is_out_of_range_refuses_the_round():
     federation = Federation()
     plan = federation.plan_round()
     results = {site_id: federation.create_result(plan, site_id) for site_id in SITE_IDS}
     flatten_terms(results[SITE_IDS[0]].tasks["rare"])[-1] = 1e12
-    with pytest.raises(RoundRefusedError, match="task rare") as error:
+    with pytest.raises(RoundRefusedError, match=f"of {SITE_IDS[0]} are out of range") as error:
         federation.commit_results(plan, results)
-    assert error.value.reason == RefusalReason.IMPLAUSIBLE_SUM
+    assert error.value.reason == RefusalReason.SUSPECT_UPDATE

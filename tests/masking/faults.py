@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import random
 from unittest import mock
 
 import numpy as np
@@ -10,36 +9,11 @@ import numpy as np
 from mtfed.aggregation import updates
 from mtfed.aggregation.terms import flatten_terms
 from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
-from mtfed.masking.samples import draw_sample
-from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.errors import RequestError, RoundRefusedError
-from mtfed.simulation.in_process import InProcessFederation
 from mtfed.site.rounds.training import DeclineError
 
 FACTOR = 1000
-_generator = np.random.default_rng(0)
-
-
-def seed_masks_and_samples(monkeypatch, seed):
-    """Derive each update's masks and sample indexes from `seed`, the round number and the site ID.
-
-    The update's digest normally selects the indexes, but it covers HPKE ciphertexts, which cannot be seeded.
-    """
-    create_payload, sample_seeds = InProcessFederation.create_payload, {}
-
-    def create_seeded_payload(federation, plan, site_id, **options):
-        generator = random.Random(f"{seed}/{plan.round_number}/{site_id}")
-        with mock.patch("mtfed.masking.envelopes.secrets", token_bytes=generator.randbytes):
-            payload = create_payload(federation, plan, site_id, **options)
-        sample_seeds[hash_bytes(payload)] = generator.randbytes(32).hex()
-        return payload
-
-    def draw_seeded_sample(name, residues, update_digest, inspection):
-        return draw_sample(name, residues, sample_seeds[update_digest], inspection)
-
-    monkeypatch.setattr(InProcessFederation, "create_payload", create_seeded_payload)
-    for module in ("mtfed.masking.holder", "mtfed.aggregation.sums"):
-        monkeypatch.setattr(f"{module}.draw_sample", draw_seeded_sample)
+_generator = np.random.default_rng()
 
 
 def scale_result(part, _site_id, result):

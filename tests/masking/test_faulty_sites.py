@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.codec.residues import center_residues
+from mtfed.aggregation.segments import get_segment_formats
 from mtfed.masking.shares import create_share
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
@@ -15,12 +15,14 @@ from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.settings import CodecSettings, Settings
 from mtfed.site.configuration import Policy
-from tests.learning.cohort import TASKS, Cohort, create_federation
-from tests.masking.faults import corrupt_residues, run_faulty_round, scale_result, seed_masks_and_samples
+from tests.learning import cohort
+from tests.learning.cohort import TASKS, Cohort
+from tests.masking.faults import corrupt_residues, run_faulty_round, scale_result
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 FAULTY_ID = "site-0"
 """The largest site."""
+create_federation = functools.partial(cohort.create_federation, policy=Policy())
 
 
 @pytest.fixture(params=["masked", "unmasked"])
@@ -35,7 +37,7 @@ def federation(request, tmp_path):
 @pytest.mark.parametrize("part", ["encoder", "gradient", "deltas", "all"])
 def test_a_scaled_result_is_scaled_down_and_keeps_the_sites_data(part, tmp_path):
     sites, test_cohort = Cohort(3000, seed=1).split_sites(5), Cohort(4000, seed=2)
-    faulty, correct = create_federation(tmp_path, sites), create_federation(tmp_path, sites)
+    faulty, correct = cohort.create_federation(tmp_path, sites), cohort.create_federation(tmp_path, sites)
     for _ in range(12):
         assert not any(receipt.summary.is_scaled_down for receipt in correct.run_round().receipts)
         outcome = run_faulty_round(faulty, FAULTY_ID, transform_result=functools.partial(scale_result, part))
@@ -46,11 +48,11 @@ def test_a_scaled_result_is_scaled_down_and_keeps_the_sites_data(part, tmp_path)
     assert np.all(scores > expected - 0.01)
 
 
-def test_a_large_training_delta_is_flagged_only_once_its_task_has_a_head(tmp_path):
+def test_a_large_training_delta_is_flagged_from_the_first_round(tmp_path):
     federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
     transform = functools.partial(scale_result, "training_delta")
-    assert run_faulty_round(federation, FAULTY_ID, transform_result=transform) == (True, set())
-    assert run_faulty_round(federation, FAULTY_ID, transform_result=transform) == (True, {FAULTY_ID})
+    for _ in range(2):
+        assert run_faulty_round(federation, FAULTY_ID, transform_result=transform) == (True, {FAULTY_ID})
 
 
 @pytest.mark.parametrize("kind", ["scaled", "garbage"])
@@ -78,11 +80,8 @@ def test_garbage_with_a_valid_checksum_stops_two_rounds(part, federation):
     ("part", "bits", "first_round"),
     [("encoder", 8, 1), ("encoder", 8, 5), ("encoder", 16, 5), ("tasks", 16, 1), ("tasks", 16, 5)],
 )
-def test_scaled_residues_with_a_valid_checksum_cost_only_the_sites_absence(
-    part, bits, first_round, tmp_path, monkeypatch
-):
+def test_scaled_residues_with_a_valid_checksum_cost_only_the_sites_absence(part, bits, first_round, tmp_path):
     """Modulo 256 the factor is -24, which leaves the sum in range."""
-    seed_masks_and_samples(monkeypatch, seed=0)
     sites, test_cohort = Cohort(3000, seed=1).split_sites(8), Cohort(4000, seed=2)
     faulty, correct = create_federation(tmp_path, sites), create_federation(tmp_path, sites)
     for federation in (faulty, correct):
@@ -107,68 +106,65 @@ def test_scaled_residues_with_a_valid_checksum_cost_only_the_sites_absence(
     assert np.all(scores > expected - 0.01)
 
 
-def test_a_small_site_whose_scaled_residues_hardly_change_the_sum_is_named(tmp_path, monkeypatch):
-    """The masks choose the samples, so each round finds this smallest site with a probability of 0.7."""
-    seed_masks_and_samples(monkeypatch, seed=0)
-    federation = create_federation(tmp_path, Cohort(6000, seed=1).split_sites(60))
+@pytest.mark.parametrize(("site_count", "faulty_id"), [(60, "site-59"), (60, "site-30"), (5, "site-0")])
+def test_scaled_residues_of_a_site_of_any_weight_are_never_committed(site_count, faulty_id, tmp_path):
+    """Those of the smallest site hardly change the sum, and those of the largest are uniform."""
+    federation = create_federation(tmp_path, Cohort(6000, seed=1).split_sites(site_count))
     federation.apply_settings(Settings(tasks=TASKS, codec=CodecSettings(uplink_bits=8)))
     for _ in range(2):
         federation.run_round()
     context = functools.partial(corrupt_residues, "scaled", "encoder", has_valid_checksum=True)
-    outcomes = (run_faulty_round(federation, "site-59", context=context) for _ in range(11))
-    assert next((site_ids for _, site_ids in outcomes if site_ids), None) == {"site-59"}
-    assert len(federation.run_round().updates) == 59
+    outcomes = [run_faulty_round(federation, faulty_id, context=context) for _ in range(2)]
+    assert outcomes == [(False, set()), (False, {faulty_id})]
+    assert len(federation.run_round().updates) == site_count - 1
 
 
-def test_samples_are_exact_only_at_a_cycles_start_and_otherwise_mostly_noise(tmp_path, monkeypatch):
-    sites, samples = Cohort(3000, seed=1).split_sites(12), []
-    masked, unmasked = create_federation(tmp_path, sites), create_federation(tmp_path, sites)
-    unmasked.minimum_masked_count = math.inf
+@pytest.mark.parametrize("part", ["encoder", "all"])
+def test_a_site_that_skips_its_own_bounds_is_suspended(part, federation, monkeypatch):
+    def scale_unbounded_result(site_id, result):
+        monkeypatch.setattr("mtfed.site.rounds.training.bound_result", lambda _, __, result, ___: result)
+        return scale_result(part, site_id, scale_result(part, site_id, result))
 
-    def record_samples(_layout, _plan, _receipts, drawn):
-        samples.append(np.concatenate([center_residues(segments[""]) for segments in drawn.values()]))
-        return set()
-
-    monkeypatch.setattr("mtfed.aggregation.aggregate.list_faulty_sites", record_samples)
-    for federation in 3 * (masked, unmasked):
-        federation.run_round()
-    first_ratio, *later_ratios = np.divide(*np.abs(samples).mean(axis=1).reshape(3, 2).T)
-    assert first_ratio < 1.5 and min(later_ratios) > 3
+    outcomes = [
+        run_faulty_round(federation, FAULTY_ID, transform_result=scale_unbounded_result) for _ in range(2)
+    ]
+    assert outcomes == [(False, set()), (False, {FAULTY_ID})]
 
 
-def test_a_follow_up_opens_exact_samples_of_only_the_suspect(tmp_path, monkeypatch):
-    seed_masks_and_samples(monkeypatch, seed=0)
-    sites, sizes = Cohort(3000, seed=1).split_sites(12), []
-    masked, unmasked = create_federation(tmp_path, sites), create_federation(tmp_path, sites)
-    unmasked.minimum_masked_count = math.inf
-    context = functools.partial(corrupt_residues, "scaled", "encoder", has_valid_checksum=True)
-    for federation in (masked, unmasked):
-        federation.run_round()
+def test_a_site_that_misstates_its_streams_to_pass_the_range_proof_is_suspended(tmp_path):
+    federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
+    plan = federation.open_round()
+    payloads = {site_id: federation.create_payload(plan, site_id) for site_id in plan.members}
+    update = decode(payloads["site-4"], Update)
+    *others, last = (proof := update.range_proofs[""]).stream_openings
+    swapped = replace(proof, stream_openings=(last, *others))  # The opened values stay the same.
+    payloads["site-4"] = encode(replace(update, range_proofs=update.range_proofs | {"": swapped}))
+    with pytest.raises(FaultySiteError, match="site-4: the key holders find the envelope invalid"):
+        federation.commit_round(plan, payloads)
+
+
+@pytest.mark.parametrize("is_follow_up", [False, True])
+def test_the_answers_hold_nothing_of_a_single_site(is_follow_up, tmp_path):
+    """No seed's stream is opened at a coordinate, in a cycle's first round or after a suspect one."""
+    federation = create_federation(tmp_path, sites := Cohort(3000, seed=1).split_sites(12))
+    if is_follow_up:
+        context = functools.partial(corrupt_residues, "scaled", "encoder", has_valid_checksum=True)
         assert run_faulty_round(federation, "site-5", context=context) == (False, set())
-
-    def record_sizes(_layout, plan, _receipts, drawn):
-        assert (plan.inspection, plan.suspect_sites) == ("follow_up", ("site-5",))
-        sizes.append({site_id: np.abs(center_residues(item[""])).mean() for site_id, item in drawn.items()})
-        return set()
-
-    monkeypatch.setattr("mtfed.aggregation.aggregate.list_faulty_sites", record_sizes)
-    for federation in (masked, unmasked):
-        federation.run_round()
-    ratios = {site_id: sizes[0][site_id] / sizes[1][site_id] for site_id in sites}
-    assert ratios.pop("site-5") < 2 < min(ratios.values())
-    assert masked.open_round().suspect_sites == ()
+    manifest = federation.run_round()
+    formats = get_segment_formats(federation.definition.layout, federation.open_round().code, TASKS)
+    share_size = sum(formats[name].size for name in formats.keys() - set(manifest.stale_tasks))
+    assert len(manifest.receipts) == len(sites)
+    assert all(answer.size < share_size + 400 for answer in manifest.answers)
 
 
 def test_strong_noise_in_the_encoder_makes_no_correct_site_scale_down(tmp_path):
-    federation = create_federation(tmp_path, sites := Cohort(900, seed=1).split_sites(6))
+    federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
     federation.apply_settings(Settings(tasks=TASKS, training=TrainingSettings(encoder_noise=30)))
-    for site_id, site in sites.items():
-        federation.set_dataset(site_id, site, Policy())
     for _ in range(10):
         assert not any(receipt.summary.is_scaled_down for receipt in federation.run_round().receipts)
 
 
-def test_an_inspection_suspends_nobody_after_a_transient_fault(federation):
+def test_a_follow_up_suspends_nobody_after_a_transient_fault(federation):
     context = functools.partial(corrupt_residues, "garbage", "encoder", has_valid_checksum=True)
     assert run_faulty_round(federation, FAULTY_ID, context=context) == (False, set())
     assert len(federation.run_round().updates) == 6
@@ -185,10 +181,14 @@ def test_a_site_with_an_invalid_envelope_is_suspended(tmp_path):
     assert len(federation.run_round().updates) == 5
 
 
-def test_an_answer_with_one_wrong_bit_gets_its_round_refused(tmp_path, monkeypatch):
+@pytest.mark.parametrize("fault", ["flipped_bit", "swapped_pages"])
+def test_a_wrong_share_gets_its_round_refused(fault, tmp_path, monkeypatch):
     def create_wrong_share(*sums):
         share = create_share(*sums)
-        share[0] ^= 1
+        if fault == "flipped_bit":
+            share[0] ^= 1
+        elif len(share) > 4096:
+            share[:4096] = np.roll(share[:4096], 2048)
         return share
 
     federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))

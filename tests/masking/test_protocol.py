@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from mtfed.aggregation.answers import combine_answers
 from mtfed.masking.envelopes import create_masks, list_protected_tasks
 from mtfed.masking.holder import KeyRing, hash_sealed_set
+from mtfed.masking.range_proofs import create_claim
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError, VerificationError
 from mtfed.protocol.masking import ClassCounts, Envelope, KeyHolder, KeyOffer, MaskingTerms, SegmentTerms
@@ -52,16 +53,24 @@ class Round:
             name: generator.integers(0, 3, SEGMENTS[name].length).astype(f"<u{SEGMENTS[name].bits // 8}")
             for name in ("", *counts)
         }
-        masks, ciphertexts = create_masks(
+        masks, ciphertexts, proofs = create_masks(
             terms or self.terms,
             self.residues[site_id],
             site_id=site_id,
             classes=ClassCounts(minimum=minimum, counts=counts),
+            bound_exponents=dict.fromkeys(SEGMENTS, 6),
         )
         self.masked[site_id] = {name: values + masks[name] for name, values in self.residues[site_id].items()}
         digest = hash_bytes(site_id.encode())
+        claims = {name: create_claim(self.masked[site_id][name], 6, proofs[name]) for name in proofs}
         self.envelopes[site_id] = [
-            Envelope(site_id=site_id, update_digest=digest, tasks=tuple(counts), ciphertext=ciphertext)
+            Envelope(
+                site_id=site_id,
+                update_digest=digest,
+                tasks=tuple(counts),
+                ciphertext=ciphertext,
+                proof_claims=claims,
+            )
             for ciphertext in ciphertexts
         ]
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from mtfed import codec
 from mtfed.aggregation.planning import create_assignment
+from mtfed.aggregation.ranges import RangeOverflowError
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features import BIN_MASKS, BIN_VALUES, CHANNEL_COUNT, MEAN
 from mtfed.data.schema import write_features
@@ -12,7 +13,6 @@ from mtfed.model.definition import create_definition
 from mtfed.model.training.trainer import LocalRound, LocalTrainer
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import FeatureSpec, Subspace
-from mtfed.protocol.errors import RoundRefusedError
 from mtfed.protocol.learning import TaskSettings, TrainingDirective, TrainingSettings
 from mtfed.protocol.settings import Settings
 from tests.aggregation.federation import Federation
@@ -97,9 +97,9 @@ def train_rounds(definition, trainer, model, round_count, *, names=tuple(TASKS),
     tasks = {name: replace(task, quorum=1) for name, task in TASKS.items()}
     label_counts = {"site": dict.fromkeys(names, REGISTERED_LABEL_COUNT)}
     federation = Federation(Settings(tasks=tasks), label_counts, definition, model)
-    refusal = None
+    retry_rms = ()
     while federation.manifest.version < round_count:
-        plan = federation.plan_round(previous_refusal=refusal)
+        plan = federation.plan_round(retry_rms=retry_rms)
         inputs = create_round(
             federation.model,
             create_assignment(plan, "site", seconds_remaining=1).directive,
@@ -109,8 +109,8 @@ def train_rounds(definition, trainer, model, round_count, *, names=tuple(TASKS),
         )
         try:
             federation.commit_results(plan, {"site": trainer.train_round(inputs)})
-            refusal = None
-        except RoundRefusedError as error:
-            assert refusal is None, "the round after an overflow must commit"
-            refusal = error.reason
+            retry_rms = ()
+        except RangeOverflowError as error:
+            assert not retry_rms, "the round after an overflow must commit"
+            retry_rms = error.retry_rms
     return federation.model

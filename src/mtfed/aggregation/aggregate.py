@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from mtfed.aggregation.affinity import update_affinity
 from mtfed.aggregation.answers import Release, combine_answers
 from mtfed.aggregation.heads import FreshHead, measure_embedding_norm, update_heads
-from mtfed.aggregation.inspection import list_faulty_sites, list_largest_sites
 from mtfed.aggregation.optimizer import Transform, compute_encoder_step, create_optimizer
 from mtfed.aggregation.planning import compute_quorums
 from mtfed.aggregation.schedule import advance_cycle
@@ -88,23 +87,17 @@ def aggregate_round(
     task_sites = list_task_sites(plan, receipts)
     update_sum = early_sum if early_sum and early_sum.is_subset(receipts) else UpdateSum(layout, plan)
     update_sum.add_updates(receipts, read_payload)
+    if site_ids := sorted(update_sum.out_of_range_sites):
+        if plan.is_follow_up:
+            raise FaultySiteError(site_ids, "the update is out of range")
+        message = f"the updates of {', '.join(site_ids)} are out of range"
+        raise RoundRefusedError(RefusalReason.SUSPECT_UPDATE, message)
     tasks = [task for task, sites in task_sites.items() if len(sites) >= plan.quorums.heads[task]]
     release = Release()
     if plan.masking is not None:
-        release = combine_answers(plan.masking, list(map(read_payload, answers)), tasks, receipts)
-    samples = update_sum.unmask_samples(release.mask_samples)
-    faulty_sites = list_faulty_sites(layout, plan, receipts, samples) if plan.inspection else set()
-    if faulty_sites and plan.inspection == "follow_up":
-        raise FaultySiteError(faulty_sites, "the update is far out of range")
+        release = combine_answers(plan.masking, list(map(read_payload, answers)), tasks)
     tasks = [task for task in tasks if task not in release.tasks_below_minimum]
-    try:
-        sums = update_sum.decode_sums(tasks, release.mask_sums)
-        if faulty_sites:
-            message = f"the samples of {', '.join(sorted(faulty_sites))} are out of range"
-            raise RoundRefusedError(RefusalReason.SUSPECT_UPDATE, message)
-    except RoundRefusedError as error:
-        error.suspect_sites = tuple(sorted(faulty_sites or list_largest_sites(plan, receipts, samples)))
-        raise
+    sums = update_sum.decode_sums(tasks, release.mask_sums)
 
     # From here on, no site's values are read. The label counts are those that the plan has published.
     counts = {

@@ -1,6 +1,6 @@
 """The coordinator's side of `mtfed.masking`: forwarding envelopes, and reading the key holders' answers."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -8,7 +8,7 @@ from msgspec import UNSET, UnsetType
 
 from mtfed.codec.residues import Residues
 from mtfed.masking.holder import hash_sealed_set
-from mtfed.masking.samples import get_sample_size
+from mtfed.masking.range_proofs import create_claim
 from mtfed.masking.shares import combine_shares, get_share_size, parse_share
 from mtfed.protocol.base import Buffer, decode
 from mtfed.protocol.errors import (
@@ -24,7 +24,7 @@ from mtfed.protocol.masking import ENCODER_SEGMENT, REQUIRED_ANSWER_COUNT, Answe
 from mtfed.protocol.rounds import Receipt, RoundPlan, Update, UpdateSummary
 
 _ANSWER_OVERHEAD = 4 * 1024**2
-"""A bound on the names and the samples in an answer."""
+"""A bound on the names in an answer."""
 
 
 @dataclass(frozen=True)
@@ -35,8 +35,6 @@ class Release:
     tasks_below_minimum: frozenset[str] = frozenset()
     robust_tasks: frozenset[str] | UnsetType = UNSET
     """Those of every answer. They differ if a site has sent each key holder other class counts."""
-    mask_samples: dict[str, dict[str, Residues]] = field(default_factory=dict)
-    """By site and segment."""
 
 
 def get_held_terms(plan: RoundPlan, site_id: str) -> MaskingTerms:
@@ -47,16 +45,26 @@ def get_held_terms(plan: RoundPlan, site_id: str) -> MaskingTerms:
     return plan.masking
 
 
-def extract_envelopes(receipt: Receipt, payload: Buffer) -> tuple[Envelope, ...]:
+def extract_envelopes(terms: MaskingTerms, receipt: Receipt, payload: Buffer) -> tuple[Envelope, ...]:
     """Return each key holder's envelope of a validated update."""
+    update = decode(payload, Update)
+    claims = {
+        name: create_claim(
+            np.frombuffer(update.segments[name], f"<u{terms.segments[name].bits // 8}"),
+            update.bound_exponents[name],
+            proof,
+        )
+        for name, proof in update.range_proofs.items()
+    }
     return tuple(
         Envelope(
             site_id=receipt.site_id,
             update_digest=receipt.digest,
             tasks=receipt.summary.tasks,
             ciphertext=ciphertext,
+            proof_claims=claims,
         )
-        for ciphertext in decode(payload, Update).envelopes
+        for ciphertext in update.envelopes
     )
 
 
@@ -80,19 +88,12 @@ def validate_answer(
             raise FormatError("unreadable_sites must be a subset of the sealed set")
         for name, data in answer.shares.items():
             parse_share(data, terms.segments[name])
-        for receipt in receipts if terms.inspection else ():
-            samples = answer.samples.get(receipt.site_id, {})
-            for name in answer.shares.keys() & {ENCODER_SEGMENT, *receipt.summary.tasks}:
-                if name not in samples or len(samples[name]) != get_sample_size(name, terms):
-                    raise FormatError(f"the samples of site {receipt.site_id} are incomplete")
     except FormatError as error:
         raise RequestError(ErrorCode.INVALID_UPDATE, str(error)) from error
     return UpdateSummary(tasks=tuple(sorted(filter(None, answer.shares))))
 
 
-def combine_answers(
-    terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Collection[str], receipts: Iterable[Receipt] = ()
-) -> Release:
+def combine_answers(terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Collection[str]) -> Release:
     """Combine validated answers. `tasks` have their quorum. Raises `RoundRefusedError`."""
     answers = [decode(payload, Answer) for payload in payloads]
     if len(answers) < REQUIRED_ANSWER_COUNT:
@@ -102,7 +103,7 @@ def combine_answers(
             f"{REQUIRED_ANSWER_COUNT} are required",
         )
     if unreadable_sites := set.intersection(*(set(answer.unreadable_sites) for answer in answers)):
-        raise FaultySiteError(unreadable_sites, "the key holders cannot decrypt the envelope")
+        raise FaultySiteError(unreadable_sites, "the key holders find the envelope invalid")
     below_minimum = frozenset(task for answer in answers for task in answer.tasks_below_minimum)
     if exposed_tasks := below_minimum.intersection(terms.pooled_tasks):
         raise ClassMinimumError(exposed_tasks)
@@ -111,27 +112,18 @@ def combine_answers(
         if not names <= answer.shares.keys():
             raise RoundRefusedError(
                 RefusalReason.KEY_HOLDERS_LOST,
-                f"the answer of {answer.site_id} lacks a share; it could not decrypt the envelopes of "
+                f"the answer of {answer.site_id} lacks a share; it found invalid the envelopes of "
                 f"{', '.join(answer.unreadable_sites) or 'no site'}",
             )
     indexes = [terms.holder_ids.index(answer.site_id) for answer in answers]
 
-    def combine_segment(name: str, shares: Iterable[Mapping[str, Buffer]]) -> Residues:
-        arrays = (np.frombuffer(item[name], f"<u{terms.segments[name].bits // 8}") for item in shares)
-        return combine_shares(dict(zip(indexes, arrays, strict=True)))
+    def combine_segment(name: str) -> Residues:
+        segment = terms.segments[name]
+        shares = (parse_share(answer.shares[name], segment) for answer in answers)
+        return combine_shares(dict(zip(indexes, shares, strict=True)))[: segment.length]
 
     return Release(
-        mask_sums={
-            name: combine_segment(name, (answer.shares for answer in answers))[: terms.segments[name].length]
-            for name in names
-        },
+        mask_sums={name: combine_segment(name) for name in names},
         tasks_below_minimum=below_minimum,
         robust_tasks=frozenset.intersection(*(frozenset(answer.robust_tasks) for answer in answers)),
-        mask_samples={
-            receipt.site_id: {
-                name: combine_segment(name, (answer.samples[receipt.site_id] for answer in answers))
-                for name in names & {ENCODER_SEGMENT, *receipt.summary.tasks}
-            }
-            for receipt in (receipts if terms.inspection else ())
-        },
     )

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -36,7 +36,6 @@ from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
     MAXIMUM_CLASS_COUNT,
     MINIMUM_MASKED_SITE_COUNT,
-    Inspection,
     KeyHolders,
     MaskingTerms,
     SegmentTerms,
@@ -127,15 +126,15 @@ def plan_round(
     label_counts: Mapping[str, Mapping[str, int]],
     previous_quorums: Quorums | None,
     previous_refusal: RefusalReason | None = None,
-    suspect_sites: Collection[str] = (),
+    retry_rms: Sequence[float] = (),
     tasks_below_minimum: Collection[str] = (),
     retraining_count: int = 0,
     key_holders: KeyHolders | None = None,
 ) -> RoundPlan:
     """Freeze a round on top of `base`. It is masked if it has `key_holders`. See `select_members`.
 
-    `suspect_sites` belong to `previous_refusal`. `tasks_below_minimum` has the tasks of every
-    `ClassMinimumError` since `base`.
+    `retry_rms` is that of the last `RangeOverflowError` since `base`, and `tasks_below_minimum` has the tasks
+    of every `ClassMinimumError`.
     """
     capped_counts = cap_label_counts(select_label_counts(settings, label_counts), settings.aggregation)
     totals = {task: sum(counts.get(task, 0) for counts in capped_counts.values()) for task in settings.tasks}
@@ -160,19 +159,13 @@ def plan_round(
         retraining_count=retraining_count,
     )
     rate, code = compute_rate(cycle, base.version, event_count), None
-    has_overflowed = previous_refusal is RefusalReason.IMPLAUSIBLE_SUM
-    inspection: Inspection | None = None
-    if has_overflowed or previous_refusal is RefusalReason.SUSPECT_UPDATE:
-        inspection = "follow_up"
     if not cycle.has_ended:
-        # At a cycle's start the expected RMS, which sets the noise of coarse samples, can be far too high.
-        inspection = inspection or ("exact" if cycle.base_version == base.version else "coarse")
         code = plan_code(
             definition,
             settings,
             base.learning_state,
             round_number=round_number,
-            has_overflowed=has_overflowed,
+            retry_rms=retry_rms,
         )
     noise_strength = 1 if settings.training.encoder_noise is UNSET else settings.training.encoder_noise
     noise_strength *= compute_noise_factor(cycle, base.version, event_count)
@@ -188,8 +181,6 @@ def plan_round(
             base_model_hash=base.model_hash,
             key_holders=key_holders,
             pooled_tasks=tuple(task for task in sorted(site_counts) if code and margins[task]),
-            inspection=inspection,
-            suspect_sites=tuple(suspect_sites),
             segments={
                 name: SegmentTerms(
                     bits=8 * segment.dtype.itemsize,  # type: ignore[arg-type]
@@ -235,8 +226,7 @@ def plan_round(
             task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum
         ),
         masking=masking,
-        inspection=inspection,
-        suspect_sites=tuple(suspect_sites),
+        is_follow_up=previous_refusal in (RefusalReason.IMPLAUSIBLE_SUM, RefusalReason.SUSPECT_UPDATE),
     )
 
 
@@ -267,6 +257,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         seconds_remaining=max(seconds_remaining, 0.0),
         code=plan.code,
         task_shares=shares,
+        label_counts=member.label_counts | member.uncapped_counts,
         clip_factor=plan.settings.aggregation.clip_factor,
         target_seconds=target_seconds if plan.settings.pace == "continuous" else None,
         masking=plan.masking,

@@ -11,40 +11,30 @@ from statistics import median_low
 
 import numpy as np
 
+from mtfed.aggregation.limits import RANGE_FACTOR, compute_exponent_limit
+from mtfed.aggregation.planning import create_assignment
+from mtfed.aggregation.ranges import check_range, compute_next_rms
 from mtfed.aggregation.segments import Segments, get_segment_formats
-from mtfed.aggregation.terms import Terms, flatten_terms, parse_terms
-from mtfed.aggregation.updates import (
-    RANGE_FACTOR,
-    compute_ranges,
-    parse_segments,
-)
+from mtfed.aggregation.terms import Terms, parse_terms
+from mtfed.aggregation.updates import compute_ranges, parse_segments
 from mtfed.aggregation.weights import compute_site_weight
 from mtfed.codec import Vector
-from mtfed.codec.kernels import sum_squares
 from mtfed.codec.residues import (
     CHECKSUM_LENGTH,
     Residues,
-    center_residues,
     compute_checksum,
     decode_fixed_point,
     decode_rotated,
 )
 from mtfed.codec.subspace import reduce_layout
-from mtfed.masking.samples import draw_sample
+from mtfed.masking.range_proofs import is_proof_valid
 from mtfed.protocol.base import Buffer, decode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.masking import ENCODER_SEGMENT
-from mtfed.protocol.rounds import Receipt, RoundPlan, Update
+from mtfed.protocol.rounds import Assignment, Receipt, RoundPlan, Update
 
 ReadPayload = Callable[[Receipt], Buffer]
-
-_SATURATED_RMS = 0.45
-"""Rotated values with a higher RMS have overflowed too often to be of use. Uniform ones have 0.58."""
-_MAXIMUM_TERM = 1e4
-"""No correct term exceeds this value per subject. Random residues exceed it by far."""
-_MAXIMUM_RMS_FALL = 4
-_MINIMUM_RMS = 1e-6
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -71,7 +61,9 @@ class UpdateSum:
             name: np.zeros(value.length, value.dtype) for name, value in formats.items()
         }
         self._receipts: dict[str, Receipt] = {}
-        self._samples: dict[str, Segments] = {}
+        self._bound_sums = dict.fromkeys(formats, 0)
+        self.out_of_range_sites: set[str] = set()
+        """The sites whose residues exceed their stated bound, or whose bound exceeds its limit."""
         self._step_scales: list[tuple[float, ...]] = []
 
     def add_updates(self, receipts: Iterable[Receipt], read_payload: ReadPayload) -> None:
@@ -79,10 +71,12 @@ class UpdateSum:
         for receipt in receipts:
             if not self.contains_update(receipt):
                 update = decode(read_payload(receipt), Update)
-                samples = self._samples[receipt.site_id] = {}
+                assignment = create_assignment(self.plan, receipt.site_id, seconds_remaining=0)
                 for name, residues in parse_segments(self._layout, self.plan, update).items():
                     self._segments[name] += residues
-                    samples[name] = draw_sample(name, residues, receipt.digest, self.plan.inspection)
+                    self._bound_sums[name] += 1 << update.bound_exponents[name]
+                    if not _is_in_range(assignment, update, name, residues):
+                        self.out_of_range_sites.add(receipt.site_id)
                 self._receipts[receipt.site_id] = receipt
                 self._step_scales.append(update.step_scales)
 
@@ -93,13 +87,6 @@ class UpdateSum:
         """Return whether every update in the sum is one of `receipts`."""
         return {receipt.digest for receipt in self._receipts.values()} <= {
             receipt.digest for receipt in receipts
-        }
-
-    def unmask_samples(self, mask_samples: Mapping[str, Segments]) -> dict[str, Segments]:
-        """Return each site's samples. In a masked round, those are only the ones in `mask_samples`."""
-        return self._samples | {
-            site_id: {name: self._samples[site_id][name] - mask for name, mask in masks.items()}
-            for site_id, masks in mask_samples.items()
         }
 
     def decode_sums(self, tasks: Collection[str], mask_sums: Segments) -> RoundSums:
@@ -113,15 +100,10 @@ class UpdateSum:
                 tasks=task_sums, mean_delta=np.zeros(0, np.float32), step_scales=(), expected_rms=()
             )
         residues, reduced = segments[ENCODER_SEGMENT], reduce_layout(layout, code.subspace)
-        if compute_rms(center_residues(residues)) > _SATURATED_RMS:
-            raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, "the encoder's sum has overflowed")
+        check_range(reduced, code, self.plan.settings.training, residues)
         values = decode_rotated(residues, sign_seed=code.subspace.seed, value_count=reduced.parameter_count)
         weight = math.fsum(compute_site_weight(self.plan, receipt) for receipt in self._receipts.values())
         step_scales = tuple(median_low(scales) for scales in zip(*self._step_scales, strict=True))
-        ratios = [
-            RANGE_FACTOR[code.bits] * compute_rms(values[part]) / weight
-            for _, part in reduced.iterate_slices()
-        ]
         error = RANGE_FACTOR[code.bits] * math.sqrt(len(self._receipts)) / 2**code.bits / weight
         return RoundSums(
             rounding_errors=tuple(
@@ -130,9 +112,8 @@ class UpdateSum:
             tasks=task_sums,
             mean_delta=values * compute_ranges(layout, code, step_scales) / np.float32(weight),
             step_scales=step_scales,
-            expected_rms=tuple(
-                max(rms * max(ratio or 1, 1 / _MAXIMUM_RMS_FALL), _MINIMUM_RMS)  # Zeros measure nothing.
-                for rms, ratio in zip(code.expected_rms, ratios, strict=True)
+            expected_rms=compute_next_rms(
+                reduced, code, values, weight=weight, site_count=len(self._receipts)
             ),
         )
 
@@ -146,14 +127,23 @@ class UpdateSum:
 
     def _decode_terms(self, task: str, residues: Residues) -> Terms:
         head_size = self._layout.head_size if self.plan.code else None
-        terms = parse_terms(decode_fixed_point(residues), head_size)
-        if np.abs(flatten_terms(terms)).max() > get_term_limit(self.plan, task):
+        if not _is_within_bound(residues, self._bound_sums[task]):
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
-        return terms
+        return parse_terms(decode_fixed_point(residues), head_size)
 
 
-def get_term_limit(plan: RoundPlan, task: str) -> float:
-    return _MAXIMUM_TERM * (plan.total_label_counts[task] + 100)
+def _is_in_range(assignment: Assignment, update: Update, name: str, residues: Residues) -> bool:
+    exponent = update.bound_exponents[name]
+    if exponent > compute_exponent_limit(assignment, name):
+        return False
+    if assignment.masking is None:
+        return _is_within_bound(residues[:-CHECKSUM_LENGTH], 1 << exponent)
+    return is_proof_valid(name, residues, exponent, update.range_proofs[name])
+
+
+def _is_within_bound(residues: Residues, bound: int) -> bool:
+    signed = residues.view(f"<i{residues.itemsize}")
+    return -bound <= int(signed.min(initial=0)) and int(signed.max(initial=0)) < bound
 
 
 def list_task_sites(plan: RoundPlan, receipts: Sequence[Receipt]) -> dict[str, list[str]]:
@@ -163,7 +153,3 @@ def list_task_sites(plan: RoundPlan, receipts: Sequence[Receipt]) -> dict[str, l
         for task in receipt.summary.tasks:
             sites[task].append(receipt.site_id)
     return sites
-
-
-def compute_rms(values: Vector) -> float:
-    return math.sqrt(sum_squares(values) / len(values))

@@ -7,35 +7,31 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import UNSET
 
+from mtfed.aggregation.limits import RANGE_FACTOR, compute_bound_exponent
 from mtfed.aggregation.planning import get_member
 from mtfed.aggregation.segments import Segments, get_segment_formats
-from mtfed.aggregation.terms import Terms, flatten_terms
-from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR
+from mtfed.aggregation.terms import Doubles, Terms, flatten_terms
 from mtfed.codec import Vector
 from mtfed.codec.geometry import check_finite
 from mtfed.codec.residues import (
+    FIXED_POINT_SCALE,
     append_checksum,
     compute_checksum,
     encode_fixed_point,
     encode_rotated,
+    rotate_values,
 )
 from mtfed.codec.subspace import reduce_layout
 from mtfed.masking.envelopes import create_masks
+from mtfed.masking.range_proofs import validate_proof
 from mtfed.protocol.base import Buffer, decode, encode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
-from mtfed.protocol.learning import TrainingDirective
-from mtfed.protocol.masking import ENCODER_SEGMENT, KEY_HOLDER_COUNT, ClassCounts
+from mtfed.protocol.masking import ENCODER_SEGMENT, KEY_HOLDER_COUNT, ClassCounts, RangeProof
 from mtfed.protocol.rounds import Assignment, RoundPlan, Update, UpdateSummary, UplinkCode
 
-RANGE_FACTOR = {8: 6.0, 16: 96.0}
-"""By bit count: the modulus spans plus or minus this multiple of the expected RMS of the sum."""
-
-_SAMPLE_STEP_FACTOR = 8
-_LARGEST_STEP_FACTOR = 13
-"""Correct sites measured 0.7 to 8.7."""
-_OVERHEAD_SIZE = 2048
-"""A bound on the names, keys, scalars and envelopes of an update, and of each of its tasks."""
+_OVERHEAD_SIZE = 4096
+"""A bound on the names, keys, scalars, envelopes and range proof of an update, and of each of its tasks."""
 _NO_CLASS_MINIMUM = ClassCounts()
 
 
@@ -61,31 +57,34 @@ def compute_ranges(layout: Layout, code: UplinkCode, step_scales: Iterable[float
     return np.repeat(np.array(ranges, np.float32), sizes)
 
 
-def compute_sample_step(code: UplinkCode, weight: float) -> int:
-    """Return the step of coarse samples. With three answers, their noise is about twice a site's residues."""
-    half_modulus = 1 << (code.bits - 1)
-    step = _SAMPLE_STEP_FACTOR * math.sqrt(weight) * half_modulus / RANGE_FACTOR[code.bits]
-    return min(max(round(step), 1), half_modulus // 2)
+def _scale_coefficients(
+    layout: Layout, assignment: Assignment, code: UplinkCode, result: TrainingResult
+) -> Vector:
+    """Return the weighted coefficients, relative to half of the modulus."""
+    check_finite(result.coefficients, "the encoder delta")
+    weight = math.fsum(assignment.task_shares[task] for task in result.tasks)
+    return np.float32(weight) * result.coefficients / compute_ranges(layout, code, result.step_scales)
 
 
-def estimate_largest_delta(directive: TrainingDirective, subject_counts: Mapping[str, float]) -> float:
-    """Return the largest size of a correct site's coefficients, in step scales. It grows with their noise."""
-    settings = directive.training
-    draw_count = settings.step_count * settings.batch_size
-    noise_ratio = math.fsum(
-        directive.loss_weights[task]
-        * directive.encoder_noise_variances.get(task, 0)
-        / directive.squared_errors.get(task, DEFAULT_SQUARED_ERROR)
-        * max(draw_count / count, 2)
-        for task, count in subject_counts.items()
-    )
-    sampling_ratio = min(max(4 * draw_count / max(subject_counts.values()), 1), 8)  # As `SiteScale.gain`.
-    return (
-        _LARGEST_STEP_FACTOR
-        * settings.learning_rate
-        * settings.step_count
-        * math.sqrt((1 + noise_ratio) * sampling_ratio)
-    )
+def _flatten_finite_terms(task: str, terms: Terms) -> Doubles:
+    if not np.isfinite(values := flatten_terms(terms)).all():
+        raise FormatError(f"the terms of task {task} have a non-finite value")
+    return values
+
+
+def measure_residues(layout: Layout, assignment: Assignment, result: TrainingResult) -> dict[str, float]:
+    """Return the size of each segment of `result`, before the rounding and the modulus.
+
+    It is the encoder's largest residue, or the sum of the magnitudes of a task's, each rounded up.
+    """
+    sizes = {ENCODER_SEGMENT: 0.0}
+    if (code := assignment.code) is not None:
+        values = _scale_coefficients(layout, assignment, code, result)
+        peak = float(np.abs(rotate_values(values, sign_seed=code.subspace.seed)).max())
+        sizes[ENCODER_SEGMENT] = peak * (1 << (code.bits - 1))
+    for task, terms in result.tasks.items():
+        sizes[task] = float(np.ceil(FIXED_POINT_SCALE * np.abs(_flatten_finite_terms(task, terms))).sum())
+    return sizes
 
 
 def encode_segments(
@@ -95,16 +94,14 @@ def encode_segments(
     code, formats = assignment.code, get_segment_formats(layout, assignment.code, result.tasks)
     segments: Segments = {ENCODER_SEGMENT: np.zeros(0, formats[ENCODER_SEGMENT].dtype)}
     if code is not None:
-        check_finite(result.coefficients, "the encoder delta")
-        weight = math.fsum(assignment.task_shares[task] for task in result.tasks)
-        values = np.float32(weight) * result.coefficients / compute_ranges(layout, code, result.step_scales)
         segments[ENCODER_SEGMENT] = encode_rotated(
-            values, sign_seed=code.subspace.seed, dtype=formats[ENCODER_SEGMENT].dtype, generator=generator
+            _scale_coefficients(layout, assignment, code, result),
+            sign_seed=code.subspace.seed,
+            dtype=formats[ENCODER_SEGMENT].dtype,
+            generator=generator,
         )
     for task, terms in result.tasks.items():
-        if not np.isfinite(flatten_terms(terms)).all():
-            raise FormatError(f"the terms of task {task} have a non-finite value")
-        segments[task] = encode_fixed_point(flatten_terms(terms))
+        segments[task] = encode_fixed_point(_flatten_finite_terms(task, terms))
     return {name: append_checksum(residues) for name, residues in segments.items()}
 
 
@@ -122,6 +119,7 @@ def encode_update(
     return pack_update(
         assignment,
         segments,
+        sizes=measure_residues(layout, assignment, result),
         step_scales=result.step_scales,
         site_id=site_id,
         classes=classes,
@@ -133,21 +131,20 @@ def pack_update(
     assignment: Assignment,
     segments: Segments,
     *,
+    sizes: Mapping[str, float],
     step_scales: tuple[float, ...],
     site_id: str,
     classes: ClassCounts = _NO_CLASS_MINIMUM,
     is_scaled_down: bool = False,
 ) -> bytes:
-    """Return the update that has `segments`, under masks if the round has them."""
+    """Return the update that has `segments`, under masks if the round has them. See `measure_residues`."""
+    exponents = {name: compute_bound_exponent(assignment, name, sizes[name]) for name in segments}
+    proofs: dict[str, RangeProof] = {}
     envelopes: tuple[bytes, ...] = ()
     mask_checksums = {}
     if assignment.masking is not None:
-        step = 1
-        if assignment.code is not None and not assignment.masking.has_exact_samples(site_id):
-            weight = math.fsum(assignment.task_shares.get(name, 0) for name in segments)
-            step = compute_sample_step(assignment.code, weight)
-        masks, envelopes = create_masks(
-            assignment.masking, segments, site_id=site_id, classes=classes, sample_step=step
+        masks, envelopes, proofs = create_masks(
+            assignment.masking, segments, site_id=site_id, classes=classes, bound_exponents=exponents
         )
         segments = {name: residues + masks[name] for name, residues in segments.items()}
         mask_checksums = {name: compute_checksum(mask).tobytes() for name, mask in masks.items()}
@@ -158,7 +155,9 @@ def pack_update(
             base_model_hash=assignment.base_model_hash,
             step_scales=step_scales,
             segments={name: residues.data.cast("B") for name, residues in segments.items()},
+            bound_exponents=exponents,
             envelopes=envelopes,
+            range_proofs=proofs,
             mask_checksums=mask_checksums,
             is_scaled_down=is_scaled_down,
         )
@@ -180,7 +179,7 @@ def get_update_size(layout: Layout, code: UplinkCode | None, tasks: Iterable[str
 
 
 def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: Buffer) -> UpdateSummary:
-    """Check the form and the checksums of `payload`. Only the sum shows whether the residues are plausible.
+    """Check the form and the checksums of `payload`. Aggregation checks the size of its residues.
 
     Raises `RequestError`: `LATE` for another round or base version, otherwise `INVALID_UPDATE`.
     """
@@ -201,7 +200,14 @@ def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: B
             raise FormatError(f"step_scales has {len(update.step_scales)} values, expected {expected_count}")
         if len(update.envelopes) != (expected_count := KEY_HOLDER_COUNT if plan.masking else 0):
             raise FormatError(f"the update has {len(update.envelopes)} envelopes, expected {expected_count}")
-        for name, residues in parse_segments(layout, plan, update).items():
+        segments = parse_segments(layout, plan, update)
+        if update.bound_exponents.keys() != segments.keys():
+            raise FormatError("bound_exponents must have an entry for each segment")
+        if update.range_proofs.keys() != set(segments if plan.masking else ()):
+            raise FormatError("range_proofs must have an entry for each masked segment")
+        for name, proof in update.range_proofs.items():
+            validate_proof(name, proof, segments[name].itemsize)
+        for name, residues in segments.items():
             offset = compute_checksum(residues) - 1
             if offset.tobytes() != (
                 update.mask_checksums.get(name) if plan.masking else bytes(offset.nbytes)

@@ -4,8 +4,10 @@ The modular sum of several sites' residues decodes to the sum of their values. S
 residues, once the masks' sum is subtracted.
 """
 
+import functools
 from typing import Any
 
+import blake3
 import numpy as np
 from numpy.typing import NDArray
 
@@ -17,12 +19,20 @@ Residues = NDArray[np.unsignedinteger[Any]]
 """Little-endian unsigned integers. NumPy adds them modulo their range."""
 
 FIXED_POINT_TYPE = np.dtype("<u8")
-_FIXED_POINT_SCALE = 2.0**20
+FIXED_POINT_SCALE = 2.0**20
 CHECKSUM_LENGTH = 8
 
 
 def get_rotated_length(value_count: int) -> int:
     return -(-value_count // BLOCK_SIZE) * BLOCK_SIZE
+
+
+def rotate_values(values: Vector, *, sign_seed: bytes) -> Vector:
+    """Return `values`, padded to whole blocks and rotated. The rotation preserves each block's norm."""
+    rotated = np.zeros(get_rotated_length(len(values)), np.float32)
+    rotated[: len(values)] = values
+    kernels.apply_rotation(rotated, _generate_signs(sign_seed, len(rotated)))
+    return rotated
 
 
 def encode_rotated(
@@ -33,10 +43,7 @@ def encode_rotated(
     The rotation makes a sum's values about normal, so a range of a few times their RMS seldom overflows. A
     value that does wraps around, which the inverse rotation turns into a little white noise.
     """
-    rotated = np.zeros(get_rotated_length(len(values)), np.float32)
-    rotated[: len(values)] = values
-    kernels.apply_rotation(rotated, _generate_signs(sign_seed, len(rotated)))
-    scaled = rotated.astype(np.float64) * _get_half_modulus(dtype)
+    scaled = rotate_values(values, sign_seed=sign_seed).astype(np.float64) * _get_half_modulus(dtype)
     residues: Residues = np.floor(scaled + generator.random(len(scaled))).astype(np.int64).astype(dtype)
     return residues
 
@@ -55,11 +62,11 @@ def center_residues(residues: Residues) -> Vector:
 
 
 def encode_fixed_point(values: NDArray[np.float64]) -> Residues:
-    return np.rint(values * _FIXED_POINT_SCALE).astype("<i8").view(FIXED_POINT_TYPE)
+    return np.rint(values * FIXED_POINT_SCALE).astype("<i8").view(FIXED_POINT_TYPE)
 
 
 def decode_fixed_point(residues: Residues) -> NDArray[np.float64]:
-    values: NDArray[np.float64] = residues.view("<i8") / _FIXED_POINT_SCALE
+    values: NDArray[np.float64] = residues.view("<i8") / FIXED_POINT_SCALE
     return values
 
 
@@ -71,12 +78,22 @@ def append_checksum(residues: Residues) -> Residues:
 
 
 def compute_checksum(residues: Residues) -> Residues:
-    """Return the sums of `CHECKSUM_LENGTH` interleaved lanes, which are aligned at the end. It is linear."""
-    padded = np.concatenate([np.zeros(-len(residues) % BLOCK_SIZE, residues.dtype), residues])
+    """Return the weighted sums of `CHECKSUM_LENGTH` interleaved lanes, aligned at the end. It is linear."""
+    weighted = residues * _generate_checksum_weights(len(residues), residues.dtype)
+    padded = np.concatenate([np.zeros(-len(residues) % BLOCK_SIZE, residues.dtype), weighted])
     # NumPy adds long rows much faster than short ones.
     block = padded.reshape(-1, BLOCK_SIZE).sum(axis=0, dtype=residues.dtype)
     checksum: Residues = block.reshape(-1, CHECKSUM_LENGTH).sum(axis=0, dtype=residues.dtype)
     return checksum
+
+
+@functools.lru_cache(maxsize=8)
+def _generate_checksum_weights(length: int, dtype: np.dtype[Any]) -> Residues:
+    """They are odd, so that any one change shows, and pseudorandom, so that a reordering does."""
+    data = blake3.blake3(b"mtfed checksum").digest(length * dtype.itemsize)
+    weights: Residues = np.frombuffer(data, dtype) | 1
+    weights[-CHECKSUM_LENGTH:] = 1
+    return weights
 
 
 def _get_half_modulus(dtype: np.dtype[Any]) -> int:

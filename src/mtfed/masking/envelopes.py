@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from mtfed.codec.residues import Residues
+from mtfed.masking.range_proofs import create_proof, get_pad_terms
 from mtfed.masking.shares import generate_stream
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import FormatError, VerificationError
@@ -20,6 +21,7 @@ from mtfed.protocol.masking import (
     EnvelopeContents,
     KeyHolder,
     MaskingTerms,
+    RangeProof,
 )
 from mtfed.protocol.signing import create_offer_statement, verify_signature
 
@@ -58,27 +60,32 @@ def create_masks(
     *,
     site_id: str,
     classes: ClassCounts,
-    sample_step: int = 1,
-) -> tuple[dict[str, Residues], tuple[bytes, ...]]:
-    """Return a new mask for each of `segments`, and the ciphertext of each key holder's envelope."""
+    bound_exponents: Mapping[str, int],
+) -> tuple[dict[str, Residues], tuple[bytes, ...], dict[str, RangeProof]]:
+    """Return a new mask for each of `segments`, each key holder's ciphertext, and each segment's proof."""
     seeds = [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
-    masks = {}
+    masks, proofs = {}, {}
     for name, residues in segments.items():
         segment = terms.segments.get(name)
         if segment is None or (segment.bits, segment.length) != (8 * residues.itemsize, len(residues)):
             raise FormatError(f"the masking terms do not fit the segment of {name or 'the encoder'}")
-        first, second, third = (generate_stream(seed, name, segment) for seed in seeds)
-        masks[name] = (first + second + third)[: len(residues)]
+        first, second, third = (generate_stream(seed, name, segment)[: len(residues)] for seed in seeds)
+        masks[name] = first + second + third
+        proofs[name] = create_proof(
+            name,
+            residues,
+            bound_exponents[name],
+            streams=(first, second, third),
+            pad_streams=[generate_stream(seed, *get_pad_terms(name, segment)) for seed in seeds],
+        )
     context = _create_context(terms, site_id, segments)
     ciphertexts = []
     for index, holder in enumerate(terms.key_holders):
         first_seed, second_seed = (seeds[(index + offset) % KEY_HOLDER_COUNT] for offset in (1, 2))
-        contents = encode(
-            EnvelopeContents(seeds=(first_seed, second_seed), classes=classes, sample_step=sample_step)
-        )
+        contents = encode(EnvelopeContents(seeds=(first_seed, second_seed), classes=classes))
         public_key = X25519PublicKey.from_public_bytes(holder.offer.public_key)
         ciphertexts.append(_SUITE.encrypt(contents, public_key, info=context))
-    return masks, tuple(ciphertexts)
+    return masks, tuple(ciphertexts), proofs
 
 
 def open_envelope(terms: MaskingTerms, envelope: Envelope, private_key: X25519PrivateKey) -> EnvelopeContents:
@@ -93,4 +100,4 @@ def open_envelope(terms: MaskingTerms, envelope: Envelope, private_key: X25519Pr
 
 
 def _create_context(terms: MaskingTerms, site_id: str, tasks: Iterable[str]) -> bytes:
-    return encode(("mtfed envelope 1", terms, site_id, sorted(filter(None, tasks))))
+    return encode(("mtfed envelope 2", terms, site_id, sorted(filter(None, tasks))))

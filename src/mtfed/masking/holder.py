@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from mtfed.codec.residues import Residues
 from mtfed.masking.envelopes import open_envelope
-from mtfed.masking.samples import coarsen_share, draw_sample
+from mtfed.masking.range_proofs import get_pad_terms, is_claim_true
 from mtfed.masking.shares import create_share, generate_stream
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.errors import FormatError, VerificationError
@@ -32,14 +32,13 @@ class HeldRound:
 
     def __init__(self, terms: MaskingTerms, index: int, private_key: X25519PrivateKey) -> None:
         self.terms = terms
-        self._site_id = terms.holder_ids[index]
+        self._index, self._site_id = index, terms.holder_ids[index]
         self._private_key: X25519PrivateKey | None = private_key
         self._digests: dict[str, Digest] = {}
         self._unreadable_sites: list[str] = []
         self._classes: defaultdict[str, list[ClassCounts]] = defaultdict(list)
         """By segment, an entry for each site that has it."""
         self._sums: tuple[dict[str, Residues], dict[str, Residues]] = ({}, {})
-        self._samples: defaultdict[str, dict[str, bytes]] = defaultdict(dict)
         self._answer: Answer | None = None
 
     @property
@@ -54,25 +53,21 @@ class HeldRound:
             self._digests[envelope.site_id] = envelope.update_digest
             try:
                 contents = open_envelope(self.terms, envelope, self._private_key)
+                for name in {ENCODER_SEGMENT, *envelope.tasks}:
+                    self._classes[name].append(contents.classes)
+                    self._add_streams(envelope, name, contents)
             except FormatError:
                 self._unreadable_sites.append(envelope.site_id)
-                continue
-            for name in {ENCODER_SEGMENT, *envelope.tasks}:
-                self._classes[name].append(contents.classes)
-                self._add_streams(envelope, name, contents)
 
     def _add_streams(self, envelope: Envelope, name: str, contents: EnvelopeContents) -> None:
-        segment = self.terms.segments[name]
-        streams = [generate_stream(seed, name, segment) for seed in contents.seeds]
-        for stream, sums in zip(streams, self._sums, strict=True):
+        """Raise `FormatError` if the site's range proof misstates one of them."""
+        segment, claim = self.terms.segments[name], envelope.proof_claims.get(name)
+        for index, (seed, sums) in enumerate(zip(contents.seeds, self._sums, strict=True), self._index + 1):
+            stream = generate_stream(seed, name, segment)
+            pad_stream = generate_stream(seed, *get_pad_terms(name, segment))
+            if claim is None or not is_claim_true(name, claim, index, stream[: segment.length], pad_stream):
+                raise FormatError(f"the range proof of site {envelope.site_id} does not fit its seeds")
             sums[name] = sums[name] + stream if name in sums else stream
-        if self.terms.inspection:
-            samples = (
-                draw_sample(name, item[: segment.length], envelope.update_digest, self.terms.inspection)
-                for item in streams
-            )
-            share = coarsen_share(name, create_share(*samples), contents.sample_step)
-            self._samples[envelope.site_id][name] = share.tobytes()
 
     def answer_round(self, sealed_set_hash: Digest) -> Answer:
         """Return the answer, or raise `VerificationError` if the added envelopes are another set."""
@@ -105,11 +100,6 @@ class HeldRound:
             shares={
                 name: memoryview(create_share(first_sums[name], second_sums[name]).tobytes())
                 for name in released
-            },
-            samples={
-                site_id: {name: samples[name] for name in samples.keys() & released}
-                for site_id, samples in self._samples.items()
-                if released
             },
             tasks_below_minimum=below_minimum,
             robust_tasks=tuple(task for task in tasks if _has_margin(task, self._classes[task])),

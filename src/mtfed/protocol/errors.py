@@ -146,8 +146,6 @@ class RoundRefusedError(MtfedError):
     def __init__(self, reason: RefusalReason, message: str) -> None:
         super().__init__(message)
         self.reason = reason
-        self.suspect_sites: tuple[str, ...] = ()
-        """The sites whose samples stood out. The next round opens exact samples of only these."""
 
 
 class ClassMinimumError(RoundRefusedError):

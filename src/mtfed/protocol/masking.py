@@ -17,9 +17,6 @@ ENCODER_SEGMENT: Final = ""
 
 SegmentName = Annotated[str, Meta(max_length=64)]
 ClassCount = Annotated[int, Meta(ge=0, le=MAXIMUM_CLASS_COUNT)]
-Inspection = Literal["coarse", "exact", "follow_up"]
-"""How a round opens `mtfed.masking.samples`. Only a follow-up suspends a site. Its samples are coarse, except
-those of the sites that the last round found."""
 Seed = Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 
@@ -65,11 +62,6 @@ class MaskingTerms(Struct, frozen=True, kw_only=True):
     pooled_tasks: tuple[Name, ...] = ()
     """The tasks on which a site below its class minimum trains the encoder. If the sum of one of them misses
     the minimum, no segment is released."""
-    inspection: Inspection | None = None
-    suspect_sites: tuple[Name, ...] = ()
-
-    def has_exact_samples(self, site_id: str) -> bool:
-        return self.inspection == "exact" or site_id in self.suspect_sites
 
     @property
     def holder_ids(self) -> tuple[str, ...]:
@@ -88,8 +80,24 @@ class EnvelopeContents(Struct, frozen=True, kw_only=True):
     seeds: tuple[Seed, Seed]
     """Those of the two indexes after the key holder's own, cyclically."""
     classes: ClassCounts
-    sample_step: PositiveCount = 1
-    """The key holders round their shares of the encoder's samples to multiples of it."""
+
+
+class RangeProof(Struct, frozen=True, kw_only=True):
+    """It shows the bound of one masked segment, and none of its values. See `masking.range_proofs`."""
+
+    masked_pads: bytes
+    choices: bytes
+    """For each trial that opens a sum, the index of its pad."""
+    stream_openings: tuple[bytes, bytes, bytes]
+    """What the streams of each seed add to the opened values."""
+
+
+class ProofClaim(Struct, frozen=True, kw_only=True):
+    """The part of a `RangeProof` that only the key holders can check."""
+
+    challenge: Digest
+    choices: bytes
+    opening_hashes: tuple[Digest, Digest, Digest]
 
 
 class Envelope(Struct, frozen=True, kw_only=True):
@@ -100,19 +108,18 @@ class Envelope(Struct, frozen=True, kw_only=True):
     tasks: tuple[Name, ...]
     ciphertext: bytes
     """The `EnvelopeContents`, encrypted with HPKE."""
+    proof_claims: dict[SegmentName, ProofClaim]
 
 
 class Answer(Struct, frozen=True, kw_only=True):
     """One key holder's share of the sum of the masks of a sealed set."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
     site_id: Name
     round_number: PositiveCount
     sealed_set_hash: Digest
     shares: dict[SegmentName, memoryview]
     """It has only the segments that meet their quorum and their class minimum. See `pooled_tasks`."""
-    samples: dict[Name, dict[SegmentName, bytes]] = {}
-    """By site, the shares of the masks' samples in those segments, if the terms have an inspection."""
     tasks_below_minimum: tuple[Name, ...]
     robust_tasks: tuple[Name, ...] = ()
     """The tasks that would meet the class minimum without any one of their sites."""

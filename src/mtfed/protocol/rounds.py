@@ -18,13 +18,13 @@ from mtfed.protocol.base import (
     decode,
 )
 from mtfed.protocol.definition import Subspace
-from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.errors import FormatError, UnavailableError
 from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits, decode_response
 from mtfed.protocol.learning import LearningState, TrainingDirective
-from mtfed.protocol.masking import Inspection, MaskingTerms, SegmentName
+from mtfed.protocol.masking import MaskingTerms, RangeProof, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
 
-PLAN_VERSION: Final = 5
+PLAN_VERSION: Final = 6
 """An unfinished round whose plan has an earlier version is refused."""
 
 
@@ -52,7 +52,7 @@ class UplinkCode(Struct, frozen=True, kw_only=True):
 class RoundPlan(Struct, frozen=True, kw_only=True):
     """Everything that is frozen when a round opens."""
 
-    format_version: Literal[5] = PLAN_VERSION
+    format_version: Literal[6] = PLAN_VERSION
     """It identifies the arithmetic of aggregation."""
     required_capabilities: CapabilityBits = BASELINE_CAPABILITIES
     """A site that lacks one of these is told to upgrade, and the round does not wait for it."""
@@ -86,9 +86,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each task's noise is divided."""
     masking: MaskingTerms | None = None
-    inspection: Inspection | None = None
-    suspect_sites: tuple[Name, ...] = ()
-    """Those of the last round's `RoundRefusedError`."""
+    is_follow_up: bool = False
+    """Whether the last round had a sum or an update out of range. Only then is such a site suspended."""
 
 
 class OutdatedPlanError(UnavailableError):
@@ -107,7 +106,10 @@ def decode_plan(data: bytes) -> RoundPlan:
             f"round {header.round_number} has a plan of version {header.format_version}, "
             f"but this release aggregates only version {PLAN_VERSION}"
         )
-    return decode(data, RoundPlan)
+    try:
+        return decode(data, RoundPlan)
+    except FormatError as error:
+        raise OutdatedPlanError(f"round {header.round_number} has an invalid plan: {error}") from error
 
 
 class Assignment(Struct, frozen=True, kw_only=True):
@@ -121,6 +123,8 @@ class Assignment(Struct, frozen=True, kw_only=True):
     code: UplinkCode | None
     task_shares: dict[Name, NonNegative]
     """The weight of the site's encoder delta is the sum of the shares of the tasks in its update."""
+    label_counts: dict[Name, PositiveCount]
+    """The site's registered counts of those tasks, which set its `aggregation.limits`."""
     directive: TrainingDirective
     clip_factor: Positive = 3.0
     target_seconds: Positive | None = None
@@ -131,7 +135,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
 class Update(Struct, frozen=True, kw_only=True):
     """One site's result for one round. The update's digest is the hash of its encoding."""
 
-    format_version: Literal[3] = 3
+    format_version: Literal[4] = 4
     site_id: Name
     round_number: PositiveCount
     base_model_hash: Digest
@@ -139,6 +143,10 @@ class Update(Struct, frozen=True, kw_only=True):
     """The unit of each tensor's coefficients. It depends on the encoder's code, and on no data."""
     segments: dict[SegmentName, memoryview]
     """The residues of a non-empty subset of the member's tasks and, under the empty name, of the encoder."""
+    bound_exponents: dict[SegmentName, Annotated[int, Meta(ge=0, le=1024)]]
+    """Before the masks and the modulus, a segment's residues are within plus or minus 2 to this power."""
+    range_proofs: dict[SegmentName, RangeProof] = {}
+    """In a masked round, the proof of each bound."""
     envelopes: tuple[bytes, ...] = ()
     """In a masked round, the ciphertext for each key holder."""
     mask_checksums: dict[SegmentName, bytes] = {}

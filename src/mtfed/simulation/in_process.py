@@ -14,6 +14,7 @@ from mtfed.aggregation.aggregate import aggregate_round, create_genesis_manifest
 from mtfed.aggregation.answers import extract_envelopes, validate_answer
 from mtfed.aggregation.optimizer import Transform, create_optimizer
 from mtfed.aggregation.planning import create_assignment, plan_round, select_members
+from mtfed.aggregation.ranges import RangeOverflowError, select_retry_rms
 from mtfed.aggregation.updates import TrainingResult, validate_update
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, load_site_dataset
@@ -104,7 +105,7 @@ class InProcessFederation:
         self.retraining_count = 0
         """Raising it starts a cycle, as `mtfed admin retrain` does."""
         self._refusal_reason: RefusalReason | None = None
-        self._suspect_sites: tuple[str, ...] = ()
+        self._retry_rms: tuple[float, ...] = ()
         self._tasks_below_minimum: set[str] = set()
         self._settings = settings
         self._site_configuration = SiteConfiguration(
@@ -163,7 +164,7 @@ class InProcessFederation:
             key_holders=key_holders,
             previous_quorums=self._quorums,
             previous_refusal=self._refusal_reason,
-            suspect_sites=self._suspect_sites,
+            retry_rms=self._retry_rms,
             tasks_below_minimum=self._tasks_below_minimum,
             retraining_count=self.retraining_count,
         )
@@ -192,7 +193,7 @@ class InProcessFederation:
         }
         try:
             return self.commit_round(plan, payloads)
-        except ClassMinimumError:  # A cluster also opens the next round at once.
+        except (ClassMinimumError, RangeOverflowError):  # A cluster also opens the next round at once.
             return self.run_round(absent_sites=absent_sites, transform_result=transform_result)
 
     def commit_round(
@@ -219,11 +220,11 @@ class InProcessFederation:
                 thread_count=thread_count,
             )
         except RoundRefusedError as error:
-            self._refusal_reason, self._suspect_sites = error.reason, error.suspect_sites
+            self._refusal_reason, self._retry_rms = error.reason, select_retry_rms(self._retry_rms, error)
             self.suspended_sites.update(error.site_ids if isinstance(error, FaultySiteError) else ())
             self._tasks_below_minimum.update(error.tasks if isinstance(error, ClassMinimumError) else ())
             raise
-        self._refusal_reason, self._suspect_sites, self._tasks_below_minimum = None, (), set()
+        self._refusal_reason, self._retry_rms, self._tasks_below_minimum = None, (), set()
         models = {version: self.anchors[task] for task, version in self._anchor_versions.items()}
         models[self.manifest.version] = self.model
         self._anchor_versions = select_anchor_versions(
@@ -249,7 +250,7 @@ class InProcessFederation:
     def _collect_answers(
         self, terms: MaskingTerms, receipts: Sequence[Receipt], blobs: dict[str, bytes]
     ) -> list[Receipt]:
-        envelopes = [extract_envelopes(receipt, blobs[receipt.digest]) for receipt in receipts]
+        envelopes = [extract_envelopes(terms, receipt, blobs[receipt.digest]) for receipt in receipts]
         answers = []
         for index, site_id in enumerate(terms.holder_ids[:REQUIRED_ANSWER_COUNT]):
             held_round = self._key_rings[site_id].accept_terms(terms)

@@ -13,7 +13,17 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from mtfed.protocol.base import Count, Digest, Name, PositiveCount, PublicKey, Struct, encode, hash_bytes
+from mtfed.protocol.base import (
+    Count,
+    Digest,
+    Name,
+    Positive,
+    PositiveCount,
+    PublicKey,
+    Struct,
+    encode,
+    hash_bytes,
+)
 from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.commands import CommandId, CommandResult
 from mtfed.protocol.learning import TaskSettings
@@ -100,7 +110,9 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     tasks_below_minimum: tuple[Name, ...] = ()
     """The tasks of every `ClassMinimumError` since `latest`."""
     suspect_sites: tuple[Name, ...] = ()
-    """Those of the `RoundRefusedError` with which this round has finished."""
+    """Only releases 0.3.0 and 0.3.1 set it."""
+    retry_rms: tuple[Positive, ...] = ()
+    """That of the last `RangeOverflowError` since `latest`, unless a site was suspended after it."""
 
     @property
     def last_finished_round(self) -> int:

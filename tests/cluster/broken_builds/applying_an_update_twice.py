@@ -14,4 +14,5 @@ def prepare_fork():
         segments = original(layout, plan, update)
         if update.site_id == SITE_ID:
             segments[ENCODER_SEGMENT] = append_checksum(2 * segments[ENCODER_SEGMENT][:-CHECKSUM_LENGTH])
+            update.bound_exponents[ENCODER_SEGMENT] += 1
         return segments

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from mtfed.aggregation.aggregate import Aggregate
+from mtfed.aggregation.ranges import RangeOverflowError, select_retry_rms
 from mtfed.codec import measure_snapshot_size
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
@@ -74,11 +75,10 @@ class RoundCommitter:
             if expects_answer and error.reason in ANSWER_REFUSAL_REASONS:
                 return False
             has_new_settings = record.settings_generation != self._view.settings.generation
-            is_superseded = (
-                has_new_settings or self._view.has_lower_quorum() or error.reason in _REPEATED_REASONS
-            )
+            is_repeated = error.reason in _REPEATED_REASONS or isinstance(error, RangeOverflowError)
+            is_superseded = has_new_settings or self._view.has_lower_quorum() or is_repeated
             result, blobs = self._prepare_refusal(result, receipts, error)
-            record = replace(record, suspect_sites=error.suspect_sites)
+            record = replace(record, retry_rms=select_retry_rms(record.retry_rms, error))
             for site_id in (
                 error.site_ids[:_MAXIMUM_SUSPENSION_COUNT] if isinstance(error, FaultySiteError) else ()
             ):
@@ -155,7 +155,7 @@ class RoundCommitter:
             round_number=result.round_number,
             state=RoundState.FINISHED,
             latest=result.version or record.latest,
-            suspect_sites=() if result.version else record.suspect_sites,
+            retry_rms=() if result.version else record.retry_rms,
             tasks_below_minimum=() if result.version else record.tasks_below_minimum,
         )
         if not await self._view.swap_records(

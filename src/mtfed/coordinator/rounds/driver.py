@@ -132,7 +132,7 @@ class RoundDriver:
             label_counts=label_counts,
             previous_quorums=quorums,
             previous_refusal=refusal_reason,
-            suspect_sites=previous.suspect_sites,
+            retry_rms=previous.retry_rms,
             tasks_below_minimum=previous.tasks_below_minimum,
             key_holders=key_holders,
             retraining_count=settings.retraining_count or 0,
@@ -146,6 +146,7 @@ class RoundDriver:
             quorums=plan.quorums,
             settings_generation=settings.generation,
             tasks_below_minimum=previous.tasks_below_minimum,
+            retry_rms=previous.retry_rms,
         )
         conditions |= await self._replicator.store_blobs_durably({records.get_plan_key(record): encoded_plan})
         reach_failpoint(Failpoint.OPEN_PLAN_DURABLE, record.round_number)

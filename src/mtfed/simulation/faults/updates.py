@@ -8,7 +8,6 @@ from collections.abc import AsyncIterator
 import msgspec
 import numpy as np
 
-from mtfed.codec.residues import CHECKSUM_LENGTH, FIXED_POINT_TYPE
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.errors import RequestError, UnavailableError
@@ -46,13 +45,9 @@ class _Forger:
         return encode(msgspec.structs.replace(self.update, segments=segments))
 
     def create_other_update(self) -> bytes:
-        """Return a valid update that differs in the lowest bits of the last task's last term."""
-        task = self.update.tasks[-1]
-        residues = np.frombuffer(self.update.segments[task], FIXED_POINT_TYPE)
-        change = np.zeros(len(residues), np.int64)
-        change[-1 - CHECKSUM_LENGTH] = self._injection.generator.randrange(1, 256)
-        change[-1] = -change[-1 - CHECKSUM_LENGTH]  # It preserves the checksum.
-        return self.replace_segment(task, (residues + change.view(FIXED_POINT_TYPE)).tobytes())
+        """Return a valid update that differs only in the order of its segments."""
+        segments = dict(reversed(self.update.segments.items()))
+        return msgspec.msgpack.encode(msgspec.structs.replace(self.update, segments=segments))
 
     def create_piece(
         self, round_number: int, digest: str, size: int, offset: int, data: bytes

@@ -134,7 +134,7 @@ def _explain_refusal(reason: RefusalReason) -> str:
         case RefusalReason.IMPLAUSIBLE_SUM:
             return "the sum of its updates was out of range"
         case RefusalReason.SUSPECT_UPDATE:
-            return "the samples of an update were out of range"
+            return "one of its updates was out of range"
         case RefusalReason.FAULTY_SITE:
             return "one of its updates was faulty"
         case RefusalReason.KEY_HOLDERS_LOST:

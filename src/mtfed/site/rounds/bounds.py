@@ -1,7 +1,8 @@
-"""A site's check of its own result, which nobody else can see under masks. See journal/faulty-sites.md.
+"""A site's bounds on its own result, which nobody else can see under masks. See journal/faulty-sites.md.
 
-The parts that are far above their usual size are divided by an estimate of the fault's factor. Leaving the
-update out would lose the site's data, which may be most of a task's.
+Training ends with `clip_deltas`, so a correct result is within every limit. Parts that exceed one after that
+show a fault, and are divided by an estimate of its factor. Leaving the update out would lose the site's data,
+which may be most of a task's.
 """
 
 import math
@@ -11,18 +12,23 @@ from statistics import geometric_mean
 
 import numpy as np
 
-from mtfed.aggregation.terms import NORM_FACTOR, Doubles, Terms, flatten_terms
-from mtfed.aggregation.updates import TrainingResult, estimate_largest_delta
+from mtfed.aggregation.limits import NOISE_SUBJECT_COUNT, compute_delta_limit, compute_residue_limit
+from mtfed.aggregation.terms import NORM_FACTOR, SUBJECT_BOUND, Doubles, Terms, flatten_terms
+from mtfed.aggregation.updates import TrainingResult, measure_residues
+from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR
 from mtfed.codec.subspace import reduce_layout
-from mtfed.model.training.sampling import MAXIMUM_HEAD_SUBJECT_COUNT
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
+from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Assignment
 
-_NOISE_COUNT = 100
-"""It is added to a site's subjects, to cover its noise."""
 _FIRST_ROUND_FACTOR = 8
 """The gradients of a task without a head are this many times the later ones."""
+_ROUNDING_MARGIN = 1.001
+_TRAINING_DELTA_LIMIT = 1.4
+"""For each subject and local step, at a `head_learning_rate` of 1."""
+_TRAINING_NOISE_LIMIT = 16
+"""About twice the largest `TrainingHeads.estimate_influence`, at a rate, a curvature and a norm of 1."""
 
 
 @dataclass(frozen=True)
@@ -30,75 +36,136 @@ class _Part:
     values: Doubles
     size: float
     usual_size: float
-    highest_size: float
-    """That of a correct site."""
-    indicates_fault: bool = True
-    """False if a correct site can be far above `highest_size`. The part is then scaled without a flag."""
+    limit: float
 
     @property
     def ratio(self) -> float:
         return self.size / self.usual_size
 
+    @property
+    def is_outlier(self) -> bool:
+        return self.size > _ROUNDING_MARGIN * self.limit
+
+
+def clip_deltas(
+    layout: Layout, assignment: Assignment, result: TrainingResult, subject_counts: Mapping[str, float]
+) -> TrainingResult:
+    """Clip the results of the local steps. Valid data can give them any size, so this is no fault."""
+    if assignment.code is None:
+        return result
+    tasks, coefficients = _copy_values(result)
+    for part in _iterate_deltas(
+        layout, assignment, replace(result, tasks=tasks), coefficients, subject_counts
+    ):
+        if part.limit < part.size < math.inf:
+            part.values[:] *= part.limit / part.size
+    return replace(result, tasks=tasks, coefficients=coefficients.astype(np.float32))
+
 
 def bound_result(
     layout: Layout, assignment: Assignment, result: TrainingResult, subject_counts: Mapping[str, float]
 ) -> TrainingResult:
-    """Return `result` or a copy that is scaled down. Raise `FormatError` if scaling cannot repair it."""
-    if (code := assignment.code) is None:
-        return result
-    tasks = {task: terms.copy() for task, terms in result.tasks.items()}
-    coefficients, directive = result.coefficients.astype(np.float64), assignment.directive
-    sampled_fraction = min(MAXIMUM_HEAD_SUBJECT_COUNT / max(subject_counts.values()), 1)
-    counts = {task: sampled_fraction * subject_counts[task] for task in tasks}
+    """Return a copy of `result` that the coordinator accepts, or raise `FormatError` if it is corrupt."""
+    if assignment.code is not None:
+        result = _repair_result(layout, assignment, result, subject_counts)
+    tasks, coefficients = _copy_values(result)
+    for name, size in measure_residues(layout, assignment, result).items():
+        if size > (limit := compute_residue_limit(assignment, name)):
+            values = coefficients if name == ENCODER_SEGMENT else flatten_terms(tasks[name])
+            values *= limit / size
+    return replace(result, tasks=tasks, coefficients=coefficients.astype(np.float32))
 
-    def iterate_counted_parts(terms: Terms, count: float) -> Iterator[_Part]:
-        highest_count = 4 * (count + _NOISE_COUNT)
-        yield _Part(flatten_terms(terms), float(terms["subject_count"]), count, highest_count)
-        head = terms["head"]
-        yield _Part(flatten_terms(head), float(head["norm_sum"]) / NORM_FACTOR, count, highest_count)
 
-    def iterate_deltas() -> Iterator[_Part]:
-        for task, terms in tasks.items():
-            has_head = task in directive.squared_errors
-            count = counts[task] * (1 if has_head else _FIRST_ROUND_FACTOR)
-            for values, usual, highest, indicates_fault in (
-                (terms["head"]["gradient"], 0.02, 0.4, True),
-                (terms["training_delta"], 0.2, 7, has_head),
-            ):
-                yield _Part(
-                    values,
-                    float(np.linalg.norm(values)),
-                    usual * count,
-                    highest * (counts[task] + _NOISE_COUNT),
-                    indicates_fault,
-                )
-        sizes = [tensor.size for tensor in reduce_layout(layout, code.subspace).tensors]
-        yield _Part(
-            coefficients,
-            size=math.sqrt(np.mean(np.square(coefficients / np.repeat(result.step_scales, sizes)))),
-            usual_size=math.sqrt(np.average(np.square(code.expected_rms), weights=sizes)),
-            highest_size=estimate_largest_delta(directive, counts),
-        )
-
-    factors = []
+def _repair_result(
+    layout: Layout, assignment: Assignment, result: TrainingResult, subject_counts: Mapping[str, float]
+) -> TrainingResult:
+    """Scale down and flag a result that no correct training gives."""
+    (tasks, coefficients), factors, gradients = _copy_values(result), [], []
     for task, terms in tasks.items():
-        for part in iterate_counted_parts(terms, counts[task]):
-            if part.size > assignment.clip_factor * part.highest_size:
+        count = subject_counts[task]
+        for part in _iterate_counts(terms, count, assignment.clip_factor):
+            if part.is_outlier:
                 factors.append(part.ratio)
                 part.values[:] /= factors[-1]
         if not 0 <= terms["validation"]["site_count"] <= 10 * assignment.clip_factor:
             raise FormatError(f"the terms of task {task} are corrupt")
-    deltas = list(iterate_deltas())
-    outliers = [part for part in deltas if part.size > assignment.clip_factor * part.highest_size]
-    is_faulty = bool(factors) or any(part.indicates_fault for part in outliers)
-    factors = factors or [part.ratio for part in outliers]
+        # Each subject's part has a bounded norm, and the noise grows with the root of the length.
+        gradient = terms["head"]["gradient"]
+        limit = SUBJECT_BOUND * (count + NOISE_SUBJECT_COUNT + 4 * math.sqrt(len(gradient)))
+        usual_size = 0.02 * _get_effective_count(assignment, task, count)
+        gradients.append(
+            _Part(gradient, float(np.linalg.norm(gradient)), usual_size, assignment.clip_factor * limit)
+        )
+    deltas = _iterate_deltas(layout, assignment, replace(result, tasks=tasks), coefficients, subject_counts)
+    parts = [*gradients, *deltas]
+    factors = factors or [part.ratio for part in parts if part.is_outlier]
     if not factors:
         return result
     factor = geometric_mean(factors)
-    for part in deltas:
+    for part in parts:
         # A small part can have the fault and stay in range. It is then nearer to the factor than to 1.
-        if part.ratio > math.sqrt(factor) or part.size > assignment.clip_factor * part.highest_size:
-            part.values[:] /= max(factor, part.size / part.highest_size)
-    return replace(
-        result, tasks=tasks, coefficients=coefficients.astype(np.float32), is_scaled_down=is_faulty
+        if part.is_outlier:
+            part.values[:] *= min(1 / factor, part.limit / assignment.clip_factor / part.size)
+        elif part.ratio > math.sqrt(factor):
+            part.values[:] /= factor
+    return replace(result, tasks=tasks, coefficients=coefficients.astype(np.float32), is_scaled_down=True)
+
+
+def _copy_values(result: TrainingResult) -> tuple[dict[str, Terms], Doubles]:
+    return {task: terms.copy() for task, terms in result.tasks.items()}, result.coefficients.astype(
+        np.float64
     )
+
+
+def _get_effective_count(assignment: Assignment, task: str, subject_count: float) -> float:
+    return subject_count * (1 if task in assignment.directive.squared_errors else _FIRST_ROUND_FACTOR)
+
+
+def _iterate_counts(terms: Terms, count: float, clip_factor: float) -> Iterator[_Part]:
+    limit = clip_factor * 4 * (count + NOISE_SUBJECT_COUNT)
+    yield _Part(flatten_terms(terms), float(terms["subject_count"]), count, limit)
+    yield _Part(flatten_terms(terms["head"]), float(terms["head"]["norm_sum"]) / NORM_FACTOR, count, limit)
+
+
+def _iterate_deltas(
+    layout: Layout,
+    assignment: Assignment,
+    result: TrainingResult,
+    coefficients: Doubles,
+    subject_counts: Mapping[str, float],
+) -> Iterator[_Part]:
+    """Yield the training heads' deltas of `result`, and the encoder's `coefficients`."""
+    code = assignment.code
+    assert code is not None
+    for task, terms in result.tasks.items():
+        delta, count = terms["training_delta"], subject_counts[task]
+        yield _Part(
+            delta,
+            size=float(np.linalg.norm(delta)),
+            usual_size=0.2 * _get_effective_count(assignment, task, count),
+            limit=_compute_training_delta_limit(assignment, task, count, len(delta)),
+        )
+    sizes = [tensor.size for tensor in reduce_layout(layout, code.subspace).tensors]
+    # Sampling noise dominates a delta, so a site's is that of the sum over the root of its weight.
+    weight = math.fsum(assignment.task_shares.values())
+    yield _Part(
+        coefficients,
+        size=math.sqrt(np.mean(np.square(coefficients / np.repeat(result.step_scales, sizes)))),
+        usual_size=math.sqrt(np.average(np.square(code.expected_rms), weights=sizes) / weight),
+        limit=compute_delta_limit(assignment),
+    )
+
+
+def _compute_training_delta_limit(assignment: Assignment, task: str, count: float, length: int) -> float:
+    """The steps and their noise grow with the rate and the step count, and as the embeddings shrink."""
+    directive = assignment.directive
+    is_binary = directive.tasks[task].type == "binary"
+    curvature = directive.squared_errors.get(task, DEFAULT_SQUARED_ERROR) if is_binary else 1.0
+    noise = (
+        _TRAINING_NOISE_LIMIT
+        * math.sqrt(length / directive.noise_site_counts[task])
+        / math.pow(curvature, 0.7)
+    )
+    steps = assignment.clip_factor * _TRAINING_DELTA_LIMIT * (count + NOISE_SUBJECT_COUNT)
+    rate_sum = max(directive.training.head_learning_rate * directive.training.step_count, 5)
+    return rate_sum * (steps + noise) / min(directive.embedding_norm, 1)

@@ -32,7 +32,7 @@ from mtfed.site.privacy_ledger import (
     open_ledger,
 )
 from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_privately
-from mtfed.site.rounds.bounds import bound_result
+from mtfed.site.rounds.bounds import bound_result, clip_deltas
 from mtfed.site.state import SiteState
 
 _TRANSFER_FACTOR = 1.5
@@ -153,6 +153,7 @@ class SiteTrainer:
         self.definition = definition
         self.data = data
         self._label_counts = data.label_counts
+        self._subject_counts = data.label_counts | data.admission.noisy_counts
         with translate_errors(DeclineReason.POLICY):
             configuration.policy.check_encoder(definition)
         with translate_errors(DeclineReason.MODEL_MISMATCH):
@@ -231,7 +232,8 @@ class SiteTrainer:
         )
         torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
         with translate_errors(DeclineReason.TRAINING_ERROR):
-            return self._trainer.train_round(inputs)
+            result = self._trainer.train_round(inputs)
+            return clip_deltas(self.definition.layout, assignment, result, self._subject_counts)
 
     def _list_protected_tasks(self, assignment: Assignment) -> set[str]:
         """Return the tasks whose class minimum is left to the round's key holders."""
@@ -250,13 +252,12 @@ class SiteTrainer:
         """Return the update for a result of `run_round`."""
         classes = self.data.admission.classes
         counts = {task: count for task, count in classes.counts.items() if task in result.tasks}
-        subject_counts = self._label_counts | self.data.admission.noisy_counts
         seed = hash_bytes(encode([self.data.secret_seed, "rounding", assignment.round_number]))
         with translate_errors(DeclineReason.TRAINING_ERROR):
             return encode_update(
                 self.definition.layout,
                 assignment,
-                bound_result(self.definition.layout, assignment, result, subject_counts),
+                bound_result(self.definition.layout, assignment, result, self._subject_counts),
                 site_id=site_id,
                 classes=msgspec.structs.replace(classes, counts=counts),
                 generator=np.random.default_rng(int(seed, 16)),

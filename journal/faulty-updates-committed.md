@@ -1,0 +1,16 @@
+# A faulty site's updates were sometimes committed
+
+**Found by** a reading of the project's own records: two tests had been loosened and seeded until they passed.
+
+**How it showed.** At 8 bits, residues that were scaled by 1,000 with a valid checksum were found with a probability of .74 per round for the smallest of 60 sites. Until then they were committed. A site with a fifth of
+the weight was never found.
+
+**Cause.** The test compared 16 noisy samples with a threshold that had to spare correct sites.
+
+**Fix.** Each update [proves the bound](correct-sites-named-as-faulty.md#the-proof) that its site has computed from the result. A trial accepts a random residue with a probability of at most one half,
+and there are 96. Where the bound is too high for that, the faulty residues overflow their blocks, and the follow-up's wider range lowers the bound.
+
+**Cost.** That of the proof. A suspended site's tasks still lose its data.
+
+**Tests.** `test_scaled_residues_of_a_site_of_any_weight_are_never_committed` in `tests/masking/test_faulty_sites.py` requires the original sequence again: refused, refused and named, committed. No test
+in that file seeds the masks, and those of residues have the default policy and its noise.

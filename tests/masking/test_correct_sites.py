@@ -1,0 +1,83 @@
+"""A site that runs the unchanged program on valid data is never flagged, suspected or suspended."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from mtfed.model.training.trainer import LocalTrainer
+from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.learning import AggregationSettings, TrainingSettings
+from mtfed.protocol.settings import CodecSettings, Settings
+from mtfed.site.configuration import Policy
+from tests.learning.cohort import TASKS, Cohort, create_federation
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+
+
+def commit_versions(federation, version_count):
+    """Only an overflow may refuse a round, and every update must be committed without a flag."""
+    last_version, last_round = federation.manifest.version + version_count, 16 + 2 * version_count
+    for _ in range(last_round):
+        plan = federation.open_round()
+        payloads = {site_id: federation.create_payload(plan, site_id) for site_id in plan.members}
+        try:
+            manifest = federation.commit_round(plan, payloads)
+        except RoundRefusedError as error:
+            assert error.reason in (RefusalReason.IMPLAUSIBLE_SUM, RefusalReason.BELOW_CLASS_MINIMUM), error
+            continue
+        assert len(manifest.receipts) == len(federation.label_counts)
+        assert not any(receipt.summary.is_scaled_down for receipt in manifest.receipts)
+        if manifest.version == last_version:
+            return
+    raise AssertionError(f"version {last_version} was not committed")
+
+
+def test_small_sites_without_a_positive_take_part_from_the_first_round(tmp_path):
+    sites = Cohort(3000, seed=1).split_sites(9)
+    for index, site in enumerate(Cohort(80, seed=2).split_sites(6).values()):
+        site.training.labels["common"][:] *= 0
+        sites[f"small-{index}"] = site
+    commit_versions(create_federation(tmp_path, sites, tasks={"common": TASKS["common"]}, policy=Policy()), 3)
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"training": TrainingSettings(step_count=200)},
+        {"training": TrainingSettings(encoder_noise=1000), "codec": CodecSettings(uplink_bits=8)},
+        {"training": TrainingSettings(head_learning_rate=1.5, batch_size=1)},
+        {"aggregation": AggregationSettings(clip_factor=1)},
+    ],
+    ids=["step_count", "encoder_noise", "head_learning_rate", "clip_factor"],
+)
+def test_no_accepted_setting_makes_a_correct_site_faulty(settings, tmp_path):
+    federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6), policy=Policy())
+    federation.apply_settings(Settings(tasks=TASKS, **settings))
+    commit_versions(federation, 4)
+
+
+@pytest.mark.parametrize("site_count", [4, 6], ids=["unmasked", "masked"])
+@pytest.mark.parametrize("bits", [8, 16])
+@pytest.mark.parametrize("factor", [30, 1e4, 1e12])
+def test_results_that_have_no_natural_bound_are_accepted_at_any_size(
+    factor, bits, site_count, tmp_path, monkeypatch
+):
+    """The local steps and the rows per subject depend on the data and on a custom encoder."""
+    federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(site_count), policy=Policy())
+    federation.apply_settings(Settings(tasks=TASKS, codec=CodecSettings(uplink_bits=bits)))
+    commit_versions(federation, 1)
+    train_round, trainers = LocalTrainer.train_round, []
+
+    def train_large_result(trainer, inputs):
+        trainers.append(trainer)
+        result = train_round(trainer, inputs)
+        if trainer is not trainers[0]:
+            return result
+        for terms in result.tasks.values():
+            terms["training_delta"] *= factor
+            terms["row_count"] *= factor
+        return dataclasses.replace(result, coefficients=np.float32(factor) * result.coefficients)
+
+    monkeypatch.setattr(LocalTrainer, "train_round", train_large_result)
+    commit_versions(federation, 2)
