@@ -11,10 +11,10 @@ from sklearn.metrics import roc_auc_score
 
 from mtfed.aggregation.lending import _WEIGHT_VARIANCE
 from mtfed.aggregation.planning import create_assignment
-from mtfed.aggregation.terms import create_terms, flatten_terms
+from mtfed.aggregation.terms import create_terms
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import get_head, get_training_head
-from mtfed.model.training.head_terms import HeadRows, compute_head_terms
+from mtfed.model.training.head_terms import HeadRows, add_head_terms
 from mtfed.protocol.learning import TaskSettings, TrainingSettings
 from mtfed.protocol.settings import Settings
 from tests.aggregation.federation import DEFINITION, LAYOUT, STEP_SCALE, Federation
@@ -52,7 +52,7 @@ def create_site_terms(federation, directive, name, embeddings, labels):
         weights=torch.ones(len(labels)),
         subject_indexes=np.arange(len(labels)),
     )
-    flatten_terms(terms["head"])[:] = compute_head_terms(name, federation.model, directive, rows)
+    add_head_terms(terms, name, federation.model, directive, rows)
     outputs = embeddings @ head[:-1] + head[-1]
     terms["subject_count"] = terms["row_count"] = len(labels)
     terms["squared_error_sum"] = np.square(labels - (expit(outputs) if is_binary else outputs)).sum()

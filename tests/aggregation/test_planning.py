@@ -101,7 +101,9 @@ def test_an_overstated_count_is_capped(task):
     for count in (10**6, 10**12):
         federation.label_counts[SITE_IDS[0]][task] = count
         plans.append(federation.plan_round())
-    assert plans[0] == replace(plans[1], members=plans[0].members)
+    cycle = replace(plans[1].learning_state.cycle, label_counts=plans[0].learning_state.cycle.label_counts)
+    state = replace(plans[1].learning_state, cycle=cycle)  # Growth is measured on the uncapped counts.
+    assert plans[0] == replace(plans[1], members=plans[0].members, learning_state=state)
     assert plans[0].members[SITE_IDS[0]].label_counts == plans[1].members[SITE_IDS[0]].label_counts
     assert plans[0].members[SITE_IDS[0]].label_counts[task] < 10**6
 

@@ -6,6 +6,7 @@ import math
 
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import create_assignment
@@ -202,6 +203,54 @@ def test_sites_that_return_after_an_early_outage_start_one_cycle(converged_feder
     assert federation.run_rounds(round_count, site_ids=SITE_IDS[3:]) == []
     assert federation.manifest.heads["rare"].changed_version == 1
     assert federation.finish_cycle() + federation.finish_cycle() == [CycleReason.RETURN]
+
+
+def test_a_head_is_stale_after_an_outage_from_any_version_until_a_cycle_trains_it(converged_federation):
+    last_version, federation = (
+        converged_federation.manifest.heads["rare"].changed_version,
+        ValidatingFederation(),
+    )
+    for version in range(1, last_version):
+        federation.run_rounds(1)
+        outage = copy.deepcopy(federation)
+        assert outage.finish_cycle(site_ids=SITE_IDS[3:]) + outage.run_rounds(1) == []
+        heads = outage.manifest.heads
+        assert (heads["rare"].state, heads["rare"].changed_version) == ("stale", version)
+        assert heads["common"].state == "converged"
+        assert outage.finish_cycle() + outage.run_rounds(3) == [CycleReason.RETURN]
+        assert outage.manifest.heads["rare"].state == "converged"
+
+
+def test_a_head_that_returns_for_only_the_last_round_is_not_converged(converged_federation):
+    last_version, federation = (
+        converged_federation.manifest.heads["rare"].changed_version,
+        ValidatingFederation(),
+    )
+    federation.run_rounds(last_version // 2)
+    federation.run_rounds(last_version - 1 - federation.manifest.version, site_ids=SITE_IDS[3:])
+    assert federation.run_rounds(2) == []
+    assert (federation.manifest.heads["rare"].changed_version, federation.manifest.stale_tasks) == (
+        last_version,
+        ("rare",),
+    )
+    assert federation.finish_cycle() == [CycleReason.RETURN]
+
+
+def test_the_last_cycle_of_an_earlier_release_is_followed_by_one_that_trains_every_head(federation):
+    state = federation.manifest.learning_state
+    state = replace(state, cycle=replace(state.cycle, head_lags=UNSET))
+    federation.manifest = replace(federation.manifest, learning_state=state)
+    assert federation.finish_cycle(site_ids=SITE_IDS[3:]) + federation.run_rounds(1) == [CycleReason.START]
+    assert federation.manifest.stale_tasks == ("rare",)
+    assert federation.finish_cycle() == [CycleReason.RETURN]
+
+
+def test_the_growth_of_a_site_above_the_count_cap_starts_a_cycle():
+    label_counts = {site_id: {"common": 100} for site_id in SITE_IDS} | {SITE_IDS[0]: {"common": 1500}}
+    federation = ValidatingFederation(label_counts=label_counts)
+    federation.finish_cycle()
+    label_counts[SITE_IDS[0]]["common"] *= 10
+    assert federation.run_rounds(2) == [CycleReason.GROWTH]
 
 
 def test_a_lasting_rise_of_the_loss_starts_one_cycle(federation):

@@ -9,7 +9,7 @@ import torch
 from mtfed.aggregation.terms import NOISE_SCALE, flatten_terms
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.training.influence import clip_errors, estimate_selection_bias
-from mtfed.model.training.sampling import MAXIMUM_HEAD_SUBJECT_COUNT, RowSampler
+from mtfed.model.training.sampling import RowSampler
 from mtfed.model.training.targets import compute_targets
 from mtfed.site.configuration import Policy
 from mtfed.site.rounds.admission import admit_tasks
@@ -23,10 +23,12 @@ from tests.model.training_setup import (
     train_round,
 )
 
+HEAD_SUBJECT_LIMIT = 4096
+
 
 def create_skewed_dataset():
     """Subject 0 has 300 positive rows, and 11 others have one each."""
-    dataset = create_dataset(3 * MAXIMUM_HEAD_SUBJECT_COUNT)
+    dataset = create_dataset(3 * HEAD_SUBJECT_LIMIT)
     dataset = dataclasses.replace(dataset, subject_ids=np.maximum(dataset.subject_ids - 299, 0))
     dataset.labels["level"][:] = dataset.subject_ids < 12
     dataset.labels["days"][dataset.subject_ids >= 30] = np.nan
@@ -51,7 +53,7 @@ def train_with_minimum(directory, dataset, minimum, *, is_masked=False, **direct
 @pytest.mark.parametrize(("step_count", "batch_size"), [(1, 1), (3, 1), (200, 1), (10, 32)])
 def test_every_sample_has_the_minimum_of_each_class_before_it_may_stop(step_count, batch_size):
     dataset, tasks = create_skewed_dataset(), {"level": 0.0, "days": 1.0}
-    sampler = RowSampler(dataset)
+    sampler = RowSampler(dataset, HEAD_SUBJECT_LIMIT)
     for generator in np.random.default_rng(0).spawn(10):
         batches = sampler.draw_batches(
             tasks, generator, step_count=step_count, minimum_batch_size=batch_size, minimum_subject_count=11
@@ -67,9 +69,9 @@ def test_every_sample_has_the_minimum_of_each_class_before_it_may_stop(step_coun
 
 
 def test_the_added_positives_do_not_bias_the_prevalence():
-    dataset = create_dataset(3 * MAXIMUM_HEAD_SUBJECT_COUNT)
+    dataset = create_dataset(3 * HEAD_SUBJECT_LIMIT)
     dataset.labels["level"][:] = dataset.subject_ids < 12
-    sampler = RowSampler(dataset)
+    sampler = RowSampler(dataset, HEAD_SUBJECT_LIMIT)
     samples = [
         sampler.draw_head_sample({"level": 1}, item, 11) for item in np.random.default_rng(0).spawn(100)
     ]
@@ -111,7 +113,7 @@ def test_clipping_keeps_the_prevalence_of_a_binary_task(tmp_path):
     dataset.labels["level"][:] = (dataset.subject_ids < 6) | np.isin(np.arange(600), np.arange(60, 260, 10))
     exact, clipped = (train_with_minimum(tmp_path, dataset, minimum)[1].tasks["level"] for minimum in (0, 11))
     assert clipped["squared_error_sum"] < exact["squared_error_sum"]
-    sampler = RowSampler(dataset)
+    sampler = RowSampler(dataset, HEAD_SUBJECT_LIMIT)
     sample = sampler.draw_head_sample({"level": 1}, np.random.default_rng(0), 11)
     targets = compute_targets(
         sampler, define_federation(tmp_path)[1], create_directive(["level"]), sample, None, 11

@@ -14,8 +14,8 @@ from mtfed.codec import Model, compute_training_encoder, hash_model
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.encoders.encoder import Encoder, load_encoder
 from mtfed.model.evaluation import compute_outputs, evaluate_model
-from mtfed.model.training.head_terms import HeadRows, compute_head_terms
-from mtfed.model.training.sampling import HEAD_ROWS_PER_SUBJECT, MAXIMUM_HEAD_SUBJECT_COUNT, RowSampler
+from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
+from mtfed.model.training.sampling import HEAD_ROWS_PER_SUBJECT, RowSampler
 from mtfed.protocol.learning import TaskState
 from tests.model.training_setup import (
     TASKS,
@@ -151,12 +151,12 @@ def test_batches_are_unbiased_for_a_task_that_labels_few_rows():
     assert np.mean(sample.weights[:, 0] > 0) >= 0.5
 
 
-@pytest.mark.parametrize("subject_count", [100, 3 * MAXIMUM_HEAD_SUBJECT_COUNT])
+@pytest.mark.parametrize("subject_count", [100, 3 * 4096])
 def test_a_head_sample_has_a_bounded_size_and_counts_every_row_equally(subject_count):
     subject_ids = np.repeat(np.arange(subject_count), np.where(np.arange(subject_count) % 2, 19, 1))
     dataset = dataclasses.replace(create_dataset(len(subject_ids)), subject_ids=subject_ids)
-    sample = RowSampler(dataset).draw_head_sample({"level": 10}, np.random.default_rng(0), 0)
-    sampled_count = min(subject_count, MAXIMUM_HEAD_SUBJECT_COUNT)
+    sample = RowSampler(dataset, 4096).draw_head_sample({"level": 10}, np.random.default_rng(0), 0)
+    sampled_count = min(subject_count, 4096)
     assert len(sample.rows) < 1.2 * HEAD_ROWS_PER_SUBJECT * sampled_count
     assert sample.weights.sum() == pytest.approx(sampled_count, rel=0.1)
     assert sample.weights[subject_ids[sample.rows] % 2 == 0].sum() / sampled_count == pytest.approx(
@@ -170,7 +170,8 @@ def test_a_subject_with_300_rows_has_a_bounded_part_of_a_heads_terms(trained):
     trainer = create_trainer(definition, SiteDataset(fill_labels(dataset, 400), dataset))
     result = train_round(trainer, model, task_states=dict.fromkeys(TASKS, TaskState(row_ratio=1)))
     for terms in result.tasks.values():
-        assert np.linalg.norm(flatten_terms(terms["head"])) == pytest.approx(SUBJECT_BOUND)
+        assert np.linalg.norm(terms["head"]["gradient"]) == pytest.approx(math.hypot(1, BIAS_INPUT))
+        assert np.linalg.norm(flatten_terms(terms["head"])) <= SUBJECT_BOUND * (1 + 1e-6)
 
 
 def test_an_expired_deadline_leaves_one_step_and_the_heads_whole_terms(trained):
@@ -291,12 +292,11 @@ def test_a_long_stay_keeps_its_whole_gradient_when_only_its_curvature_exceeds_th
     weight, risk = 4.0, 0.2
     base = Model(np.zeros(0, np.float32), {"level": np.float32([0, 0, math.log(risk / (1 - risk))])})
     rows = HeadRows(
-        subject_fraction=1,
         embeddings=torch.tensor([[1.0, 0]]),
         targets=torch.zeros(1),
         weights=torch.tensor([weight]),
         subject_indexes=np.zeros(1, np.intp),
     )
-    terms = compute_head_terms("level", base, create_directive(), rows)
+    terms = compute_subject_terms("level", base, create_directive(), rows)[0].numpy()
     assert terms[:3] == pytest.approx(weight * risk * np.array([1, 0, BIAS_INPUT]))
     assert np.linalg.norm(terms) == pytest.approx(SUBJECT_BOUND)

@@ -15,6 +15,7 @@ from mtfed.protocol.configuration import FederationConfiguration, ModelConfigura
 from mtfed.protocol.definition import FeatureSpec, Subspace
 from mtfed.protocol.learning import TaskSettings, TrainingDirective, TrainingSettings
 from mtfed.protocol.settings import Settings
+from mtfed.site.rounds.bounds import clip_deltas
 from tests.aggregation.federation import Federation
 
 CODE_COUNT = 4
@@ -100,15 +101,17 @@ def train_rounds(definition, trainer, model, round_count, *, names=tuple(TASKS),
     retry_rms = ()
     while federation.manifest.version < round_count:
         plan = federation.plan_round(retry_rms=retry_rms)
+        assignment = create_assignment(plan, "site", seconds_remaining=1)
         inputs = create_round(
             federation.model,
-            create_assignment(plan, "site", seconds_remaining=1).directive,
+            assignment.directive,
             round_number=plan.round_number,
             subspace=plan.code.subspace,
             anchors=anchors or {},
         )
+        result = clip_deltas(definition.layout, assignment, trainer.train_round(inputs), label_counts["site"])
         try:
-            federation.commit_results(plan, {"site": trainer.train_round(inputs)})
+            federation.commit_results(plan, {"site": result})
             retry_rms = ()
         except RangeOverflowError as error:
             assert not retry_rms, "the round after an overflow must commit"

@@ -58,7 +58,7 @@ def test_a_slow_large_site_trains_on_fewer_rows_in_the_same_direction(cause, tmp
     assert counts[False] < 0.6 * full_counts[False]
     assert np.corrcoef(result.coefficients, full.coefficients)[0, 1] > 0.4
     for task, terms in result.tasks.items():
-        assert terms["subject_count"] < 0.5 * full.tasks[task]["subject_count"]
+        assert terms["subject_count"] == full.tasks[task]["subject_count"]
         means = (item["head"]["norm_sum"] / item["subject_count"] for item in (terms, full.tasks[task]))
         assert next(means) == pytest.approx(next(means), rel=0.4)
 

@@ -92,7 +92,9 @@ def _check_quorums(manifest: Manifest) -> Iterator[str]:
         is_released = all(task in answer.summary.tasks for answer in manifest.answers or ())
         if manifest.answers and is_released and len(sites) < head.quorum:
             yield f"the masks of head {task} were released with {len(sites)} updates, below its quorum"
-        if head.is_stale != (len(sites) < head.quorum or (bool(head.is_below_minimum) and not is_released)):
+        is_withheld = bool(head.is_below_minimum) and not is_released
+        is_outdated = bool(head.is_outdated) and manifest.step_hash == codec.UNCHANGED_STEP_HASH
+        if head.is_stale != (len(sites) < head.quorum or is_withheld or is_outdated):
             state = "stale" if head.is_stale else "fresh"
             yield f"head {task} is {state} with {len(sites)} updates and a quorum of {head.quorum}"
         listed_sites = (set(head.site_weights), set(head.withheld_sites))

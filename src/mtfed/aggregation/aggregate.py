@@ -4,7 +4,7 @@ The step, the model and the optimizer state use only `+ - * / sqrt`, exactly or 
 are bit-exact on any CPU. `exp`, `log` and vectorized sums affect only the learning state and the metrics.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec import UNSET
@@ -15,10 +15,10 @@ from mtfed.aggregation.answers import Release, combine_answers
 from mtfed.aggregation.heads import FreshHead, measure_embedding_norm, update_heads
 from mtfed.aggregation.optimizer import Transform, compute_encoder_step, create_optimizer
 from mtfed.aggregation.planning import compute_quorums
-from mtfed.aggregation.schedule import advance_cycle
+from mtfed.aggregation.schedule import advance_cycle, list_outdated_tasks
 from mtfed.aggregation.shift import advance_validations
 from mtfed.aggregation.sums import ReadPayload, RoundSums, UpdateSum, list_task_sites
-from mtfed.aggregation.weights import compute_site_weight, normalize_weights
+from mtfed.aggregation.weights import MAXIMUM_LABEL_COUNT, compute_site_weight, normalize_weights
 from mtfed.codec import UNCHANGED_STEP, Model, apply_step, derive_sign_seed, encode_step, hash_model
 from mtfed.protocol.base import Buffer, Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition
@@ -100,11 +100,11 @@ def aggregate_round(
     sums = update_sum.decode_sums(tasks, release.mask_sums)
 
     # From here on, no site's values are read. The label counts are those that the plan has published.
-    counts = {
-        task: {site_id: plan.members[site_id].label_counts[task] for site_id in task_sites[task]}
-        for task in sums.tasks
+    counts = {task: _list_subject_counts(plan, task, task_sites[task]) for task in sums.tasks}
+    delivered = {
+        task: sum(counts[task].values()) / sum(_list_subject_counts(plan, task, plan.members).values())
+        for task in counts
     }
-    delivered = {task: sum(counts[task].values()) / plan.total_label_counts[task] for task in counts}
     step, state, fresh_heads = UNCHANGED_STEP, None, {}
     if plan.code is not None:
         fresh_heads = update_heads(layout, plan, parent, sums.tasks, delivered)
@@ -132,10 +132,12 @@ def aggregate_round(
 
     changed_versions = _list_changed_versions(parent_manifest, parent)
     head_records, validations = {}, advance_validations(plan, sums.tasks, delivered)
+    outdated_tasks = list_outdated_tasks(plan, parent_manifest)
     for task, site_ids in task_sites.items():
         record = HeadRecord(
             quorum=plan.quorums.heads[task],
-            is_stale=task not in sums.tasks,
+            is_stale=task not in sums.tasks or task in outdated_tasks,
+            is_outdated=task in outdated_tasks or UNSET,
             changed_version=changed_versions.get(task, 0),
         )
         if record.is_stale:
@@ -143,7 +145,9 @@ def aggregate_round(
             head_records[task] = replace(
                 record,
                 withheld_sites=tuple(site_ids),
-                is_below_minimum=task in release.tasks_below_minimum or was_below_minimum or UNSET,
+                is_below_minimum=task in release.tasks_below_minimum
+                or (was_below_minimum and task not in sums.tasks)
+                or UNSET,
             )
             continue
         validation = validations[task].summary if task in validations else None
@@ -201,6 +205,16 @@ def _weigh_updates(plan: RoundPlan, receipts: Sequence[Receipt]) -> tuple[Includ
     return tuple(
         IncludedUpdate(receipt=by_site[site_id], weight=weights[site_id]) for site_id in sorted(by_site)
     )
+
+
+def _list_subject_counts(plan: RoundPlan, task: str, site_ids: Iterable[str]) -> dict[str, int]:
+    """Return the uncapped count of those of `site_ids` that train `task`. A head's sum has every subject."""
+    members = {site_id: plan.members[site_id] for site_id in site_ids}
+    return {
+        site_id: min(member.uncapped_counts.get(task, member.label_counts[task]), MAXIMUM_LABEL_COUNT)
+        for site_id, member in members.items()
+        if task in member.label_counts
+    }
 
 
 def _list_changed_versions(manifest: Manifest, model: Model) -> dict[str, int]:

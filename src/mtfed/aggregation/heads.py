@@ -31,6 +31,7 @@ from mtfed.aggregation.terms import (
     PROBE_COUNT,
     Doubles,
     Terms,
+    compute_noise_scale,
 )
 from mtfed.codec import Model, Vector, get_head, get_training_head
 from mtfed.protocol.definition import Layout
@@ -53,6 +54,11 @@ _TRACE_FRACTION = 0.25
 _MEAN_SHRINKAGE = 1.5
 _MAXIMUM_STEP_NORMS = {"binary": 2.0, "regression": 1.0}
 """The most that a step can change a row's logit or standardized output. Noisy curvature can be near zero."""
+_CLIPPED_NOISE_RATIO = 2.0
+"""The target of a task's `clipped_sum`, relative to its noise."""
+_UNIT_CHANGE_RANGE = (0.9, 2.0)
+_MAXIMUM_UNIT_FACTOR = 8.0
+"""At this factor, a regression's bound is about that of the standardized labels themselves."""
 _MAXIMUM_NORM_RATIO = 2.0
 """No head steps while the embeddings are this much longer than the plan assumes. The step would overshoot."""
 
@@ -66,16 +72,18 @@ class FreshHead:
     lending_tasks: tuple[str, ...]
 
 
-def get_units(task: TaskSettings, squared_error: float | None, row_ratio: float) -> tuple[float, float]:
+def get_units(task: TaskSettings, squared_error: float | None, state: TaskState) -> tuple[float, float]:
     """Return the divisors of a row's error and of its curvature, which bring a subject's term to about 1.
 
     The rows of a long stay all err in one direction in a regression task. Clipping that subject's term
-    would bias the head toward short stays, so the divisors grow with `row_ratio`.
+    would bias the head toward short stays, so the divisors grow with the row ratio. They grow further with
+    the state's `unit_factor`, which `_adapt_unit_factor` takes from the subjects that are still clipped.
     """
+    factor = state.unit_factor or 1.0
     if task.type == "binary":
-        return 1.0, 0.5
-    root = math.sqrt(max(row_ratio, 1))
-    factor = root * math.sqrt(root)
+        return factor, 0.5 * factor
+    root = math.sqrt(max(state.row_ratio, 1))
+    factor *= root * math.sqrt(root)
     return ERROR_LIMIT * math.sqrt(squared_error or 1) * factor, 4 * factor
 
 
@@ -99,7 +107,7 @@ def update_heads(
     pooled_row = sum(
         (sums[task]["head"]["bias_curvatures"] for task in sorted(sums)), np.zeros(layout.head_size)
     )
-    pooled_mean = BIAS_INPUT * pooled_row[:-1] / max(pooled_row[-1], 2 * NOISE_SCALE)
+    pooled_mean = BIAS_INPUT * pooled_row[:-1] / max(pooled_row[-1], 2 * _get_largest_noise_scale(sums))
     assumed_norm = plan.learning_state.embedding_norm or 0
     has_norm = (measure_embedding_norm(plan, sums) or 0) < _MAXIMUM_NORM_RATIO * assumed_norm
     return {
@@ -113,10 +121,26 @@ def measure_embedding_norm(plan: RoundPlan, sums: Mapping[str, Terms]) -> float 
     previous = plan.learning_state.embedding_norm or None
     if not sums:
         return previous
-    prior_count = NOISE_SCALE / NORM_FACTOR
+    prior_count = _get_largest_noise_scale(sums) / NORM_FACTOR
     norm_sum = math.fsum(float(terms["head"]["norm_sum"]) for terms in sums.values()) / NORM_FACTOR
     count = math.fsum(max(float(terms["subject_count"]), 0) for terms in sums.values())
     return (previous or 1) * min(max((norm_sum + prior_count) / (count + prior_count), 0.25), 4)
+
+
+def _get_largest_noise_scale(sums: Mapping[str, Terms]) -> float:
+    return max(map(compute_noise_scale, sums.values()), default=NOISE_SCALE)
+
+
+def _adapt_unit_factor(settings: TaskSettings, state: TaskState, terms: Terms) -> float:
+    """Return the next `unit_factor`, at which the bound biases the gradient about as much as the noise does.
+
+    A binary error is at most 1, so only a subject with several rows can exceed the bound.
+    """
+    target = _CLIPPED_NOISE_RATIO * compute_noise_scale(terms)
+    change = math.sqrt(math.sqrt(max(float(terms["clipped_sum"]), 0) / target))
+    factor = (state.unit_factor or 1.0) * min(max(change, _UNIT_CHANGE_RANGE[0]), _UNIT_CHANGE_RANGE[1])
+    limit = min(state.row_ratio, _MAXIMUM_UNIT_FACTOR) if settings.type == "binary" else _MAXIMUM_UNIT_FACTOR
+    return max(min(factor, limit), 1.0)
 
 
 def _update_head(
@@ -139,7 +163,7 @@ def _update_head(
         state = TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
     head: Vector | Doubles = get_head(layout, parent, task)
     prior = create_prior(layout, plan, parent, task)
-    squared_error_sum = max(float(terms["squared_error_sum"]), NOISE_SCALE)
+    squared_error_sum = max(float(terms["squared_error_sum"]), compute_noise_scale(terms))
     if state.warmup_round_count:
         # The training head of a task with few events is mostly noise, which the steps would remove slowly.
         kept_fraction = squared_error_sum / (squared_error_sum + _HALF_KEPT_EVENT_COUNT)
@@ -150,12 +174,14 @@ def _update_head(
         state = replace(state, warmup_round_count=state.warmup_round_count - 1)
     elif state.row_ratio and has_norm:  # Else the terms had provisional units.
         step, output_variance = _compute_step(
-            plan, task, head, get_training_head(layout, parent, task), terms["head"], prior, pooled_mean
+            plan, task, head, get_training_head(layout, parent, task), terms, prior, pooled_mean
         )
         head = head + compute_head_rate(settings, plan.rate) * delivered_fraction * step
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
         steps = (direction, *state.steps)[: PROBE_COUNT - 2]
         state = replace(state, steps=steps, output_variance=output_variance)
+    if task in parent.heads:
+        state = replace(state, unit_factor=_adapt_unit_factor(settings, state, terms))
     return FreshHead(
         head=head.astype(np.float32),
         training_head=training_head.astype(np.float32),
@@ -170,22 +196,23 @@ def _compute_step(
     task: str,
     head: Vector | Doubles,
     training_head: Vector,
-    terms: Terms,
+    task_terms: Terms,
     prior: Prior,
     pooled_mean: Doubles,
 ) -> tuple[Doubles, float]:
     """Return the whole step of `head`, and the variance of its outputs."""
     state, size = plan.learning_state, len(head) - 1
+    terms, noise_scale = task_terms["head"], compute_noise_scale(task_terms)
     error_unit, curvature_unit = get_units(
-        plan.settings.tasks[task], state.squared_errors.get(task), state.get_task(task).row_ratio
+        plan.settings.tasks[task], state.squared_errors.get(task), state.get_task(task)
     )
     norm, probes = state.embedding_norm or 1.0, create_probes(head, training_head, state.get_task(task))
     weights = norm * head[:-1].astype(np.float64)
-    curvature = curvature_unit * max(float(terms["bias_curvatures"][-1]), 2 * NOISE_SCALE) / BIAS_INPUT
+    curvature = curvature_unit * max(float(terms["bias_curvatures"][-1]), 2 * noise_scale) / BIAS_INPUT
 
     # The task's mean embedding, shrunk toward that of all tasks in proportion to its noise.
     offset = curvature_unit * terms["bias_curvatures"][:-1] / curvature - pooled_mean
-    noise = NOISE_SCALE * curvature_unit / curvature
+    noise = noise_scale * curvature_unit / curvature
     noise_energy = _MEAN_SHRINKAGE * size * noise * noise
     mean = pooled_mean + offset * (1 - noise_energy / max(compute_dot(offset, offset), noise_energy))
 
@@ -199,7 +226,7 @@ def _compute_step(
     hessian = hessian * np.outer(is_used, is_used) - curvature * np.outer(probed_mean, probed_mean)
     hessian = clip_eigenvalues(hessian)
 
-    damping = _DAMPING * curvature / size + _NOISE_DAMPING * NOISE_SCALE * error_unit
+    damping = _DAMPING * curvature / size + _NOISE_DAMPING * noise_scale * error_unit
     damped = (
         hessian + multiply_arrays(probes, prior.apply_precision(probes.T)) + damping * np.eye(PROBE_COUNT)
     )
@@ -208,11 +235,19 @@ def _compute_step(
     remaining_gradient = gradient - multiply_arrays(probes.T, probed_gradient)
     step -= remaining_gradient / (remaining_curvature + 1 / prior.variance + damping)
 
-    limit = _MAXIMUM_STEP_NORMS[plan.settings.tasks[task].type]
-    step *= limit / max(math.sqrt(compute_dot(step, step)), limit)
+    step = _limit_step(step, weights, _MAXIMUM_STEP_NORMS[plan.settings.tasks[task].type])
 
     probed_weights = multiply_arrays(probes, weights)
     output_variance = max(
         compute_dot(probed_weights, multiply_arrays(hessian, probed_weights)) / curvature, 0
     )
     return np.append(step / norm, -bias_gradient / curvature - compute_dot(mean, step)), output_variance
+
+
+def _limit_step(step: Doubles, weights: Doubles, limit: float) -> Doubles:
+    """Limit the norm of `step`, apart from its component that shrinks `weights` toward a constant head."""
+    shrinkage = min(max(-compute_dot(step, weights) / (compute_dot(weights, weights) or 1), 0), 1)
+    remainder = step + shrinkage * weights
+    return (
+        remainder * (limit / max(math.sqrt(compute_dot(remainder, remainder)), limit)) - shrinkage * weights
+    )

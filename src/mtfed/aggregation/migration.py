@@ -73,6 +73,7 @@ def _start_cycle(specification: ModelSpecification, parent: Manifest, *, has_hea
         label_counts=previous.label_counts if previous else {},
         reason=CycleReason.MIGRATION,
         retraining_count=previous.retraining_count if previous else UNSET,
+        head_lags={},
     )
 
 

@@ -7,6 +7,7 @@ arithmetic must be bit-exact on any CPU.
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from statistics import median_low
 from typing import ClassVar, Protocol
 
 import numpy as np
@@ -22,6 +23,14 @@ from mtfed.protocol.definition import Layout, Subspace
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.rounds import RoundPlan
 
+_FIRST_RADIUS = 0.08
+_RADIUS_RANGE = (0.02, 0.12)
+"""In step scales. The mean delta of large sites, whose local steps feel the curvature, is about 0.05."""
+_MINIMUM_RADIUS_RATE = 0.1
+"""The radius is divided by the root of the rate down to this, because the noise grows like that."""
+_RADIUS_GROWTH = 1.3
+_RADIUS_COSINE_GAIN = 1.5
+"""The radius is the last delta's size times the growth plus this multiple of the two deltas' cosine."""
 _MINIMUM_WHITENED_FRACTION = 0.01
 """A round whose whitened fraction is lower skips whitening."""
 _DECAY_TO_STEP_RATIO = 1.5
@@ -52,7 +61,8 @@ class Transform(Protocol):
 def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
     settings = plan.settings.aggregation
     return [
-        NesterovMomentum(settings.momentum, learning_rate=settings.learning_rate * plan.rate),
+        TrustRegion(settings.learning_rate, rate=plan.rate),
+        NesterovMomentum(settings.momentum, learning_rate=plan.rate),
         HashedGain(plan.hashed_gain),
         Whitening(settings.whitening_gain, fraction=plan.rate * plan.rate, damping=plan.whitening_damping),
         WeightDecay(plan.weight_decay),
@@ -106,6 +116,54 @@ def _clear_untrained_rows(step: EncoderStep, rounding_errors: Sequence[float]) -
             for index in np.flatnonzero(~step.parents[tensor.name].reshape(rows.shape).any(axis=1)):
                 if math.sqrt(sum_squares(rows[index]) / rows.shape[1]) < 2 * error:
                     rows[index] = 0
+
+
+@dataclass(frozen=True)
+class TrustRegion(Transform):
+    """Multiplies the mean delta by `gain`, and limits it to a radius that shrinks after an overshoot.
+
+    A small site extrapolates its short local steps, so its delta is proportional to the gradient, whatever
+    the curvature. Each overshoot would then cause a longer one. See journal/diverging-encoder-step.md.
+
+    A size or a cosine is the median over the tensors, because a sparse input layer has a large and noisy
+    delta in any round.
+    """
+
+    gain: float
+    rate: float
+    state_names: ClassVar[tuple[str, ...]] = ("last_delta",)
+
+    def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
+        last_delta = state["last_delta"]
+        factor = math.sqrt(max(self.rate, _MINIMUM_RADIUS_RATE))
+        smallest, largest = (radius / factor for radius in _RADIUS_RANGE)
+        radius = _FIRST_RADIUS / factor
+        if last_size := _measure_size(step, last_delta):
+            growth = _RADIUS_GROWTH + _RADIUS_COSINE_GAIN * _measure_cosine(step, last_delta)
+            radius = min(max(growth * last_size, smallest), largest)
+        step.delta *= np.float32(radius / max(_measure_size(step, step.delta), radius / self.gain))
+        last_delta[:] = step.delta
+
+
+def _measure_size(step: EncoderStep, delta: Vector) -> float:
+    """Return the median RMS of those tensors of `delta` that are not zero, in step scales."""
+    sizes = [
+        math.sqrt(energy / tensor.size) / scale
+        for (tensor, indexes), scale in zip(step.layout.iterate_slices(), step.step_scales, strict=True)
+        if (energy := sum_squares(delta[indexes]))
+    ]
+    return median_low(sizes or [0.0])
+
+
+def _measure_cosine(step: EncoderStep, last_delta: Vector) -> float:
+    """Return the median cosine with `last_delta`. A hashed matrix has none, because its subspace is new."""
+    cosines = []
+    for tensor, indexes in step.layout.iterate_slices():
+        first, second = step.delta[indexes], last_delta[indexes]
+        if tensor.name in step.parents and (energy := sum_squares(first) * sum_squares(second)):
+            product = (sum_squares(first + second) - sum_squares(first - second)) / 4
+            cosines.append(product / math.sqrt(energy))
+    return median_low(cosines or [0.0])
 
 
 @dataclass(frozen=True)

@@ -20,6 +20,7 @@ from mtfed.aggregation.schedule import (
 from mtfed.aggregation.segments import get_segment_formats
 from mtfed.aggregation.shift import select_validation_scope
 from mtfed.aggregation.weights import (
+    MAXIMUM_LABEL_COUNT,
     cap_label_counts,
     compute_noise_variances,
     compute_row_gain,
@@ -151,10 +152,15 @@ def plan_round(
     )
     untrained_tasks = tuple(task for task, head in base.heads.items() if head.is_untrained)
     event_count = math.fsum(event_counts.values())
+    uncapped_totals: Counter[str] = Counter()
+    for site_id, counts in capped_counts.items():
+        uncapped_totals.update(
+            {task: min(label_counts[site_id][task], MAXIMUM_LABEL_COUNT) for task in counts}
+        )
     cycle = plan_cycle(
         definition,
         base,
-        {task: total for task, total in totals.items() if total and task not in untrained_tasks},
+        {task: total for task, total in uncapped_totals.items() if task not in untrained_tasks},
         event_count=event_count,
         retraining_count=retraining_count,
     )

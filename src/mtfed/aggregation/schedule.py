@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from mtfed.codec import UNCHANGED_STEP_HASH
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import AggregationSettings, Cycle, CycleReason, TaskSettings
 from mtfed.protocol.manifest import Manifest
@@ -49,6 +50,8 @@ _GROWTH_FACTOR = 1.2
 """A cycle starts when a task delivers this multiple of the count that it had at the last start."""
 _RETURN_FACTOR = 2
 """A cycle starts when a task delivers this multiple of the mean count that the last cycle trained on."""
+_MAXIMUM_HEAD_LAG = 0.1
+"""A head that ends a cycle with a longer lag, relative to the peak rate, is outdated."""
 _SHIFT_ROUND_COUNT = 3
 """A cycle starts after this many consecutive checks in which a task's loss exceeds its threshold."""
 
@@ -68,8 +71,8 @@ def plan_cycle(
         age, event_count
     )
     reason: CycleReason | None
-    if cycle is None or cycle.reason is UNSET:
-        # An earlier release has no such cycle, and its heads are biased.
+    if cycle is None or cycle.head_lags is UNSET:
+        # The heads of an earlier release can be biased, or belong to an earlier encoder.
         reason, peak_rate = CycleReason.START, max(peak_rate, FINE_TUNING_PEAK_RATE)
     elif reason := _find_restart_reason(cycle, base, label_counts, retraining_count):
         is_fine_tuning = (
@@ -90,7 +93,29 @@ def plan_cycle(
         label_counts=label_counts,
         reason=reason,
         retraining_count=retraining_count,
+        head_lags={},
     )
+
+
+def list_outdated_tasks(plan: RoundPlan, base: Manifest) -> set[str]:
+    """Return the tasks whose head was not fitted to the encoder with which the cycle has ended.
+
+    Such a head missed the last training round, or returned too late to follow the encoder's earlier steps.
+    """
+    cycle = plan.learning_state.cycle
+    if cycle is None or not cycle.has_ended:
+        return set()
+    lags, is_last_trained_version = cycle.head_lags or {}, base.step_hash != UNCHANGED_STEP_HASH
+    return {
+        task
+        for task, head in base.heads.items()
+        if head.changed_version
+        and (
+            head.is_outdated
+            or (is_last_trained_version and head.is_stale)
+            or lags.get(task, 0) > _MAXIMUM_HEAD_LAG * cycle.peak_rate
+        )
+    }
 
 
 def _find_restart_reason(
@@ -107,7 +132,8 @@ def _find_restart_reason(
         return CycleReason.GROWTH
     trained = cycle.trained_counts or {}
     if cycle.has_ended and any(
-        count > _RETURN_FACTOR * trained.get(task, 0) for task, count in delivered.items()
+        count > _RETURN_FACTOR * trained.get(task, 0) or base.heads[task].is_outdated
+        for task, count in delivered.items()
     ):
         return CycleReason.RETURN
     return CycleReason.SHIFT if (cycle.shifted_round_count or 0) >= _SHIFT_ROUND_COUNT else None
@@ -128,7 +154,13 @@ def advance_cycle(
         + plan.rate / rate_sum * (delivered_counts.get(task, 0) - previous.get(task, 0))
         for task in plan.settings.tasks
     }
-    return replace(cycle, rate_sum=rate_sum, trained_counts=trained_counts)
+    head_lags = dict(cycle.head_lags or {})
+    for task, settings in plan.settings.tasks.items():
+        if task not in delivered_counts:
+            head_lags[task] = head_lags.get(task, 0) + plan.rate
+        elif task in head_lags:
+            head_lags[task] *= 1 - compute_head_rate(settings, plan.rate)
+    return replace(cycle, rate_sum=rate_sum, trained_counts=trained_counts, head_lags=head_lags)
 
 
 def compute_rate(cycle: Cycle, base_version: int, event_count: float) -> float:

@@ -5,6 +5,7 @@ encoded, masked and summed.
 """
 
 import functools
+import math
 from typing import Any
 
 import numpy as np
@@ -25,6 +26,9 @@ SUBJECT_BOUND = 1.1
 """The largest norm of one subject's part of the `head` field."""
 NOISE_SCALE = 2 * SUBJECT_BOUND
 """The standard deviation of the noise in each value of a task's summed `head` field."""
+CLIPPED_FACTOR = 0.5
+"""A subject adds this multiple of its gradient's relative excess over the bound to `clipped_sum`, for an
+excess of up to 1."""
 ERROR_LIMIT = 2.5
 """A regression error of this many times the task's RMS error counts like a binary error of 1."""
 COUNT_NAMES = ("site_count", "subject_count", "perturbed_site_count", "perturbed_subject_count")
@@ -50,6 +54,8 @@ def get_terms_type(head_size: int | None) -> np.dtype[np.void]:
             ("subject_count", "<f8"),
             ("row_count", "<f8"),
             ("squared_error_sum", "<f8"),  # Of the subjects' mean squared errors.
+            ("clipped_sum", "<f8"),  # See `CLIPPED_FACTOR`.
+            ("excess_noise_variance", "<f8"),  # From sites that send a sample, in units of `NOISE_SCALE`².
             ("head", head),
             ("training_delta", "<f8", (head_size,)),  # Times `subject_count`.
         ]
@@ -58,6 +64,11 @@ def get_terms_type(head_size: int | None) -> np.dtype[np.void]:
 
 def create_terms(head_size: int | None) -> Terms:
     return np.zeros((), get_terms_type(head_size))
+
+
+def compute_noise_scale(terms: Terms) -> float:
+    """Return the standard deviation of the noise in each value of the `head` field of a task's sum."""
+    return NOISE_SCALE * math.sqrt(1 + max(float(terms["excess_noise_variance"]), 0))
 
 
 def flatten_terms(terms: Terms) -> Doubles:

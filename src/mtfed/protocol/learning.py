@@ -85,6 +85,8 @@ class TaskState(Struct, frozen=True, kw_only=True):
     output_variance: NonNegative = 0.0
     warmup_round_count: Count = 0
     """The number of further rounds in which the head follows its training head."""
+    unit_factor: Factor | UnsetType = UNSET
+    """It widens the bound on a subject's term, so that few subjects are clipped. Unset means 1."""
 
 
 class TrainingDirective(Struct, frozen=True, kw_only=True):
@@ -120,7 +122,7 @@ class CycleReason(enum.StrEnum):
     NEW_TASK = "new_task"
     GROWTH = "growth"
     RETURN = "return"
-    """A task's sites are back, after they missed most of the last cycle."""
+    """A task's sites are back, after they missed the end or most of the last cycle."""
     SHIFT = "shift"
 
 
@@ -149,6 +151,9 @@ class Cycle(Struct, frozen=True, kw_only=True):
     trained_counts: dict[Name, NonNegative] | UnsetType = UNSET
     """The mean of those counts over the cycle's rounds, weighted by their rates."""
     rate_sum: NonNegative | UnsetType = UNSET
+    head_lags: dict[Name, NonNegative] | UnsetType = UNSET
+    """For each head that has missed rounds of the cycle: the sum of their rates, less what its later steps
+    have made up for. It is unset in a cycle of release 0.3.1 or earlier."""
     validations: dict[Name, TaskValidation] | UnsetType = UNSET
     """It is set after the cycle's end."""
 

@@ -26,7 +26,7 @@ class IncludedUpdate(Struct, frozen=True, kw_only=True):
 class HeadRecord(Struct, frozen=True, kw_only=True):
     quorum: PositiveCount
     is_stale: bool
-    """Whether the head missed its quorum, and is therefore bit-identical to its parent."""
+    """Whether the head missed its quorum or `is_outdated`, and is therefore bit-identical to its parent."""
     changed_version: Count
     """The version at which the head last changed."""
     site_weights: dict[Name, NonNegative] = {}
@@ -42,6 +42,9 @@ class HeadRecord(Struct, frozen=True, kw_only=True):
     """Whether the head met its quorum in a validation round, which changes no head."""
     is_below_minimum: bool | UnsetType = UNSET
     """Whether the key holders have found too few subjects in a class since the head was last not stale."""
+    is_outdated: bool | UnsetType = UNSET
+    """Whether a cycle has ended without fitting the head to its encoder. The head then stays stale in
+    validation rounds, and the first one that has its quorum starts a cycle."""
 
     @property
     def state(self) -> str:

@@ -5,6 +5,7 @@ sum covers any one of them.
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,7 +13,14 @@ import torch
 from torch import Tensor
 
 from mtfed.aggregation.heads import create_probes, get_units
-from mtfed.aggregation.terms import BIAS_INPUT, NORM_FACTOR, SUBJECT_BOUND, Doubles
+from mtfed.aggregation.terms import (
+    BIAS_INPUT,
+    CLIPPED_FACTOR,
+    NORM_FACTOR,
+    SUBJECT_BOUND,
+    Terms,
+    flatten_terms,
+)
 from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR, compute_row_gain
 from mtfed.codec import Model
 from mtfed.model.task_types import create_task_type
@@ -23,6 +31,7 @@ _SHARED_CURVATURE_FRACTION = 0.4
 """The share of the federation's mean curvature in each row's. The exact one vanishes where a head is
 confidently wrong, and the step would diverge there."""
 _MAXIMUM_NORM = 4
+_NORM_BOUND = NORM_FACTOR * _MAXIMUM_NORM
 _GRADIENT_BOUND = math.hypot(1, BIAS_INPUT)
 """The norm of the gradient of one row with an error of 1."""
 
@@ -36,22 +45,31 @@ class HeadRows:
     weights: Tensor
     """Over the federation, a subject's weights add up to 1 on average. Every row counts equally."""
     subject_indexes: Rows
-    subject_fraction: float = 1.0
-    """The fraction of the site's subjects for which the sample stands."""
+    expansion_factor: float = 1.0
+    """The site's sums are this multiple of the sample's."""
 
 
-def compute_head_terms(task: str, base: Model, directive: TrainingDirective, rows: HeadRows) -> Doubles:
-    """Return the `head` field of the task's terms, flattened and without noise."""
-    return compute_subject_terms(task, base, directive, rows).sum(0).numpy().astype(np.float64)
+def add_head_terms(
+    terms: Terms, task: str, base: Model, directive: TrainingDirective, rows: HeadRows
+) -> None:
+    """Put the sample's `head` and `clipped_sum` into the task's `terms`, without noise."""
+    subject_terms, excesses = _bound_subject_terms(*_sum_rows(task, base, directive, rows))
+    flatten_terms(terms["head"])[:] = subject_terms.sum(0).numpy()
+    terms["clipped_sum"] = CLIPPED_FACTOR * float(excesses.clamp(max=1).sum())
 
 
 def compute_subject_terms(task: str, base: Model, directive: TrainingDirective, rows: HeadRows) -> Tensor:
-    """Return each subject's part of `compute_head_terms`, with a norm of at most `SUBJECT_BOUND`."""
+    """Return each subject's part of the flattened `head` field, with a norm of at most `SUBJECT_BOUND`."""
+    return _bound_subject_terms(*_sum_rows(task, base, directive, rows))[0]
+
+
+def _sum_rows(task: str, base: Model, directive: TrainingDirective, rows: HeadRows) -> Sequence[Tensor]:
+    """Return each subject's gradient, curvatures and norm term, before the bound."""
     zeros = np.zeros(rows.embeddings.shape[1] + 1, np.float32)
     head = base.heads.get(task, zeros)
     task_type, squared_error = create_task_type(directive.tasks[task]), directive.squared_errors.get(task)
     state = directive.get_task_state(task)
-    error_unit, curvature_unit = get_units(directive.tasks[task], squared_error, state.row_ratio)
+    error_unit, curvature_unit = get_units(directive.tasks[task], squared_error, state)
     outputs = rows.embeddings @ torch.tensor(head[:-1]) + float(head[-1])
     shared_curvature = task_type.estimate_curvature(squared_error or DEFAULT_SQUARED_ERROR)
     curvatures = task_type.compute_curvatures(outputs).lerp(
@@ -80,8 +98,18 @@ def compute_subject_terms(task: str, base: Model, directive: TrainingDirective, 
     weights = rows.weights * compute_row_gain(state.row_ratio)
     subject_terms = torch.zeros(int(rows.subject_indexes.max()) + 1, row_terms.shape[1])
     subject_terms.index_add_(0, torch.from_numpy(rows.subject_indexes), weights[:, None] * row_terms)
-    # A clipped gradient biases the head, and a clipped curvature does not. So the gradient has priority.
-    gradients, others = subject_terms.tensor_split([inputs.shape[1]], dim=1)
-    gradients = gradients.renorm(p=2, dim=0, maxnorm=_GRADIENT_BOUND)
-    limits = (SUBJECT_BOUND**2 - gradients.square().sum(1, keepdim=True)).sqrt()
-    return torch.cat([gradients, others * (limits / others.norm(dim=1, keepdim=True)).clamp(max=1)], dim=1)
+    return subject_terms.tensor_split([inputs.shape[1], -1], dim=1)
+
+
+def _bound_subject_terms(gradients: Tensor, curvatures: Tensor, norms: Tensor) -> tuple[Tensor, Tensor]:
+    """Return the bounded terms, and each gradient's relative excess over its bound.
+
+    The curvatures get what the others leave of the bound: a clipped gradient biases the head, and a clipped
+    norm the next round's units. They also get the gradient's factor, as in iteratively reweighted least
+    squares. The step then removes an error of any size, and not just the part that is within the bound.
+    """
+    ratios = (gradients.norm(dim=1, keepdim=True) / _GRADIENT_BOUND).clamp(min=1)
+    gradients, norms = gradients / ratios, norms.clamp(max=_NORM_BOUND)
+    limits = (SUBJECT_BOUND**2 - gradients.square().sum(1, keepdim=True) - norms.square()).sqrt()
+    divisors = ratios.maximum(curvatures.norm(dim=1, keepdim=True) / limits)
+    return torch.cat([gradients, curvatures / divisors, norms], dim=1), ratios - 1

@@ -164,10 +164,11 @@ class PrivateTrainer:
         )  # It leaves the ratio to the other sites.
         terms["squared_error_sum"] = sums[-1] * error_limit**2 / _SQUARED_ERROR_FACTOR
         flatten_terms(terms["head"])[:] = sums[:-1]
+        terms["clipped_sum"] = share * draw_normal_vector(derive_key(key, name, "clipped"), 1)[0]
         if name not in inputs.base.heads or state.warmup_round_count:
             # The head follows the training head, whose bias needs a Newton step to reach the mean label.
             error_unit, curvature_unit = get_units(
-                directive.tasks[name], directive.squared_errors.get(name), state.row_ratio
+                directive.tasks[name], directive.squared_errors.get(name), state
             )
             curvature = curvature_unit * max(terms["head"]["bias_curvatures"][-1], weight * noise_scale)
             step = -error_unit * terms["head"]["gradient"][-1] / curvature

@@ -19,11 +19,15 @@ EPOCH_COUNT = 2.0
 """A round's steps cover the site's rows this many times, within the limits of the batch size."""
 MAXIMUM_BATCH_FACTOR = 8
 """The largest batch is this multiple of `batch_size`."""
-MAXIMUM_HEAD_SUBJECT_COUNT = 4096
-"""A site with more subjects draws about this many for the heads' terms."""
+MAXIMUM_HEAD_SUBJECT_COUNT = 65_536
+"""A task with more subjects at a site gets a sample of about this many for its head's terms."""
 HEAD_ROWS_PER_SUBJECT = 4
 """The expected number of a subject's rows in a head's sample, besides the rows of a rare class."""
 
+_HEAD_SAMPLE_COST = 4096 * 40_000_000
+"""A head sample's subjects times the encoder's parameters are at most this."""
+_MINIMUM_HEAD_SUBJECT_COUNT = 400
+"""No sample of a task has fewer subjects, because its noise grows with the subjects that each stands for."""
 _RARE_CLASS_SUBJECT_COUNT = 128
 """A reduced head sample keeps about this many subjects of each class, or all that the class has."""
 _MINIMUM_TASK_SHARE = 0.05
@@ -77,6 +81,11 @@ def compute_site_scale(subject_count: int, settings: TrainingSettings) -> SiteSc
     )
 
 
+def compute_head_subject_limit(parameter_count: int) -> int:
+    """Return how many subjects of a task a site embeds in a round, for an encoder of `parameter_count`."""
+    return min(_HEAD_SAMPLE_COST // parameter_count, MAXIMUM_HEAD_SUBJECT_COUNT)
+
+
 def compute_row_weights(subject_indexes: Rows) -> NDArray[np.float64]:
     """Return weights that add up to 1, for rows whose subjects are numbered from 0 without a gap."""
     row_counts = np.bincount(subject_indexes)
@@ -113,10 +122,10 @@ class RowSampler:
     A sample has `minimum_subject_count` subjects of each class of each task, or all that the class has.
     """
 
-    def __init__(self, dataset: Dataset) -> None:
+    def __init__(self, dataset: Dataset, head_subject_limit: int = MAXIMUM_HEAD_SUBJECT_COUNT) -> None:
         self.dataset = dataset
-        subjects, self._subject_indexes = np.unique(dataset.subject_ids, return_inverse=True)
-        self.head_subject_fraction = min(MAXIMUM_HEAD_SUBJECT_COUNT / max(len(subjects), 1), 1.0)
+        self._subject_indexes = np.unique(dataset.subject_ids, return_inverse=True)[1]
+        self._head_subject_limit = head_subject_limit
         self.subject_counts: dict[str, int] = {}
         """It has the tasks with at least one label."""
         self.classes: dict[str, list[LabelClass]] = {}
@@ -136,8 +145,19 @@ class RowSampler:
 
     def estimate_head_row_count(self) -> float:
         """Return the approximate size of a whole head sample for all tasks."""
-        row_count = min(self.dataset.row_count, HEAD_ROWS_PER_SUBJECT * (self._subject_indexes.max() + 1))
-        return float(self.head_subject_fraction * row_count)
+        subject_count = self._subject_indexes.max() + 1
+        row_count = min(self.dataset.row_count, HEAD_ROWS_PER_SUBJECT * subject_count)
+        return float(min(self._head_subject_limit / subject_count, 1) * row_count)
+
+    def compute_expansion_factor(self, task: str, fraction: float = 1.0) -> float:
+        """Return how many of the task's subjects one subject of a head sample stands for, at most.
+
+        It does not depend on the labels.
+        """
+        count = self.subject_counts[task]
+        return max(
+            count / max(fraction * min(count, self._head_subject_limit), _MINIMUM_HEAD_SUBJECT_COUNT), 1
+        )
 
     def draw_head_sample(
         self,
@@ -148,20 +168,23 @@ class RowSampler:
     ) -> Sample:
         """Return distinct rows for the heads' terms. A task's weights estimate its rows over its row ratio.
 
-        `row_ratios` has the federation's rows per subject for each task, or 0 for the site's own. A
-        `fraction` of the sample stands for that fraction of the subjects: larger weights would be clipped.
+        `row_ratios` has the federation's rows per subject for each task, or 0 for the site's own. `fraction`
+        reduces the sample. The weights are divided by `compute_expansion_factor`, because the bound on a
+        subject's term would clip larger ones.
         """
         subject_draws = generator.random(self.dataset.row_count)[self._subject_indexes]
         row_draws = generator.random(len(subject_draws))
         tasks, selections = row_ratios, []
         for task, row_ratio in row_ratios.items():
             row_ratio = row_ratio or self.get_row_ratio(task)
+            factor = self.compute_expansion_factor(task, fraction)
             row_budget = HEAD_ROWS_PER_SUBJECT * self.subject_counts[task] / len(self.classes[task])
             inclusions, is_drawn = np.zeros(self.dataset.row_count), np.zeros(self.dataset.row_count, bool)
             for label_class in self.classes[task]:
                 rows, probability = label_class.rows, min(row_budget / len(label_class.rows), 1)
-                class_fraction = min(max(fraction, _RARE_CLASS_SUBJECT_COUNT / label_class.subject_count), 1)
-                subject_fraction = class_fraction * self.head_subject_fraction
+                subject_fraction = min(
+                    max(1 / factor, _RARE_CLASS_SUBJECT_COUNT / label_class.subject_count), 1
+                )
                 is_drawn[rows] = (subject_draws[rows] < subject_fraction) & (row_draws[rows] < probability)
                 inclusions[rows] = inclusion = subject_fraction * probability
                 if inclusion < 1:  # The additions do not depend on the other draws, so they leave no bias.
@@ -170,7 +193,7 @@ class RowSampler:
                     is_drawn[added_rows] = True
                     inclusions[rows] += (1 - inclusion) * added_probabilities
             rows = np.flatnonzero(is_drawn)
-            selections.append((rows, fraction * self.head_subject_fraction / (row_ratio * inclusions[rows])))
+            selections.append((rows, 1 / (factor * row_ratio * inclusions[rows])))
         all_rows = np.unique(np.concatenate([rows for rows, _ in selections]))
         sample = Sample(all_rows, np.zeros((len(all_rows), len(tasks)), np.float32))
         for index, (rows, weights) in enumerate(selections):

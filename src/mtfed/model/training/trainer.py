@@ -12,7 +12,7 @@ import torch
 from torch import Tensor
 
 from mtfed.aggregation.heads import get_units
-from mtfed.aggregation.terms import NOISE_SCALE, Terms, create_terms, flatten_terms
+from mtfed.aggregation.terms import NOISE_SCALE, Doubles, Terms, create_terms, flatten_terms
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR
 from mtfed.codec import Model, Vector, compute_training_encoder, get_training_head
@@ -23,21 +23,31 @@ from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddi
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.task_types import create_task_type
 from mtfed.model.training.anchors import AnchorLoss
-from mtfed.model.training.head_terms import HeadRows, compute_head_terms
+from mtfed.model.training.head_terms import HeadRows, add_head_terms
 from mtfed.model.training.heads import LocalTask, TrainingHeads
 from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
 from mtfed.model.training.rare_codes import TrainingFeatures
 from mtfed.model.training.row_budget import RowBudget
-from mtfed.model.training.sampling import Rows, RowSampler, SiteScale, compute_site_scale
+from mtfed.model.training.sampling import (
+    Rows,
+    RowSampler,
+    SiteScale,
+    compute_head_subject_limit,
+    compute_site_scale,
+)
 from mtfed.model.training.targets import compute_targets, scale_labels
 from mtfed.model.training.validation import add_shared_noise, add_validation_terms, validate_model
 from mtfed.protocol.definition import Definition, Subspace
-from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.learning import TaskState, TrainingDirective
+from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.protocol.validation import Baseline
 from mtfed.runtime.allocator import release_free_memory
 
 _NOISE_ROW_COUNT = 32
 """The rows whose gradient gives the encoder's noise its scale and its directions."""
+_COVERED_SUBJECT_COUNT = 4096
+"""The local steps draw a bounded number of rows, but their training head counts for all of a task's subjects.
+Beyond this many, its noise grows as one subject's influence does."""
 _LARGE_SAMPLE_SIZE = 500
 """Smaller samples free too little memory to be worth the page faults of the next round."""
 
@@ -94,9 +104,9 @@ class LocalTrainer:
     """Trains on one site's data. Between rounds it keeps its measured speed, and no copy of the model.
 
     `secret_seed` and the round determine the rows that it draws and its noise, so the coordinator knows
-    neither. Unless the round is masked, each class of each task trains on at least `minimum_subject_count`
-    subjects, whatever the directive. A minimum of 0 turns every protection of subjects off. Without
-    `reports_metrics`, the validation terms are zeros.
+    neither. Whatever the directive, each class of each task trains on `minimum_subject_count` subjects and
+    on as many as the site can state to the key holders, or on all that it has. A minimum of 0 turns every
+    other protection of subjects off. Without `reports_metrics`, the validation terms are zeros.
     """
 
     def __init__(
@@ -112,11 +122,14 @@ class LocalTrainer:
         self._encoder = load_encoder(definition, device=device)
         self._encoder.controls.compile_kernels(self._encoder.device)
         self._dataset = dataset
-        self._sampler = RowSampler(dataset.training)
+        self._sampler = RowSampler(
+            dataset.training, compute_head_subject_limit(definition.layout.parameter_count)
+        )
         self._row_budget = RowBudget()
         self._features = TrainingFeatures(self._encoder, dataset.training, minimum_subject_count)
         self._secret_seed = secret_seed
         self._minimum_subject_count = minimum_subject_count
+        self._sample_minimum = max(minimum_subject_count, MAXIMUM_CLASS_COUNT)
         self._reports_metrics = reports_metrics
 
     def train_round(self, inputs: LocalRound) -> TrainingResult:
@@ -156,7 +169,7 @@ class LocalTrainer:
                 embedding_norm=inputs.directive.embedding_norm,
                 local_fraction=scale.local_fraction,
             )
-            coefficients, step_scales = self._train_encoder(
+            coefficients = self._train_encoder(
                 inputs, subspace, scale, heads, generator, cache, limits.batch_size
             )
         for index, (name, rows) in enumerate(samples.items()):
@@ -165,11 +178,18 @@ class LocalTrainer:
                 step_count = inputs.directive.training.step_count
                 influence = step_count * heads.estimate_influence(index, rows.embeddings)
                 _add_noise(
-                    tasks[name], derive_key(key, name), influence, inputs.directive.noise_site_counts[name]
+                    tasks[name],
+                    derive_key(key, name),
+                    training_influence=influence,
+                    site_count=inputs.directive.noise_site_counts[name],
+                    head_factor=rows.expansion_factor,
+                    training_factor=max(self._sampler.subject_counts[name] / _COVERED_SUBJECT_COUNT, 1),
                 )
         if cache.row_count >= _LARGE_SAMPLE_SIZE:
             release_free_memory()
-        return TrainingResult(tasks=tasks, coefficients=coefficients, step_scales=step_scales)
+        return TrainingResult(
+            tasks=tasks, coefficients=coefficients, step_scales=encoder.get_step_scales(subspace)
+        )
 
     def _get_class_minimum(self, inputs: LocalRound) -> int:
         return 0 if inputs.is_masked else self._minimum_subject_count
@@ -207,14 +227,14 @@ class LocalTrainer:
             self._get_class_minimum(inputs),
         )
         row_ratios = {name: directive.get_task_state(name).row_ratio for name in directive.loss_weights}
-        sample = self._sampler.draw_head_sample(row_ratios, generator, minimum, fraction)
+        sample = self._sampler.draw_head_sample(row_ratios, generator, self._sample_minimum, fraction)
         embeddings = cache.embed_rows(sample.rows)
         targets = compute_targets(self._sampler, inputs.base, directive, sample, embeddings, minimum)
         samples = {}
         for index, name in enumerate(directive.loss_weights):
             rows = np.flatnonzero(sample.weights[:, index])
             samples[name] = HeadRows(
-                subject_fraction=fraction * self._sampler.head_subject_fraction,
+                expansion_factor=self._sampler.compute_expansion_factor(name, fraction),
                 embeddings=embeddings[rows],
                 targets=targets[rows, index],
                 weights=torch.from_numpy(sample.weights[rows, index]),
@@ -244,7 +264,7 @@ class LocalTrainer:
         if not self._minimum_subject_count:
             return task
         directive = inputs.directive
-        error_limit = get_units(directive.tasks[name], task.squared_error, 1)[0]
+        error_limit = get_units(directive.tasks[name], task.squared_error, TaskState())[0]
         variance = directive.encoder_noise_variances.get(name, 0) / self._sampler.subject_counts[name]
         noise_scale = error_limit * math.sqrt(variance) * directive.training.step_count
         return replace(task, error_limit=error_limit, noise_scale=noise_scale)
@@ -259,14 +279,16 @@ class LocalTrainer:
         terms: Terms,
     ) -> None:
         layout, base, directive = self._encoder.layout, inputs.base, inputs.directive
-        subject_count = self._sampler.subject_counts[name] * rows.subject_fraction
+        subject_count = self._sampler.subject_counts[name]
         outputs = rows.embeddings @ task.training_head[:-1] + task.training_head[-1]
         squared_errors = task.task_type.compute_gradients(outputs, rows.targets).square()
         squared_errors.clamp_(max=task.error_limit**2)
         terms["subject_count"] = subject_count
         terms["row_count"] = subject_count * self._sampler.get_row_ratio(name)
         terms["squared_error_sum"] = float(rows.weights @ squared_errors)
-        flatten_terms(terms["head"])[:] = compute_head_terms(name, base, directive, rows)
+        add_head_terms(terms, name, base, directive, rows)
+        for values in _list_sampled_values(terms):
+            values *= rows.expansion_factor
         terms["training_delta"] = subject_count * (
             trained_head.numpy() - get_training_head(layout, base, name)
         )
@@ -280,19 +302,18 @@ class LocalTrainer:
         generator: np.random.Generator,
         cache: _EmbeddingCache,
         batch_size_limit: float,
-    ) -> tuple[Vector, tuple[float, ...]]:
-        """Train a copy of the encoder together with `heads`. Return its coefficients and step scales."""
+    ) -> Vector:
+        """Train a copy of the encoder together with `heads`. Return its coefficients."""
         encoder, base, directive = self._encoder, inputs.base, inputs.directive
         settings, features, minimum = directive.training, self._features, self._get_class_minimum(inputs)
-        step_scales = encoder.get_step_scales(subspace)
         if not settings.step_count:
-            return np.zeros(reduce_layout(encoder.layout, subspace).parameter_count, np.float32), step_scales
+            return np.zeros(reduce_layout(encoder.layout, subspace).parameter_count, np.float32)
         batches = self._sampler.draw_batches(
             directive.loss_weights,
             generator,
             step_count=settings.step_count,
             minimum_batch_size=settings.batch_size,
-            minimum_subject_count=minimum,
+            minimum_subject_count=self._sample_minimum,
             batch_size_limit=batch_size_limit,
         )
         rows, weights = batches.sample.rows, torch.from_numpy(batches.sample.weights)
@@ -328,7 +349,7 @@ class LocalTrainer:
                 outputs = self._embed_batch(rows[:_NOISE_ROW_COUNT])
                 _propagate_gradient(outputs, heads.draw_noise_gradient(len(outputs)))
                 optimizer.add_noise(generator.bytes(32))
-        return np.float32(scale.gain) * optimizer.get_coefficients(), step_scales
+        return np.float32(scale.gain) * optimizer.get_coefficients()
 
     def _embed_batch(self, rows: Rows) -> Tensor:
         with self._features.freeze_rare_codes(rows):
@@ -340,10 +361,33 @@ def _propagate_gradient(outputs: Tensor, gradient: Tensor) -> None:
     torch.autograd.backward((outputs * gradient.to(outputs.device)).sum())
 
 
-def _add_noise(terms: Terms, key: bytes, training_influence: float, site_count: int) -> None:
-    """Add this site's share of the noise, so that the sum of `site_count` sites has all of it."""
+def _list_sampled_values(terms: Terms) -> list[Doubles]:
+    """Return views of the fields that are sums over the head sample."""
+    return [flatten_terms(terms[name]) for name in ("head", "squared_error_sum", "clipped_sum")]
+
+
+def _add_noise(
+    terms: Terms,
+    key: bytes,
+    *,
+    training_influence: float,
+    site_count: int,
+    head_factor: float,
+    training_factor: float,
+) -> None:
+    """Add this site's share of the noise, so that the sum of `site_count` sites has all of it.
+
+    A subject of the head sample stands for up to `head_factor` subjects, and one of the local steps for
+    `training_factor`. The site alone adds what makes the sum's noise as many times larger.
+    """
+
+    def compute_share(factor: float) -> float:
+        return math.sqrt(1 / site_count + factor**2 - 1)
+
     scales = np.zeros_like(terms)
-    flatten_terms(scales["head"])[:] = scales["squared_error_sum"] = NOISE_SCALE
-    scales["training_delta"][:-1] = training_influence
+    for values in _list_sampled_values(scales):
+        values[:] = NOISE_SCALE * compute_share(head_factor)
+    scales["training_delta"][:-1] = training_influence * compute_share(training_factor)
+    terms["excess_noise_variance"] = head_factor**2 - 1
     values = flatten_terms(terms)
-    values += flatten_terms(scales) * draw_normal_vector(key, len(values)) / math.sqrt(site_count)
+    values += flatten_terms(scales) * draw_normal_vector(key, len(values))

@@ -241,7 +241,9 @@ def _check_quorums(events: Sequence[Event], observation: Observation) -> Iterato
             update_count = len(_list_head_sites(manifest, task))
             is_changed = version.head_hashes[task] != parent.head_hashes.get(task, version.head_hashes[task])
             is_withheld = any(task not in answer.summary.tasks for answer in manifest.answers or ())
-            if head.is_stale != (update_count < quorum or (is_withheld and bool(head.is_below_minimum))):
+            is_outdated = bool(head.is_outdated) and manifest.model_hash == parent.manifest.model_hash
+            is_below_minimum = is_withheld and bool(head.is_below_minimum)
+            if head.is_stale != (update_count < quorum or is_below_minimum or is_outdated):
                 yield f"{subject} has {update_count} updates, quorum {quorum} and is_stale={head.is_stale}"
             if (head.is_stale or update_count < quorum) and (is_changed or head.site_weights):
                 yield f"{subject} changed with {update_count} updates, below its quorum of {quorum}"

@@ -1,0 +1,39 @@
+# Training diverged at small sites, and ended as `converged`
+
+**Found by** an independent test of the model's answers. Six regression tasks at 20 sites of 200 subjects ended at R² -14 to -313 on PhysioNet 2012, against .59 to .91 at 2
+sites. Two other tests found that a cycle at 25 times the learning rate did lasting damage.
+
+**Cause.** There were three.
+
+1. A small site takes short local steps and multiplies its delta, so the delta is proportional to the gradient, whatever the curvature. The coordinator's step then overshoots
+   in the sharp directions, and each overshoot causes a longer one. The first step was 1.4 times the weights' norm, and the embeddings grew from 2 to 278.
+2. A head could not follow. Its step had a norm of at most 1, and a clipped gradient over an unclipped curvature removed only the part of an error that was within the bound.
+   The training heads had long recovered while the heads were still at R² -300.
+3. The embeddings' norm was clipped together with the curvatures. Very long embeddings were therefore measured as short, and the estimate fell fourfold in each round.
+
+**Fix.** The mean delta is limited to a trust radius, before the momentum. The radius grows by 1.3 while consecutive deltas are unrelated, and shrinks when they oppose each other.
+`aggregation.learning_rate` now multiplies the delta before that limit. A subject's curvatures get the clipping factor of its gradient, the norm has its own part of the bound, and
+the part of a head's step that shrinks the head has no limit.
+
+Cells are the lowest skill of any task in versions 2 to 6, and the mean score at the end. Skill is 1 minus the loss over a constant's. Each is one run on the tuning seed.
+
+| Variant | Generated, 20 sites | PhysioNet 2012, 20 sites | 120 natural sites, round 12 | `hospital`, 24 sites: mean at rounds 6 and 12 |
+|---|---|---|---|---|
+| Before | -5,284; -314 | -1,763; -78 | | |
+| The heads' fixes alone | -618; .785 | -598; .734 | -.52; .745 | .797, .803 |
+| A fixed limit of .05 on each tensor's delta | .57; .799 | .51; .755 | -.02; .745 | .785, .798 |
+| The same at .03 | .75; .799 | .49; .749 | -.02; .738 | .764, .794 |
+| A fixed limit of .3 on each tensor's final step | .18; .795 | .20; .757 | | |
+| A fixed limit of .05 on the median tensor | .67; .799 | .45; .756 | -.04; .750 | .797, .803 |
+| **An adaptive limit on the median tensor** | .77; .798 | .54; .757 | -.03; .745 | .797, .803 |
+
+A limit on each tensor slowed the sparse input layer, whose delta is five times the others' in any round. A fixed limit leaves an oscillation of its own size. A radius that ignored the
+rate cost .015 of AUROC in a small federation, where the growing noise took it up, so it is divided by the root of the rate.
+
+After 8 rounds at 25 or 100 times the local rate, `admin retrain` now ends within .005 of an undisturbed run in five of six cases, and .02 below it in one.
+
+**Federations of 0.3.1.** The one on PhysioNet went from R² -78 to .72 in the cycle that follows the upgrade, and to .75 after `admin retrain`; a new one reaches .76.
+
+**Cost.** The optimizer state doubles. [Quality](../docs/quality.md) has the scores.
+
+**Tests.** `tests/learning/test_stability.py`.

@@ -1,0 +1,37 @@
+"""Three of a rare task's seven sites miss a part of a cycle."""
+
+import pytest
+
+from mtfed.protocol.learning import CycleReason
+from tests.learning.linear_sites import (
+    BINARY,
+    compute_skill,
+    create_federation,
+    create_rows,
+    define_outcome,
+    finish_cycle,
+)
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+
+COMMON_LABELS = {"common": define_outcome(-1, 0)}
+LABELS = COMMON_LABELS | {"rare": define_outcome(-2, 1)}
+CRASHED_SITES = {"site-04", "site-05", "site-06"}
+
+
+def test_a_head_from_an_earlier_encoder_is_stale_until_its_sites_have_trained_it(tmp_path):
+    datasets = [create_rows(500, LABELS if seed < 7 else COMMON_LABELS, seed=seed) for seed in range(9)]
+    federation = create_federation(tmp_path, dict.fromkeys(LABELS, BINARY), datasets)
+    for _ in range(5):
+        federation.run_round()
+    finish_cycle(federation, absent_sites=CRASHED_SITES)
+    head = federation.run_round().heads["rare"]
+    assert (head.state, head.changed_version, len(head.withheld_sites)) == ("stale", 5, 7)
+    manifest = federation.run_round()
+    assert (manifest.learning_state.cycle.reason, manifest.heads["rare"].state) == (
+        CycleReason.RETURN,
+        "fresh",
+    )
+    finish_cycle(federation)
+    assert federation.manifest.heads["rare"].state == "converged"
+    assert compute_skill(federation, "rare", create_rows(5000, LABELS, seed=1000)) > 0.09

@@ -1,0 +1,118 @@
+"""A head ends where pooled training would, whatever a site's size and a subject's share of the errors."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from mtfed.aggregation.terms import NOISE_SCALE, flatten_terms
+from mtfed.data.dataset import SiteDataset
+from mtfed.model.training import sampling
+from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
+from tests.learning.linear_sites import (
+    BINARY,
+    create_federation,
+    create_rows,
+    define_outcome,
+    finish_cycle,
+    predict_means,
+)
+from tests.model.training_setup import (
+    create_dataset,
+    create_directive,
+    create_round,
+    create_trainer,
+    define_federation,
+)
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+
+
+def compute_mean_ratio(federation, task, datasets):
+    """Return the mean prediction over the mean label, on the sites' own rows."""
+    settings = federation.manifest.settings.tasks[task]
+    predictions = np.concatenate([predict_means(federation, task, dataset) for dataset in datasets])
+    labels = np.concatenate([dataset.labels[task] for dataset in datasets])
+    return (settings.mean + settings.std * predictions.mean()) / labels.mean()
+
+
+@pytest.mark.parametrize("subject_limit", [sampling.MAXIMUM_HEAD_SUBJECT_COUNT, 4096])
+def test_a_large_site_has_the_weight_of_all_its_subjects(tmp_path, monkeypatch, subject_limit):
+    """The lower limit is that of the "40m" encoder, with which the site sends a sample."""
+    monkeypatch.setattr(sampling, "MAXIMUM_HEAD_SUBJECT_COUNT", subject_limit)
+    datasets = [create_rows(30_000, {"death": define_outcome(-3.5, 0)}, seed=0)]
+    datasets += [create_rows(2000, {"death": define_outcome(-1.5, 0)}, seed=seed) for seed in range(1, 5)]
+    federation = create_federation(tmp_path, {"death": BINARY}, datasets)
+    finish_cycle(federation)
+    assert compute_mean_ratio(federation, "death", datasets) == pytest.approx(1, abs=0.1)
+    assert federation.manifest.heads["death"].site_weights["site-00"] == pytest.approx(30 / 38)
+
+
+def test_a_stays_outcome_that_is_predicted_every_hour_is_calibrated(tmp_path):
+    labels = {"death": define_outcome(-2, 0)}
+    datasets = [create_rows(600, labels, seed=seed, rows_per_subject=40) for seed in range(5)]
+    federation = create_federation(tmp_path, {"death": BINARY}, datasets)
+    finish_cycle(federation)
+    assert compute_mean_ratio(federation, "death", datasets) == pytest.approx(1, abs=0.1)
+
+
+def test_the_mean_of_a_skewed_label_is_predicted(tmp_path):
+    labels = {
+        "cost": lambda values, generator: np.exp(0.5 * values[:, 0] + generator.normal(size=len(values)))
+    }
+    datasets = [create_rows(3000, labels, seed=seed) for seed in range(5)]
+    tasks = {"cost": TaskSettings(type="regression", mean=1.87, std=2.95)}
+    federation = create_federation(tmp_path, tasks, datasets)
+    finish_cycle(federation)
+    assert compute_mean_ratio(federation, "cost", datasets) == pytest.approx(1, abs=0.05)
+
+
+def create_large_site(subject_count, *, labelled_count, positive_count):
+    """Every subject has the task "trend", and the first ones "level"."""
+    dataset, indexes = create_dataset(subject_count), np.arange(subject_count)
+    labels = np.where(indexes < labelled_count, indexes < positive_count, np.nan).astype(np.float32)
+    dataset = dataclasses.replace(dataset, labels={"level": labels, "trend": dataset.labels["trend"]})
+    return SiteDataset.split_at(dataset, subject_count)
+
+
+def test_the_terms_of_a_task_with_few_labels_at_a_large_site_have_all_of_them(tmp_path):
+    definition, model = define_federation(tmp_path)
+    trainer = create_trainer(definition, create_large_site(30_000, labelled_count=500, positive_count=50))
+    terms = trainer.train_round(create_round(model, create_directive(["level", "trend"]))).tasks["level"]
+    assert terms["subject_count"] == 500 and terms["squared_error_sum"] == pytest.approx(45, rel=0.02)
+
+
+def test_a_masked_round_trains_on_the_positives_that_the_site_states(tmp_path):
+    definition, model = define_federation(tmp_path)
+    site = create_large_site(30_000, labelled_count=30_000, positive_count=12)
+    site.training.features[:, 3, 0] = site.training.labels["level"]
+    trainer, positives = (
+        create_trainer(definition, site, minimum_subject_count=11),
+        {False: set(), True: set()},
+    )
+
+    def record_positives(module, inputs):
+        rows = inputs[0][inputs[0][:, 3, 0] == 1]
+        positives[module.training].update(rows[:, 0, 0].tolist())
+
+    trainer._encoder.module.register_forward_pre_hook(record_positives)
+    trainer.train_round(create_round(model, create_directive(["level"]), is_masked=True))
+    assert min(map(len, positives.values())) >= MAXIMUM_CLASS_COUNT
+
+
+def test_the_noise_of_a_sample_grows_with_the_subjects_that_each_stands_for(tmp_path, monkeypatch):
+    monkeypatch.setattr(sampling, "MAXIMUM_HEAD_SUBJECT_COUNT", 4096)
+    definition, model = define_federation(tmp_path)
+    site = create_large_site(5 * 4096, labelled_count=500, positive_count=50)
+    directive = create_directive(["level", "trend"], noise_site_counts={"level": 100, "trend": 100})
+    exact, noisy = (
+        create_trainer(definition, site, minimum_subject_count=minimum)
+        .train_round(create_round(model, directive, is_masked=True))
+        .tasks
+        for minimum in (0, 11)
+    )
+    for task, variance in (("level", 0.01), ("trend", 24.01)):
+        noise = flatten_terms(noisy[task]["head"]) - flatten_terms(exact[task]["head"])
+        assert noise.std() == pytest.approx(NOISE_SCALE * variance**0.5, rel=0.2)
+    assert noisy["trend"]["excess_noise_variance"] == 24
