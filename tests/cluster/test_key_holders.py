@@ -163,6 +163,23 @@ async def test_a_wrong_answer_refuses_no_round_and_names_its_key_holder(start_cl
     assert f"wrong answer, and are avoided: {answering_wrongly.SITE_ID} in round 1" in alert
 
 
+async def test_a_new_leader_avoids_the_key_holder_of_a_wrong_answer(start_cluster, small_cohort):
+    options = ClusterOptions(site_modules=[answering_wrongly.__name__])
+    cluster = await start_cluster(options=options, minimum_site_count=3, last_version=1)
+    paths = sorted((small_cohort / "sites").iterdir())[:5]
+    for path in paths:
+        await cluster.admin.invite_site(path.name)
+    await cluster.add_sites({path.name: path for path in paths[:3]})
+    await cluster.wait_for_version(1)
+    await cluster.add_sites({path.name: path for path in paths[3:]})
+    await cluster.replicas["replica-1"].kill()
+    await cluster.replicas["replica-1"].start()
+    await cluster.wait_until_ready()
+    await train_until(cluster, 2)
+    (replica,) = (await cluster.admin.get_status()).replicas
+    assert f"{answering_wrongly.SITE_ID} in round 1" in replica.alerts[0]
+
+
 async def test_a_site_that_sends_masked_garbage_is_suspended_until_it_enrolls_again(start_cluster):
     options = ClusterOptions(site_modules=[sending_garbage.__name__])
     cluster = await start_cluster(site_count=5, options=options, minimum_site_count=5, last_version=2)

@@ -8,6 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from mtfed.aggregation.answers import combine_answers
+from mtfed.coordinator.rounds.key_holders import ANSWER_REFUSAL_REASONS
 from mtfed.masking.envelopes import create_masks, list_protected_tasks
 from mtfed.masking.holder import KeyRing, hash_sealed_set
 from mtfed.masking.range_proofs import create_claim
@@ -46,7 +47,7 @@ class Round:
         self.holders = [ring.accept_terms(self.terms) for ring in self.key_rings.values()]
         self.residues, self.masked, self.envelopes = {}, {}, {}
 
-    def add_site(self, counts, *, minimum=11, terms=None):
+    def add_site(self, counts, *, minimum=11, terms=None, encoder_part="all"):
         site_id = f"site-{len(self.residues)}"
         generator = np.random.default_rng(len(self.residues))
         self.residues[site_id] = {
@@ -58,6 +59,7 @@ class Round:
             self.residues[site_id],
             site_id=site_id,
             classes=ClassCounts(minimum=minimum, counts=counts),
+            encoder_part=encoder_part,
             bound_exponents=dict.fromkeys(SEGMENTS, 6),
         )
         self.masked[site_id] = {name: values + masks[name] for name, values in self.residues[site_id].items()}
@@ -193,14 +195,51 @@ def test_nothing_is_released_if_a_pooled_task_misses_the_minimum(pooled_tasks, e
     assert (answer.shares.keys(), answer.tasks_below_minimum) == (expected, ("rare",))
 
 
-def test_answers_that_disagree_on_a_margin_give_the_same_release_in_either_order():
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"tasks_below_minimum": ("rare",)},
+        {"robust_tasks": ("common",)},
+        {"is_encoder_withheld": True},
+        {"shares": {"": memoryview(b"truncated")}},
+        {"unreadable_sites": ("site-0",)},
+    ],
+    ids=lambda fields: next(iter(fields)),
+)
+def test_one_wrong_field_of_an_answer_fails_each_pair_that_has_it(fields):
     masked_round = create_round()
-    payloads = [
-        encode(replace(masked_round.request_answer(index), robust_tasks=tasks))
-        for index, tasks in enumerate([("common", "rare"), ("common",)])
-    ]
-    for ordered in (payloads, payloads[::-1]):
-        assert set(combine_answers(masked_round.terms, ordered, []).robust_tasks) == {"common"}
+    wrong, *correct = (masked_round.request_answer(index) for index in range(3))
+    for pair in itertools.permutations([replace(wrong, **fields), *correct], 2):
+        payloads = list(map(encode, pair))
+        if wrong.site_id in {answer.site_id for answer in pair}:
+            with pytest.raises(RoundRefusedError) as refusal:
+                combine_answers(masked_round.terms, payloads, ["common", "rare"])
+            assert refusal.value.reason in ANSWER_REFUSAL_REASONS
+        else:
+            release = combine_answers(masked_round.terms, payloads, ["common", "rare"])
+            assert release.mask_sums.keys() == SEGMENTS.keys()
+
+
+@pytest.mark.parametrize(
+    ("parts", "is_released"),
+    [
+        ("all none none none none", False),
+        ("all all none none none", True),
+        ("all all none", False),  # The quorum of 3 is that of 5 or 6 sites.
+        ("all inputs inputs inputs", False),
+        ("all all inputs", True),
+        ("inputs none none", False),
+        ("inputs inputs inputs", True),
+        ("none none none", True),
+    ],
+)
+def test_only_updates_that_train_the_encoder_count_toward_its_release(parts, is_released):
+    masked_round = Round()
+    for part in parts.split():
+        masked_round.add_site({"common": 11}, encoder_part=part)
+    answer = masked_round.request_answer(0)
+    assert answer.shares.keys() == ({"", "common"} if is_released else {"common"})
+    assert answer.is_encoder_withheld != is_released
 
 
 def test_a_site_trusts_only_three_distinct_signed_keys_and_quorums_above_one():

@@ -97,7 +97,9 @@ def aggregate_round(
     if plan.masking is not None:
         release = combine_answers(plan.masking, list(map(read_payload, answers)), tasks)
     tasks = [task for task in tasks if task not in release.tasks_below_minimum]
-    sums = update_sum.decode_sums(tasks, release.mask_sums)
+    sums = update_sum.decode_sums(tasks, release.mask_sums, is_encoder_withheld=release.is_encoder_withheld)
+    if release.is_encoder_withheld:
+        updates = tuple(replace(update, weight=0.0) for update in updates)
 
     # From here on, no site's values are read. The label counts are those that the plan has published.
     counts = {task: _list_subject_counts(plan, task, task_sites[task]) for task in sums.tasks}

@@ -10,6 +10,7 @@ from mtfed.codec.residues import Residues
 from mtfed.masking.holder import hash_sealed_set
 from mtfed.masking.range_proofs import create_claim
 from mtfed.masking.shares import combine_shares, get_share_size, parse_share
+from mtfed.protocol.admin_api import format_names
 from mtfed.protocol.base import Buffer, decode
 from mtfed.protocol.errors import (
     ClassMinimumError,
@@ -27,14 +28,22 @@ _ANSWER_OVERHEAD = 4 * 1024**2
 """A bound on the names in an answer."""
 
 
+class DisputedEnvelopeError(RoundRefusedError):
+    """Only one key holder finds envelopes invalid. Nobody can tell whether it or their site is faulty."""
+
+    def __init__(self, holder_id: str, site_ids: Sequence[str]) -> None:
+        message = f"only {holder_id} finds the envelopes of {format_names(site_ids)} invalid"
+        super().__init__(RefusalReason.KEY_HOLDERS_LOST, f"{message}, so either side may be faulty")
+
+
 @dataclass(frozen=True)
 class Release:
     """What the answers of a round reveal."""
 
     mask_sums: dict[str, Residues] = field(default_factory=dict)
+    is_encoder_withheld: bool = False
     tasks_below_minimum: frozenset[str] = frozenset()
     robust_tasks: frozenset[str] | UnsetType = UNSET
-    """Those of every answer. They differ if a site has sent each key holder other class counts."""
 
 
 def get_held_terms(plan: RoundPlan, site_id: str) -> MaskingTerms:
@@ -86,15 +95,13 @@ def validate_answer(
             raise FormatError(f"the shares must be a subset of {sorted(terms.segments)}")
         if not set(answer.unreadable_sites) <= {receipt.site_id for receipt in receipts}:
             raise FormatError("unreadable_sites must be a subset of the sealed set")
-        for name, data in answer.shares.items():
-            parse_share(data, terms.segments[name])
     except FormatError as error:
         raise RequestError(ErrorCode.INVALID_UPDATE, str(error)) from error
     return UpdateSummary(tasks=tuple(sorted(filter(None, answer.shares))))
 
 
 def combine_answers(terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Collection[str]) -> Release:
-    """Combine validated answers. `tasks` have their quorum. Raises `RoundRefusedError`."""
+    """Combine two validated answers. `tasks` have their quorum. Raises `RoundRefusedError`."""
     answers = [decode(payload, Answer) for payload in payloads]
     if len(answers) < REQUIRED_ANSWER_COUNT:
         raise RoundRefusedError(
@@ -104,16 +111,21 @@ def combine_answers(terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Coll
         )
     if unreadable_sites := set.intersection(*(set(answer.unreadable_sites) for answer in answers)):
         raise FaultySiteError(unreadable_sites, "the key holders find the envelope invalid")
-    below_minimum = frozenset(task for answer in answers for task in answer.tasks_below_minimum)
+    for answer in answers:
+        if answer.unreadable_sites:
+            raise DisputedEnvelopeError(answer.site_id, answer.unreadable_sites)
+    first, second = answers
+    if _get_verdicts(first) != _get_verdicts(second):
+        message = f"the answers of {first.site_id} and {second.site_id} disagree on the sums to release"
+        raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, message)
+    below_minimum = frozenset(first.tasks_below_minimum)
     if exposed_tasks := below_minimum.intersection(terms.pooled_tasks):
         raise ClassMinimumError(exposed_tasks)
-    names = {ENCODER_SEGMENT, *tasks} - below_minimum
+    names = {*tasks, *(() if first.is_encoder_withheld else (ENCODER_SEGMENT,))} - below_minimum
     for answer in answers:
-        if not names <= answer.shares.keys():
+        if any(len(answer.shares.get(name, b"")) != get_share_size(terms.segments[name]) for name in names):
             raise RoundRefusedError(
-                RefusalReason.KEY_HOLDERS_LOST,
-                f"the answer of {answer.site_id} lacks a share; it found invalid the envelopes of "
-                f"{', '.join(answer.unreadable_sites) or 'no site'}",
+                RefusalReason.IMPLAUSIBLE_SUM, f"the answer of {answer.site_id} lacks a whole share"
             )
     indexes = [terms.holder_ids.index(answer.site_id) for answer in answers]
 
@@ -125,5 +137,11 @@ def combine_answers(terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Coll
     return Release(
         mask_sums={name: combine_segment(name) for name in names},
         tasks_below_minimum=below_minimum,
-        robust_tasks=frozenset.intersection(*(frozenset(answer.robust_tasks) for answer in answers)),
+        is_encoder_withheld=first.is_encoder_withheld,
+        robust_tasks=frozenset(first.robust_tasks),
     )
+
+
+def _get_verdicts(answer: Answer) -> tuple[object, ...]:
+    """Return what every correct key holder of a round concludes alike."""
+    return answer.tasks_below_minimum, answer.robust_tasks, answer.is_encoder_withheld

@@ -9,6 +9,13 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import plan_affinity
 from mtfed.aggregation.codes import plan_code, select_downlink_bits
+from mtfed.aggregation.protection import (
+    SitePolicy,
+    count_noise_sites,
+    has_lone_site,
+    scale_noise_variances,
+    select_encoder_counts,
+)
 from mtfed.aggregation.schedule import (
     compute_hashed_gain,
     compute_noise_factor,
@@ -29,7 +36,7 @@ from mtfed.aggregation.weights import (
     estimate_event_counts,
     normalize_weights,
 )
-from mtfed.protocol.definition import Definition
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from mtfed.protocol.learning import TrainingDirective
 from mtfed.protocol.manifest import Manifest
@@ -113,7 +120,7 @@ def compute_quorums(
 
 
 def _compute_two_thirds(site_count: int) -> int:
-    """Return how many of a task's sites a round relies on, for its quorum and for its noise."""
+    """Return how many of a task's sites a round relies on, for its quorum."""
     return math.ceil(2 * site_count / 3)
 
 
@@ -131,6 +138,7 @@ def plan_round(
     tasks_below_minimum: Collection[str] = (),
     retraining_count: int = 0,
     key_holders: KeyHolders | None = None,
+    site_policies: Mapping[str, SitePolicy] = {},
 ) -> RoundPlan:
     """Freeze a round on top of `base`. It is masked if it has `key_holders`. See `select_members`.
 
@@ -180,13 +188,21 @@ def plan_round(
     # Until the key holders have answered for a task, each site is assumed to have one subject in a class.
     margins = {task: count - 2 >= MAXIMUM_CLASS_COUNT for task, count in site_counts.items()}
     margins |= (base.learning_state.class_margins or {}) | dict.fromkeys(tasks_below_minimum, False)
+    pooled_tasks = tuple(task for task in sorted(site_counts) if code and margins[task])
+    idle_tasks = tuple(
+        task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum
+    )
+    policies = {site_id: site_policies.get(site_id, SitePolicy()) for site_id in capped_counts}
+    encoder_counts = select_encoder_counts(
+        capped_counts, policies, pooled_tasks=pooled_tasks, untrained_tasks=idle_tasks
+    )
     masking = None
     if key_holders is not None:
         masking = MaskingTerms(
             round_number=round_number,
             base_model_hash=base.model_hash,
             key_holders=key_holders,
-            pooled_tasks=tuple(task for task in sorted(site_counts) if code and margins[task]),
+            pooled_tasks=pooled_tasks,
             segments={
                 name: SegmentTerms(
                     bits=8 * segment.dtype.itemsize,  # type: ignore[arg-type]
@@ -205,6 +221,7 @@ def plan_round(
         members={
             site_id: Member(
                 label_counts=counts,
+                noise_scope=policies[site_id].noise_scope,
                 uncapped_counts={
                     task: count for task in counts if (count := label_counts[site_id][task]) > counts[task]
                 },
@@ -213,13 +230,20 @@ def plan_round(
         },
         code=code,
         downlink_bits=32 if code is None else select_downlink_bits(definition, settings, code),
-        noise_site_counts={task: _compute_two_thirds(count) for task, count in site_counts.items()},
+        noise_site_counts=count_noise_sites(capped_counts, policies, ("all", "training", "budget")),
+        reporting_site_counts=count_noise_sites(capped_counts, policies, ("all",)),
+        trains_only_inputs=masking is not None
+        and definition.encoder in BUILTIN_ENCODERS
+        and has_lone_site(encoder_counts, policies),
         quorums=quorums,
         task_weights=task_weights,
         total_label_counts=totals,
         event_counts=event_counts,
-        encoder_noise_variances=compute_noise_variances(
-            totals, event_counts, base.learning_state, noise_strength
+        encoder_noise_variances=scale_noise_variances(
+            compute_noise_variances(totals, event_counts, base.learning_state, noise_strength),
+            totals,
+            encoder_counts,
+            policies,
         ),
         learning_state=replace(
             base.learning_state, cycle=cycle, affinity=plan_affinity(base, settings.tasks)
@@ -228,9 +252,7 @@ def plan_round(
         weight_decay=compute_weight_decay(settings.aggregation, rate, event_count),
         hashed_gain=compute_hashed_gain(event_count),
         whitening_damping=compute_whitening_damping(event_count),
-        untrained_tasks=tuple(
-            task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum
-        ),
+        untrained_tasks=idle_tasks,
         masking=masking,
         is_follow_up=previous_refusal in (RefusalReason.IMPLAUSIBLE_SUM, RefusalReason.SUSPECT_UPDATE),
     )
@@ -254,6 +276,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         task: 0.0 if task in plan.untrained_tasks else share
         for task, share in normalize_weights(shares).items()
     }
+    noise_site_counts = plan.reporting_site_counts if member.noise_scope == "all" else plan.noise_site_counts
     target_seconds = _TARGET_SECONDS * max(_LARGE_MEMBER_COUNT / len(plan.members), 1)
     return Assignment(
         epoch=plan.epoch,
@@ -264,6 +287,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         code=plan.code,
         task_shares=shares,
         label_counts=member.label_counts | member.uncapped_counts,
+        trains_only_inputs=plan.trains_only_inputs,
         clip_factor=plan.settings.aggregation.clip_factor,
         target_seconds=target_seconds if plan.settings.pace == "continuous" else None,
         masking=plan.masking,
@@ -271,7 +295,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
             training=plan.settings.training,
             tasks=plan.settings.tasks,
             loss_weights=loss_weights,
-            noise_site_counts={task: plan.noise_site_counts[task] for task in shares},
+            noise_site_counts={task: noise_site_counts[task] for task in shares},
             encoder_noise_variances={
                 task: plan.encoder_noise_variances[task] for task in shares if plan.code
             },

@@ -89,17 +89,24 @@ class UpdateSum:
             receipt.digest for receipt in receipts
         }
 
-    def decode_sums(self, tasks: Collection[str], mask_sums: Segments) -> RoundSums:
+    def decode_sums(
+        self, tasks: Collection[str], mask_sums: Segments, *, is_encoder_withheld: bool = False
+    ) -> RoundSums:
         """Return the sums of the encoder and of `tasks`. Raises `RoundRefusedError` if one is implausible."""
         layout, code = self._layout, self.plan.code
         segments = self._segments | {name: self._segments[name] - mask for name, mask in mask_sums.items()}
-        segments = {name: self._remove_checksum(name, segments[name]) for name in (ENCODER_SEGMENT, *tasks)}
-        task_sums = {task: self._decode_terms(task, segments[task]) for task in tasks}
+        task_sums = {
+            task: self._decode_terms(task, self._remove_checksum(task, segments[task])) for task in tasks
+        }
+        if is_encoder_withheld:
+            residues = np.zeros_like(segments[ENCODER_SEGMENT][:-CHECKSUM_LENGTH])
+        else:
+            residues = self._remove_checksum(ENCODER_SEGMENT, segments[ENCODER_SEGMENT])
         if code is None:
             return RoundSums(
                 tasks=task_sums, mean_delta=np.zeros(0, np.float32), step_scales=(), expected_rms=()
             )
-        residues, reduced = segments[ENCODER_SEGMENT], reduce_layout(layout, code.subspace)
+        reduced = reduce_layout(layout, code.subspace)
         check_range(reduced, code, self.plan.settings.training, residues)
         values = decode_rotated(residues, sign_seed=code.subspace.seed, value_count=reduced.parameter_count)
         weight = math.fsum(compute_site_weight(self.plan, receipt) for receipt in self._receipts.values())

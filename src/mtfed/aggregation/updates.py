@@ -27,7 +27,14 @@ from mtfed.masking.range_proofs import validate_proof
 from mtfed.protocol.base import Buffer, decode, encode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
-from mtfed.protocol.masking import ENCODER_SEGMENT, KEY_HOLDER_COUNT, ClassCounts, RangeProof
+from mtfed.protocol.masking import (
+    ENCODER_SEGMENT,
+    INPUT_TENSOR,
+    KEY_HOLDER_COUNT,
+    ClassCounts,
+    EncoderPart,
+    RangeProof,
+)
 from mtfed.protocol.rounds import Assignment, RoundPlan, Update, UpdateSummary, UplinkCode
 
 _OVERHEAD_SIZE = 4096
@@ -105,6 +112,14 @@ def encode_segments(
     return {name: append_checksum(residues) for name, residues in segments.items()}
 
 
+def _find_encoder_part(layout: Layout, code: UplinkCode | None, coefficients: Vector) -> EncoderPart:
+    if code is None or not coefficients.any():
+        return "none"
+    slices = reduce_layout(layout, code.subspace).iterate_slices()
+    trains_others = any(coefficients[part].any() for tensor, part in slices if tensor.name != INPUT_TENSOR)
+    return "all" if trains_others else "inputs"
+
+
 def encode_update(
     layout: Layout,
     assignment: Assignment,
@@ -120,6 +135,7 @@ def encode_update(
         assignment,
         segments,
         sizes=measure_residues(layout, assignment, result),
+        encoder_part=_find_encoder_part(layout, assignment.code, result.coefficients),
         step_scales=result.step_scales,
         site_id=site_id,
         classes=classes,
@@ -132,6 +148,7 @@ def pack_update(
     segments: Segments,
     *,
     sizes: Mapping[str, float],
+    encoder_part: EncoderPart,
     step_scales: tuple[float, ...],
     site_id: str,
     classes: ClassCounts = _NO_CLASS_MINIMUM,
@@ -144,7 +161,12 @@ def pack_update(
     mask_checksums = {}
     if assignment.masking is not None:
         masks, envelopes, proofs = create_masks(
-            assignment.masking, segments, site_id=site_id, classes=classes, bound_exponents=exponents
+            assignment.masking,
+            segments,
+            site_id=site_id,
+            classes=classes,
+            bound_exponents=exponents,
+            encoder_part=encoder_part,
         )
         segments = {name: residues + masks[name] for name, residues in segments.items()}
         mask_checksums = {name: compute_checksum(mask).tobytes() for name, mask in masks.items()}

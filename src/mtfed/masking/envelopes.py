@@ -17,6 +17,7 @@ from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
     KEY_HOLDER_COUNT,
     ClassCounts,
+    EncoderPart,
     Envelope,
     EnvelopeContents,
     KeyHolder,
@@ -61,6 +62,7 @@ def create_masks(
     site_id: str,
     classes: ClassCounts,
     bound_exponents: Mapping[str, int],
+    encoder_part: EncoderPart,
 ) -> tuple[dict[str, Residues], tuple[bytes, ...], dict[str, RangeProof]]:
     """Return a new mask for each of `segments`, each key holder's ciphertext, and each segment's proof."""
     seeds = [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
@@ -82,7 +84,9 @@ def create_masks(
     ciphertexts = []
     for index, holder in enumerate(terms.key_holders):
         first_seed, second_seed = (seeds[(index + offset) % KEY_HOLDER_COUNT] for offset in (1, 2))
-        contents = encode(EnvelopeContents(seeds=(first_seed, second_seed), classes=classes))
+        contents = encode(
+            EnvelopeContents(seeds=(first_seed, second_seed), classes=classes, encoder_part=encoder_part)
+        )
         public_key = X25519PublicKey.from_public_bytes(holder.offer.public_key)
         ciphertexts.append(_SUITE.encrypt(contents, public_key, info=context))
     return masks, tuple(ciphertexts), proofs

@@ -1,6 +1,6 @@
 """A key holder's side of the protocol. Nothing here may be stored, so that no copy of a site can answer."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -15,6 +15,7 @@ from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
     Answer,
     ClassCounts,
+    EncoderPart,
     Envelope,
     EnvelopeContents,
     KeyOffer,
@@ -38,6 +39,7 @@ class HeldRound:
         self._unreadable_sites: list[str] = []
         self._classes: defaultdict[str, list[ClassCounts]] = defaultdict(list)
         """By segment, an entry for each site that has it."""
+        self._encoder_parts: Counter[EncoderPart] = Counter()
         self._sums: tuple[dict[str, Residues], dict[str, Residues]] = ({}, {})
         self._answer: Answer | None = None
 
@@ -53,6 +55,7 @@ class HeldRound:
             self._digests[envelope.site_id] = envelope.update_digest
             try:
                 contents = open_envelope(self.terms, envelope, self._private_key)
+                self._encoder_parts[contents.encoder_part] += 1
                 for name in {ENCODER_SEGMENT, *envelope.tasks}:
                     self._classes[name].append(contents.classes)
                     self._add_streams(envelope, name, contents)
@@ -92,6 +95,10 @@ class HeldRound:
         has_exposed_labels = not set(below_minimum).isdisjoint(self.terms.pooled_tasks)
         if ENCODER_SEGMENT not in released or has_exposed_labels or self._unreadable_sites:
             released.clear()
+        quorum = self.terms.segments[ENCODER_SEGMENT].quorum
+        is_encoder_withheld = bool(released) and not _has_enough_trainers(self._encoder_parts, quorum)
+        if is_encoder_withheld:
+            released.remove(ENCODER_SEGMENT)
         first_sums, second_sums = self._sums
         return Answer(
             site_id=self._site_id,
@@ -101,10 +108,23 @@ class HeldRound:
                 name: memoryview(create_share(first_sums[name], second_sums[name]).tobytes())
                 for name in released
             },
+            is_encoder_withheld=is_encoder_withheld,
             tasks_below_minimum=below_minimum,
             robust_tasks=tuple(task for task in tasks if _has_margin(task, self._classes[task])),
             unreadable_sites=tuple(sorted(self._unreadable_sites)),
         )
+
+
+def _has_enough_trainers(parts: Counter[EncoderPart], quorum: int) -> bool:
+    """Return whether the encoder's sum is zero, or meets `quorum` with the updates that train it.
+
+    The quorum is half of the sites, so it falls by a half for each one that trains nothing. No tensor's
+    sum may be that of one site, unless the quorum is 1.
+    """
+    count = parts["all"] + parts["inputs"]
+    if not count or quorum == 1:
+        return True
+    return count >= max(quorum - parts["none"] / 2, 2) and parts["all"] != 1
 
 
 def _meets_minimum(task: str, sites: Sequence[ClassCounts]) -> bool:

@@ -17,6 +17,12 @@ ENCODER_SEGMENT: Final = ""
 
 SegmentName = Annotated[str, Meta(max_length=64)]
 ClassCount = Annotated[int, Meta(ge=0, le=MAXIMUM_CLASS_COUNT)]
+NoiseScope = Literal["all", "training", "budget", "none"]
+"""The shares of a round's noise that a site adds. Without metrics it adds only those of training, and with a
+privacy budget only that of the heads."""
+EncoderPart = Literal["all", "inputs", "none"]
+"""The tensors that an update trains. A privacy budget trains only `INPUT_TENSOR` of a built-in encoder."""
+INPUT_TENSOR: Final = "input_weight"
 Seed = Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 
@@ -80,6 +86,7 @@ class EnvelopeContents(Struct, frozen=True, kw_only=True):
     seeds: tuple[Seed, Seed]
     """Those of the two indexes after the key holder's own, cyclically."""
     classes: ClassCounts
+    encoder_part: EncoderPart
 
 
 class RangeProof(Struct, frozen=True, kw_only=True):
@@ -120,6 +127,8 @@ class Answer(Struct, frozen=True, kw_only=True):
     sealed_set_hash: Digest
     shares: dict[SegmentName, memoryview]
     """It has only the segments that meet their quorum and their class minimum. See `pooled_tasks`."""
+    is_encoder_withheld: bool = False
+    """Whether the encoder has no share because too few of the updates train it. The tasks have theirs."""
     tasks_below_minimum: tuple[Name, ...]
     robust_tasks: tuple[Name, ...] = ()
     """The tasks that would meet the class minimum without any one of their sites."""

@@ -21,7 +21,7 @@ from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import FormatError, UnavailableError
 from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits, decode_response
 from mtfed.protocol.learning import LearningState, TrainingDirective
-from mtfed.protocol.masking import MaskingTerms, RangeProof, SegmentName
+from mtfed.protocol.masking import MaskingTerms, NoiseScope, RangeProof, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
 
 PLAN_VERSION: Final = 6
@@ -38,6 +38,7 @@ class Member(Struct, frozen=True, kw_only=True):
     """The tasks that the site trains in this round, with their capped label counts."""
     uncapped_counts: dict[Name, PositiveCount] = {}
     """The registered counts of those that are capped."""
+    noise_scope: NoiseScope = "all"
 
 
 class UplinkCode(Struct, frozen=True, kw_only=True):
@@ -85,6 +86,10 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     """The step's bits per coefficient."""
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each task's noise is divided."""
+    reporting_site_counts: dict[Name, PositiveCount] = {}
+    """Those numbers for the sites that report metrics, which must also add all of the reports' noise."""
+    trains_only_inputs: bool = False
+    """Whether every site trains only `INPUT_TENSOR`, because the other tensors' sum would be one site's."""
     masking: MaskingTerms | None = None
     is_follow_up: bool = False
     """Whether the last round had a sum or an update out of range. Only then is such a site suspended."""
@@ -127,6 +132,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
     """The site's registered counts of those tasks, which set its `aggregation.limits`."""
     directive: TrainingDirective
     clip_factor: Positive = 3.0
+    trains_only_inputs: bool = False
     target_seconds: Positive | None = None
     """At continuous pace, the time in which the site should download, train and upload."""
     masking: MaskingTerms | None = None

@@ -17,7 +17,7 @@ from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.evolution import CapabilityBits
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import VersionRecord
-from mtfed.protocol.masking import Envelope, KeyOffer, MaskingTerms
+from mtfed.protocol.masking import Envelope, KeyOffer, MaskingTerms, NoiseScope
 from mtfed.protocol.rounds import Assignment, Receipt
 from mtfed.protocol.trust import TrustChain
 
@@ -171,6 +171,7 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     excluded_tasks: ExcludedTasks = {}
     masked_only_tasks: TaskNames = ()
     miscalibrated_tasks: MiscalibratedTasks = {}
+    noise_scope: NoiseScope = "all"
     has_registered: bool = False
     """Whether the caller may ever have sent label counts, with any key."""
     budget_spending: BudgetSpending | None = None
@@ -187,6 +188,7 @@ class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
     masked_only_tasks: TaskNames = ()
     """The tasks of `label_counts` that the site trains only under masks."""
     miscalibrated_tasks: MiscalibratedTasks = {}
+    noise_scope: NoiseScope = "all"
     budget_spending: BudgetSpending | None = None
     """It can only raise the coordinator's copy."""
 
@@ -228,6 +230,7 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     excluded_tasks: ExcludedTasks = {}
     masked_only_tasks: TaskNames = ()
     miscalibrated_tasks: MiscalibratedTasks = {}
+    noise_scope: NoiseScope = "all"
     catch_up_seconds: NonNegative = 0.0
     """Rounds can wait this long for a site that is far behind, without postponing the next round."""
     tasks_hash: Digest | None = None
@@ -242,6 +245,7 @@ def get_registration(response: FederationResponse | PollResponse) -> RegisterTas
         excluded_tasks=response.excluded_tasks,
         masked_only_tasks=response.masked_only_tasks,
         miscalibrated_tasks=response.miscalibrated_tasks,
+        noise_scope=response.noise_scope,
     )
 
 

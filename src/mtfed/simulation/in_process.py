@@ -14,6 +14,7 @@ from mtfed.aggregation.aggregate import aggregate_round, create_genesis_manifest
 from mtfed.aggregation.answers import extract_envelopes, validate_answer
 from mtfed.aggregation.optimizer import Transform, create_optimizer
 from mtfed.aggregation.planning import create_assignment, plan_round, select_members
+from mtfed.aggregation.protection import SitePolicy
 from mtfed.aggregation.ranges import RangeOverflowError, select_retry_rms
 from mtfed.aggregation.updates import TrainingResult, validate_update
 from mtfed.codec import Model
@@ -167,6 +168,12 @@ class InProcessFederation:
             retry_rms=self._retry_rms,
             tasks_below_minimum=self._tasks_below_minimum,
             retraining_count=self.retraining_count,
+            site_policies={
+                site_id: SitePolicy(
+                    trainer.data.admission.noise_scope, trainer.data.admission.masked_only_tasks
+                )
+                for site_id, trainer in self._trainers.items()
+            },
         )
         self._quorums = plan.quorums
         return plan

@@ -28,6 +28,7 @@ from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.commands import CommandId, CommandResult
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
+from mtfed.protocol.masking import NoiseScope
 from mtfed.protocol.rounds import Quorums, Receipt
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.signing import sign_version
@@ -90,6 +91,11 @@ class RoundState(enum.StrEnum):
     FINISHED = "finished"
 
 
+class WrongAnswer(Struct, frozen=True, kw_only=True):
+    round_number: PositiveCount
+    description: str
+
+
 class RoundRecord(Struct, frozen=True, kw_only=True):
     """The current round and the latest version.
 
@@ -113,6 +119,8 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     """Only releases 0.3.0 and 0.3.1 set it."""
     retry_rms: tuple[Positive, ...] = ()
     """That of the last `RangeOverflowError` since `latest`, unless a site was suspended after it."""
+    wrong_answers: dict[Name, WrongAnswer] = {}
+    """The last one of each key holder that is still avoided, so that a new leader avoids it too."""
 
     @property
     def last_finished_round(self) -> int:
@@ -140,6 +148,7 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     excluded_tasks: dict[Name, ExclusionReason] = {}
     masked_only_tasks: tuple[Name, ...] = ()
     miscalibrated_tasks: MiscalibratedTasks = {}
+    noise_scope: NoiseScope = "all"
     is_revoked: bool = False
     is_suspended: bool = False
     """Whether a round was refused because of its update. It is no member until it enrolls again."""

@@ -89,6 +89,7 @@ class Polling:
             label_counts=registered.label_counts,
             excluded_tasks=registered.excluded_tasks,
             miscalibrated_tasks=registered.miscalibrated_tasks,
+            noise_scope=registered.noise_scope,
             urls=self._peers.list_api_urls(),
             tags=view.tags.versions,
             trust_generation=view.trust.generation,

@@ -161,6 +161,7 @@ class SiteRoutes:
             excluded_tasks=record.excluded_tasks,
             masked_only_tasks=record.masked_only_tasks,
             miscalibrated_tasks=record.miscalibrated_tasks,
+            noise_scope=record.noise_scope,
             has_registered=bool(record.has_registered),
             budget_spending=record.budget_spending,
             urls=self._peers.list_api_urls(),

@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext
 from mtfed.protocol.admin_api import SiteOutcome, SiteStatus, format_names
 from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import KEY_HOLDER_COUNT
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import DeclineReason, ExclusionReason, Phase
@@ -123,6 +124,16 @@ def describe_missing_key_holders(sites: Sequence[SiteStatus]) -> str | None:
         f"holders. {f'Missing: {format_names(missing)}. ' if missing else ''}"
         f"Training continues once {KEY_HOLDER_COUNT} sites that have a task are running"
     )
+
+
+def list_encoder_alerts(manifest: Manifest) -> list[str]:
+    """In the first round, small sites and those with a privacy budget often train only the heads."""
+    if manifest.version <= 1 or not manifest.updates or any(update.weight for update in manifest.updates):
+        return []
+    return [
+        f"round {manifest.round_number} trained only the heads, because too few sites trained the encoder "
+        "for its sum to hide each of them. It needs more sites that meet a task's class minimum"
+    ]
 
 
 def list_site_alerts(sites: Sequence[SiteStatus], table: LivenessTable, now: float) -> list[str]:

@@ -12,6 +12,7 @@ from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api.site_status import (
     describe_missing_key_holders,
     describe_stall,
+    list_encoder_alerts,
     list_site_alerts,
     list_site_statuses,
 )
@@ -119,6 +120,7 @@ class StatusReporter:
             alerts=(
                 *([stall] if stall else []),
                 *list_site_alerts(sites, self._monitor.table, context.now),
+                *list_encoder_alerts(manifest),
                 *self._alerts.task_messages.values(),
             ),
         )

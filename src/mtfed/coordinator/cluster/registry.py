@@ -93,6 +93,7 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             excluded_tasks=kept.excluded_tasks | sent.excluded_tasks,
             masked_only_tasks=tuple(sorted(kept.masked_only_tasks + sent.masked_only_tasks)),
             miscalibrated_tasks=sent.miscalibrated_tasks,
+            noise_scope=request.noise_scope,
         )
 
     await _update_site(view, site_id, replace_registration)

@@ -106,6 +106,7 @@ class Aggregator:
             if parent.lacks_optimizer_state and not record.is_optimizer_reset:
                 parent = await self._recover_optimizer_state(parent)
             self._aggregate = None
+            self.holder_history.adopt_wrong_answers(record.wrong_answers)
             self._aggregate = await self._aggregate_with_any_pair(parent, record, receipts, answers)
             message = self.holder_history.describe_wrong_answers(record.round_number)
             self._alerts.update_alert(AlertKind.KEY_HOLDER, message)

@@ -95,6 +95,8 @@ class RoundCommitter:
             await self._view.swap_records(conditions=conditions, puts={ROUND_KEY: encode(reset)})
             return True
         aggregation_seconds = time.monotonic() - sealed_at - answer_seconds
+        wrong_answers = self._aggregator.holder_history.list_wrong_answers(record.round_number)
+        record = replace(record, wrong_answers=wrong_answers)
         # Without a plan hash the next round opens at once, at either pace.
         record = replace(record, plan_hash=None) if is_superseded else record
         if committed := await self.commit_result(

@@ -10,6 +10,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import plan_round
+from mtfed.aggregation.protection import SitePolicy
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.election import Election
@@ -28,7 +29,7 @@ from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration
-from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.errors import RefusalReason, UnavailableError
 from mtfed.protocol.masking import KeyHolders
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
@@ -119,7 +120,9 @@ class RoundDriver:
         quorums = view.compute_next_quorums()
         base = await history.get_manifest(previous.latest)
         _, refusal_reason = await history.describe_refusals(previous)
-        self._holder_history.record_outcome(previous.round_number, refusal_reason)
+        self._holder_history.adopt_wrong_answers(previous.wrong_answers)
+        has_overflowed = refusal_reason is RefusalReason.IMPLAUSIBLE_SUM and previous.plan_hash is None
+        self._holder_history.record_outcome(previous.round_number, None if has_overflowed else refusal_reason)
         key_holders = self._select_key_holders(previous.round_number + 1, label_counts) if is_masked else None
         if is_masked and key_holders is None:
             return
@@ -135,6 +138,10 @@ class RoundDriver:
             retry_rms=previous.retry_rms,
             tasks_below_minimum=previous.tasks_below_minimum,
             key_holders=key_holders,
+            site_policies={
+                site_id: SitePolicy(view.sites[site_id].noise_scope, view.sites[site_id].masked_only_tasks)
+                for site_id in label_counts
+            },
             retraining_count=settings.retraining_count or 0,
         )
         encoded_plan = encode(plan)
@@ -147,6 +154,7 @@ class RoundDriver:
             settings_generation=settings.generation,
             tasks_below_minimum=previous.tasks_below_minimum,
             retry_rms=previous.retry_rms,
+            wrong_answers=previous.wrong_answers,
         )
         conditions |= await self._replicator.store_blobs_durably({records.get_plan_key(record): encoded_plan})
         reach_failpoint(Failpoint.OPEN_PLAN_DURABLE, record.round_number)

@@ -18,6 +18,7 @@ from mtfed.protocol.masking import (
 )
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND, Phase
+from mtfed.storage.records import WrongAnswer
 
 _FAST_KILOBITS_PER_SECOND = 20_000
 """An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
@@ -35,17 +36,30 @@ class KeyHolderHistory:
         self.last_terms: MaskingTerms | None = None
         self._suspects: list[tuple[int, str]] = []
         """The last round that avoids a site, and the site."""
-        self._wrong_answers: dict[str, tuple[int, str]] = {}
-        """By site, the last round that avoids it, and the description of its answer."""
+        self._wrong_answers: dict[str, WrongAnswer] = {}
 
     def record_wrong_answer(self, site_id: str, round_number: int, error: RoundRefusedError) -> None:
-        last_round = round_number + _AVOIDED_ROUND_COUNTS[RefusalReason.IMPLAUSIBLE_SUM]
-        self._suspects.append((last_round, site_id))
-        self._wrong_answers[site_id] = (last_round, f"{site_id} in round {round_number} ({error})")
+        self._wrong_answers[site_id] = WrongAnswer(round_number=round_number, description=str(error))
+
+    def adopt_wrong_answers(self, wrong_answers: Mapping[str, WrongAnswer]) -> None:
+        """Add those that a leader has stored."""
+        for site_id, answer in wrong_answers.items():
+            if answer.round_number > self._wrong_answers.setdefault(site_id, answer).round_number:
+                self._wrong_answers[site_id] = answer
+
+    def list_wrong_answers(self, round_number: int) -> dict[str, WrongAnswer]:
+        """Return those whose key holders the round `round_number` avoids."""
+        first_round = round_number - _AVOIDED_ROUND_COUNTS[RefusalReason.IMPLAUSIBLE_SUM]
+        return {
+            site_id: answer
+            for site_id, answer in self._wrong_answers.items()
+            if answer.round_number >= first_round
+        }
 
     def describe_wrong_answers(self, round_number: int) -> str | None:
         descriptions = [
-            text for last_round, text in self._wrong_answers.values() if last_round >= round_number
+            f"{site_id} in round {answer.round_number} ({answer.description})"
+            for site_id, answer in self.list_wrong_answers(round_number).items()
         ]
         if not descriptions:
             return None
@@ -59,7 +73,7 @@ class KeyHolderHistory:
 
     def count_refusals(self, round_number: int) -> Counter[str]:
         self._suspects = [suspect for suspect in self._suspects if suspect[0] >= round_number]
-        return Counter(site_id for _, site_id in self._suspects)
+        return Counter([*(site_id for _, site_id in self._suspects), *self.list_wrong_answers(round_number)])
 
 
 def select_key_holders(

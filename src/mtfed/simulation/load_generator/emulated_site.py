@@ -181,6 +181,7 @@ class _EmulatedSite:
             assignment,
             {name: append_checksum(residues) for name, residues in segments.items()},
             sizes=dict.fromkeys(segments, 0.0) | {ENCODER_SEGMENT: 1.0 if code else 0.0},
+            encoder_part="all" if code else "none",
             step_scales=(_STEP_SCALE,) * len(layout.tensors) if code else (),
             site_id=self._site.site_id,
         )

@@ -7,7 +7,7 @@ import numpy as np
 
 from mtfed.data.classes import split_classes
 from mtfed.data.dataset import Dataset
-from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT, ClassCounts
+from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT, ClassCounts, NoiseScope
 from mtfed.protocol.site_api import ExclusionReason, RegisterTasksRequest
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import BudgetSpentError, PrivacyLedger
@@ -31,6 +31,7 @@ class Admission:
     its explanation."""
     classes: ClassCounts = field(default_factory=ClassCounts)
     """For the key holders. A privacy budget needs no minimum and permits no count, so it is empty then."""
+    noise_scope: NoiseScope = "all"
 
     @property
     def registration(self) -> RegisterTasksRequest:
@@ -38,6 +39,7 @@ class Admission:
             label_counts=self.label_counts,
             excluded_tasks=self.reasons,
             masked_only_tasks=tuple(sorted(self.masked_only_tasks)),
+            noise_scope=self.noise_scope,
         )
 
     def exclude_task(self, task: str, reason: ExclusionReason, explanation: str) -> None:
@@ -49,7 +51,9 @@ class Admission:
 def admit_tasks(policy: Policy, training: Dataset) -> Admission:
     """Admit each allowed task. With under `minimum_subject_count` subjects in a class, it needs masks."""
     minimum = policy.minimum_subject_count
-    admission = Admission({}, {}, classes=ClassCounts(minimum=min(minimum, MAXIMUM_CLASS_COUNT)))
+    classes = ClassCounts(minimum=min(minimum, MAXIMUM_CLASS_COUNT))
+    noise_scope: NoiseScope = "all" if policy.reports_metrics else "training"
+    admission = Admission({}, {}, classes=classes, noise_scope=noise_scope if minimum else "none")
     for task, subject_count in _count_subjects(policy, training).items():
         counts = [len(np.unique(training.subject_ids[rows])) for rows in split_classes(training.labels[task])]
         class_detail = f", of which {min(counts)} are in its smaller class" * (len(counts) > 1)
@@ -71,7 +75,7 @@ def admit_tasks_privately(policy: Policy, training: Dataset, ledger: PrivacyLedg
 
     A task registers the count of a site without noise whose update is as precise. That is its right weight.
     """
-    admission, subject_counts = Admission({}, {}), _count_subjects(policy, training)
+    admission, subject_counts = Admission({}, {}, noise_scope="budget"), _count_subjects(policy, training)
     try:
         noisy_counts = ledger.release_counts(subject_counts)
     except BudgetSpentError as error:

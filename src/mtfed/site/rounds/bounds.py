@@ -19,7 +19,7 @@ from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR
 from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FormatError
-from mtfed.protocol.masking import ENCODER_SEGMENT
+from mtfed.protocol.masking import ENCODER_SEGMENT, INPUT_TENSOR
 from mtfed.protocol.rounds import Assignment
 
 _FIRST_ROUND_FACTOR = 8
@@ -54,6 +54,9 @@ def clip_deltas(
     if assignment.code is None:
         return result
     tasks, coefficients = _copy_values(result)
+    for tensor, indexes in reduce_layout(layout, assignment.code.subspace).iterate_slices():
+        if assignment.trains_only_inputs and tensor.name != INPUT_TENSOR:
+            coefficients[indexes] = 0
     for part in _iterate_deltas(
         layout, assignment, replace(result, tasks=tasks), coefficients, subject_counts
     ):

@@ -1,0 +1,80 @@
+"""Which members really add to a round's noise and to its encoder. See journal/single-sites-under-masks.md.
+
+A sum's noise is divided only among the sites that add it, so no site's policy lowers another's protection.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+
+from mtfed.protocol.masking import NoiseScope
+
+LabelCounts = Mapping[str, Mapping[str, int]]
+
+
+@dataclass(frozen=True)
+class SitePolicy:
+    """What a site has registered of its policy."""
+
+    noise_scope: NoiseScope = "all"
+    masked_only_tasks: Collection[str] = ()
+
+
+def count_noise_sites(
+    label_counts: LabelCounts, policies: Mapping[str, SitePolicy], scopes: tuple[NoiseScope, ...]
+) -> dict[str, int]:
+    """Return how many of any two thirds of each task's sites have one of `scopes`, but at least 1."""
+    site_counts = Counter(task for counts in label_counts.values() for task in counts)
+    other_counts = Counter(
+        task
+        for site_id, counts in label_counts.items()
+        if policies[site_id].noise_scope not in scopes
+        for task in counts
+    )
+    return {
+        task: max(math.ceil(2 * count / 3) - other_counts[task], 1) for task, count in site_counts.items()
+    }
+
+
+def select_encoder_counts(
+    label_counts: LabelCounts,
+    policies: Mapping[str, SitePolicy],
+    *,
+    pooled_tasks: Collection[str],
+    untrained_tasks: Collection[str],
+) -> LabelCounts:
+    """Return the sites that train the encoder, with the counts of the tasks on which they do."""
+    selected = {
+        site_id: {
+            task: count
+            for task, count in counts.items()
+            if task not in untrained_tasks
+            and (task in pooled_tasks or task not in policies[site_id].masked_only_tasks)
+        }
+        for site_id, counts in label_counts.items()
+    }
+    return {site_id: counts for site_id, counts in selected.items() if counts}
+
+
+def scale_noise_variances(
+    variances: Mapping[str, float],
+    totals: Mapping[str, int],
+    encoder_counts: LabelCounts,
+    policies: Mapping[str, SitePolicy],
+) -> dict[str, float]:
+    """Raise each task's variance per subject, so that the sites that add encoder noise add all of it."""
+    noisy_totals: Counter[str] = Counter()
+    for site_id, counts in encoder_counts.items():
+        if policies[site_id].noise_scope in ("all", "training"):
+            noisy_totals.update(counts)
+    return {
+        task: variance * (totals[task] / (noisy_totals[task] or totals[task]))
+        for task, variance in variances.items()
+    }
+
+
+def has_lone_site(encoder_counts: LabelCounts, policies: Mapping[str, SitePolicy]) -> bool:
+    """Return whether only one site would train the tensors that sites with a privacy budget do not."""
+    other_count = sum(policies[site_id].noise_scope != "budget" for site_id in encoder_counts)
+    return other_count == 1 < len(encoder_counts)

@@ -1,0 +1,96 @@
+"""No released sum is one site's, and no site's policy or idleness lowers another's noise."""
+
+import numpy as np
+import pytest
+
+from mtfed.aggregation import aggregate
+from mtfed.aggregation.planning import create_assignment
+from mtfed.aggregation.terms import NOISE_SCALE
+from mtfed.coordinator.api.site_status import list_encoder_alerts
+from mtfed.site.configuration import Policy
+from mtfed.site.privacy_budget import PrivacyBudget
+from tests.learning.cohort import TASKS, Cohort, create_federation
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+COMMON_TASK = {"common": TASKS["common"]}
+BUDGET_POLICY = Policy(privacy_budget=PrivacyBudget(epsilon=8, round_count=30))
+
+
+@pytest.fixture
+def released_sums(monkeypatch):
+    """The `RoundSums` of each training round."""
+    sums, compute_encoder_step = [], aggregate.compute_encoder_step
+
+    def record_sums(*arguments, **options):
+        sums.append(options["sums"])
+        return compute_encoder_step(*arguments, **options)
+
+    monkeypatch.setattr(aggregate, "compute_encoder_step", record_sums)
+    return sums
+
+
+def create_mixed_federation(directory, other_policy, *, default_count=1):
+    sites = Cohort(3000, seed=1).split_sites(6)
+    federation = create_federation(directory, sites, tasks=COMMON_TASK, policy=Policy())
+    for site_id in list(sites)[default_count:]:
+        federation.set_dataset(site_id, sites[site_id], other_policy)
+    return federation
+
+
+def test_the_encoder_is_not_trained_by_one_site_among_idle_ones(tmp_path, released_sums):
+    sites = Cohort(1500, seed=1).split_sites(5)
+    for site in list(sites.values())[1:]:
+        labels = site.training.labels["common"]
+        labels[np.flatnonzero(labels == 1)[3:]] = 0
+    federation = create_federation(tmp_path, sites, tasks=COMMON_TASK, policy=Policy())
+    for _ in range(3):
+        manifest = federation.run_round()
+        assert manifest.heads["common"].state == "fresh"
+        assert not released_sums[-1].mean_delta.any()
+        assert [update.weight for update in manifest.updates] == [0] * 5
+    (alert,) = list_encoder_alerts(manifest)
+    assert alert.startswith("round 3 trained only the heads")
+
+
+def test_one_site_among_sites_with_a_budget_trains_only_their_tensor(tmp_path, released_sums):
+    federation = create_mixed_federation(tmp_path, BUDGET_POLICY)
+    for _ in range(4):
+        federation.run_round()
+    assert not released_sums[0].mean_delta.any()  # A budget trains no encoder before the first heads.
+    for sums in released_sums[1:]:
+        slices = federation.definition.layout.iterate_slices()
+        for (tensor, part), error in zip(slices, sums.rounding_errors, strict=True):
+            is_trained = sums.mean_delta[part].std() > 3 * error
+            assert is_trained == (tensor.name == "input_weight"), tensor.name
+
+
+def test_a_head_has_all_of_its_noise_if_other_sites_add_none(tmp_path, released_sums):
+    """`probe_curvatures` is symmetric before the noise."""
+    federation = create_mixed_federation(tmp_path, Policy(minimum_subject_count=0))
+    for _ in range(12):
+        federation.run_round()
+    matrices = np.array([sums.tasks["common"]["head"]["probe_curvatures"] for sums in released_sums])
+    differences = (matrices - matrices.swapaxes(1, 2))[:, *np.triu_indices(4, 1)]
+    assert np.sqrt(np.square(differences).mean() / 2) > 0.75 * NOISE_SCALE
+
+
+@pytest.mark.parametrize(
+    "other_policy",
+    [Policy(minimum_subject_count=0), BUDGET_POLICY, Policy(reports_metrics=False)],
+    ids=["no_minimum", "budget", "no_metrics"],
+)
+def test_the_default_sites_add_all_of_the_noise_that_others_omit(other_policy, tmp_path):
+    plan = create_mixed_federation(tmp_path, other_policy, default_count=3).open_round()
+    directives = {
+        site_id: create_assignment(plan, site_id, seconds_remaining=0).directive for site_id in plan.members
+    }
+    # Any four of the six sites can deliver, and only one of those need have the default policy.
+    assert directives["site-0"].noise_site_counts == {"common": 1}
+    noisy_sites = list(directives)[: 3 if other_policy.reports_metrics else 6]
+    variance = sum(
+        directives[site_id].encoder_noise_variances["common"] * plan.members[site_id].label_counts["common"]
+        for site_id in noisy_sites
+    )
+    uniform_plan = create_mixed_federation(tmp_path, Policy()).open_round()
+    expected = uniform_plan.encoder_noise_variances["common"] * plan.total_label_counts["common"]
+    assert variance >= 0.999 * min(expected, 600)
