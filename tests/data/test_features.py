@@ -49,8 +49,7 @@ def compute_features(events, rows, features=FEATURES):
 
 
 def compute_expected_channels(events, subject_id, prediction_time, spec):
-    numbers = {value for _, _, code, value in events if code == spec.code and value == value}
-    is_indicator = spec.mean is None and numbers <= {None, 0, 1}
+    is_indicator = spec.mean is None
     observations = {
         (
             math.inf if time is None else (prediction_time - time) / timedelta(hours=1),

@@ -3,7 +3,7 @@
 import gzip
 import json
 import re
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import meds
 import polars as pl
@@ -437,3 +437,61 @@ def test_files_of_different_layouts_import_in_any_order(tmp_path, step):
 def test_dates_with_dots_may_have_the_month_first(run_import, tmp_path):
     run_import(HEADER + "1,03.04.2024 08:00,A,1\n2,03.25.2024 08:00,A,1")
     assert [row[1] for row in read_rows(tmp_path)] == [datetime(2024, 3, 4, 8), datetime(2024, 3, 25, 8)]
+
+
+def test_a_unit_that_ends_in_l_is_not_a_flag(run_import, tmp_path):
+    cells = {"A": "500 mL", "B": "90.5 fL", "C": "500mL H", "D": "4 mmol/L L", "E": "3 ml(L)"}
+    run_import(HEADER + "".join(f"1,,{code},{cell}\n" for code, cell in cells.items()))
+    assert [row[-1] for row in read_rows(tmp_path)] == ["mL", "fL", "mL", "mmol/L", "ml"]
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_liters_beside_milliliters_need_a_mapping(run_import, tmp_path, is_stored):
+    header, rows = HEADER.replace("\n", ",unit\n"), "1,,URINE,500,mL\n1,,K,4,mmol/L\n"
+    if is_stored:
+        run_import(header + rows)
+    events = header + "2,,URINE,1.5 L,\n2,,K,2.9 L,\n" + rows * (not is_stored)
+    with pytest.raises(
+        DataError, match=r"^code 'URINE' has results in the units 'mL' .* 'L' \(.*line 2\)\. "
+    ):
+        run_import(events, is_append=True)
+    (tmp_path / "mapping.csv").write_text("local_code,unit,code,factor\nURINE,L,URINE,1000\nURINE,mL,URINE,1")
+    run_import(events, is_append=True, mapping_path=tmp_path / "mapping.csv")
+    assert MedsReader(tmp_path / "meds").read_events().filter(code="URINE")["numeric_value"].to_list() == [
+        500,
+        1500,
+    ]
+
+
+def test_units_that_differ_in_an_annotation_are_refused(run_import):
+    with pytest.raises(DataError, match=r"units 'ng/mL\{FEU\}' .* 'ng/mL\{DDU\}'"):
+        run_import(HEADER.replace("\n", ",unit\n") + "1,,DIMER,500,ng/mL{FEU}\n2,,DIMER,250,ng/mL{DDU}")
+
+
+@pytest.mark.parametrize("units", [("hours", "nights"), ("nights", "hours"), ("hours", "shifts")])
+def test_labels_in_another_unit_are_not_appended(run_import, units):
+    header = LABEL_HEADER.replace("\n", ",unit\n")
+    run_import(EVENTS, f"{header}1,2024-05-01,72,{units[0]}")
+    with pytest.raises(DataError, match="convert them to one unit"):
+        run_import(EVENTS, f"{header}2,2024-05-01,3,{units[1]}", is_append=True)
+
+
+def test_a_time_of_day_without_its_last_zero_is_refused(run_import):
+    with pytest.raises(DataError, match=r"line 2: .* can be 14\.50"):
+        run_import("subject_id,date,time,code\n1,2024-01-02,14.5,A")
+
+
+def test_a_two_digit_year_gives_no_future_birth_and_no_past_appointment(run_import, tmp_path):
+    days = [datetime.now().date() + timedelta(days=count) for count in (2, 365)]
+    run_import(HEADER + f"1,{days[0]:%d-%b-%y},MEDS_BIRTH,\n2,{days[1]:%d-%b-%y},SURGERY,")
+    assert [row[1].year for row in read_rows(tmp_path)] == [days[0].year - 100, days[1].year]
+
+
+def test_one_code_does_not_settle_the_numbers_of_a_tab_separated_file(run_import):
+    with pytest.raises(DataError, match="'7,352' is ambiguous"):
+        run_import(HEADER.replace(",", "\t") + "1\t\tPH\t7,352\n1\t\tDIAGNOSIS\t401.9")
+
+
+def test_a_text_value_keeps_a_leading_zero_and_a_second_pressure(run_import, tmp_path):
+    run_import(HEADER.replace("\n", ",text_value\n") + "1,,DIAGNOSIS,,0389\n1,,BP,120,120/80")
+    assert [row[3:] for row in read_rows(tmp_path)] == [(None, "0389"), (120, "120/80")]

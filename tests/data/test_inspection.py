@@ -222,10 +222,26 @@ def test_mapping_gives_the_features_of_the_schema_units(tmp_path, mapping):
         load_site(directory)
 
 
-@pytest.mark.parametrize("mismatch", ["urea_millimoles", "untimed_results"])
-def test_verified_code_is_exempt(tmp_path, mismatch):
-    directory = write_site(tmp_path, MISMATCHES[mismatch][0], "local_code,code,verified\nBUN,BUN,yes\n")
-    assert load_site(directory).warnings == ()
+@pytest.mark.parametrize(
+    ("mismatch", "part", "other_part"),
+    [("urea_millimoles", "yes", "times"), ("untimed_results", "times", "yes")],
+)
+def test_verified_part_of_a_code_is_exempt(tmp_path, mismatch, part, other_part):
+    def load_verified_site(cell):
+        return load_site(
+            write_site(tmp_path, MISMATCHES[mismatch][0], f"local_code,code,verified\nBUN,BUN,{cell}")
+        )
+
+    assert load_verified_site(part).warnings == load_verified_site("all").warnings == ()
+    with pytest.raises(DataMismatchError):
+        load_verified_site(other_part)
+
+
+def test_a_verified_code_must_still_have_the_stated_unit(tmp_path):
+    events = EVENTS.with_columns(unit=pl.lit("mmol/L"))
+    write_site(tmp_path, events, "local_code,code,verified\nBUN,BUN,yes")
+    with pytest.raises(DataMismatchError, match="'mmol/L', but the schema has 'mg/dL'"):
+        load_site(tmp_path, [replace(FEATURES[0], unit="mg/dL")])
 
 
 @pytest.mark.parametrize(
@@ -346,3 +362,26 @@ def test_family_with_only_local_codes_is_reported(tmp_path):
     assert "'FAMILY//J'; if they have local names, such as 'FAMILY//0'" in warning
     with pytest.raises(DataMismatchError, match="such as 'FAMILY//0'"):
         load_replaced_site(mean=5, std=1)
+
+
+@pytest.mark.parametrize(
+    ("mean", "std", "value", "is_missing"),
+    [
+        (170, 20, -1, True),
+        (1.4, 1.3, -1, True),
+        (85, 16, 9999, True),
+        (0, 4, -999, True),
+        (0, 4, -1, False),
+        (0, 4, -9, False),
+        (140, 50, 999, False),
+    ],
+)
+def test_a_sentinel_is_an_event_without_a_value(tmp_path, mean, std, value, is_missing):
+    def load_value(value, mapping=None):
+        events = [(subject, NOW, "X", mean + std * (subject % 3 - 1) / 2) for subject in range(SUBJECT_COUNT)]
+        write_site(tmp_path, [*events, (0, subtract_hours(1), "X", value)], mapping)
+        return load_rows(tmp_path, [FeatureSpec(code="X", mean=mean, std=std)])
+
+    expected = load_value(None)
+    assert (load_value(value) == expected).all() == is_missing
+    assert (load_value(value, "local_code,code,verified\nX,X,yes") != expected).any()

@@ -7,6 +7,7 @@ from zoneinfo import ZoneInfo
 import numpy as np
 import polars as pl
 import pytest
+from pyarrow import parquet
 
 from mtfed.data.dataset import load_unlabelled_dataset
 from mtfed.data.derivation import derive_features
@@ -15,8 +16,16 @@ from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.meds import MedsReader
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataMismatchError, DataWarning
-from tests.data.samples import NOW, create_labels, load_features, subtract_hours, write_meds, write_parquet
+from mtfed.protocol.errors import DataError, DataMismatchError, DataWarning
+from tests.data.samples import (
+    NOW,
+    create_events,
+    create_labels,
+    load_features,
+    subtract_hours,
+    write_meds,
+    write_parquet,
+)
 
 SUBJECTS = range(60)
 EPOCH = datetime(1970, 1, 1)
@@ -45,10 +54,10 @@ def test_undated_events_of_a_dated_code_are_ignored(tmp_path, time, value, undat
     ("events", "mean"),
     [
         ([(subject, subtract_hours(3) if subject < 5 else None, "X", None) for subject in range(24)], None),
-        ([(subject, time, "X", 5) for subject in range(24) for time in (None, subtract_hours(-3))], 5),
+        ([(subject, None if subject < 24 else subtract_hours(-3), "X", 5) for subject in range(25)], 5),
         ([(subject, EPOCH, code, None) for subject in range(24) for code in ("X", "MEDS_BIRTH")], None),
     ],
-    ids=["mostly_static", "baseline", "dated_at_birth"],
+    ids=["mostly_static", "one_stray_time", "dated_at_birth"],
 )
 def test_static_events_are_kept(tmp_path, events, mean):
     assert list_known_subjects(tmp_path, events, mean) == list(range(24))
@@ -221,3 +230,122 @@ def test_a_day_ends_at_its_own_offset(tmp_path, zone_name, spelling, are_labels_
     )
     assert not is_known[::2].any()
     assert is_known[1::2].all() or spelling == "utc_date"
+
+
+def write_mapping(directory, lines):
+    (directory / "metadata").mkdir(exist_ok=True)
+    (directory / "metadata/code_mapping.csv").write_text("local_code,code,verified\n" + lines)
+
+
+@pytest.mark.parametrize("time", [datetime(1900, 1, 1), EPOCH])
+def test_one_label_on_a_placeholder_date_is_skipped(tmp_path, time):
+    events = [(s, *event) for s in range(30) for event in ((time, "X", None), (subtract_hours(2), "Y", None))]
+    labels = create_labels(
+        [*((subject, NOW, True) for subject in range(30)), (0, time, True), (0, time, False)]
+    )
+    with pytest.warns(DataWarning, match="placeholder date"):
+        features = load_features(
+            write_meds(tmp_path, events, {"death": labels}), [FeatureSpec(code=c) for c in "XY"]
+        )
+    assert len(features) == 30 and not features[:, 0].any()
+
+
+def test_a_label_file_with_only_a_placeholder_date_adds_no_label(tmp_path):
+    header = "subject_id,prediction_time,label"
+    import_texts(tmp_path, ["subject_id,time,code", "1,2024-06-01 06:00,X"], [header, "1,2024-06-01 08:00,1"])
+    import_texts(tmp_path, labels=[header, "1,1900-01-01,0"])
+    assert pl.read_parquet(tmp_path / "meds/labels/death").height == 1
+
+
+def test_relative_times_may_start_on_a_placeholder_date(tmp_path):
+    days = ["1970-01-01", "1970-01-04", "1970-01-05"]
+    events = ["subject_id,time,code", *(f"1,{day} 06:10,X" for day in days)]
+    import_texts(
+        tmp_path, events, ["subject_id,prediction_time,label", *(f"1,{day} 08:00,1" for day in days)]
+    )
+    counts = load_features(tmp_path / "meds", [FeatureSpec(code="X")])[:, 0, LOG_COUNT]
+    assert counts == pytest.approx(np.log1p([1, 2, 3]) / 2)
+
+
+def write_large_site(directory, time, subject_ids):
+    """Every subject has a normal X with a real time, and `subject_ids` also have a high one at `time`."""
+    events = [(subject, subtract_hours(2), "X", 5) for subject in range(20_000)]
+    labels = create_labels([(subject, NOW, True) for subject in range(20_000)])
+    return write_meds(
+        directory, events + [(subject, time, "X", 9) for subject in subject_ids], {"death": labels}
+    )
+
+
+@pytest.mark.parametrize(
+    ("time", "subject_ids"),
+    [(None, [7]), (None, [11, 12]), (None, range(12_000)), (datetime(1980, 1, 1), [7, 8])],
+)
+def test_a_result_of_unknown_time_is_ignored_at_a_large_site(tmp_path, time, subject_ids):
+    write_large_site(tmp_path, time, subject_ids)
+    with pytest.warns(DataWarning, match=f" {len(subject_ids)} of 20000 subjects.* ignored"):
+        assert not load_features(tmp_path, [FeatureSpec(code="X", mean=5, std=2)])[:, 0, :4].any()
+
+
+def test_a_shared_placeholder_is_refused_at_a_large_site_despite_an_earlier_event(tmp_path):
+    write_large_site(tmp_path, datetime(1983, 3, 3), range(10))
+    write_parquet(tmp_path / "data/1.parquet", create_events([(20_001, datetime(1982, 5, 6, 7), "X", 5)]))
+    with pytest.raises(DataMismatchError, match="1983-03-03 in 10 of"):
+        load_features(tmp_path, [FeatureSpec(code="X", mean=5, std=2)])
+
+
+def test_a_rare_diagnosis_without_times_follows_its_family(tmp_path):
+    events = [(s, subtract_hours(-200) if s % 2 else None, "DX//COMMON", None) for s in range(9)]
+    events += [(1, None, "DX//RARE", None), *((s, subtract_hours(2), "HR", None) for s in range(9))]
+    write_meds(tmp_path, events)
+    with pytest.warns(DataWarning, match="is not static"):
+        features = load_features(
+            tmp_path, [FeatureSpec(code=code) for code in ("DX//COMMON", "DX//RARE", "HR")]
+        )
+    assert not features[:, :2].any()
+
+
+@pytest.mark.filterwarnings("ignore:.*ignored")
+@pytest.mark.parametrize("time", [subtract_hours(12), datetime(1900, 1, 1), None])
+def test_only_verified_times_are_read_literally(tmp_path, time):
+    events = [(s, time if s < 9 else subtract_hours(-200), "X", 5) for s in range(12 if time is None else 9)]
+    for cell, expected in (("yes", []), ("times", list(range(9)))):
+        write_mapping(tmp_path, f"X,X,{cell}")
+        assert list_known_subjects(tmp_path, events, 5) == expected
+
+
+def test_one_date_is_recognized_among_times_with_minutes(tmp_path):
+    events = [
+        (1, subtract_hours(12), "X", None),
+        *((1, subtract_hours(hours + 0.3), "Y", None) for hours in range(9)),
+    ]
+    assert not load_features(write_meds(tmp_path, events), [FeatureSpec(code=code) for code in "XY"])[
+        :, 0
+    ].any()
+
+
+@pytest.mark.parametrize("clock", ["", " 00:00"])
+def test_the_label_column_of_a_daily_table_is_no_feature(tmp_path, clock):
+    rows = [
+        f"{s},2024-06-{day:02}{clock},4,{int(s % 2 and day > 4)}" for s in range(9) for day in range(1, 9)
+    ]
+    import_texts(tmp_path, ["subject_id,time,K,death", *rows], is_wide=True)
+    import_texts(tmp_path, labels=["subject_id,prediction_time,K,death", *rows])
+    assert [spec.code for spec in derive_features(tmp_path / "meds")] == ["K"]
+
+
+def test_a_label_column_stays_no_feature_after_corrections(tmp_path):
+    events = [(s, subtract_hours(2), code, float(s < 8)) for s in range(40) for code in ("K", "death")]
+    write_meds(tmp_path, events, {"death": create_labels([(s, NOW, s < 10) for s in range(40)])})
+    assert [spec.code for spec in derive_features(tmp_path)] == ["K"]
+
+
+def test_timestamps_from_spark_are_not_local_times(tmp_path):
+    events = create_events([(1, subtract_hours(6), "HR", 80)])
+    write_meds(tmp_path, events)
+    table = events.to_arrow().replace_schema_metadata({"org.apache.spark.version": "3.5.3"})
+    parquet.write_table(table, tmp_path / "data/0.parquet", use_deprecated_int96_timestamps=True)
+    with pytest.raises(DataError, match=r"column time .* has a time zone, but column prediction_time"):
+        load_features(tmp_path)
+    labels = create_labels([(1, NOW.replace(tzinfo=UTC), True)])
+    write_parquet(tmp_path / "labels/death/0.parquet", labels)
+    assert load_features(tmp_path)[0, 0, LOG_COUNT] > 0

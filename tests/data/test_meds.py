@@ -201,3 +201,52 @@ def test_every_flipped_bit_of_a_written_footer_is_refused(tmp_path):
         path.write_bytes(content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :])
         with pytest.raises(DataError):
             ParquetReader(path)
+
+
+def test_the_columns_of_partition_directories_are_read(tmp_path):
+    expected = load_features(write_meds(tmp_path, EVENTS))
+    (tmp_path / "data/0.parquet").unlink()
+    table = EVENTS.with_columns(unit=pl.lit("1/s")).to_arrow()
+    parquet.write_to_dataset(table, tmp_path / "data", partition_cols=["code", "unit"])
+    np.testing.assert_array_equal(load_features(tmp_path), expected)
+    with pytest.raises(DataError, match="has results in '1/s', but the schema has 'bpm'"):
+        load_features(tmp_path, [FeatureSpec(code="HR", mean=80, std=10, unit="bpm")])
+
+
+def create_delta_metadata(stored_names):
+    fields = [
+        {"name": name, "metadata": {"delta.columnMapping.physicalName": stored_name}}
+        for name, stored_name in stored_names.items()
+    ]
+    return {
+        "schemaString": json.dumps({"fields": fields}),
+        "configuration": {"delta.columnMapping.mode": "name"},
+    }
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_a_delta_lake_table_has_its_mapped_and_partition_columns(tmp_path, is_pruned):
+    expected, table_directory = load_features(write_meds(tmp_path, EVENTS)), tmp_path / "data"
+    names = {name: f"col-{index}" for index, name in enumerate(EVENTS.columns)}
+    stored = (
+        EVENTS.drop("code").rename(names, strict=False).with_columns(numeric_value=0.0)
+    )  # It was dropped.
+    actions = []
+    for index, part in enumerate((stored[:9], stored[9:])):
+        write_parquet(table_directory / f"{index}.parquet", part)
+        actions.append({"add": {"path": f"{index}.parquet", "partitionValues": {names["code"]: "HR"}}})
+    first_actions = [{"metaData": create_delta_metadata(names)}, actions[0]]
+    write_delta_commit(table_directory, 1, actions[1])
+    if is_pruned:
+        text_map = pa.map_(pa.string(), pa.string())
+        schema = pa.schema(
+            {
+                "add": pa.struct({"path": pa.string(), "partitionValues": text_map}),
+                "metaData": pa.struct({"schemaString": pa.string(), "configuration": text_map}),
+            }
+        )
+        path = table_directory / f"_delta_log/{0:020}.checkpoint.parquet"
+        parquet.write_table(pa.Table.from_pylist(first_actions, schema), path)
+    else:
+        write_delta_commit(table_directory, 0, *first_actions)
+    np.testing.assert_array_equal(load_features(tmp_path), expected)

@@ -61,6 +61,10 @@ def test_a_negative_result_is_zero_and_no_occurrence(tmp_path, cells):
         ("97.1 F", "103 F"),
         ("F", "M"),
         ("1+", "3+"),
+        ("1:1280", "1:2560"),
+        ("Positive on 2024-05-01 08:30", "Negative on 2024-05-02"),
+        ("SARS-CoV-2 RNA by real-time PCR: detected", "SARS-CoV-2 RNA by real-time PCR: not detected"),
+        ("Positive." + " See the report." * 9, "Negative." + " See the report." * 9),
         ("Normal <3 s", "Abnormal >3 s"),
     ],
 )
@@ -75,7 +79,11 @@ def test_different_results_give_different_features(tmp_path, cells):
     [
         (["F", "m"], "", [(0, "X", None), (1, "X", None), (0, "X//F", None), (1, "X//M", None)]),
         (["positive", "250"], "", [(0, "X", None), (1, "X", 250), (0, "X//POSITIVE", None)]),
-        (["A-20240001", "a note that is longer than any category"], "", [(0, "X", None), (1, "X", None)]),
+        (
+            ["A-20240001", "a note that is longer than any category " * 4],
+            "",
+            [(0, "X", None), (1, "X", None)],
+        ),
         (["yes", "no", "None"], "", [(0, "X", 1), (1, "X", 0), (2, "X", None)]),
         (["97.5 F", "104F", "99 deg F"], "", [(0, "X", 97.5), (1, "X", 104), (2, "X", 99)]),
         (["4C", "12F"], "X,\nX//4C,BED", [(0, "BED", None)]),
@@ -139,3 +147,11 @@ def test_text_results_under_another_column_name_are_refused(tmp_path):
     path.write_text("subject_id,time,code,ward,Test Result\n1,,X,east,\n2,,X,west,positive")
     with pytest.raises(DataError, match=r"line 3 .* --rename 'Test Result=numeric_value'"):
         import_csv([path], tmp_path / "meds")
+
+
+@pytest.mark.parametrize("letter", "TN")
+def test_one_patient_does_not_make_the_sex_a_number(tmp_path, letter):
+    results = read_results(import_results(tmp_path, ["F", "M", letter]))
+    assert [row[1:] for row in results] == [("X", None)] * 3 + [
+        (f"X//{name}", None) for name in f"FM{letter}"
+    ]

@@ -111,3 +111,21 @@ class CodeSequence(nn.Module):
 
     def forward(self, features):
         return self.recurrence(features)[1][0]
+
+
+class ModulePerCode(nn.Module):
+    code_axes = {}
+
+    def __init__(self, code_count, channel_count):
+        super().__init__()
+        self.branches = nn.ModuleList(nn.Linear(channel_count, 8, bias=False) for _ in range(code_count))
+
+    def forward(self, features):
+        return sum(branch(features[:, index]).relu() for index, branch in enumerate(self.branches))
+
+
+class FrozenInput(Plain):
+    def __init__(self, code_count, channel_count):
+        super().__init__(code_count, channel_count)
+        self.input.requires_grad_(False)
+        self.middle = nn.Linear(8, 8)

@@ -16,7 +16,7 @@ from mtfed.model.encoders.random_rows import create_random_rows
 from mtfed.model.migration.planning import plan_migration
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import Subspace
-from mtfed.protocol.errors import ConfigurationError, FormatError
+from mtfed.protocol.errors import ConfigurationError, DataError, FormatError
 from mtfed.protocol.learning import TaskSettings
 from tests.model import migrating_encoders
 from tests.model.encoders import Plain
@@ -164,8 +164,27 @@ def test_an_undeclared_order_is_refused_instead_of_mixing_up_the_codes(
         Federation(tmp_path, f"{MODULE}:{name}").migrate_model(codes)
 
 
-def test_the_default_order_needs_no_declaration_although_an_added_code_changes_outputs(tmp_path):
-    federation = Federation(tmp_path, f"{MODULE}:TableWithTrailingPadding")
+def test_a_module_per_code_takes_new_codes_only_at_the_end(tmp_path):
+    federation = Federation(tmp_path, f"{MODULE}:ModulePerCode")
+    expected = federation.compute_outputs()
+    for codes in ("edcba", "xabcde", "acde"):
+        with pytest.raises(ConfigurationError, match="separate tensors for each code"):
+            federation.migrate_model(codes)
+    assert federation.migrate_model("abcdex").output_error == 0
+    np.testing.assert_allclose(federation.compute_outputs(), expected, atol=1e-3)
+
+
+def test_a_second_spelling_of_a_code_is_refused(tmp_path):
+    with pytest.raises(DataError, match="'a' and 'A' match the same events"):
+        Federation(tmp_path, "small").migrate_model("abcdeA")
+
+
+@pytest.mark.parametrize("name", ["TableWithTrailingPadding", "FrozenInput"])
+def test_an_added_code_that_changes_outputs_needs_a_declaration(tmp_path, monkeypatch, name):
+    federation = Federation(tmp_path, f"{MODULE}:{name}")
+    with pytest.raises(ConfigurationError, match=r"alter the outputs .* `code_axes`"):
+        federation.migrate_model("xcabed")
+    monkeypatch.setattr(getattr(migrating_encoders, name), "code_axes", {}, raising=False)
     expected = federation.compute_outputs()
     assert federation.migrate_model("xcabed").output_error > 0.1
     np.testing.assert_allclose(federation.compute_outputs("abcde"), expected, atol=1e-4)

@@ -2,6 +2,7 @@
 
 import warnings
 from collections.abc import Mapping, Sequence
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import numpy as np
@@ -10,19 +11,28 @@ from numpy.typing import NDArray
 
 from mtfed.data.arrays import Dataset, SiteDataset
 from mtfed.data.codes import CodeMatcher
-from mtfed.data.directory import TRAIN_SPLIT, TUNING_SPLIT, list_parquet_files
+from mtfed.data.dates import is_birth
+from mtfed.data.directory import (
+    TRAIN_SPLIT,
+    TUNING_SPLIT,
+    list_label_files,
+    list_parquet_files,
+)
 from mtfed.data.event_table import EventFeatures, EventTable
 from mtfed.data.extraction import EventTableBuilder
+from mtfed.data.findings import MINIMUM_DEFECT_COUNT
 from mtfed.data.inspection import inspect_profile
 from mtfed.data.mapping import read_directory_mapping
 from mtfed.data.meds import IS_REPEATED_ROW, ROW_KEY, ROW_SCHEMA, TIME_TYPE, MedsReader
 from mtfed.data.parquet import translate_errors
 from mtfed.data.profiling import EventProfiler, Profile
+from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataWarning
 
 VALIDATION_FRACTION = 0.1
 _LABEL_PREFIX = "label/"
+_OPEN_STAY_GAP = timedelta(days=5 * 365)
 
 
 def assemble_site_dataset(
@@ -30,14 +40,15 @@ def assemble_site_dataset(
     features: Sequence[FeatureSpec],
     task_types: Mapping[str, str],
     temporary_directory: Path | None,
+    policy: ReadPolicy,
 ) -> SiteDataset:
-    reader = MedsReader(directory)
+    reader = MedsReader(directory, policy)
     splits = reader.read_splits()
     rows = _read_labelled_rows(reader, task_types)
     subjects = rows.select(pl.col("subject_id").unique()).join(splits, on="subject_id", how="left")
     subjects = subjects.filter(pl.col("split").fill_null(TRAIN_SPLIT).is_in([TRAIN_SPLIT, TUNING_SPLIT]))
     subject_ids = subjects["subject_id"]
-    if TUNING_SPLIT in splits["split"]:
+    if TUNING_SPLIT in splits["split"] or policy.isolates_subjects:
         validation_ids = subject_ids.filter(subjects["split"].eq_missing(TUNING_SPLIT))
     else:
         validation_ids = subject_ids.filter(hash_subjects(subject_ids.to_numpy()) < VALIDATION_FRACTION)
@@ -55,12 +66,19 @@ def assemble_site_dataset(
 
 
 def assemble_dataset(
-    directory: Path, features: Sequence[FeatureSpec], task_types: Mapping[str, str], split: str | None
+    directory: Path,
+    features: Sequence[FeatureSpec],
+    task_types: Mapping[str, str],
+    split: str | None,
+    policy: ReadPolicy,
+    includes_unknown_labels: bool,
 ) -> Dataset:
-    reader = MedsReader(directory)
-    return _load_scored_rows(
-        reader, _select_split(reader, _read_labelled_rows(reader, task_types), split), features
-    )
+    reader, rows = MedsReader(directory, policy), None
+    if includes_unknown_labels:
+        rows = _read_rows(reader, [path for task in task_types for path in list_label_files(directory, task)])
+        task_types = {task: name for task, name in task_types.items() if reader.infer_task_type(task)}
+    rows = _read_labelled_rows(reader, task_types, rows)
+    return _load_scored_rows(reader, _select_split(reader, rows, split), features)
 
 
 def assemble_unlabelled_dataset(
@@ -68,18 +86,42 @@ def assemble_unlabelled_dataset(
 ) -> Dataset:
     paths = [] if index_path is None else list_parquet_files(index_path) or [index_path]
     reader = MedsReader(directory)
-    if not paths:
+    rows = _read_rows(reader, paths) if paths else _find_last_events(reader)
+    return _load_scored_rows(reader, _select_split(reader, rows, split), features)
+
+
+def _read_rows(reader: MedsReader, paths: Sequence[Path]) -> pl.DataFrame:
+    rows = reader.read_label_rows(paths).select(ROW_KEY).sort(ROW_KEY).filter(~IS_REPEATED_ROW)
+    return reader.remove_placeholder_rows(rows, "rows")
+
+
+def _find_last_events(reader: MedsReader) -> pl.DataFrame:
+    """Return a row for each subject, at its last event with a real time."""
+    time, last_time = pl.col("time"), pl.col("prediction_time")
+    is_real = ~reader.find_placeholders(ROW_SCHEMA.to_frame()["prediction_time"]).match_times(time)
+
+    def read_rows(is_selected: pl.Expr) -> pl.DataFrame:
         tables = (
-            events.group_by("subject_id").agg(prediction_time=pl.col("time").max())
+            events.group_by("subject_id").agg(prediction_time=pl.when(is_selected).then(time).max())
             for events in reader.iterate_events()
         )
-        # The features of a subject with only static events do not depend on the prediction time.
-        last_time = pl.col("prediction_time").max().fill_null(pl.lit(0).cast(TIME_TYPE))
-        rows = pl.concat([ROW_SCHEMA.to_frame(), *tables]).group_by("subject_id").agg(last_time)
-    else:
-        rows = reader.read_label_rows(paths).select(ROW_KEY)
-    rows = rows.sort(ROW_KEY).filter(~IS_REPEATED_ROW)
-    return _load_scored_rows(reader, _select_split(reader, rows, split), features)
+        return pl.concat([ROW_SCHEMA.to_frame(), *tables]).group_by("subject_id").agg(last_time.max())
+
+    rows = read_rows(is_real)
+    # Open stays may end on any date, such as 2099-12-31, that is years after all other events.
+    if isinstance(end_time := rows["prediction_time"].max(), datetime) and (
+        rows.filter(last_time == end_time).height >= MINIMUM_DEFECT_COUNT
+        or (end_time.month, end_time.day) in ((12, 31), (1, 1))
+    ):
+        earlier_rows = read_rows(is_real & (time < end_time) & ~is_birth("code"))
+        is_distant = earlier_rows.select(last_time.max() + _OPEN_STAY_GAP < end_time).item()
+        if is_distant and end_time > datetime.now():
+            rows = earlier_rows
+            reader.warnings.append(
+                f"the events on {end_time.date()} are ignored: that looks like a placeholder"
+            )
+    # The features of a subject with only static events do not depend on the prediction time.
+    return rows.with_columns(last_time.fill_null(pl.lit(0).cast(TIME_TYPE))).sort(ROW_KEY)
 
 
 def hash_subjects(subject_ids: NDArray[np.int64]) -> NDArray[np.float64]:
@@ -90,9 +132,11 @@ def hash_subjects(subject_ids: NDArray[np.int64]) -> NDArray[np.float64]:
     return (state >> np.uint64(11)).astype(np.float64) / 2.0**53
 
 
-def _read_labelled_rows(reader: MedsReader, task_types: Mapping[str, str]) -> pl.DataFrame:
-    """Return `ROW_KEY`, in sorted order, and one label column per task."""
-    rows = ROW_SCHEMA.to_frame()
+def _read_labelled_rows(
+    reader: MedsReader, task_types: Mapping[str, str], rows: pl.DataFrame | None = None
+) -> pl.DataFrame:
+    """Return `ROW_KEY` of `rows` and of the labels, in sorted order, and one label column per task."""
+    rows = ROW_SCHEMA.to_frame() if rows is None else rows
     for task, task_type in task_types.items():
         column = _LABEL_PREFIX + task
         labels = reader.read_labels(task, task_type).rename({"label": column})
@@ -115,8 +159,13 @@ def _list_labelled_tasks(rows: pl.DataFrame) -> list[str]:
 def _select_split(reader: MedsReader, rows: pl.DataFrame, split: str | None) -> pl.DataFrame:
     if split is None:
         return rows
-    splits = reader.read_splits()
-    subjects = splits.filter(split=split.lower())
+    name = split.lower()
+    splits = reader.read_splits(name)
+    if name == TRAIN_SPLIT:  # It also has every unlisted subject.
+        selected = rows.remove(_has_subject(splits.remove(split=TRAIN_SPLIT)["subject_id"]))
+        if selected.height:
+            return selected
+    subjects = splits.filter(split=name)
     if not subjects.height:
         names = ", ".join(splits["split"].unique().sort()) or "none"
         raise DataError(f"{reader.directory} has no split {split!r}; its splits are: {names}")
@@ -135,7 +184,13 @@ def _extract_events(
 ) -> tuple[EventTable, Profile, tuple[str, ...]]:
     """Read the events once. Return those of the subjects in `rows`, their profile and its warnings."""
     matcher = CodeMatcher(features)
-    profiler = EventProfiler(matcher, read_directory_mapping(reader.directory), rows)
+    profiler = EventProfiler(
+        matcher,
+        read_directory_mapping(reader.directory),
+        rows,
+        spans=reader.subject_spans.build_table(),
+        placeholders=reader.find_placeholders(rows["prediction_time"]),
+    )
     subject_ids = rows["subject_id"].unique()
     with (
         translate_errors(reader.directory),
@@ -145,8 +200,8 @@ def _extract_events(
             events = profiler.add_events(matcher.add_code_indexes(batch))
             builder.add_events(events.filter(_has_subject(subject_ids)))
         profile = profiler.build_profile()
-        messages = inspect_profile(profile, reader.directory)
-        return builder.build_table(profile.list_timed_code_indexes()), profile, messages
+        messages = (*dict.fromkeys(reader.warnings), *inspect_profile(profile, reader.directory))
+        return builder.build_table(profile.select_ignored_events()), profile, messages
 
 
 def _create_dataset(table: EventTable, rows: pl.DataFrame, tasks: Sequence[str]) -> Dataset:

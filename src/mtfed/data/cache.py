@@ -6,7 +6,10 @@ byte order and starts at a multiple of 64 bytes. The training rows come first. T
 that ends the file. A file of another format version is rebuilt from the data.
 """
 
+import contextlib
+import fcntl
 import mmap
+import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Literal
@@ -65,7 +68,21 @@ def write_cache(cache_directory: Path, key: Digest, dataset: SiteDataset) -> Non
             yield from table.iterate_bytes(array)
             yield bytes(-array.nbytes % _ALIGNMENT)
 
-    write_atomically(cache_directory / _FILE_NAME, _append_checksum(iterate_content()))
+    with _lock_cache(cache_directory):
+        for path in cache_directory.glob(".*.tmp"):  # A killed writer leaves its patient data there.
+            path.unlink()
+        write_atomically(cache_directory / _FILE_NAME, _append_checksum(iterate_content()))
+
+
+@contextlib.contextmanager
+def _lock_cache(cache_directory: Path) -> Iterator[None]:
+    """Wait for another writer: `mtfed site check` may run beside the site."""
+    descriptor = os.open(cache_directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def read_cache(cache_directory: Path, key: Digest) -> SiteDataset | None:

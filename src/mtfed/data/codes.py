@@ -1,7 +1,6 @@
 """Mapping a dataset's local codes, and matching them to the schema."""
 
 import functools
-import re
 from collections import Counter
 from collections.abc import Callable, Sequence
 
@@ -9,15 +8,14 @@ import polars as pl
 
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.features import BIRTH_CODE
-from mtfed.data.mapping import CodeMapping, MappingRule, normalize_code
+from mtfed.data.mapping import CodeMapping, MappingRule
 from mtfed.data.unit_names import normalize_unit
+from mtfed.data.vocabulary import normalize_code, normalize_spelling
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
 
 CONVERTED_PREFIX = "converted "
 """It precedes the local unit of a value that the mapping has converted to the schema's unit."""
-_ICD_DOT = re.compile(r"(?:(?<=[a-z]\d\w)|(?<=\d\d))\.(?=\w)")
-_ICD_CODE = re.compile(r"icd|(?<![^\W_])[a-z]\d\w\.\w{1,4}$")
 
 
 def apply_mapping(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
@@ -67,23 +65,19 @@ def get_stated_unit(unit: str | None) -> str | None:
     return unit.strip() if unit and normalize_unit(unit) and not unit.startswith(CONVERTED_PREFIX) else None
 
 
-def _normalize_spelling(code: str) -> str:
-    key = normalize_code(code)
-    return re.sub(r"[\s_/:]+", " ", _ICD_DOT.sub("", key) if _ICD_CODE.search(key) else key)
-
-
 class CodeMatcher:
     """Finds the schema's index for a code.
 
     A code without an exact match still matches a single schema code that differs only in letter case, or
     else one that also differs in its separators or the dot of an ICD code. MEDS allows a suffix after
-    `MEDS_BIRTH`, so such a code matches `MEDS_BIRTH`.
+    `MEDS_BIRTH`, so such a code matches `MEDS_BIRTH`. Only a schema of release 0.3.1 or earlier can have two
+    codes with one `normalize_spelling`.
     """
 
     def __init__(self, features: Sequence[FeatureSpec]) -> None:
         self.features = features
         self._indexes: dict[Callable[[str], str], dict[str, int]] = {}
-        for normalize in (str.strip, normalize_code, _normalize_spelling):
+        for normalize in (str.strip, normalize_code, normalize_spelling):
             keys = [normalize(spec.code) for spec in features]
             key_counts = Counter(keys)
             self._indexes[normalize] = {key: index for index, key in enumerate(keys) if key_counts[key] == 1}

@@ -14,6 +14,7 @@ from mtfed.data.cache import read_cache, write_cache
 from mtfed.data.directory import compute_fingerprint, list_tasks, read_label_unit, select_labelled_tasks
 from mtfed.data.features import FEATURE_FORMAT_VERSION
 from mtfed.data.label_scale import find_misscaled_tasks
+from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.protocol.base import T, encode, hash_bytes
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataWarning
@@ -40,13 +41,14 @@ def load_site_dataset(
     features: Sequence[FeatureSpec],
     tasks: Mapping[str, TaskSettings],
     cache_directory: Path | None = None,
+    policy: ReadPolicy = UNRESTRICTED,
 ) -> SiteDataset:
     """Load the training and validation rows for those of `tasks` that have training labels.
 
     With `cache_directory`, which holds one dataset, the events are a read-only memory map.
     """
     dataset = _load_consistently(
-        directory, lambda: _load_through_cache(directory, features, tasks, cache_directory)
+        directory, lambda: _load_through_cache(directory, features, tasks, cache_directory, policy), policy
     )
     return replace(dataset, training=_add_label_units(dataset.training, directory))
 
@@ -56,9 +58,13 @@ def _load_through_cache(
     features: Sequence[FeatureSpec],
     tasks: Mapping[str, TaskSettings],
     cache_directory: Path | None,
+    policy: ReadPolicy,
 ) -> SiteDataset:
-    task_types = _select_task_types(directory, tasks)
-    key = hash_bytes(encode([FEATURE_FORMAT_VERSION, compute_fingerprint(directory), features, task_types]))
+    task_types, fingerprint = (
+        _select_task_types(directory, tasks, policy),
+        compute_fingerprint(directory, policy),
+    )
+    key = hash_bytes(encode([FEATURE_FORMAT_VERSION, fingerprint, features, task_types, policy]))
     if cache_directory and (cached := read_cache(cache_directory, key)):
         return cached
     from mtfed.data.assembly import assemble_site_dataset
@@ -66,7 +72,7 @@ def _load_through_cache(
     if cache_directory is not None:
         with translate_write_errors(cache_directory):
             cache_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    dataset = assemble_site_dataset(directory, features, task_types, cache_directory)
+    dataset = assemble_site_dataset(directory, features, task_types, cache_directory, policy)
     if cache_directory is None:
         return dataset
     write_cache(cache_directory, key, dataset)
@@ -79,14 +85,22 @@ def load_dataset(
     features: Sequence[FeatureSpec],
     tasks: Mapping[str, TaskSettings],
     split: str | None = None,
+    policy: ReadPolicy = UNRESTRICTED,
+    includes_unknown_labels: bool = False,
 ) -> Dataset:
-    """Load the rows of `split`, or all rows, for those of `tasks` that have labels."""
+    """Load the rows of `split`, or all rows, for those of `tasks` that have labels.
+
+    With `includes_unknown_labels`, a row of a label file whose value is null is loaded too.
+    """
     from mtfed.data.assembly import assemble_dataset
 
-    dataset = _load_consistently(
-        directory, lambda: assemble_dataset(directory, features, _select_task_types(directory, tasks), split)
-    )
-    for task, message in find_misscaled_tasks(_add_label_units(dataset, directory), tasks).items():
+    def load_rows() -> Dataset:
+        task_types = _select_task_types(directory, tasks, policy)
+        return assemble_dataset(directory, features, task_types, split, policy, includes_unknown_labels)
+
+    dataset = _load_consistently(directory, load_rows, policy)
+    dataset = _add_label_units(dataset, directory)
+    for task, message in find_misscaled_tasks(dataset, tasks).items():
         warnings.warn(f"task {task}: {message}", DataWarning, stacklevel=2)
     return dataset
 
@@ -110,17 +124,17 @@ def load_unlabelled_dataset(
     )
 
 
-def _load_consistently(directory: Path, load_data: Callable[[], T]) -> T:
+def _load_consistently(directory: Path, load_data: Callable[[], T], policy: ReadPolicy = UNRESTRICTED) -> T:
     """Repeat `load_data` if a file of `directory` changes meanwhile, so that no result mixes two states."""
     for _ in range(_ATTEMPT_COUNT):
-        fingerprint = compute_fingerprint(directory)
+        fingerprint = compute_fingerprint(directory, policy)
         try:
             result = load_data()
         except DataError:
-            if compute_fingerprint(directory) == fingerprint:
+            if compute_fingerprint(directory, policy) == fingerprint:
                 raise
         else:
-            if compute_fingerprint(directory) == fingerprint:
+            if compute_fingerprint(directory, policy) == fingerprint:
                 return result
     raise DataError(f"the files in {directory} changed during each of {_ATTEMPT_COUNT} attempts to read them")
 
@@ -130,5 +144,7 @@ def _add_label_units(dataset: Dataset, directory: Path) -> Dataset:
     return replace(dataset, label_units=units)
 
 
-def _select_task_types(directory: Path, tasks: Mapping[str, TaskSettings]) -> dict[str, str]:
-    return {task: tasks[task].type for task in select_labelled_tasks(directory, tasks)}
+def _select_task_types(
+    directory: Path, tasks: Mapping[str, TaskSettings], policy: ReadPolicy
+) -> dict[str, str]:
+    return {task: tasks[task].type for task in select_labelled_tasks(directory, tasks, policy)}

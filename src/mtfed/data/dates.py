@@ -16,7 +16,8 @@ _MIDNIGHT_RATIO = 3
 _STANDARD_ERROR_LIMIT = 4
 """A code's 00:00 is a date if it exceeds every other whole hour by that ratio or these standard errors."""
 _MINIMUM_DATE_COUNT = 5
-"""Fewer distinct pairs of a subject and a time may be at 00:00 by chance."""
+"""Fewer distinct pairs of a subject and a time may be at 00:00 by chance in hourly data."""
+_HOURLY_FRACTION = 0.25
 
 
 @dataclass(frozen=True)
@@ -44,6 +45,11 @@ def is_date(local_time: pl.Expr) -> pl.Expr:
     return is_midnight(local_time) | is_midnight(local_time - END_OF_DAY)
 
 
+def is_origin(local_time: pl.Expr) -> pl.Expr:
+    """Select the first day of a decade, such as 2000-01-01, on which relative times start."""
+    return (local_time.dt.ordinal_day() == 1) & (local_time.dt.year() % 10 == 0)
+
+
 def _has_midnight_peak(column: str) -> pl.Expr:
     """Compare `midnight_<column>` with the largest sum of `column` at another whole hour of the same code."""
     # The events between whole hours count as spread over the minutes of a day.
@@ -56,12 +62,10 @@ def _has_midnight_peak(column: str) -> pl.Expr:
 def survey_times(batches: Iterable[pl.DataFrame], time_column: str = "local_time") -> TimeSurvey:
     """Summarize events that have `subject_id`, `code` and `time_column`."""
     time, subject_id, count = map(pl.col, (time_column, "subject_id", "count"))
-    # Relative times start at a midnight such as that of 2000-01-01.
-    is_origin = (time.dt.ordinal_day() == 1) & (time.dt.year() % 10 == 0)
     whole_hour = pl.when(time.dt.epoch("us") % _MICROSECONDS_PER_HOUR == 0).then(time.dt.hour())
     tables = []
     for batch in batches:
-        dates = batch.filter(is_date(time)).filter(~is_origin, ~is_birth("code"))
+        dates = batch.filter(is_date(time)).filter(~is_origin(time), ~is_birth("code"))
         tables += [
             batch.group_by("code", hour=whole_hour).agg(
                 count=(~is_date(time)).sum(), subject_count=subject_id.filter(~is_date(time)).n_unique()
@@ -78,7 +82,10 @@ def survey_times(batches: Iterable[pl.DataFrame], time_column: str = "local_time
     # Counting subjects finds a few dates beside the long hourly series of other subjects.
     has_peak = _has_midnight_peak("count") | _has_midnight_peak("subject_count")
     dated = counts.filter(has_peak | (count.sum() == 0).over("code")).drop_nulls("dates")
-    is_systematic = dated["dates"].explode().n_unique() >= _MINIMUM_DATE_COUNT
+    # Unless the dataset's times are often whole hours, even one 00:00 is no chance.
+    hourly_count = count.filter(pl.col("hour").is_not_null()).sum()
+    is_hourly = counts.select(hourly_count > _HOURLY_FRACTION * count.sum()).item()
+    is_systematic = not is_hourly or dated["dates"].explode().n_unique() >= _MINIMUM_DATE_COUNT
     return TimeSurvey(
         codes=counts["code"].drop_nulls().unique().to_list(),
         date_codes=dated["code"].drop_nulls().unique().to_list() if is_systematic else [],

@@ -1,6 +1,12 @@
-"""The current files of a Delta Lake table, whose directory also keeps those of its earlier versions."""
+"""The current files and columns of a Delta Lake table, whose directory also keeps its earlier versions."""
 
+import functools
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 from urllib.parse import unquote
 
 import msgspec
@@ -9,33 +15,139 @@ from mtfed.protocol.errors import DataError
 
 LOG_DIRECTORY = "_delta_log"
 
+_ADVICE = "export the current version of the Delta Lake table as plain Parquet files"
+_COMMIT_NAME = re.compile(r"(\d{20})\.json")
+_CHECKPOINT_NAME = re.compile(r"(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10}))?\.parquet")
+_READER_FEATURES = {
+    *("columnMapping", "deletionVectors", "timestampNtz", "typeWidening", "typeWidening-preview"),
+    *("v2Checkpoint", "vacuumProtocolCheck", "variantType", "variantType-preview"),
+}
+
 
 class _FileAction(msgspec.Struct, rename="camel"):
     path: str
+    partition_values: dict[str, str | None] | None = None
     deletion_vector: object = None
 
 
-class _Action(msgspec.Struct):
+class _Metadata(msgspec.Struct, rename="camel"):
+    schema_string: str
+    configuration: dict[str, str | None] | None = None
+
+
+class _Protocol(msgspec.Struct, rename="camel"):
+    reader_features: list[str] | None = None
+
+
+class _Action(msgspec.Struct, rename="camel"):
     add: _FileAction | None = None
     remove: _FileAction | None = None
+    meta_data: _Metadata | None = None
+    protocol: _Protocol | None = None
+    sidecar: object = None
 
 
-def list_current_files(table_directory: Path) -> list[Path]:
-    """Replay the table's JSON commits. Checkpoints and deletion vectors are refused."""
-    advice = "export the current version of the Delta Lake table as plain Parquet files"
-    log_directory = table_directory / LOG_DIRECTORY
+class _Field(msgspec.Struct):
+    name: str
+    metadata: dict[str, Any] = {}
+
+
+class _Schema(msgspec.Struct):
+    fields: list[_Field]
+
+
+@dataclass
+class Snapshot:
+    partition_values: dict[Path, dict[str, str | None]] = field(default_factory=dict)
+    """For each current file, the values of the partition columns, by their stored names."""
+    column_names: dict[str, str] | None = None
+    """The current name of each stored column. A column that is not listed was dropped."""
+
+
+def find_snapshot(path: Path) -> Snapshot | None:
+    """Return the snapshot of the table that has the file at `path`, if there is one."""
+    for parent in path.parents:
+        if (log_directory := parent / LOG_DIRECTORY).is_dir():
+            snapshot = _read_cached_snapshot(parent, log_directory.stat().st_mtime_ns)
+            snapshot = snapshot if path in snapshot.partition_values else read_snapshot(parent)
+            return snapshot if path in snapshot.partition_values else None
+    return None
+
+
+@functools.lru_cache(maxsize=32)
+def _read_cached_snapshot(table_directory: Path, _modification_time: int) -> Snapshot:
+    return read_snapshot(table_directory)
+
+
+def read_snapshot(table_directory: Path) -> Snapshot:
+    """Replay the table's log. Deletion vectors are refused."""
     files: dict[Path, _FileAction] = {}
-    for version in range(len(list(log_directory.glob("[0-9]" * 20 + ".json"))) or 1):
-        path = log_directory / f"{version:020}.json"
-        try:
-            actions = msgspec.json.Decoder(_Action).decode_lines(path.read_bytes())
-        except (OSError, msgspec.DecodeError) as error:
-            raise DataError(f"cannot read version {version} of {log_directory}: {error}; {advice}") from error
+    snapshot, features = Snapshot(), set[str]()
+    for actions in _iterate_versions(table_directory / LOG_DIRECTORY):
         # One commit may remove a file and add it again, in either order.
         for removed in (action.remove for action in actions if action.remove):
             files.pop(table_directory / unquote(removed.path), None)
-        files |= {table_directory / unquote(action.add.path): action.add for action in actions if action.add}
+        for action in actions:
+            if action.add:
+                files[table_directory / unquote(action.add.path)] = action.add
+            if action.meta_data:
+                snapshot.column_names = _read_column_names(table_directory, action.meta_data)
+            if action.protocol:
+                features = set(action.protocol.reader_features or ()) - _READER_FEATURES
+            if action.sidecar:
+                raise DataError(f"the checkpoint of {table_directory} has sidecar files; {_ADVICE}")
+    if features:
+        raise DataError(
+            f"{table_directory} needs the reader features {', '.join(sorted(features))}; {_ADVICE}"
+        )
     for path, file in files.items():
         if file.deletion_vector or not path.is_file():
-            raise DataError(f"{path} is missing or has a deletion vector; {advice}")
-    return list(files)
+            raise DataError(f"{path} is missing or has a deletion vector; {_ADVICE}")
+        snapshot.partition_values[path] = file.partition_values or {}
+    return snapshot
+
+
+def _read_column_names(table_directory: Path, metadata: _Metadata) -> dict[str, str]:
+    try:
+        fields = msgspec.json.decode(metadata.schema_string, type=_Schema).fields
+    except msgspec.DecodeError as error:
+        raise DataError(f"cannot read the schema of {table_directory}: {error}; {_ADVICE}") from error
+    is_mapped = (metadata.configuration or {}).get("delta.columnMapping.mode") in ("name", "id")
+    key = "delta.columnMapping.physicalName"
+    return {entry.metadata.get(key, entry.name) if is_mapped else entry.name: entry.name for entry in fields}
+
+
+def _iterate_versions(log_directory: Path) -> Iterator[list[_Action]]:
+    """Yield the actions of each commit. If the first ones were pruned, start at the last checkpoint."""
+    commits, parts = set(), defaultdict[tuple[int, int], list[Path]](list)
+    for path in log_directory.glob("*"):
+        if match := _COMMIT_NAME.fullmatch(path.name):
+            commits.add(int(match[1]))
+        elif match := _CHECKPOINT_NAME.fullmatch(path.name):
+            parts[int(match[1]), int(match[2] or 1)].append(path)
+    checkpoints = {version: paths for (version, count), paths in parts.items() if len(paths) == count}
+    start = max(checkpoints) if checkpoints and not commits.issuperset(range(max(checkpoints) + 1)) else None
+    if start is not None:
+        yield [action for path in checkpoints[start] for action in _read_checkpoint(path)]
+    for version in range(0 if start is None else start + 1, max(commits, default=start or 0) + 1):
+        try:
+            content = (log_directory / f"{version:020}.json").read_bytes()
+            actions = msgspec.json.Decoder(_Action).decode_lines(content)
+        except (OSError, msgspec.DecodeError) as error:
+            raise DataError(
+                f"cannot read version {version} of {log_directory}: {error}; {_ADVICE}"
+            ) from error
+        yield actions
+
+
+def _read_checkpoint(path: Path) -> list[_Action]:
+    """Its `remove` actions are tombstones of files that it does not list."""
+    import pyarrow as pa  # A site that reads its feature cache needs no PyArrow.
+    from pyarrow import parquet
+
+    try:
+        with path.open("rb") as file:
+            table = parquet.ParquetFile(file).read(["add", "metaData", "protocol", "sidecar"])
+        return msgspec.convert(table.to_pylist(maps_as_pydicts="lossy"), list[_Action])
+    except (OSError, pa.ArrowException, msgspec.ValidationError) as error:
+        raise DataError(f"cannot read {path}: {error}; {_ADVICE}") from error

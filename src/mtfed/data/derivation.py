@@ -21,7 +21,7 @@ from mtfed.data.units import (
     is_unambiguous_unit,
     keeps_lower_quartile,
 )
-from mtfed.data.vocabulary import get_family_prefix
+from mtfed.data.vocabulary import get_family_prefix, select_spellings
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import ConfigurationError, DataError
 
@@ -61,11 +61,16 @@ def combine_summaries(
     subject_counts: Counter[str] = Counter()
     value_counts: Counter[str] = Counter()
     values: dict[str, dict[str, ValueSummary]] = defaultdict(dict)
+    spelling_counts: Counter[str] = Counter()
+    for summary in summaries.values():
+        spelling_counts.update({code: entry.subject_count for code, entry in summary.codes.items()})
+    spellings = select_spellings(spelling_counts)
     for name, summary in summaries.items():
-        for code, entry in summary.codes.items():
-            subject_counts[code] += entry.subject_count
+        for spelling, entry in summary.codes.items():
+            subject_counts[code := spellings[spelling]] += entry.subject_count
             if entry.values:
-                values[code][name] = entry.values
+                # A summary of release 0.3.1 or earlier lists each spelling.
+                values[code][f"{name} ({spelling})" if name in values[code] else name] = entry.values
                 value_counts[code] += entry.values.subject_count
     # The sums leave out the sites with few such subjects, so no minimum prevalence applies to them.
     codes = select_codes(subject_counts, value_counts, 0, code_count)

@@ -1,10 +1,13 @@
 """The file layout of a MEDS directory."""
 
 import os
-from collections.abc import Iterable
+import re
+from collections import Counter
+from collections.abc import Collection
 from pathlib import Path
 
-from mtfed.data.delta_log import LOG_DIRECTORY, list_current_files
+from mtfed.data.delta_log import LOG_DIRECTORY, read_snapshot
+from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import DataError
 
@@ -33,6 +36,9 @@ _SPLIT_DIRECTORY_NAMES = {
     TUNING_SPLIT: {TUNING_SPLIT, "validation", "valid", "val"},
     TRAIN_SPLIT: {TRAIN_SPLIT, "training"},
 }
+SPLITS_BY_NAME = {name: split for split, names in _SPLIT_DIRECTORY_NAMES.items() for name in names}
+_SPLIT_PARTITION = re.compile(r"^(?:\w*split|subset|set|partition)=")
+"""The start of a directory's name as Spark, Hive and Arrow write it for a partition column."""
 
 
 def list_parquet_files(directory: Path) -> list[Path]:
@@ -42,7 +48,7 @@ def list_parquet_files(directory: Path) -> list[Path]:
         directory, onerror=_raise_if_present, followlinks=True
     ):
         if LOG_DIRECTORY in directory_names:
-            paths += list_current_files(Path(parent))
+            paths += read_snapshot(Path(parent)).partition_values
             directory_names.clear()
             continue
         directory_names[:] = [name for name in directory_names if not _is_hidden(name)]
@@ -94,51 +100,69 @@ def _find_task_directory(directory: Path, task: str) -> Path:
     )
 
 
-def list_all_label_files(directory: Path) -> list[Path]:
-    """List the label files of every task, whose name may start with an underscore."""
-    task_directories = sorted((directory / LABELS_DIRECTORY).glob("[!.]*"))
+def list_task_directories(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> list[Path]:
+    """List the label directories that `policy` allows. A task's name may start with an underscore."""
+    if policy.allowed_tasks is not None:
+        return sorted({_find_task_directory(directory, task) for task in policy.allowed_tasks})
+    return sorted(path for path in (directory / LABELS_DIRECTORY).glob("[!.]*") if path.name != "_temporary")
+
+
+def list_all_label_files(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> list[Path]:
     return [
-        path
-        for task_directory in task_directories
-        if task_directory.name != "_temporary"
-        for path in list_parquet_files(task_directory)
+        path for parent in list_task_directories(directory, policy) for path in list_parquet_files(parent)
     ]
 
 
-def list_split_files(directory: Path) -> list[tuple[str, Path]]:
+def list_split_files(directory: Path, policy: ReadPolicy) -> list[tuple[str, Path]]:
     """List the event and label files in a directory that is named after a split, held-out files first."""
     paths = list_event_files(directory)
     parents = {path: path.relative_to(directory).parts[1:-1] for path in paths}
-    for path in list_all_label_files(directory):
+    for path in list_all_label_files(directory, policy):
         parents[path] = path.relative_to(directory).parts[2:-1]
     return [
         (split, path)
         for split, names in _SPLIT_DIRECTORY_NAMES.items()
         for path, parts in parents.items()
-        if not names.isdisjoint(map(str.lower, parts))
+        if any(_SPLIT_PARTITION.sub("", part.lower()) in names for part in parts)
     ]
 
 
-def list_tasks(directory: Path) -> list[str]:
+def list_tasks(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> list[str]:
     """List the tasks that have label files in the MEDS `directory`."""
     list_event_files(directory)
-    return sorted({path.relative_to(directory).parts[1] for path in list_all_label_files(directory)})
+    return sorted({path.relative_to(directory).parts[1] for path in list_all_label_files(directory, policy)})
 
 
-def select_labelled_tasks(directory: Path, tasks: Iterable[str]) -> list[str]:
-    """List those of `tasks` that have label files in the MEDS `directory`, in any letter case."""
+def select_labelled_tasks(
+    directory: Path, tasks: Collection[str], policy: ReadPolicy = UNRESTRICTED
+) -> list[str]:
+    """List those of a model's `tasks` that have label files in the MEDS `directory`.
+
+    Letter case is ignored, unless two of `tasks` differ only in it.
+    """
     list_event_files(directory)
-    return sorted(task for task in tasks if list_label_files(directory, task))
+    counts = Counter(task.casefold() for task in tasks)
+    names = {path.name for path in list_task_directories(directory)}
+    return sorted(
+        task
+        for task in filter(policy.allows_task, tasks)
+        if (task in names or counts[task.casefold()] == 1) and list_label_files(directory, task)
+    )
 
 
-def compute_fingerprint(directory: Path) -> str:
+def compute_fingerprint(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> str:
     """Hash the name, size and modification time of each file that features or labels depend on."""
-    paths = list_event_files(directory) + list_all_label_files(directory)
-    names = (SPLITS_FILE, MAPPING_FILE, IMPORT_FILE, LABEL_COLUMNS_FILE)
-    paths += [directory / name for name in names if (directory / name).exists()]
-    paths += sorted((directory / LABELS_DIRECTORY).glob(f"*/{LABEL_UNIT_FILE}"))
-    entries = []
-    for path in paths:
+    paths = list_event_files(directory) + list_all_label_files(directory, policy)
+    other_paths = [directory / name for name in (SPLITS_FILE, MAPPING_FILE, IMPORT_FILE, LABEL_COLUMNS_FILE)]
+    other_paths += [path / LABEL_UNIT_FILE for path in list_task_directories(directory, policy)]
+    entries = [(os.fsencode(name), 0, 0) for name in list_excluded_tasks(directory, policy)]
+    for path in paths + list(filter(Path.exists, other_paths)):
         status = path.stat()
         entries.append((os.fsencode(path.relative_to(directory)), status.st_size, status.st_mtime_ns))
     return hash_bytes(encode(entries))
+
+
+def list_excluded_tasks(directory: Path, policy: ReadPolicy) -> list[str]:
+    """List the names of the label directories that `policy` does not allow, without entering them."""
+    allowed_paths = list_task_directories(directory, policy)
+    return [path.name for path in list_task_directories(directory) if path not in allowed_paths]

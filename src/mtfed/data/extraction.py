@@ -19,7 +19,6 @@ from numpy.typing import DTypeLike, NDArray
 from mtfed.data.channels import STATIC_TIME, EventArrays, compute_checkpoints
 from mtfed.data.event_table import EventTable
 from mtfed.data.features import BIRTH_CODE
-from mtfed.data.result_words import is_quantity
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.storage.files import translate_write_errors
 
@@ -83,8 +82,6 @@ class EventTableBuilder(contextlib.ExitStack):
         self._is_birth = np.array([spec.code == BIRTH_CODE for spec in features], np.bool_)
         self._means = np.array([spec.mean for spec in features], np.float64)
         self._stds = np.array([spec.std for spec in features], np.float64)
-        self._is_indicator = np.isnan(self._means)
-        """Whether a code has no scaling, and so far no value but 0 and 1."""
         self._buckets: list[list[range]] = [[] for _ in range(event_count // BUCKET_EVENT_COUNT + 1)]
         self._unsorted_events = create_array(_EVENT_RECORD)
         self._subject_ids, self._series_offsets = create_array(np.int64), create_array(np.int64)
@@ -101,23 +98,23 @@ class EventTableBuilder(contextlib.ExitStack):
             pl.col("numeric_value").fill_null(math.nan),
             bucket=pl.col("subject_id").hash() % len(self._buckets),
         )
-        quantities = events.filter(is_quantity(pl.col("numeric_value")))
-        self._is_indicator[quantities["code_index"].unique().to_numpy()] = False
         for (bucket,), part in table.partition_by("bucket", as_dict=True, include_key=False).items():
             self._buckets[bucket].append(self._unsorted_events.append_items(part.to_numpy(structured=True)))
 
-    def build_table(self, timed_code_indexes: Sequence[int] = ()) -> EventTable:
-        """Sort the events. Events of `timed_code_indexes` are dropped if they have no time."""
+    def build_table(self, is_ignored: pl.Expr | None = None) -> EventTable:
+        """Sort the events, without those that `is_ignored` selects by their `code_index` and `time`."""
         # Sorting by value too makes repeats adjacent and the result independent of the row order.
         is_repeat = pl.all_horizontal(pl.all().eq_missing(pl.all().shift()))
-        lacks_time = pl.col("code_index").is_in(timed_code_indexes) & (pl.col("time") == STATIC_TIME)
+        time = pl.when(pl.col("time") != STATIC_TIME).then("time").cast(pl.Datetime("us"))
         # Only the occurrence of a code without a scaling is a feature, and "no" is not an occurrence.
-        is_indicator = pl.col("code_index").is_in(np.flatnonzero(self._is_indicator).tolist())
+        is_indicator = pl.col("code_index").is_in(np.flatnonzero(np.isnan(self._means)).tolist())
         is_negative = is_indicator & (pl.col("numeric_value") == 0)
         for ranges in filter(None, self._buckets):
             records = np.concatenate([self._unsorted_events.read_items(indexes) for indexes in ranges])
             events = pl.DataFrame({name: records[name].copy() for name in _EVENT_TYPES})
-            self._append_series(events.sort(events.columns).filter(~is_repeat & ~lacks_time & ~is_negative))
+            if is_ignored is not None:
+                events = events.remove(events.select("code_index", time=time).select(is_ignored).to_series())
+            self._append_series(events.sort(events.columns).filter(~is_repeat & ~is_negative))
         self._series_offsets.append_items(np.array([self._code_indexes.length]))
         self._event_offsets.append_items(np.array([self._times.length]))
         subject_ids, series_offsets = self._subject_ids.load_array(), self._series_offsets.load_array()

@@ -18,6 +18,7 @@ _ABSENT_FRACTION_LIMIT = 0.1
 _EMPTY_FRACTION_LIMIT = 0.5
 _DENSE_EVENT_COUNT = 10
 _VERIFICATION_ADVICE = f"If a code's data is correct as it is, mark it as verified in {MAPPING_FILE}."
+_TIME_ADVICE = f"If a code's times are correct as they are, set verified to `times` in {MAPPING_FILE}."
 
 
 def inspect_profile(profile: Profile, directory: Path) -> tuple[str, ...]:
@@ -33,7 +34,9 @@ def inspect_profile(profile: Profile, directory: Path) -> tuple[str, ...]:
     ]
     if reasons := [finding.reason for finding in findings if finding.reason]:
         sentences = [f"{finding.message}." for finding in findings if finding.reason]
-        if set(reasons) != {"missing_events"}:
+        if "implausible_time" in reasons:
+            sentences.append(_TIME_ADVICE)
+        if set(reasons) - {"missing_events", "implausible_time"}:
             sentences.append(_VERIFICATION_ADVICE)
         raise DataMismatchError(reasons[0], f"{directory} does not fit the schema: {' '.join(sentences)}")
     return tuple(finding.message for finding in findings)
@@ -106,30 +109,37 @@ def _inspect_rows(profile: Profile) -> Iterator[Finding]:
 def _inspect_times(profile: Profile) -> Iterator[Finding]:
     """Find results that would count as known before they were measured."""
     consequence = "so later results would count as known at every prediction time; add their times"
-    for counts in profile.count_subjects().iter_rows(named=True):
+    for counts in profile.time_counts.iter_rows(named=True):
         spec = profile.features[counts["code_index"]]
         code, total = spec.code, counts["total"]
         limit, untimed_count = DEFECT_FRACTION_LIMIT * total, counts["untimed"]
-        subjects = f"of {total} sampled subjects"
+        subjects = f"of {total} subjects"
         if count := counts["placeholder"]:
-            message = (
-                f"code {code!r} has the placeholder date {counts['placeholder_date']} in {count} {subjects}"
-            )
-            if count >= limit and spec.mean is not None:
-                yield Finding(f"{message}, {consequence}", "implausible_time")
+            date = counts["placeholder_time"].date()
+            message = f"code {code!r} has the placeholder date {date} in {count} {subjects}"
+            if (
+                count >= limit
+                and spec.mean is not None
+                and counts["code_index"] not in profile.verified_indexes
+            ):
+                advice = "or set verified to `yes` to ignore those events"
+                yield Finding(f"{message}, {consequence}, {advice}", "implausible_time")
             else:
                 yield Finding(f"{message}; those events are ignored")
-        if counts["outlier"] >= MINIMUM_DEFECT_COUNT:
-            yield Finding(
-                f"code {code!r} has one time on {counts['outlier_date']} in {counts['outlier']} {subjects}, "
-                f"years before its other events; that looks like a placeholder, {consequence}",
-                "implausible_time",
+        if counts["outlier"]:
+            message = (
+                f"code {code!r} has one time on {counts['outlier_time'].date()} in {counts['outlier']} "
+                f"{subjects}, years before its other events; that looks like a placeholder"
             )
+            if counts["ignores_outlier"]:
+                yield Finding(f"{message}, so those events are ignored")
+            else:
+                yield Finding(f"{message}, {consequence}", "implausible_time")
         if counts["repeated"] >= limit:
             message = f"code {code!r} has different results without a time in {counts['repeated']} {subjects}"
             yield Finding(f"{message}, {consequence}", "implausible_time")
         elif counts["has_lost_times"]:
             yield Finding(
-                f"code {code!r} has events with a time, but also one without a time in {untimed_count} "
-                f"{subjects}; those events are ignored"
+                f"code {code!r} has an event without a time in {untimed_count} {subjects}, but is not "
+                "static; those events are ignored"
             )

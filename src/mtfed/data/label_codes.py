@@ -1,9 +1,35 @@
 """Recognizing a code that is a task's label column, as in a table with one column per variable."""
 
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
 import polars as pl
+
+from mtfed.data.csv_input.table import normalize_column_name
+from mtfed.data.dates import is_date
+from mtfed.data.directory import LABEL_COLUMNS_FILE
+from mtfed.data.import_records import LabelColumnRecord, read_record
+from mtfed.data.mapping import read_directory_mapping
+from mtfed.data.vocabulary import normalize_code
 
 _MINIMUM_AGREEMENT = 0.95
 """Below 1, because a later export may correct some labels."""
+_MINIMUM_CONSTANT_AGREEMENT = 0.5
+"""For a code whose value is constant within each subject, as no repeated measurement is."""
+
+
+def list_label_candidates(
+    directory: Path, codes: Sequence[str], tasks: Iterable[str]
+) -> list[tuple[str, str]]:
+    """Pair each of `codes` with those of `tasks` whose label column may have had that name."""
+    record = read_record(directory / LABEL_COLUMNS_FILE, LabelColumnRecord)
+    columns, mapped_codes = record.columns if record else {}, read_directory_mapping(directory).renamed_codes
+    keys = {
+        code: set(map(normalize_column_name, [code, mapped_codes.get(normalize_code(code), code)]))
+        for code in codes
+    }
+    names = {task: set(map(normalize_column_name, [task, "label", *columns.get(task, [])])) for task in tasks}
+    return [(code, task) for task in names for code in codes if keys[code] & names[task]]
 
 
 def repeats_labels(events: pl.DataFrame, labels: pl.DataFrame) -> bool:
@@ -11,6 +37,18 @@ def repeats_labels(events: pl.DataFrame, labels: pl.DataFrame) -> bool:
 
     A code may also be an earlier measurement of what a task predicts, so its name alone does not decide.
     """
+    local_time, time = pl.col("local_time"), pl.col("time")
+    # In a table with one row per date, the label is at the start of the day and the event at its end.
+    day_start = pl.when(is_date(local_time)).then(time - (local_time - local_time.dt.truncate("1d")))
+    is_constant = events.select("subject_id", "numeric_value", "text_value").n_unique() == events.n_unique(
+        "subject_id"
+    )
+    limit = _MINIMUM_CONSTANT_AGREEMENT if is_constant else _MINIMUM_AGREEMENT
+    alignments = (events, events.with_columns(time=pl.coalesce(day_start, time)))
+    return any(_has_agreement(table, labels, limit) for table in alignments)
+
+
+def _has_agreement(events: pl.DataFrame, labels: pl.DataFrame, limit: float) -> bool:
     known = labels.sort("prediction_time").join_asof(
         events.with_columns(pl.col("time").fill_null(pl.datetime(1, 1, 1))).sort("time"),
         left_on="prediction_time",
@@ -22,4 +60,4 @@ def repeats_labels(events: pl.DataFrame, labels: pl.DataFrame) -> bool:
     value = pl.coalesce("numeric_value", label.median().over("text_value"))
     # For a rare outcome, any rare indicator agrees on most zeros.
     agreements = known.drop_nulls("time").select((value == label).filter((value != 0) | (label != 0)))
-    return agreements.height > 0 and bool(agreements.mean().item() >= _MINIMUM_AGREEMENT)
+    return agreements.height > 0 and bool(agreements.mean().item() >= limit)

@@ -2,7 +2,6 @@
 
 import difflib
 import functools
-import unicodedata
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,6 +10,7 @@ from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, open_table
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.schema import NumberColumns, read_rows, unescape_code
 from mtfed.data.unit_names import normalize_unit
+from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.errors import DataError
 
 _REQUIRED_COLUMNS = ("local_code", "code")
@@ -18,9 +18,13 @@ _OPTIONAL_COLUMNS = ("unit", "factor", "offset", "verified")
 _FACTOR_SYNONYMS = ("scale", "multiplier", "divisor", "conversion", "coefficient")
 _FAILED_LOOKUPS = ("n/a", "nan")
 """R and databases write NA and NULL for every empty cell, so those stay empty."""
-_BOOLEANS = dict.fromkeys(("yes", "true", "1"), True) | dict.fromkeys(
-    ("no", "false", "0", *MISSING_MARKERS), False
-)
+_VERIFIED_PARTS = {
+    **dict.fromkeys(("yes", "true", "1"), (True, False)),
+    **dict.fromkeys(("no", "false", "0", *MISSING_MARKERS), (False, False)),
+    "times": (False, True),
+    "all": (True, True),
+}
+"""Whether a cell of the column `verified` confirms the values, and the times."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -34,7 +38,9 @@ class MappingRule:
     is_conversion: bool = field(default=False, compare=False)
     """Whether the line has a factor or an offset. Even a factor of 1 replaces the events' unit."""
     is_verified: bool = False
-    """Whether the hospital confirms its data for `code`, which exempts the code from the inspection."""
+    """Whether the hospital confirms the values of `code`, which exempts them from the inspection."""
+    has_verified_times: bool = False
+    """Whether the times of `code` are read literally. That turns off its protection against leaks."""
 
 
 @dataclass(frozen=True)
@@ -54,6 +60,13 @@ class CodeMapping:
             if rule := spellings.get(local_code.strip()):
                 return rule
         return None
+
+    def list_verified_codes(self, *, has_times: bool) -> list[str]:
+        """List the schema's codes whose values, or else whose times, the hospital confirms."""
+        rules = self.list_rules()
+        return [
+            rule.code or "" for rule in rules if (rule.has_verified_times if has_times else rule.is_verified)
+        ]
 
     def needs_rule(self, local_code: str, unit: str | None) -> bool:
         """Whether a result of `local_code` that has no rule for its `unit` is an error."""
@@ -82,10 +95,6 @@ class CodeMapping:
         return [rule for spellings in self.rules.values() for rule in spellings.values()]
 
 
-def normalize_code(code: str) -> str:
-    return unicodedata.normalize("NFKC", code).strip().casefold()
-
-
 def read_directory_mapping(directory: Path) -> CodeMapping:
     """Read the mapping of the MEDS `directory`. The result is empty without a mapping file."""
     path = directory / MAPPING_FILE
@@ -112,9 +121,11 @@ def read_mapping(path: Path) -> CodeMapping:
             raise DataError(
                 f"{location}: factor is {row['factor']}; leave it empty for values that need no conversion"
             )
-        if verified not in _BOOLEANS:
-            raise DataError(f"{location}: verified is {row['verified']!r}; it must be yes, no or empty")
-        if not row["code"] and ((factor or 1, offset or 0) != (1, 0) or _BOOLEANS[verified]):
+        if verified not in _VERIFIED_PARTS:
+            raise DataError(
+                f"{location}: verified is {row['verified']!r}; it must be yes, times, all, no or empty"
+            )
+        if not row["code"] and ((factor or 1, offset or 0) != (1, 0) or any(_VERIFIED_PARTS[verified])):
             raise DataError(
                 f"{location}: code is empty, which discards {local_code!r}, but the line also converts or "
                 "verifies it; enter the schema's code, or clear factor, offset and verified"
@@ -124,7 +135,8 @@ def read_mapping(path: Path) -> CodeMapping:
             factor=factor or 1.0,
             offset=offset or 0.0,
             is_conversion=factor is not None or bool(offset),
-            is_verified=_BOOLEANS[verified],
+            is_verified=_VERIFIED_PARTS[verified][0],
+            has_verified_times=_VERIFIED_PARTS[verified][1],
         )
         spellings = rules.setdefault((normalize_code(local_code), normalize_unit(row.get("unit", ""))), {})
         if spellings.setdefault(local_code, rule) != rule:

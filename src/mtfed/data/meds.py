@@ -2,6 +2,7 @@
 
 import functools
 from collections.abc import Iterator, Sequence
+from datetime import datetime
 from pathlib import Path
 
 import polars as pl
@@ -9,24 +10,28 @@ import pyarrow as pa
 
 from mtfed.data import directory as layout
 from mtfed.data.codes import CodeMatcher, apply_mapping
-from mtfed.data.csv_input.table import normalize_column_name
 from mtfed.data.dates import (
     END_OF_DAY,
     TimeSurvey,
+    is_birth,
     is_midnight,
+    is_origin,
     select_event_date_time,
     survey_times,
 )
-from mtfed.data.import_records import LabelColumnRecord, read_record
-from mtfed.data.label_codes import repeats_labels
+from mtfed.data.findings import format_codes
+from mtfed.data.label_codes import list_label_candidates, repeats_labels
 from mtfed.data.local_times import OFFSET_COLUMN, localize_times, read_utc_offset, select_local_time
-from mtfed.data.mapping import normalize_code, read_directory_mapping
+from mtfed.data.mapping import MappingRule, read_directory_mapping
 from mtfed.data.parquet import ParquetReader, read_table, translate_errors
+from mtfed.data.placeholders import Placeholders, SubjectSpans
+from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.result_words import (
     BOOLEAN_UNIT,
     ResultWords,
     is_read_as_number,
     is_result_word,
+    list_unconditional_numbers,
     select_word_number,
 )
 from mtfed.data.text_results import derive_text_events
@@ -52,6 +57,8 @@ IS_REPEATED_ROW = pl.all_horizontal(pl.col(ROW_KEY).eq_missing(pl.col(ROW_KEY).s
 """For a table sorted by `ROW_KEY`. A hash table of 10 million keys would need several times the memory."""
 
 VALUE_COLUMNS = ("numeric_value", "numerical_value")  # Early MEDS tools wrote the second.
+_TIME_RANGE = (datetime(1, 1, 3), datetime(9999, 12, 29))
+"""Databases write `infinity` as the largest integer, which no library can print or convert to a zone."""
 _SPLIT_SCHEMA = pl.Schema({"subject_id": pl.Int64, "split": pl.String})
 
 
@@ -70,15 +77,16 @@ class TimeZoneCheck:
         if len(self._first_columns) > 1:
             raise DataError(
                 f"{self._first_columns[True]} has a time zone, but {self._first_columns[False]} has none; "
-                "give both a time zone, or neither"
+                "give both a time zone, or neither. Spark writes its timestamps in UTC"
             )
 
 
 class MedsReader:
     """Reads one MEDS directory. Times with a time zone are converted to UTC."""
 
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
+    def __init__(self, directory: Path, policy: ReadPolicy = UNRESTRICTED) -> None:
+        self.directory, self.policy = directory, policy
+        self.warnings: list[str] = []
         self._zone_check = TimeZoneCheck()
 
     def count_events(self) -> int:
@@ -90,15 +98,19 @@ class MedsReader:
         `matcher` has the schema, if there is one already.
         """
         mapping, code = read_directory_mapping(self.directory), pl.col("code")
+        rules = {name: mapping.find_rule(name) or MappingRule(code=name) for name in self._survey.codes}
         time = pl.col("time")
         for column, names in self._date_codes.items():
-            codes = [name for name in names if not ((rule := mapping.find_rule(name)) and rule.is_verified)]
+            codes = [name for name in names if not rules[name].has_verified_times]
             # A date that a database wrote as 00:00 UTC ends later at a hospital west of Greenwich.
             delay = (pl.col(column) - pl.col("site_time")).clip(lower_bound=pl.duration())
             has_only_date = code.is_in(codes) & is_midnight(pl.col(column))
+            if self.policy.isolates_subjects:
+                has_only_date &= ~is_origin(pl.col(column)) & ~is_birth("code")
             time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
+        label_codes = [*self.label_codes, *self._list_untested_label_codes(rules, matcher)]
         for events in self._iterate_stored_events(has_values=True):
-            events = events.remove(code.is_in(list(self.label_codes))).with_columns(time=time)
+            events = events.remove(code.is_in(label_codes)).with_columns(time=time)
             events = self._convert_words(events, matcher)
             yield apply_mapping(events.select(EVENT_SCHEMA.names()), mapping)
             if events["text_value"].count():
@@ -108,13 +120,54 @@ class MedsReader:
     def label_codes(self) -> dict[str, str]:
         """The task of each local code that holds a task's labels, and is therefore no feature."""
         label_codes = {}
-        for code, task in list_label_candidates(self.directory, self._survey.codes):
+        tasks = [] if self.policy.isolates_subjects else layout.list_tasks(self.directory, self.policy)
+        for code, task in list_label_candidates(self.directory, self._survey.codes, tasks):
             if task_type := self.infer_task_type(task):
                 batches = self._iterate_stored_events(has_values=True)
                 events = pl.concat(batch.filter(code=code) for batch in batches)
                 if repeats_labels(events, self.read_labels(task, task_type)):
                     label_codes[code] = task
         return label_codes
+
+    def _list_untested_label_codes(
+        self, rules: dict[str, MappingRule], matcher: CodeMatcher | None
+    ) -> list[str]:
+        """List the codes that are named like a task whose labels the policy keeps from deciding."""
+        tasks = layout.list_excluded_tasks(self.directory, self.policy)
+        tasks += layout.list_tasks(self.directory, self.policy) if self.policy.isolates_subjects else []
+        pairs = list_label_candidates(self.directory, list(rules), tasks)
+        codes = sorted({code for code, _ in pairs if not rules[code].is_verified})
+        if used := [
+            code for code in codes if matcher and matcher.find_index(rules[code].code or "") is not None
+        ]:
+            self.warnings.append(
+                f"the events of {format_codes(used)} are ignored: they are named like a task, and the policy "
+                f"forbids testing whether they repeat its labels. If they do not, mark them as verified in "
+                f"{layout.MAPPING_FILE}"
+            )
+        return codes
+
+    @functools.cached_property
+    def subject_spans(self) -> SubjectSpans:
+        return self._first_pass[1]
+
+    def find_placeholders(self, prediction_times: pl.Series) -> Placeholders:
+        if self.policy.isolates_subjects:
+            return Placeholders()
+        return self.subject_spans.find_placeholders(prediction_times)
+
+    def remove_placeholder_rows(self, rows: pl.DataFrame, description: str) -> pl.DataFrame:
+        """Remove the `rows` whose prediction time is unknown, and record a warning."""
+        time = pl.col("prediction_time")
+        if not rows.filter(Placeholders().match_times(time)).height:
+            return rows
+        is_placeholder = self.find_placeholders(rows["prediction_time"]).match_times(time)
+        if (skipped := rows.filter(is_placeholder)).height:
+            message = (
+                f"{skipped.height} {description} are skipped: their prediction_time is a placeholder date"
+            )
+            self.warnings.append(f"{message}, such as {skipped['prediction_time'].dt.date().min()!s}")
+        return rows.remove(is_placeholder)
 
     def read_events(self) -> pl.DataFrame:
         return pl.concat([EVENT_SCHEMA.to_frame(), *self.iterate_events()])
@@ -152,6 +205,7 @@ class MedsReader:
                 *(pl.col(name).cast(pl.Float32) for name in columns), pl.lit(None, pl.Float32)
             )
             table = table.select(*ROW_KEY, label=label).drop_nulls().drop_nans().sort(ROW_KEY)
+        table = self.remove_placeholder_rows(table, f"rows of task {task}")
         is_valid = table["label"].is_in([0.0, 1.0]) if task_type == "binary" else table["label"].is_finite()
         if not is_valid.all():
             raise DataError(f"{path}: {table['label'].filter(~is_valid)[0]:g} is not a {task_type} label")
@@ -160,21 +214,23 @@ class MedsReader:
             raise DataError(f"{path}: subject_id {subject_id} has different labels at prediction_time {time}")
         return table.filter(~IS_REPEATED_ROW)
 
-    def read_splits(self) -> pl.DataFrame:
+    def read_splits(self, literal_name: str = "") -> pl.DataFrame:
         """Read `subject_id` and `split`.
 
         A subject that the split file does not list has the split of its directory, such as data/held_out/.
+        A synonym such as `test` becomes the MEDS name, unless it is `literal_name`.
         """
         listed = _SPLIT_SCHEMA.to_frame()
         if (path := self.directory / layout.SPLITS_FILE).exists():
-            split = pl.col("split").str.strip_chars().str.to_lowercase()
+            names = layout.SPLITS_BY_NAME | {literal_name: literal_name}
+            split = pl.col("split").str.strip_chars().str.to_lowercase().replace(names)
             listed = read_table(path, _SPLIT_SCHEMA).with_columns(split)
         splits = listed.drop_nulls().unique()
         if (conflicts := splits.filter(pl.col("subject_id").is_duplicated())).height:
             raise DataError(f"{path}: subject_id {conflicts['subject_id'].min()!s} is in more than one split")
         unlisted = (
             batch.unique().with_columns(split=pl.lit(name))
-            for name, shard_path in layout.list_split_files(self.directory)
+            for name, shard_path in layout.list_split_files(self.directory, self.policy)
             for batch in ParquetReader(shard_path).iterate_batches(["subject_id"])
         )
         return pl.concat([splits, *unlisted]).unique("subject_id", keep="first", maintain_order=True)
@@ -185,10 +241,11 @@ class MedsReader:
         if not (codes := events.filter(value.is_null(), is_result_word(text))["code"].unique().to_list()):
             return events
         mapping = read_directory_mapping(self.directory)
+        words = list_unconditional_numbers(events) if self.policy.isolates_subjects else self._word_numbers
         numbers = {
-            code: self._word_numbers[code]
-            for code in sorted(self._word_numbers.keys() & codes)
-            if is_read_as_number(code, self._word_numbers[code], mapping, matcher)
+            code: words[code]
+            for code in sorted(words.keys() & codes)
+            if is_read_as_number(code, words[code], mapping, matcher)
         }
         number = pl.when(value.is_null()).then(select_word_number(numbers, "code", text))
         return events.with_columns(
@@ -206,12 +263,19 @@ class MedsReader:
         return words.list_numbers()
 
     @functools.cached_property
+    def _first_pass(self) -> tuple[TimeSurvey, SubjectSpans]:
+        spans = SubjectSpans()
+        return survey_times(map(spans.observe_events, self._iterate_stored_events(has_values=False))), spans
+
+    @property
     def _survey(self) -> TimeSurvey:
-        return survey_times(self._iterate_stored_events(has_values=False))
+        return self._first_pass[0]
 
     @functools.cached_property
     def _date_codes(self) -> dict[str, list[str]]:
         """For `local_time` and `site_time`, the codes whose 00:00 in that column stands for a date."""
+        if self.policy.isolates_subjects:
+            return dict.fromkeys(("local_time", "site_time"), self._survey.codes)
         codes = {"local_time": self._survey.date_codes}
         has_offset = bool(read_utc_offset(self.directory))
         files = map(ParquetReader, layout.list_event_files(self.directory))
@@ -263,24 +327,9 @@ class MedsReader:
             raise DataError(
                 f"{file.path}: column {times.name} has type {times.dtype}, but MEDS requires a timestamp"
             )
-        has_zone = times.dtype != pl.Date and file.column_types[times.name].tz is not None
+        has_zone = file.get_zone(times.name) is not None
         self._zone_check.observe_column(f"column {times.name} of {file.path}", has_zone=has_zone)
-        return times.cast(TIME_TYPE)
-
-
-def list_label_candidates(directory: Path, codes: Sequence[str]) -> list[tuple[str, str]]:
-    """Pair each of `codes` with the tasks whose label column may have had that name."""
-    record = read_record(directory / layout.LABEL_COLUMNS_FILE, LabelColumnRecord)
-    columns, mapped_codes = record.columns if record else {}, read_directory_mapping(directory).renamed_codes
-    keys = {
-        code: set(map(normalize_column_name, [code, mapped_codes.get(normalize_code(code), code)]))
-        for code in codes
-    }
-    names = {
-        task: set(map(normalize_column_name, [task, "label", *columns.get(task, [])]))
-        for task in layout.list_tasks(directory)
-    }
-    return [(code, task) for task in names for code in codes if keys[code] & names[task]]
+        return (times if times.dtype == pl.Datetime("ns") else times.clip(*_TIME_RANGE)).cast(TIME_TYPE)
 
 
 def _list_value_columns(file: ParquetReader) -> list[str]:

@@ -4,21 +4,31 @@ PyArrow decodes the file, because it verifies page checksums and reads a fixed o
 """
 
 import contextlib
+import itertools
 import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
+from urllib.parse import unquote
 
 import polars as pl
 import pyarrow as pa
 from blake3 import blake3
 from pyarrow import parquet
 
+from mtfed.data.delta_log import find_snapshot
 from mtfed.protocol.errors import DataError
 
 BATCH_ROW_COUNT = 500_000
 _MAXIMUM_EXACT_FLOAT = 2**53
 _CHECKSUM_MARKER = b"mtfed footer checksum 1"
+_PARTITION_TYPES = {
+    **dict.fromkeys(["code", "unit", "text_value"], pa.string()),
+    **dict.fromkeys(["subject_id", "integer_value"], pa.int64()),
+    **dict.fromkeys(["numeric_value", "float_value"], pa.float64()),
+    "boolean_value": pa.bool_(),
+}
+_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _TRAILER_SIZE = 8
 """A Parquet file ends with its footer, the footer's size in 4 bytes, and `PAR1`."""
 
@@ -65,6 +75,19 @@ def _has_corrupt_footer(file: BinaryIO) -> bool:
     return marker == _CHECKSUM_MARKER and checksum != blake3(file.read()).digest()
 
 
+def _read_partition_values(path: Path) -> dict[str, str | None]:
+    """Read the directories such as `unit=mg%2FdL` in which Hive, Spark and Arrow store a column."""
+    names = itertools.takewhile(lambda name: "=" in name, reversed(path.parent.parts))
+    pairs = (name.split("=", 1) for name in names)
+    return {key: None if value == _NULL_PARTITION else unquote(value) for key, value in pairs}
+
+
+def _has_instants(metadata: parquet.FileMetaData) -> bool:
+    """Tell the writers whose INT96 is in UTC from those, such as Impala, whose INT96 is a local time."""
+    is_spark = any(key.startswith(b"org.apache.spark.") for key in metadata.metadata or {})
+    return is_spark or (metadata.created_by or "").startswith("parquet-mr")
+
+
 def _find_footer_offset(file: BinaryIO) -> int:
     return file.seek(-_TRAILER_SIZE, os.SEEK_END) - int.from_bytes(file.read(4), "little")
 
@@ -74,9 +97,24 @@ class ParquetReader:
         self.path = path
         with self._open_file() as file:
             self.row_count: int = file.metadata.num_rows
-            self.column_types: dict[str, pa.DataType] = {
-                field.name: field.type for field in file.schema_arrow
-            }
+            types = {field.name: field.type for field in file.schema_arrow}
+            if _has_instants(file.metadata):  # Spark and Hive store UTC as INT96, which has no zone.
+                paths = {column.path for column in file.schema if column.physical_type == "INT96"}
+                types |= dict.fromkeys(paths & types.keys(), pa.timestamp("us", "UTC"))
+        snapshot = find_snapshot(path)
+        values = snapshot.partition_values[path] if snapshot else _read_partition_values(path)
+        names = (snapshot and snapshot.column_names) or {name: name for name in (*types, *values)}
+        self._stored_names = {names[name]: name for name in types if name in names}
+        self.partition_values = {
+            names[name]: value or None
+            for name, value in values.items()
+            if names.get(name) in _PARTITION_TYPES and name not in types
+        }
+        """The columns that a partitioned table keeps outside of its files."""
+        self.column_types: dict[str, pa.DataType] = {
+            **{name: types[stored_name] for name, stored_name in self._stored_names.items()},
+            **{name: _PARTITION_TYPES[name] for name in self.partition_values},
+        }
 
     def get_zone(self, column: str) -> str | None:
         return getattr(self.column_types.get(column), "tz", None)
@@ -95,12 +133,15 @@ class ParquetReader:
                 f"{self.path} has no column {', '.join(missing)}; it has {', '.join(self.column_types)}"
             )
         names = [*columns, *(name for name in optional_columns if name in self.column_types)]
+        stored_names = [self._stored_names[name] for name in names if name in self._stored_names]
         row_count = 0
         with self._open_file() as file:
-            for batch in file.iter_batches(BATCH_ROW_COUNT, columns=names, use_threads=False):
+            for batch in file.iter_batches(BATCH_ROW_COUNT, columns=stored_names, use_threads=False):
                 batch.validate(full=True)
                 row_count += batch.num_rows
-                yield pl.DataFrame([self._convert_column(name, batch[name]) for name in names])
+                yield pl.DataFrame(
+                    [self._convert_column(name, self._get_column(batch, name)) for name in names]
+                )
         if row_count != self.row_count:
             raise DataError(f"cannot read {self.path}: it has {row_count} of its {self.row_count} rows")
 
@@ -113,6 +154,12 @@ class ParquetReader:
             if _has_corrupt_footer(file):
                 raise DataError(f"cannot read {self.path}: its footer does not match its checksum")
             yield parquet_file
+
+    def _get_column(self, batch: pa.RecordBatch, name: str) -> pa.Array:
+        if name in self._stored_names:
+            return batch[self._stored_names[name]]
+        value = pa.scalar(self.partition_values[name], pa.string()).cast(self.column_types[name])
+        return pa.repeat(value, batch.num_rows)
 
     def _convert_column(self, name: str, column: pa.Array) -> pl.Series:
         if pa.types.is_timestamp(column.type):

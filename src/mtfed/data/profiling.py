@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
-from datetime import datetime, timedelta
+from datetime import timedelta
 
 import polars as pl
 
@@ -12,7 +12,9 @@ from mtfed.data.dates import END_OF_DAY, is_birth
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import EVENT_SCHEMA, ROW_KEY
-from mtfed.data.scaling import SENTINELS
+from mtfed.data.placeholders import Placeholders, is_epoch, is_maximum_date
+from mtfed.data.scaling import SENTINELS, list_sentinels
+from mtfed.data.time_profile import TimeProfiler
 from mtfed.protocol.definition import FeatureSpec
 
 DEFECT_FRACTION_LIMIT = 0.05
@@ -21,21 +23,15 @@ SAMPLE_SUBJECT_COUNT = 500
 _MERGE_ROW_COUNT = 300_000
 _SAMPLE_KEY = ("code_index", "unit")
 _SERIES_KEY = (*_SAMPLE_KEY, "subject_id")
+_SENTINELS = pl.Series(SENTINELS, dtype=pl.Float32).implode()
 _SUBJECT_HASH = pl.col("subject_id").hash()
-EPOCH_YEARS = (1960, 1970)
-_IS_EPOCH = pl.any_horizontal(
-    pl.col("time").is_between(datetime(year - 1, 12, 31, 10), datetime(year, 1, 2, 12))
-    for year in EPOCH_YEARS
-)
-"""Day 0 of SAS and Stata, or of Unix, in any time zone."""
-_OUTLIER_GAP = timedelta(days=5 * 365)
 
 
 @dataclass(frozen=True, kw_only=True)
 class Profile:
     features: Sequence[FeatureSpec]
     verified_indexes: frozenset[int]
-    """The codes that the mapping exempts from the inspection."""
+    """The codes whose values the mapping exempts from the inspection."""
     unknown_mapped_codes: Sequence[str]
     """The codes that the mapping produces and the schema lacks."""
     mapping: CodeMapping
@@ -45,6 +41,8 @@ class Profile:
     """One row per subject that has an event. Only `minimum_unmatched_time` covers other codes."""
     series: pl.DataFrame
     """One row per code, unit and subject, for up to `SAMPLE_SUBJECT_COUNT` subjects per code and unit."""
+    time_counts: pl.DataFrame
+    """The result of `TimeProfiler.count_subjects`."""
     unmatched_event_counts: Counter[str]
     unmatched_value_counts: Counter[str]
     """The number of events, and of events with a value, for each code outside the schema."""
@@ -56,62 +54,56 @@ class Profile:
         subject_ids = self.rows["subject_id"].unique()
         return subject_ids.filter(~subject_ids.is_in(self.subjects["subject_id"].implode()))
 
-    def count_subjects(self) -> pl.DataFrame:
-        """Count the sampled subjects of each inspected code, in total and by kind of time.
-
-        `has_lost_times` marks a code whose events without a time are not static: its other events are as
-        common, or follow a prediction time. A baseline result beside a subject's timed series is static.
-        `outlier` counts the subjects that share the code's first time, years before its others and all rows.
-        """
-        is_timed, is_untimed = pl.col("minimum_time").is_not_null(), pl.col("untimed_count") > 0
-        has_baseline = is_timed & pl.col("minimum_untimed_value").is_not_null()
-        has_late_event = (pl.col("maximum_time") > pl.col("prediction_time")).any()
-        time, first_time = pl.col("minimum_time"), pl.lit(self.rows["prediction_time"].min())
-        next_time = pl.min_horizontal(time.filter(time > time.min()).min(), first_time)
-        is_outlier = (time == time.min()) & (time + _OUTLIER_GAP < next_time) & (pl.col("birth_count") == 0)
-        first_rows = self.rows.group_by("subject_id").agg(pl.min("prediction_time"))
-        return (
-            self.series.filter(~pl.col("code_index").is_in(self.verified_indexes))
-            .join(first_rows, on="subject_id", how="left")
-            .group_by("code_index")
-            .agg(
-                total=pl.len(),
-                untimed=is_untimed.sum(),
-                has_lost_times=is_untimed.any()
-                & (has_late_event | (is_timed.sum() >= is_untimed.sum()))
-                & (2 * has_baseline.sum() < is_timed.sum()),
-                repeated=(pl.col("maximum_untimed_value") > pl.col("minimum_untimed_value")).sum(),
-                placeholder=pl.col("minimum_placeholder_time").count(),
-                placeholder_date=pl.col("minimum_placeholder_time").min().dt.date().cast(pl.String),
-                outlier=is_outlier.sum(),
-                outlier_date=time.min().dt.date().cast(pl.String),
-            )
-            .sort("code_index")
+    def select_ignored_events(self) -> pl.Expr:
+        """Select the events of unknown time among those with `code_index` and `time`."""
+        code_index, time = pl.col("code_index"), pl.col("time")
+        indexes = self.time_counts.filter("has_lost_times")["code_index"].implode()
+        outliers = self.time_counts.filter("ignores_outlier")
+        outlier_time = code_index.replace_strict(
+            outliers["code_index"], outliers["outlier_time"], default=None
         )
-
-    def list_timed_code_indexes(self) -> list[int]:
-        """List the codes whose events are ignored if they have no time."""
-        return self.count_subjects().filter("has_lost_times")["code_index"].to_list()
+        is_outlier = (time == outlier_time).fill_null(False) if outliers.height else pl.lit(False)
+        return (code_index.is_in(indexes) & time.is_null()) | is_outlier
 
 
 class EventProfiler:
-    def __init__(self, matcher: CodeMatcher, mapping: CodeMapping, rows: pl.DataFrame) -> None:
+    def __init__(
+        self,
+        matcher: CodeMatcher,
+        mapping: CodeMapping,
+        rows: pl.DataFrame,
+        *,
+        spans: pl.DataFrame,
+        placeholders: Placeholders,
+    ) -> None:
         features = self._features = matcher.features
         self._mapping, self._rows = mapping, rows.select(ROW_KEY)
         indexes = {rule: matcher.find_index(rule.code) for rule in mapping.list_rules() if rule.code}
         self._unknown_mapped_codes = sorted(
             {str(rule.code) for rule, index in indexes.items() if index is None}
         )
-        self._verified_indexes = frozenset(
-            index for rule, index in indexes.items() if rule.is_verified and index is not None
+        self._verified_indexes, self._literal_time_indexes = (
+            frozenset(index for index in map(matcher.find_index, codes) if index is not None)
+            for codes in (mapping.list_verified_codes(has_times=has_times) for has_times in (False, True))
         )
+        sentinels = [
+            list_sentinels(spec.mean, spec.std)
+            if spec.mean is not None and spec.std and index not in self._verified_indexes
+            else []
+            for index, spec in enumerate(features)
+        ]
+        self._sentinels = pl.Series(sentinels, dtype=pl.List(pl.Float32))
+        self._times = TimeProfiler(features, rows, spans)
         code_index = pl.col("code_index")
         self._mean = pl.lit(pl.Series([spec.mean for spec in features], dtype=pl.Float64)).gather(code_index)
         self._std = pl.lit(pl.Series([spec.std for spec in features], dtype=pl.Float64)).gather(code_index)
         self._is_birth = code_index.is_in(
             [index for index, spec in enumerate(features) if spec.code.startswith(BIRTH_CODE)]
         )
-        self._is_placeholder = self._select_placeholders().fill_null(False)
+        # A maximum date, such as the end of an open stay, follows every prediction time anyway.
+        self._is_placeholder = placeholders.match_times(pl.col("time")) & ~(
+            self._is_birth | code_index.is_in(self._literal_time_indexes) | is_maximum_date(pl.col("time"))
+        )
         self._subjects: list[pl.DataFrame] = []
         self._series: list[pl.DataFrame] = []
         self._hash_limits = pl.DataFrame(
@@ -123,7 +115,10 @@ class EventProfiler:
         self.add_events(matcher.add_code_indexes(EVENT_SCHEMA.to_frame()))
 
     def add_events(self, events: pl.DataFrame) -> pl.DataFrame:
-        """Record `events`, and return those that have a `code_index` and no placeholder date."""
+        """Record `events`, and return those that have a `code_index` and no placeholder date.
+
+        A sentinel, such as -1 for a height, becomes an event without a value.
+        """
         value, time = pl.col("numeric_value"), pl.col("time")
         events = _mark_events_at_birth(events)
         unmatched = events.filter(pl.col("code_index").is_null())
@@ -132,11 +127,11 @@ class EventProfiler:
         ):
             self._unmatched_event_counts[code] += event_count
             self._unmatched_value_counts[code] += value_count
-        is_sentinel = value.is_in(pl.Series(SENTINELS, dtype=pl.Float32).implode()) & (
-            (value - self._mean).abs() > self._std
-        )
+        is_sentinel = value.is_in(_SENTINELS) & ((value - self._mean).abs() > self._std)
         # A code without a value, such as the sex, is often dated at the birth, even on 1970-01-01.
-        is_placeholder = self._is_placeholder & ~(_IS_EPOCH & self._mean.is_null() & pl.col("is_at_birth"))
+        is_placeholder = self._is_placeholder & ~(
+            is_epoch(time) & self._mean.is_null() & pl.col("is_at_birth")
+        )
         matched = (
             events.drop("code")
             .drop_nulls("code_index")
@@ -147,13 +142,21 @@ class EventProfiler:
             )
         )
         self._matched_value_count += matched["valid_value"].count()
+        self._times.add_events(matched)
         limited = matched.join(self._hash_limits, on=_SAMPLE_KEY, how="left", nulls_equal=True)
         self._series.append(_summarize_series(limited.remove(pl.col("hash_limit") < _SUBJECT_HASH)))
         matched = matched.filter(is_placeholder=False)
         self._subjects += [_summarize_subjects(matched), _summarize_unmatched_events(unmatched)]
         if sum(table.height for table in (*self._series[1:], *self._subjects[1:])) > _MERGE_ROW_COUNT:
             self._merge_tables()
-        return matched
+        indexes = matched.select(value.is_in(_SENTINELS).arg_true()).to_series()
+        candidates = matched[indexes]
+        is_missing = self._sentinels.gather(candidates["code_index"]).list.contains(
+            candidates["numeric_value"]
+        )
+        return matched.with_columns(
+            matched["numeric_value"].clone().scatter(indexes.filter(is_missing), None)
+        )
 
     def build_profile(self) -> Profile:
         self._merge_tables()
@@ -165,20 +168,11 @@ class EventProfiler:
             rows=self._rows,
             subjects=self._subjects[0],
             series=self._series[0],
+            time_counts=self._times.count_subjects(self._literal_time_indexes),
             unmatched_event_counts=self._unmatched_event_counts,
             unmatched_value_counts=+self._unmatched_value_counts,
             matched_value_count=self._matched_value_count,
         )
-
-    def _select_placeholders(self) -> pl.Expr:
-        """Select the dates that stand for "unknown", unless the dataset's own times start near them."""
-        time, first_year = (
-            pl.col("time"),
-            self._rows.select(pl.col("prediction_time").min().dt.year()).item() or 0,
-        )
-        is_minimum_date = (time < datetime(1904, 1, 2)) & (first_year > 1920)
-        is_exempt = self._is_birth | pl.col("code_index").is_in(self._verified_indexes)
-        return (is_minimum_date | (_IS_EPOCH & (first_year > 1990))) & ~is_exempt
 
     def _merge_tables(self) -> None:
         """Merge the batches' statistics. The sample is the subjects with the lowest hashes."""
@@ -192,13 +186,9 @@ class EventProfiler:
 
 
 def _summarize_series(events: pl.DataFrame) -> pl.DataFrame:
-    value, time, untimed_value = pl.col("valid_value"), pl.col("valid_time"), pl.col("untimed_value")
+    value, time = pl.col("valid_value"), pl.col("valid_time")
     return (
-        events.with_columns(
-            value.cast(pl.Float64),
-            untimed_value=pl.when(pl.col("time").is_null()).then(value),
-            placeholder_time=pl.when("is_placeholder").then("time"),
-        )
+        events.with_columns(value.cast(pl.Float64))
         .group_by(_SERIES_KEY)
         .agg(
             value_count=value.count(),
@@ -208,11 +198,6 @@ def _summarize_series(events: pl.DataFrame) -> pl.DataFrame:
             maximum_value=value.max(),
             minimum_time=time.min(),
             maximum_time=time.max(),
-            birth_count=pl.sum("is_at_birth"),
-            untimed_count=pl.col("time").null_count(),
-            minimum_untimed_value=untimed_value.min(),
-            maximum_untimed_value=untimed_value.max(),
-            minimum_placeholder_time=pl.col("placeholder_time").min(),
         )
     )
 

@@ -20,6 +20,9 @@ _RESULT_WORDS = BOOLEAN_WORDS | {
     **dict.fromkeys(["negative", "neg", "not detected", "nonreactive", "non-reactive", "阴性"], 0.0),
     **dict.fromkeys(["absent", "none", "无"], 0.0),
 }
+_AMBIGUOUS_WORDS = {"t", "f", "none"}
+_UNKNOWN_LETTERS = {"u", "x"}
+"""Any other letter beside Y, N, T or F makes them categories, as in a sex of M, F or T."""
 
 
 def is_quantity(number: pl.Expr) -> pl.Expr:
@@ -47,7 +50,10 @@ class ResultWords:
         # `select` broadcasts a literal. `filter` evaluates it once for each thread's slice of the rows.
         results = batch.select(code, is_quantity=is_quantity(number), word=_normalize_word(text))
         self._quantitative_codes.update(results.filter("is_quantity")[code].unique())
-        words = results.filter(pl.col("word").is_in(list(_RESULT_WORDS))).select(code, "word")
+        word = pl.col("word")
+        words = results.filter(word.is_in(list(_RESULT_WORDS)) | word.str.contains("^[a-z]$")).select(
+            code, word
+        )
         for name, word in words.unique().iter_rows():
             self._words[name].add(word)
 
@@ -55,13 +61,29 @@ class ResultWords:
         """Return the number for each code and word that has one."""
         numbers = {}
         for code in self._words.keys() - self._quantitative_codes:
-            words = numbers[code] = {word: _RESULT_WORDS[word] for word in self._words[code]}
+            has_categories = bool(self._words[code] - _RESULT_WORDS.keys() - _UNKNOWN_LETTERS)
+            words = numbers[code] = {
+                word: _RESULT_WORDS[word]
+                for word in self._words[code] & _RESULT_WORDS.keys()
+                if not (has_categories and word.isascii() and len(word) == 1)
+            }
             # Otherwise "F" may be a sex, and "None" a missing value.
             if "t" not in words:
                 words.pop("f", None)
             if {number for word, number in words.items() if word != "none"} != {1}:
                 words.pop("none", None)
         return numbers
+
+
+def list_unconditional_numbers(events: pl.DataFrame) -> dict[str, dict[str, float]]:
+    """Like `ResultWords.list_numbers`, but no other result decides whether a `text_value` is a number."""
+    words = events.select("code", word=_normalize_word(pl.col("text_value"))).unique()
+    numbers: defaultdict[str, dict[str, float]] = defaultdict(dict)
+    for code, word in words.filter(
+        pl.col("word").is_in(list(_RESULT_WORDS.keys() - _AMBIGUOUS_WORDS))
+    ).rows():
+        numbers[code][word] = _RESULT_WORDS[word]
+    return numbers
 
 
 def select_word_number(numbers: dict[str, dict[str, float]], code: str, text: pl.Expr) -> pl.Expr:

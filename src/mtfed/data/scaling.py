@@ -4,6 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 SENTINELS = (-1, -9, -99, -999, -9999, 999, 9999, 99999, 999999)
+_SENTINEL_DISTANCE = 20
+"""In std. A real glucose of 999 mg/dL is nearer."""
 
 
 def estimate_scaling(values: NDArray[np.floating]) -> tuple[float, float]:
@@ -24,6 +26,16 @@ def clip_outliers(values: NDArray[np.floating]) -> NDArray[np.float64]:
         # The quantiles alone would fail when over 1% of the values are impossible.
         lowest, highest = max(lowest, low - 2 * (high - low)), min(highest, high + 2 * (high - low))
     return np.clip(result, lowest, highest) if highest > lowest else result
+
+
+def list_sentinels(mean: float, std: float) -> list[int]:
+    """List the codes for "missing" that a quantity with this scaling cannot have as a value."""
+    is_positive = mean >= std
+    return [
+        value
+        for value in SENTINELS
+        if (value < 0 and is_positive) or abs(value - mean) > _SENTINEL_DISTANCE * std
+    ]
 
 
 def mark_sentinels(values: NDArray[np.floating]) -> NDArray[np.bool_]:

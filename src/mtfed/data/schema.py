@@ -13,6 +13,7 @@ from mtfed.data.csv_input.numbers import parse_number
 from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, Readings, open_table
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.unit_names import normalize_unit
+from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.text import has_control_character
@@ -124,10 +125,20 @@ def _ends_with_free_text(features: Sequence[FeatureSpec]) -> bool:
     return features[-1] in texts and all(spec.mean is None for spec in texts)
 
 
-def read_new_features(path: Path) -> tuple[FeatureSpec, ...]:
-    """Read the features.csv of a new model, in which a birth code must give the age."""
+def read_new_features(path: Path, stored_features: Sequence[FeatureSpec] = ()) -> tuple[FeatureSpec, ...]:
+    """Read the features.csv of a new model, in which a birth code must give the age.
+
+    Two spellings of one code are refused, unless both are among the `stored_features` of the model in force.
+    """
     features = read_features(path, refuses_free_text=True)
+    stored_codes, spellings = {spec.code for spec in stored_features}, dict[str, str]()
     for spec in features:
+        other_code = spellings.setdefault(normalize_spelling(spec.code), spec.code)
+        if other_code != spec.code and not {spec.code, other_code} <= stored_codes:
+            raise DataError(
+                f"{path}: {other_code!r} and {spec.code!r} match the same events, because matching ignores "
+                "letter case, separators and an ICD dot. Delete one, or rename it and map it at the sites"
+            )
         if spec.code != BIRTH_CODE and spec.code.upper().startswith(BIRTH_CODE):
             raise DataError(
                 f"{path}: replace {spec.code!r} with {BIRTH_CODE}, which matches it and gives the age"

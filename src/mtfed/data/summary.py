@@ -11,12 +11,14 @@ import polars as pl
 from msgspec.structs import replace
 
 from mtfed.data.codes import get_stated_unit
+from mtfed.data.dates import is_birth
 from mtfed.data.directory import HELD_OUT_SPLIT
 from mtfed.data.features import BIRTH_CODE
-from mtfed.data.mapping import normalize_code, read_directory_mapping
+from mtfed.data.mapping import read_directory_mapping
 from mtfed.data.meds import EVENT_SCHEMA, MedsReader
 from mtfed.data.scaling import clip_outliers, mark_sentinels
 from mtfed.data.unit_names import normalize_unit
+from mtfed.data.vocabulary import normalize_spelling, select_spellings
 from mtfed.protocol.base import Count, Finite, NonNegative, PositiveCount, Struct
 from mtfed.protocol.errors import DataError
 
@@ -60,12 +62,16 @@ class CodeStatistics:
         if excluded_subjects is None:
             excluded_subjects = self._reader.read_splits().filter(split=HELD_OUT_SPLIT)
         self._excluded_subjects = excluded_subjects
+        self._spellings: dict[str, str] = {}
         pairs = pl.concat(
             events.group_by("code", "subject_id").agg(pl.col("numeric_value").count())
             for events in self._iterate_events()
         )
         if not pairs.height:
             raise DataError(f"{directory} has no events outside the {HELD_OUT_SPLIT} split")
+        spelling_counts = pairs.group_by("code").agg(pl.col("subject_id").n_unique())
+        self._spellings = select_spellings(dict(spelling_counts.iter_rows()))
+        pairs = pairs.with_columns(pl.col("code").replace(self._spellings))
         self.subject_count = pairs["subject_id"].n_unique()
         counts = pairs.group_by("code").agg(pl.col("subject_id").n_unique(), pl.col("numeric_value").sum())
         self.subject_counts: dict[str, int] = dict(counts.select("code", "subject_id").iter_rows())
@@ -85,8 +91,10 @@ class CodeStatistics:
 
     def _iterate_events(self) -> Iterator[pl.DataFrame]:
         code = pl.col("code").str.strip_chars()
-        is_feature = code.str.contains(r"^[^\p{Cc}\p{Cf}\p{Zl}\p{Zp}]+$") & ~code.str.starts_with(_DEATH_CODE)
-        name = pl.when(code.str.starts_with(BIRTH_CODE)).then(pl.lit(BIRTH_CODE)).otherwise(code)
+        is_feature = code.str.contains(r"^[^\p{Cc}\p{Cf}\p{Zl}\p{Zp}]+$") & ~code.str.contains(
+            f"(?i)^{_DEATH_CODE}"
+        )
+        name = pl.when(is_birth("code")).then(pl.lit(BIRTH_CODE)).otherwise(code).replace(self._spellings)
         yield EVENT_SCHEMA.to_frame()
         for events in self._reader.iterate_events():
             included = events.join(self._excluded_subjects, on="subject_id", how="anti")
@@ -100,13 +108,13 @@ def summarize_site(directory: Path) -> SiteSummary:
         raise DataError(
             f"no code of {directory} has the {_SMALL_CELL_LIMIT + 1} subjects that a summary needs"
         )
-    rules = read_directory_mapping(directory).list_rules()
-    verified_codes = {normalize_code(rule.code) for rule in rules if rule.code and rule.is_verified}
+    mapping = read_directory_mapping(directory)
+    verified_codes = set(map(normalize_spelling, mapping.list_verified_codes(has_times=False)))
     values = {
         code: replace(
             moments,
             unit=find_common_unit(table, _SMALL_CELL_LIMIT + 1),
-            is_verified=normalize_code(code) in verified_codes,
+            is_verified=normalize_spelling(code) in verified_codes,
         )
         for code, table in statistics.iterate_values(codes)
         if (moments := _summarize_values(table.drop("unit")))

@@ -7,7 +7,11 @@ from mtfed.data.csv_input.numbers import PAIR_PATTERN
 from mtfed.data.mapping import CodeMapping
 
 SECOND_VALUE_SUFFIX = "//SECOND_VALUE"
-_MAXIMUM_CATEGORY_LENGTH = 32
+_MAXIMUM_CATEGORY_LENGTH = 128
+_DATE_OR_IDENTIFIER = r"\S*\d{4}\S*(?:\s+\d\d?:\d\d\S*)?"
+_MEASUREMENT = r"^(?:[<>≤≥]=?\s*)?1\s*:\s*\d+$|^[<>≤≥]=?\s*\d+"
+"""A titer or a colony count, whose digits are the result."""
+_FINDING = r"^(positive|negative|not detected|detected|non-?reactive|reactive|阳性|阴性)(?:[\s\p{P}]|$)"
 
 
 def derive_text_events(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
@@ -17,12 +21,14 @@ def derive_text_events(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFra
     """
     text, suffix = pl.col("text_value").str.strip_chars(), pl.col("suffix")
     second_value = text.str.extract(f"(?i)^{PAIR_PATTERN}$", 2).cast(pl.Float32, strict=False)
-    # A longer text is a note, and four digits are part of an identifier or a date.
-    is_category = (
-        pl.col("numeric_value").fill_nan(None).is_null()
-        & text.str.len_chars().is_between(1, _MAXIMUM_CATEGORY_LENGTH)
-        & ~text.str.contains(r"\d{4}")
+    result = text.str.replace_all(_DATE_OR_IDENTIFIER, "").str.strip_chars(" ,;:")
+    result = (
+        pl.when(text.str.contains(r"\d{4}") & ~text.str.contains(_MEASUREMENT)).then(result).otherwise(text)
     )
+    # A longer text is a note, of which only a leading finding is kept.
+    is_note = result.str.len_chars() > _MAXIMUM_CATEGORY_LENGTH
+    category = pl.when(is_note).then(text.str.extract(f"(?i){_FINDING}")).otherwise(result)
+    is_category = pl.col("numeric_value").fill_nan(None).is_null() & (category != "")
     derived = (
         events.drop_nulls("text_value")
         .with_columns(
@@ -31,7 +37,7 @@ def derive_text_events(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFra
             suffix=pl.when(second_value.is_not_null())
             .then(pl.lit(SECOND_VALUE_SUFFIX))
             .when(is_category)
-            .then("//" + text.str.to_uppercase()),
+            .then("//" + category.str.to_uppercase()),
         )
         .drop_nulls("suffix")
     )

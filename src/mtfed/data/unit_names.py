@@ -18,6 +18,7 @@ _SPELLINGS = {
     "min": "mins minute minutes 分 分钟",
     "h": "hr hrs hour hours 小时",
     "d": "day days 天",
+    "night": "nights 晚",
     "wk": "wks week weeks 周",
     "mo": "mos month months 月",
     "a": "y yr yrs year years yo yearsold 岁 年",
@@ -39,6 +40,8 @@ _SPELLINGS = {
 _SYMBOLS = {spelling: symbol for symbol, spellings in _SPELLINGS.items() for spelling in spellings.split()}
 _REPLACEMENTS = (
     (r"\bper\b", "/"),
+    # An annotation of a unit can change its scale, as FEU and DDU do. One that stands alone names a count.
+    (r"(?<=[a-z\]])\s*\{(?!calc)(.*?)\}", r"\1"),
     (r"[\s\[\]()]|\{.*?\}|\.$", ""),
     (r"^(bpm|rpm)$", "/min"),
     (r"^lpm$", "l/min"),
@@ -81,6 +84,10 @@ def is_known_unit(unit: str) -> bool:
     """Tell a unit of measurement from other text, such as the name of a ward."""
     symbols = normalize_unit(unit).partition(" ")[2].split("/")
     return symbols != [""] and all(symbol in _SPELLINGS for symbol in symbols)
+
+
+def is_volume_unit(unit: str) -> bool:
+    return normalize_unit(unit) in map(normalize_unit, ("L", "dL", "mL"))
 
 
 def is_equal_by_valence(unit: str, other_unit: str, mean: float, other_mean: float) -> bool:

@@ -7,10 +7,10 @@ import polars as pl
 from mtfed.data.codes import CONVERTED_PREFIX, CodeMatcher, get_stated_unit
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.findings import COHORT_SUBJECT_COUNT, MINIMUM_DEFECT_COUNT, Finding, format_codes
-from mtfed.data.mapping import normalize_code
 from mtfed.data.profiling import Profile
 from mtfed.data.unit_names import is_equal_by_valence, normalize_unit
 from mtfed.data.units import Deviation, classify_range
+from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.definition import FeatureSpec
 
 _EXTREME_DISTANCE = 30.0
@@ -19,12 +19,14 @@ _TEXT_CODE_FRACTION_LIMIT = 0.015
 
 def inspect_values(profile: Profile) -> Iterator[Finding]:
     yield from _inspect_conversions(profile)
-    sample = profile.series.filter(
-        pl.col("value_count") > 0, ~pl.col("code_index").is_in(profile.verified_indexes)
-    )
+    sample = profile.series.filter(pl.col("value_count") > 0)
     key = ("code_index", "unit")
     for (index, unit), series in sample.sort(key).group_by(key, maintain_order=True):
-        yield from _inspect_unit(profile.features[index], unit or "", series, profile.subjects.height)
+        spec = profile.features[index]
+        if finding := _compare_stated_units(spec, unit or "", series):
+            yield finding
+        elif index not in profile.verified_indexes:
+            yield from _inspect_range(spec, unit or "", series, profile.subjects.height)
     yield from _inspect_missing_values(profile)
 
 
@@ -54,26 +56,27 @@ def _inspect_conversions(profile: Profile) -> Iterator[Finding]:
         )
 
 
-def _inspect_unit(
+def _compare_stated_units(spec: FeatureSpec, unit: str, series: pl.DataFrame) -> Finding | None:
+    assert spec.mean is not None
+    values, stated_unit = series["value_sum"] / series["value_count"], get_stated_unit(unit)
+    if not (spec.unit and stated_unit) or _has_schema_unit(spec, unit):
+        return None
+    if is_equal_by_valence(stated_unit, spec.unit, values.to_numpy().mean(), spec.mean):
+        return None
+    return Finding(
+        f"code {spec.code!r} has results in {stated_unit!r}, but the schema has {spec.unit!r}; add a "
+        f"line with that unit and its factor to {MAPPING_FILE}, with factor 1 if the units are equal",
+        "wrong_unit",
+    )
+
+
+def _inspect_range(
     spec: FeatureSpec, unit: str, series: pl.DataFrame, subject_count: int
 ) -> Iterator[Finding]:
-    """Compare the stated units. Only where one is missing does the range decide."""
+    """Only where a unit is unstated does the range decide."""
     assert spec.mean is not None and spec.std is not None
     values, stated_unit = series["value_sum"] / series["value_count"], get_stated_unit(unit)
     is_same_unit = _has_schema_unit(spec, unit)
-    if (
-        spec.unit
-        and stated_unit
-        and not (
-            is_same_unit or is_equal_by_valence(stated_unit, spec.unit, values.to_numpy().mean(), spec.mean)
-        )
-    ):
-        yield Finding(
-            f"code {spec.code!r} has results in {stated_unit!r}, but the schema has {spec.unit!r}; add a "
-            f"line with that unit and its factor to {MAPPING_FILE}, with factor 1 if the units are equal",
-            "wrong_unit",
-        )
-        return
     deviation = classify_range(series, code=spec.code, unit=stated_unit, mean=spec.mean, std=spec.std)
     local_unit = unit.removeprefix(CONVERTED_PREFIX)
     conversion, schema_unit = (

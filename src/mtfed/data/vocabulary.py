@@ -1,10 +1,31 @@
-"""Finding the local codes that resemble a code of the schema without matching it."""
+"""Comparing codes: which spellings are equal, and which local codes only resemble one of the schema."""
 
 import re
 import unicodedata
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from itertools import chain
+
+_ICD_DOT = re.compile(r"(?:(?<=[a-z]\d\w)|(?<=\d\d))\.(?=\w)")
+_ICD_CODE = re.compile(r"icd|(?<![^\W_])[a-z]\d\w\.\w{1,4}$")
+
+
+def normalize_code(code: str) -> str:
+    return unicodedata.normalize("NFKC", code).strip().casefold()
+
+
+def normalize_spelling(code: str) -> str:
+    """Return a key that is equal for the codes of one feature. It ignores case, separators and an ICD dot."""
+    key = normalize_code(code)
+    return re.sub(r"[\s_/:]+", " ", _ICD_DOT.sub("", key) if _ICD_CODE.search(key) else key)
+
+
+def select_spellings(counts: Mapping[str, int]) -> dict[str, str]:
+    """Map each code of `counts` to the most common of its equal spellings."""
+    selected: dict[str, str] = {}
+    for code in sorted(counts, key=lambda code: (-counts[code], code)):
+        selected.setdefault(normalize_spelling(code), code)
+    return {code: selected[normalize_spelling(code)] for code in counts}
 
 
 def get_family_prefix(code: str) -> str:

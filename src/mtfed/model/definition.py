@@ -1,18 +1,21 @@
 """Creating a federation's definition and version 0."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
+import msgspec
 import safetensors.torch
 import torch
 
 from mtfed.codec import Model, create_initial_model
 from mtfed.data.schema import read_new_features
+from mtfed.data.vocabulary import normalize_spelling
 from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.encoder_checks import check_initial_encoder
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
-from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition
+from mtfed.protocol.definition import BUILTIN_ENCODERS, DEFINITION_VERSION, Definition, FeatureSpec
 from mtfed.protocol.errors import ConfigurationError
 
 MAXIMUM_CONSTANTS_SIZE = 4 * 2**20
@@ -22,15 +25,20 @@ _EARLIER_TENSOR_NAMES: dict[str, Literal[1, 2]] = {"block_0_expansion": 1, "bran
 """Initial weights with such a tensor select the built-in architecture of that definition version."""
 
 
+class _ExportedDefinition(msgspec.Struct):
+    features: tuple[FeatureSpec, ...]
+
+
 def create_definition(
     configuration: FederationConfiguration,
     *,
     federation_id: str,
     public_key: bytes,
     format_version: Literal[1, 2, 3] = DEFINITION_VERSION,
+    stored_features: Sequence[FeatureSpec] = (),
 ) -> tuple[Definition, Model]:
     """Read the schema, build and validate the encoder, and return the definition with version 0."""
-    features = read_new_features(configuration.features)
+    features = read_new_features(configuration.features, stored_features)
     name, weights_path = configuration.model.encoder, configuration.model.initial_weights
     weights = {} if weights_path is None else _read_weights(weights_path)
     for tensor_name, earlier_version in _EARLIER_TENSOR_NAMES.items():
@@ -40,6 +48,7 @@ def create_definition(
     factory_constants = encoder.serialize_constants()
     if weights_path is not None:
         _load_weights(encoder, weights, weights_path)
+        _check_exported_codes(weights_path, features)
 
     constants = encoder.serialize_constants()
     is_embedded = len(constants) <= MAXIMUM_CONSTANTS_SIZE
@@ -85,6 +94,25 @@ def _read_weights(path: Path) -> dict[str, torch.Tensor]:
         return safetensors.torch.load_file(path)
     except (OSError, safetensors.SafetensorError) as error:
         raise ConfigurationError(f"cannot read initial_weights {path} as safetensors: {error}") from error
+
+
+def _check_exported_codes(weights_path: Path, features: Sequence[FeatureSpec]) -> None:
+    """Refuse an export's weights if an index has another code in `features`. Tensors are loaded by index."""
+    path = weights_path.with_name("definition.json")
+    if weights_path.name != "model.safetensors" or not path.exists():
+        return
+    try:
+        exported = msgspec.json.decode(path.read_bytes(), type=_ExportedDefinition).features
+    except msgspec.DecodeError as error:
+        raise ConfigurationError(f"cannot read {path}: {error}") from error
+    for number, (old, new) in enumerate(zip(exported, features, strict=False), 1):
+        if normalize_spelling(old.code) != normalize_spelling(new.code):
+            raise ConfigurationError(
+                f"code {number} is {old.code!r} in {path}, but {new.code!r} in the features, so "
+                "initial_weights would apply to other codes. Use the export's codes and order, and change "
+                "them with a later `admin apply`. If only the names differ, "
+                "copy the weights out of the export"
+            )
 
 
 def _load_weights(encoder: Encoder, weights: dict[str, torch.Tensor], path: Path) -> None:

@@ -66,11 +66,13 @@ class DecimalMarkResolver:
     def _find_unsettled(self, index: int) -> str | None:
         """Return the first ambiguous cell that the evidence for `DECIMAL_MARKS[index]` does not settle."""
         evidence = self._evidence[index]
-        indications = [
-            bool(evidence) and index == (self._separator == ";"),
-            len(evidence) >= _CONCLUSIVE_CODE_COUNT,
-        ]
         for (code, has_dot), cell in self._ambiguous_cells.items():
+            # Only a comma or a semicolon as the separator suggests that the other mark groups thousands.
+            is_grouping = has_dot == (index == 1)
+            fits_separator = (
+                self._separator == ",;"[index] if is_grouping else index == (self._separator == ";")
+            )
+            indications = [bool(evidence) and fits_separator, len(evidence) >= _CONCLUSIVE_CODE_COUNT]
             is_default = has_dot and index == 0 and self._separator == ","
             # Few exports group thousands with a dot, so reading 7.350 as 7350 needs both indications.
             is_indicated = all(indications) if has_dot and index == 1 else any(indications)

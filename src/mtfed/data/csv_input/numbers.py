@@ -30,7 +30,7 @@ _RESULT = re.compile(
     (?P<bound><=?|>=?|=<|=>|[≤≥≦≧])? \s*+
     (?P<temperature>(?=\d+[.,]\d|[34]\d\ ?c|(?:9|10)\d\ ?f))?  # 4C and 12 F may be beds.
     (?P<number>[-+\u2212]?[.,]?\d(?:[\d.,'\u2019]|\ (?=\d))*+(?:e[-+]?\d+)?) \s*+
-    (?:(?P<inner_flag>{_FLAG}\s)? (?P<unit>{_UNIT}) (?:e?s)?)? \s*+
+    (?:(?P<inner_flag>{_FLAG}\s)? (?P<unit>{_UNIT}) (?:e?s)? (?![a-z]))? \s*+  # The L of mL is no flag.
     (?P<flag>{_FLAG}|\([an]\)|(?<=\s)[an])?
     """,
     re.VERBOSE | re.IGNORECASE,

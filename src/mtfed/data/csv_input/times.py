@@ -70,6 +70,11 @@ def parse_time(text: str, *, has_date_order: bool) -> TimeCell:
             f"is ambiguous: {match['zone']} can be a time of day or a UTC offset; "
             "write it like 2024-01-31 14:30 or 2024-01-31 00:00-05:00"
         )
+    if re.fullmatch(r"\d+\.\d", match["clock"] or ""):
+        raise ValueError(
+            f"is ambiguous: {match['clock']} can be {match['clock']}0 without its last zero, or decimal "
+            "hours; write it like 14:50"
+        )
     dates, has_century = _parse_date(*match.group("first", "second", "third"), has_date_order)
     try:
         time_of_day = _parse_clock(match["clock"] or "0", match["meridiem"] or match["leading_meridiem"])
@@ -106,8 +111,8 @@ def _parse_date(first: str, second: str, third: str, has_date_order: bool) -> tu
             raise ValueError(
                 "has a two-digit year; write four digits, or pass --date-order if the year is last"
             )
-        # Records lie in the past: in 2027, year 45 is 1945.
-        century = 20 if int(third) <= datetime.now(UTC).year % 100 else 19
+        # In 2027, year 45 is 1945. Year 28 is an appointment, which in 1928 would precede every prediction.
+        century = 20 if int(third) <= datetime.now(UTC).year % 100 + 1 else 19
         text = f"{text[:-2]}{century}{third}"
     elif not has_century:
         raise ValueError("has no year")

@@ -1,7 +1,8 @@
 """Importing event files. Memory holds one batch or one shard."""
 
 import io
-from datetime import timedelta
+from collections.abc import Iterable
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import polars as pl
@@ -15,13 +16,18 @@ from mtfed.data.importing.records import FileSummary, ImportOptions
 from mtfed.data.importing.shards import ShardSet, convert_stored_rows
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.local_times import OFFSET_COLUMN, localize_times, select_local_time
+from mtfed.data.meds import TIME_TYPE
+from mtfed.data.placeholders import SubjectSpans
 from mtfed.data.result_words import ResultWords, select_word_number
+from mtfed.data.unit_names import is_volume_unit
+from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback
 from mtfed.storage.files import translate_write_errors
 
 _COLUMNS = ["subject_id", "time", "code", "numeric_value", "text_value", "unit"]
 _ROW_GROUP_SIZE = 8192
+_MAY_BE_LITERS = pl.col("is_flagged") & pl.col("unit").is_null() & pl.col("value").str.contains(r"\d\s*[lL]$")
 
 
 class EventImporter:
@@ -41,6 +47,9 @@ class EventImporter:
             schema={"identifier": pl.String, "subject_id": pl.Int64, "row_count": pl.get_index_type()}
         )
         self._words = ResultWords()
+        self._liter_locations: dict[str, str] = {}
+        """Where each code first has a result such as `1.5 L`, which is in liters or flagged as low."""
+        self._liter_codes: list[str] = []
         self.codes: set[str] = set()
         self.unit_locations: dict[tuple[str, str], str] = {}
         """Where each code first has a number in each unit. An empty unit stands for none."""
@@ -57,6 +66,14 @@ class EventImporter:
             )
         return summaries
 
+    def resolve_liters(self, stored_units: Iterable[tuple[str, str]]) -> None:
+        """Read `1.5 L` as liters if the code has other volumes. `stored_units` are pairs of code and unit."""
+        pairs = [*stored_units, *self.unit_locations]
+        volume_codes = {normalize_code(code) for code, unit in pairs if is_volume_unit(unit)}
+        self._liter_codes = [code for code in self._liter_locations if normalize_code(code) in volume_codes]
+        for code, location in self._liter_locations.items():
+            self.unit_locations.setdefault((code, "L" if code in self._liter_codes else ""), location)
+
     def write_shards(self, shards: ShardSet, subjects: pl.DataFrame) -> None:
         """Merge the staged events into `shards`. `subjects` has the `subject_id` of each `identifier`."""
         row_counts = self.subjects.drop("subject_id").join(subjects, on="identifier")
@@ -71,6 +88,17 @@ class EventImporter:
             rows = self._scan_batches().filter(shard_index=index).collect()
             self._merge_shard(shards, index, rows)
             self._report_progress("Writing shards", completed_count, len(indexes))
+
+    def measure_spans(self, shards: ShardSet) -> SubjectSpans:
+        """Cover the stored and the staged events. Call it before `write_shards`."""
+        spans = SubjectSpans()
+        for batch in shards.iterate_batches(_COLUMNS[:3]):
+            spans.observe_events(batch.cast({"time": TIME_TYPE, "code": pl.String}))
+        for _, path in self._batches:
+            batch = pl.read_parquet(path.read_bytes())
+            time = pl.coalesce("time_0", "time_1").cast(TIME_TYPE)
+            spans.observe_events(batch.select("subject_id", time=time, code="name"))
+        return spans
 
     def _merge_shard(self, shards: ShardSet, index: int, rows: pl.DataFrame) -> None:
         schema, zone, utc_offset = (
@@ -122,11 +150,16 @@ class EventImporter:
         summary.imported_row_count += batch.height
         number = pl.coalesce("number_0", "number_1")
         self._words.observe_results(batch, "name", number, pl.col("value"))
-        results = batch.select("name", pl.col("unit").fill_null(""), "line", number).drop_nulls()
+        results = batch.remove(_MAY_BE_LITERS).select("name", pl.col("unit").fill_null(""), "line", number)
+        results = results.drop_nulls()
         for code, unit, line_number, _ in results.unique(
             ["name", "unit"], keep="first", maintain_order=True
         ).iter_rows():
             self.unit_locations.setdefault((code, unit), f"{summary.path}, line {line_number}")
+        for code, line_number in (
+            batch.filter(_MAY_BE_LITERS).unique("name", keep="first")["name", "line"].rows()
+        ):
+            self._liter_locations.setdefault(code, f"{summary.path}, line {line_number}")
         placeholders = batch.filter(is_placeholder("time_0", "time_1"), ~is_birth("name"))
         dates = batch.filter("is_date", ~is_birth("name"))
         record_remark(summary, "no time, imported as static", batch.filter(is_missing("time")), "name")
@@ -149,6 +182,8 @@ class EventImporter:
         for batch_index, (parser, path) in enumerate(self._batches):
             number = pl.coalesce(parser.select_number(), boolean)
             batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=number)
+            is_in_liters = _MAY_BE_LITERS & pl.col("name").is_in(self._liter_codes)
+            batch = batch.with_columns(unit=pl.when(is_in_liters).then(pl.lit("L")).otherwise("unit"))
             description = "value is not a number, kept only as text_value"
             record_remark(parser.summary, description, batch.filter(is_text), "value")
             batch = parser.add_times(batch, ~is_birth("name")).select(
@@ -169,18 +204,19 @@ class EventImporter:
             _write_batch(path, batch.sort("shard_index", maintain_order=True))
 
     def _correct_births(self, rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:
-        """Report births after most of the subject's events, and move those with a two-digit year."""
+        """Report births in the future or after most other events, and move those with a two-digit year."""
         births = rows.with_row_index().filter(is_birth("code"))
         if not births.height:
             return rows
         events = pl.concat([table.select(_COLUMNS[:3]) for table in (rows, stored)], how="vertical_relaxed")
         events = events.filter(~is_birth("code"), ~is_placeholder("time"))
         medians = events.group_by("subject_id").agg(median=pl.median("time"))
-        births = births.join(medians, "subject_id").filter(
-            pl.col("time") > pl.col("median") + timedelta(days=1)
+        is_late = pl.col("time") > pl.col("median") + timedelta(days=1)
+        births = births.join(medians, "subject_id", "left").filter(
+            is_late | (pl.col("time") > datetime.now())
         )
         for (batch_index, has_century), group in births.group_by("batch_index", "has_century"):
-            description = "birth follows the subject's other events"
+            description = "birth is in the future or follows the subject's other events"
             description += "" if has_century else ", read as a century earlier"
             examples = group.with_columns(pl.col("time").dt.date().cast(pl.String))
             record_remark(self._batches[batch_index][0].summary, description, examples, "time")

@@ -15,10 +15,11 @@ from mtfed.data.importing.labels import LabelImporter
 from mtfed.data.importing.records import ImportOptions, ImportSummary, LabelSource
 from mtfed.data.importing.shards import ShardSet
 from mtfed.data.importing.subjects import assign_subject_ids
-from mtfed.data.importing.units import check_units
+from mtfed.data.importing.units import check_units, list_stored_units
 from mtfed.data.importing.zones import ZoneTracker
+from mtfed.data.label_codes import list_label_candidates
 from mtfed.data.mapping import CodeMapping, read_directory_mapping, read_mapping
-from mtfed.data.meds import MedsReader, list_label_candidates
+from mtfed.data.meds import MedsReader
 from mtfed.data.meds_writer import write_metadata, write_table
 from mtfed.data.output import check_empty, stage_update
 from mtfed.data.parquet import ParquetReader, translate_errors
@@ -56,9 +57,13 @@ def import_csv(
                 f"{output_directory} has no events yet, so the import needs an event file with rows"
             )
 
-        check_units(shards, event_importer.unit_locations, mapping)
+        stored_units = list_stored_units(shards)
+        event_importer.resolve_liters(stored_units)
+        check_units(stored_units, event_importer.unit_locations, mapping)
         subjects = _resolve_subjects(output_directory, shards, event_importer, label_importer, options)
-        tasks = label_importer.write_tasks(staging, subjects, zone=shards.zone)
+        tasks = label_importer.write_tasks(
+            staging, subjects, zone=shards.zone, measure_spans=lambda: event_importer.measure_spans(shards)
+        )
         event_importer.write_shards(shards, subjects.select("identifier", "subject_id"))
 
         codes = event_importer.codes.union(
@@ -71,7 +76,7 @@ def import_csv(
         history.write_record(staging)
     warnings = []
     with contextlib.suppress(DataError):  # The import is committed, even if other stored files are invalid.
-        if list_label_candidates(output_directory, list(codes)):
+        if list_label_candidates(output_directory, list(codes), layout.list_tasks(output_directory)):
             warnings += [
                 f"code {code!r} holds the labels of task {task}, so it is not used as a feature"
                 for code, task in MedsReader(output_directory).label_codes.items()

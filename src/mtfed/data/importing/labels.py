@@ -2,6 +2,7 @@
 
 import re
 import unicodedata
+from collections.abc import Callable
 from datetime import timedelta
 from pathlib import Path
 
@@ -12,12 +13,13 @@ from mtfed.data.directory import LABEL_COLUMNS_FILE, LABELS_DIRECTORY
 from mtfed.data.import_records import LabelColumnRecord, read_record
 from mtfed.data.importing.exports import ExportHistory
 from mtfed.data.importing.layouts import open_export, read_label_rows
-from mtfed.data.importing.parsing import FileParser, format_path, is_placeholder, record_remark
+from mtfed.data.importing.parsing import FileParser, format_path, record_remark
 from mtfed.data.importing.records import FileSummary, ImportOptions, LabelSource, TaskSummary
 from mtfed.data.importing.shards import ShardSet, convert_stored_rows
 from mtfed.data.importing.units import stage_label_unit
 from mtfed.data.importing.zones import ZoneTracker
-from mtfed.data.meds import ROW_KEY, ROW_SCHEMA
+from mtfed.data.meds import ROW_KEY, ROW_SCHEMA, TIME_TYPE
+from mtfed.data.placeholders import Placeholders, SubjectSpans
 from mtfed.protocol.base import Name, format_json
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.text import has_control_character
@@ -50,10 +52,6 @@ class LabelImporter:
                 return parser.summary
             raise DataError(f"{source.path} has no row with a subject_id, a prediction_time and a label")
         rows = pl.concat(batches)
-        has_placeholder = is_placeholder("time_0", "time_1")
-        # If most labels have such a date, it is the origin of a dataset with relative times.
-        if rows.select(has_placeholder.mean()).item() <= 0.5:
-            rows = parser.skip_rows(rows, has_placeholder, "placeholder date", "time")
         counts = rows["name"].value_counts().sort("count", "name", descending=[True, False])
         spellings = sorted(counts["name"], key=lambda name: name != _normalize_task(name))
         if source.task:
@@ -75,11 +73,17 @@ class LabelImporter:
         return parser.summary
 
     def write_tasks(
-        self, staging_directory: Path, subjects: pl.DataFrame, *, zone: str | None
+        self,
+        staging_directory: Path,
+        subjects: pl.DataFrame,
+        *,
+        zone: str | None,
+        measure_spans: Callable[[], SubjectSpans],
     ) -> dict[str, TaskSummary]:
         """`subjects` has `subject_id` and `has_events` for each `identifier`."""
         if not self._files:
             return {}
+        self._skip_placeholders(measure_spans)
         if (record := LabelColumnRecord(columns=self._columns)) != self._stored_record:
             (staging_directory / LABEL_COLUMNS_FILE).write_bytes(format_json(record))
         labels = pl.concat(
@@ -114,6 +118,17 @@ class LabelImporter:
             if summaries[task].type == "regression":
                 stage_label_unit(self._directory.parent, staging_directory, task, rows)
         return summaries
+
+    def _skip_placeholders(self, measure_spans: Callable[[], SubjectSpans]) -> None:
+        """The events show whether such a date is instead the origin of relative times."""
+        time = pl.coalesce("time_0", "time_1").cast(TIME_TYPE)
+        times = pl.concat(rows.select(time=time) for _, rows in self._files)
+        if not times.filter(Placeholders().match_times(pl.col("time"))).height:
+            return
+        is_unknown = measure_spans().find_placeholders(times["time"]).match_times(time)
+        for index, (parser, rows) in enumerate(self._files):
+            self._files[index] = parser, parser.skip_rows(rows, is_unknown, "placeholder date", "time")
+            parser.summary.imported_row_count = self._files[index][1].height
 
     def _check_file_name(self, path: Path, task: str) -> None:
         """Refuse a name such as mortality.30d.csv beside the task `mortality`: its suffix may be a date."""

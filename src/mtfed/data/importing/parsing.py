@@ -14,7 +14,7 @@ import polars as pl
 
 from mtfed.data.csv_input.date_order import DateOrderResolver
 from mtfed.data.csv_input.decimal_marks import DecimalMarkResolver
-from mtfed.data.csv_input.numbers import parse_number, split_result
+from mtfed.data.csv_input.numbers import PAIR_PATTERN, parse_number, split_result
 from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable
 from mtfed.data.csv_input.times import parse_offset, parse_time
 from mtfed.data.dates import END_OF_DAY
@@ -23,7 +23,7 @@ from mtfed.data.importing.layouts import RowSource
 from mtfed.data.importing.records import FileSummary, ImportOptions, RowDiagnostic
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.meds import TIME_TYPE
-from mtfed.data.profiling import EPOCH_YEARS
+from mtfed.data.placeholders import EPOCH_YEARS, is_maximum_date
 from mtfed.data.result_words import BOOLEAN_WORDS
 from mtfed.protocol.errors import DataError
 
@@ -52,7 +52,7 @@ def is_placeholder(*time_columns: str) -> pl.Expr:
     """Select the rows whose first non-null time is a date that software writes for an unknown time."""
     day = pl.coalesce(time_columns).cast(TIME_TYPE).dt.date()
     is_epoch = day.is_in([date(year, 1, 1) for year in EPOCH_YEARS])
-    return (day <= date(1904, 1, 1)) | is_epoch | (day >= date(9999, 1, 1))
+    return (day <= date(1904, 1, 1)) | is_epoch | is_maximum_date(day)
 
 
 def format_path(path: Path) -> str:
@@ -137,7 +137,9 @@ class FileParser:
             joined = pl.concat_str("date", clock, separator=" ", ignore_nulls=True)
             batch = batch.with_columns(pl.when(has_date | is_missing("date")).then("time").otherwise(joined))
         if "text" in batch:
-            has_text = is_missing("value") & (pl.col("text") != "")
+            first_number = pl.col("text").str.extract(f"(?i)^{PAIR_PATTERN}$", 1).cast(pl.Float64)
+            is_pair = (first_number == pl.col("value").cast(pl.Float64, strict=False)).fill_null(False)
+            has_text = (is_missing("value") & (pl.col("text") != "")) | is_pair
             batch = batch.with_columns(value=pl.when(has_text).then("text").otherwise("value"))
         conditions = {
             "identifier": pl.col("identifier").str.to_lowercase().is_in(_MISSING_IDENTIFIERS),
@@ -153,6 +155,9 @@ class FileParser:
         self.latest_time_us = max(self.latest_time_us, times.max().item() or 0)
         parse_value = _parse_label if self._has_labels else _parse_result
         batch = self._parse_column(batch, "value", lambda _, text: parse_value(text), _VALUE_SCHEMA)
+        if "text" in batch:  # A text such as 0389 is a code.
+            is_code = (pl.col("value") == pl.col("text")) & pl.col("text").str.contains(r"^0\d")
+            batch = batch.with_columns(pl.when(~is_code).then(pl.col("number_0", "number_1")))
         self._observe_values(batch)
         record_remark(self.summary, "value read as its bound", batch.filter("is_bound"), "value")
         record_remark(self.summary, "value read without its flag", batch.filter("is_flagged"), "value")

@@ -38,6 +38,11 @@ class ShardSet:
                 f"{log_directory.parent} is a Delta Lake table; add the rows with a Delta Lake tool"
             )
         self.files = [file for file in map(ParquetReader, list_parquet_files(directory)) if file.row_count]
+        if file := next((file for file in self.files if file.partition_values), None):
+            raise DataError(
+                f"{directory} is partitioned by {', '.join(file.partition_values)}; add the rows with the "
+                "tool that wrote it"
+            )
         self._paths = [file.path for file in self.files]
         self._zones = {
             file.path: file.get_zone(time_column)

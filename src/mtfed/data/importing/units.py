@@ -8,18 +8,26 @@ import polars as pl
 
 from mtfed.data.directory import LABEL_UNIT_FILE, LABELS_DIRECTORY, read_label_unit
 from mtfed.data.importing.shards import ShardSet
-from mtfed.data.mapping import CodeMapping, normalize_code
+from mtfed.data.mapping import CodeMapping
 from mtfed.data.unit_names import is_known_unit, normalize_unit
+from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.errors import DataError
 
 
-def check_units(shards: ShardSet, locations: Mapping[tuple[str, str], str], mapping: CodeMapping) -> None:
-    """Check the stored `shards` together with `locations`, which is keyed by imported code and unit."""
-    stored = {
-        (code, unit or ""): "stored already"
+def list_stored_units(shards: ShardSet) -> set[tuple[str, str]]:
+    """List each code and unit that has a number. An empty unit stands for none."""
+    return {
+        (code, unit or "")
         for batch in shards.iterate_batches(["code", "unit", "numeric_value"])
         for code, unit in batch.drop_nulls(["code", "numeric_value"]).select("code", "unit").unique().rows()
     }
+
+
+def check_units(
+    stored_units: set[tuple[str, str]], locations: Mapping[tuple[str, str], str], mapping: CodeMapping
+) -> None:
+    """Check `stored_units` together with `locations`, which is keyed by imported code and unit."""
+    stored = dict.fromkeys(sorted(stored_units), "stored already")
     units_by_code: defaultdict[str, dict[tuple[str, str], str]] = defaultdict(dict)
     for (code, unit), location in (stored | dict(locations)).items():
         units_by_code[normalize_code(code)][code, unit] = location
@@ -65,13 +73,22 @@ def stage_label_unit(directory: Path, staging_directory: Path, task: str, rows: 
     locations = {
         unit: f"{path}, line {line}" for unit, path, line in first_rows.rows() if normalize_unit(unit)
     }
-    if not locations or not all(map(is_known_unit, locations)):
+    if not locations:
         return
+    # Beside other text, a single letter such as A is a ward.
+    has_units = all(map(is_known_unit, locations)) or any(
+        is_known_unit(unit) for unit in locations if unit[1:]
+    )
     if stored_unit := read_label_unit(directory, task):
         locations[stored_unit] = "stored already"
+    elif not has_units:
+        return
     if len(set(map(normalize_unit, locations))) > 1:
         units = " and ".join(f"{unit!r} ({location})" for unit, location in locations.items())
-        raise DataError(f"the {task} labels have the units {units}; convert them to one unit")
+        raise DataError(
+            f"the {task} labels have the units {units}; convert them to one unit. If that column holds "
+            "something else, pass --rename unit="
+        )
     if not stored_unit:
         path = staging_directory / LABELS_DIRECTORY / task / LABEL_UNIT_FILE
         path.parent.mkdir(parents=True, exist_ok=True)

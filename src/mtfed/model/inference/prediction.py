@@ -1,5 +1,6 @@
 """Scoring MEDS datasets with an exported version. `mtfed.load_model` is the entry point."""
 
+import io
 import warnings
 from collections.abc import Collection
 from pathlib import Path
@@ -11,7 +12,9 @@ from numpy.typing import NDArray
 from mtfed.codec import Vector, get_head
 from mtfed.data.dataset import Dataset, load_dataset, load_unlabelled_dataset
 from mtfed.data.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_tasks
+from mtfed.data.event_table import EventFeatures
 from mtfed.data.identifiers import read_original_identifiers
+from mtfed.data.label_scale import find_conflicting_units
 from mtfed.data.meds import MedsReader
 from mtfed.data.output import stage_output
 from mtfed.model.encoders.encoder import load_encoder
@@ -28,6 +31,7 @@ from mtfed.protocol.errors import ConfigurationError, DataError, StaleHeadWarnin
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationMetrics
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
+from mtfed.storage.files import write_atomically
 
 PREDICTIONS_FILE_NAME = "predictions.parquet"
 MEDS_EVALUATION_DIRECTORY_NAME = "meds_evaluation"
@@ -59,7 +63,7 @@ class Predictor:
     ) -> dict[str, ValidationMetrics]:
         """Return the metrics of `tasks` (default: all) that have labels in `split` (default: all rows)."""
         directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
-        labelled = _select_labelled_tasks(directory, selected)
+        labelled = self._select_labelled_tasks(directory, selected)
         if not labelled:
             raise DataError(f"{directory / 'labels'} has none of the tasks {', '.join(selected)}")
         dataset = self._load_labelled_rows(directory, labelled, split)
@@ -78,12 +82,17 @@ class Predictor:
         The subjects and times come from the Parquet file `index_path`, else from the label files of
         `tasks`, else from each subject's last event. The columns are `subject_id`,
         `original_subject_id`, `prediction_time`, `task`, `prediction` (a probability, or a value in
-        the label's unit), `label` (null if unknown) and `is_stale`. A recalibrated export adds
-        `is_recalibrated`.
+        the label's unit), `label` (null if unknown), `is_stale` and `has_events` (false if the subject has
+        no event of the schema). A recalibrated export adds `is_recalibrated`.
         """
         directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
-        if index_path is None and (labelled := _select_labelled_tasks(directory, self.select_tasks(tasks))):
-            dataset = self._load_labelled_rows(directory, labelled, split)
+        if index_path is None and (
+            labelled := self._select_labelled_tasks(directory, self.select_tasks(tasks))
+        ):
+            features = self.export.definition.features
+            dataset = load_dataset(
+                directory, features=features, tasks=labelled, split=split, includes_unknown_labels=True
+            )
         else:
             dataset = load_unlabelled_dataset(
                 directory,
@@ -93,6 +102,8 @@ class Predictor:
             )
         outputs = self.compute_outputs(dataset, selected)
         rows = _identify_rows(directory, dataset)
+        assert isinstance(dataset.features, EventFeatures)
+        has_events = np.isin(dataset.subject_ids, dataset.features.table.arrays.subject_ids)
         unlabelled = np.full(dataset.row_count, np.nan, dtype=np.float32)
         predictions = pl.concat(
             rows.with_columns(
@@ -100,6 +111,7 @@ class Predictor:
                 prediction=pl.Series(create_task_type(task).convert_outputs(outputs[name]), dtype=pl.Float32),
                 label=pl.Series(dataset.labels.get(name, unlabelled), nan_to_null=True),
                 is_stale=pl.lit(name in self.stale_tasks),
+                has_events=has_events,
             )
             for name, task in selected.items()
         )
@@ -120,12 +132,19 @@ class Predictor:
         Without `split`, it uses the train and tuning subjects, so that the held-out ones can test the result.
         """
         directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
-        dataset = self._load_labelled_rows(directory, _select_labelled_tasks(directory, selected), split)
+        dataset = self._load_labelled_rows(directory, self._select_labelled_tasks(directory, selected), split)
         is_usable = np.full(dataset.row_count, True) if split else ~_find_test_rows(directory, dataset)
-        export, fitted_names = self.export, []
+        export, fitted_names, mismatches = (
+            self.export,
+            [],
+            find_conflicting_units(dataset.label_units, selected),
+        )
         for name in [name for name in tasks if name not in dataset.labels]:
             warnings.warn(f"task {name} is not recalibrated: it has no labels", stacklevel=2)
         for name, all_outputs in self.compute_outputs(dataset, dataset.labels).items():
+            if name in mismatches:
+                warnings.warn(f"task {name} is not recalibrated: {mismatches[name]}", stacklevel=2)
+                continue
             task_type, rows = create_task_type(selected[name]), is_usable & ~np.isnan(dataset.labels[name])
             outputs, labels = all_outputs[rows], dataset.labels[name][rows]
             subject_count = count_minority_subjects(task_type, labels, dataset.subject_ids[rows])
@@ -146,6 +165,7 @@ class Predictor:
             raise DataError(
                 f"in split {split or 'train or tuning'} of {directory}, no trained task "
                 f"({', '.join(selected)}) has labels of {RECALIBRATION_SUBJECT_COUNT} subjects in each class"
+                + (" and the task's unit" if mismatches else "")
             )
         with stage_output(Path(output_directory)) as staging_directory:
             write_export(staging_directory, export)
@@ -189,9 +209,8 @@ class Predictor:
                 )
         with stage_output(Path(output_directory)) as directory:
             for path, table in tables.items():
-                (directory / path).parent.mkdir(exist_ok=True)
-                with (directory / path).open("wb") as file:
-                    table.write_parquet(file)
+                table.write_parquet(content := io.BytesIO())
+                write_atomically(directory / path, content.getbuffer(), mode=0o600)
         return [output_directory / path for path in tables]
 
     def select_tasks(self, names: Collection[str]) -> dict[str, TaskSettings]:
@@ -214,6 +233,12 @@ class Predictor:
             warnings.warn(message, StaleHeadWarning, stacklevel=3)
         return trained
 
+    def _select_labelled_tasks(
+        self, directory: Path, tasks: dict[str, TaskSettings]
+    ) -> dict[str, TaskSettings]:
+        labelled_names = select_labelled_tasks(directory, self.tasks)
+        return {name: task for name, task in tasks.items() if name in labelled_names}
+
     def _load_labelled_rows(
         self, directory: Path, tasks: dict[str, TaskSettings], split: str | None
     ) -> Dataset:
@@ -228,11 +253,6 @@ class Predictor:
                     f"and the encoder is at version {self.version}"
                 )
                 warnings.warn(message, StaleHeadWarning, stacklevel=4)
-
-
-def _select_labelled_tasks(directory: Path, tasks: dict[str, TaskSettings]) -> dict[str, TaskSettings]:
-    labelled_names = select_labelled_tasks(directory, tasks)
-    return {name: task for name, task in tasks.items() if name in labelled_names}
 
 
 def _find_test_rows(directory: Path, dataset: Dataset) -> NDArray[np.bool_]:

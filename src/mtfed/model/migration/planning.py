@@ -64,6 +64,8 @@ def plan_migration(
             target, encoder, torch.from_numpy(initial_values), sources=sources, codes=codes
         )
         error = None if reference is None else transfer.minimize_error(reference)
+        if reference is not None and target.encoder == source.encoder:
+            transfer.check_code_change(reference)
     if target.constants:
         constants = encoder.serialize_constants()
         target = replace(target, constants=constants, constants_hash=hash_bytes(constants))
@@ -103,6 +105,7 @@ def _create_target(configuration: FederationConfiguration, source: Definition) -
         federation_id=source.federation_id,
         public_key=source.public_key,
         format_version=source.format_version if is_same_encoder else DEFINITION_VERSION,
+        stored_features=source.features,
     )
     features = [replace(feature, is_optional=True) for feature in target.features]
     for source_index, index in pair_codes(source.features, features).target_indexes.items():

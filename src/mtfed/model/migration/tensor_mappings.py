@@ -52,7 +52,10 @@ class CodeAxes:
 
     def __init__(self, definition: Definition, encoder: Encoder) -> None:
         self.shapes = _list_shapes(encoder)
-        self.sizes_per_code = _measure_sizes_per_code(definition, self.shapes)
+        larger_shapes = _list_larger_shapes(definition) or self.shapes
+        self.has_tensors_per_code = larger_shapes.keys() != self.shapes.keys()
+        """Whether a code adds tensors, as in a `ModuleList`. A migration cannot move one to another name."""
+        self.sizes_per_code = _measure_sizes_per_code(self.shapes, larger_shapes)
         """For each tensor that has such an axis, the number of entries that a code adds to each axis."""
         self._code_count = len(definition.features)
         self.is_declared = hasattr(encoder.module, "code_axes")
@@ -94,13 +97,18 @@ def _list_shapes(encoder: Encoder) -> dict[str, Sequence[int]]:
     return {EMBEDDING: (encoder.layout.head_size - 1,), **{key: tensors[key].shape for key in tensors}}
 
 
-def _measure_sizes_per_code(definition: Definition, shapes: dict[str, Sequence[int]]) -> dict[str, list[int]]:
-    """Compare `shapes` with those of the encoder for one more code."""
+def _list_larger_shapes(definition: Definition) -> dict[str, Sequence[int]]:
+    """Return the shapes of the encoder for one more code."""
     code_count, version = len(definition.features), definition.format_version
     try:
-        larger_shapes = _list_shapes(Encoder(definition.encoder, code_count + 1, definition_version=version))
+        return _list_shapes(Encoder(definition.encoder, code_count + 1, definition_version=version))
     except ConfigurationError:  # The factory supports only one code count.
         return {}
+
+
+def _measure_sizes_per_code(
+    shapes: dict[str, Sequence[int]], larger_shapes: dict[str, Sequence[int]]
+) -> dict[str, list[int]]:
     return {
         key: np.subtract(larger_shape, shape).tolist()
         for key, shape in shapes.items()

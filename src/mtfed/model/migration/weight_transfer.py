@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from mtfed.codec.migration import AxisRuns, expand_runs, mark_unmapped_entries
 from mtfed.model.encoders.encoder import Encoder
@@ -16,6 +16,7 @@ from mtfed.protocol.errors import ConfigurationError
 
 _ERROR_MARGIN = 1e-6
 _ACTIVATION_SCALE = 1e-5
+_CODE_MIXING_MODULES = (nn.MultiheadAttention, nn.RNNBase)
 
 
 @dataclass(frozen=True)
@@ -69,7 +70,9 @@ class WeightTransfer:
             self._set_choice(key, replace(choice, initial_scale=0.0))
         # The factory may derive a constant from the schema, such as the indexes of a table.
         constants = [key for key in self._targets if key not in previous]
-        self._try_choices(reference, {key: TensorChoice(None, 1.0) for key in constants})
+        self._try_choices(
+            self._remove_added_codes(reference), {key: TensorChoice(None, 1.0) for key in constants}
+        )
         # New layers start at zero only if that reproduces the outputs, as for a new residual branch.
         if self._measure_error(reference) > get_tolerance(self._encoder):
             for key, choice in previous.items():
@@ -81,6 +84,33 @@ class WeightTransfer:
         if not self._axes.is_declared:
             self._check_default_orders(reference)
         return self._measure_error(reference)
+
+    def check_code_change(self, reference: ReferenceBatch) -> None:
+        """Raise `ConfigurationError` if a change of only the codes alters the outputs unexpectedly."""
+        if (error := self._measure_error(reference)) <= get_tolerance(self._encoder):
+            return
+        if self._axes.has_tensors_per_code and self._changes_retained_codes(reference):
+            raise ConfigurationError(
+                f"encoder {self._name!r} has separate tensors for each code, which cannot follow a code to "
+                "another index; keep the order of the codes, and add new ones at the end"
+            )
+        modules = self._encoder.module.modules()
+        if not (
+            self._axes.is_declared or any(isinstance(module, _CODE_MIXING_MODULES) for module in modules)
+        ):
+            raise ConfigurationError(
+                f"the new codes alter the outputs of encoder {self._name!r} by {100 * error:.3g}% "
+                "of their standard deviation, as frozen weights of a new code do. To accept that, set the "
+                "module's attribute `code_axes`, to {} if it has no other order (docs/changing-the-model.md)"
+            )
+
+    def _remove_added_codes(self, reference: ReferenceBatch) -> ReferenceBatch:
+        rows, retained = torch.zeros_like(reference.rows), list(self._codes.target_indexes.values())
+        rows[:, retained] = reference.rows[:, retained]
+        return replace(reference, rows=rows)
+
+    def _changes_retained_codes(self, reference: ReferenceBatch) -> bool:
+        return self._measure_error(self._remove_added_codes(reference)) > get_tolerance(self._encoder)
 
     def _try_choices(self, reference: ReferenceBatch, choices: Mapping[str, TensorChoice]) -> None:
         """Adopt, one at a time, each of `choices` that does not raise the error."""
@@ -98,9 +128,7 @@ class WeightTransfer:
         keys = [key for key, choice in self.choices.items() if choice.runs and self._axes.is_ambiguous(key)]
         if not keys or retained == list(range(max(codes.source_count, codes.target_count))):
             return
-        rows = torch.zeros_like(reference.rows)
-        rows[:, retained] = reference.rows[:, retained]
-        if self._measure_error(replace(reference, rows=rows)) > get_tolerance(self._encoder):
+        if self._changes_retained_codes(reference):
             raise ConfigurationError(
                 f"the outputs of encoder {self._name!r} change if the entries of {', '.join(keys)} are "
                 "ordered by code; declare each other order in the module's attribute `code_axes` "

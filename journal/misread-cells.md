@@ -1,0 +1,22 @@
+# Cells that the import misread
+
+**Found by** an independent test of the data commands. The long texts are from the project's records. Each import succeeded.
+
+**Cause.** The table gives each.
+
+**Fix.** The right value where the file shows it, and otherwise an error with the line.
+
+| Input | Cause | Now |
+|---|---|---|
+| `500 mL` had the unit `m` | The L was taken for a flag | A flag cannot continue a unit's letters |
+| `1.5 L` beside mL | The same | Liters if the code has other volumes, which needs a mapping line. Otherwise a flag |
+| One sex `T` made every `F` 0 | T and F are Booleans | Not beside another letter, such as M |
+| `ng/mL{FEU}` equalled `{DDU}` | Annotations were dropped | One that follows a unit counts, except `{calc}` |
+| Labels in `nights` joined `hours` | An unknown unit might be a ward | Refused beside a known or stored unit |
+| The time `14.5` was 14:05 | One digit was the minutes | Refused |
+| A birth later this year | Only the year was compared | A century earlier. Another event may be in the next year, since 1928 would precede every prediction |
+| `7,352` was 7352 in a tab-separated file | One other code settled it | It needs three, or the option |
+| A `text_value` of `0389`, or `120/80` beside 120 | Read as a number, or dropped | Kept |
+| A text of over 32 characters or with four digits gave no feature | It was a note | Up to 128 characters without dates and identifiers, a titer, or a note's leading finding |
+
+**Test.** The last tests of `tests/data/test_import.py` and `tests/data/test_text_results.py`.

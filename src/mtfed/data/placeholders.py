@@ -1,0 +1,77 @@
+"""Dates that software writes for an unknown time. In a dataset of relative times, one is the origin."""
+
+from dataclasses import dataclass
+from datetime import datetime
+
+import polars as pl
+
+from mtfed.data.dates import is_birth
+
+EPOCH_YEARS = (1960, 1970)
+_FUTURE_TIME = datetime(2900, 1, 1)
+"""An open stay ends at a date such as 2999-12-31 or 9999-12-31."""
+_PLACEHOLDER_ONLY_RATIO = 10
+"""If this many subjects have only placeholder dates for each one with a later time, those are relative."""
+
+
+def is_minimum_date(time: pl.Expr) -> pl.Expr:
+    return time < datetime(1904, 1, 2)
+
+
+def is_epoch(time: pl.Expr) -> pl.Expr:
+    """Select day 0 of SAS and Stata, or of Unix, in any time zone."""
+    return pl.any_horizontal(
+        time.is_between(datetime(year - 1, 12, 31, 10), datetime(year, 1, 2, 12)) for year in EPOCH_YEARS
+    )
+
+
+def is_maximum_date(time: pl.Expr) -> pl.Expr:
+    return time >= _FUTURE_TIME
+
+
+@dataclass(frozen=True)
+class Placeholders:
+    """The kinds of date that stand for an unknown time in a dataset."""
+
+    has_minimum_date: bool = True
+    has_epoch: bool = True
+
+    def match_times(self, time: pl.Expr) -> pl.Expr:
+        is_past = (is_minimum_date(time) & self.has_minimum_date) | (is_epoch(time) & self.has_epoch)
+        return (is_past | is_maximum_date(time)).fill_null(False)
+
+
+class SubjectSpans:
+    """The time of each subject's first and last event, other than a birth."""
+
+    def __init__(self) -> None:
+        time_type = pl.Datetime("us")
+        self._tables = [
+            pl.DataFrame(schema={"subject_id": pl.Int64, "first_time": time_type, "last_time": time_type})
+        ]
+
+    def observe_events(self, events: pl.DataFrame) -> pl.DataFrame:
+        """Record and return `events`, which have `subject_id`, `time` and `code`."""
+        time = pl.col("time")
+        timed = events.filter(~is_maximum_date(time), ~is_birth("code"))
+        self._tables.append(timed.group_by("subject_id").agg(first_time=time.min(), last_time=time.max()))
+        return events
+
+    def build_table(self) -> pl.DataFrame:
+        return pl.concat(self._tables).group_by("subject_id").agg(pl.min("first_time"), pl.max("last_time"))
+
+    def find_placeholders(self, prediction_times: pl.Series) -> Placeholders:
+        """A date is a placeholder if most subjects' events or most rows are decades later."""
+        time, last_times = pl.col("last_time"), self.build_table()
+        is_candidate = Placeholders().match_times(time)
+
+        def is_distant(year: int) -> bool:
+            is_late = time >= datetime(year + 1, 1, 1)
+            late_count, early_count, candidate_count = last_times.select(
+                late=is_late.sum(), early=(~is_late & ~is_candidate).sum(), candidate=is_candidate.sum()
+            ).row(0)
+            rows = prediction_times.to_frame("last_time").remove(is_maximum_date(time))
+            has_late_rows = 2 * rows.filter(is_late).height > rows.height
+            return has_late_rows or bool(late_count > early_count + candidate_count / _PLACEHOLDER_ONLY_RATIO)
+
+        return Placeholders(has_minimum_date=is_distant(1920), has_epoch=is_distant(1990))

@@ -1,0 +1,84 @@
+"""A site's policy decides which labels are read, and whether one subject may affect how others are."""
+
+import numpy as np
+import polars as pl
+import pytest
+
+from mtfed.data.dataset import compute_fingerprint, load_site_dataset
+from mtfed.data.read_policy import ReadPolicy
+from mtfed.protocol.definition import FeatureSpec
+from tests.data.samples import (
+    NOW,
+    TASKS,
+    create_events,
+    create_labels,
+    subtract_hours,
+    write_meds,
+    write_parquet,
+)
+
+SUBJECTS = range(30)
+LABELS = create_labels([(subject, NOW, subject % 2 == 1) for subject in SUBJECTS])
+EVENTS = [(subject, subtract_hours(2), "HR", 80) for subject in SUBJECTS]
+
+
+def load_site(directory, policy, spec):
+    features = [spec, FeatureSpec(code="HR", mean=80, std=10)]
+    return load_site_dataset(directory, features=features, tasks=TASKS, policy=policy)
+
+
+def test_the_labels_of_an_excluded_task_are_never_read(tmp_path):
+    policy, spec = ReadPolicy(allowed_tasks=("death",)), FeatureSpec(code="STAY")
+    write_meds(tmp_path, [*EVENTS, (1, NOW, "STAY", None)], {"death": LABELS})
+    expected = load_site(tmp_path, policy, spec).training.subject_ids
+    write_parquet(tmp_path / "labels/stay/held_out/0.parquet", LABELS[:20])
+    fingerprint = compute_fingerprint(tmp_path, policy)
+    (tmp_path / "labels/stay/1.parquet").write_bytes(b"PAR1")
+    (tmp_path / "labels/stay/unit.txt").write_bytes(b"\xff")
+    dataset = load_site(tmp_path, policy, spec)
+    np.testing.assert_array_equal(dataset.training.subject_ids, expected)
+    assert (list(dataset.training.labels), compute_fingerprint(tmp_path, policy)) == (["death"], fingerprint)
+    assert not dataset.training.features[:][:, 0].any() and "'STAY' are ignored" in dataset.warnings[0]
+
+
+@pytest.mark.parametrize(
+    ("spec", "common_event", "other_events", "split"),
+    [
+        (FeatureSpec(code="X"), (NOW, 0, None), [(NOW, 2, None)], "train"),
+        (
+            FeatureSpec(code="X"),
+            (subtract_hours(12), None, None),
+            [(subtract_hours(24 * day + hour), None, None) for day in range(99) for hour in range(24)],
+            "train",
+        ),
+        (
+            FeatureSpec(code="X", mean=0.5, std=0.5, unit="yes/no"),
+            (NOW, None, "yes"),
+            [(NOW, 7, None)],
+            "train",
+        ),
+        (FeatureSpec(code="death"), (NOW, 1, None), [(NOW, 1, None), (subtract_hours(1), 0, None)], "train"),
+        (FeatureSpec(code="X"), (NOW, None, None), [], "tuning"),
+    ],
+    ids=["indicator", "date", "word", "label_code", "split"],
+)
+def test_one_subject_does_not_change_how_the_others_are_read(
+    tmp_path, spec, common_event, other_events, split
+):
+    def load_common_rows(name, extra_events, splits):
+        rows = [
+            *((subject, *common_event) for subject in SUBJECTS[1::2]),
+            *((99, *row) for row in extra_events),
+        ]
+        events = create_events(
+            [*((subject, time, spec.code, value) for subject, time, value, _ in rows), *EVENTS]
+        )
+        texts = pl.Series([row[3] for row in rows] + [None] * len(EVENTS), dtype=pl.String)
+        labels = pl.concat([LABELS, create_labels([(99, NOW, False)])]) if splits else LABELS
+        write_meds(tmp_path / name, events.with_columns(text_value=texts), {"death": labels}, splits)
+        training = load_site(tmp_path / name, ReadPolicy(isolates_subjects=True), spec).training
+        return training.features[training.subject_ids != 99]
+
+    np.testing.assert_array_equal(
+        load_common_rows("with", other_events, {99: split}), load_common_rows("without", [], None)
+    )

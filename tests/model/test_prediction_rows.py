@@ -1,0 +1,82 @@
+"""The rows that `predict` returns and `recalibrate` fits, and an export's weights under another schema."""
+
+import stat
+
+import polars as pl
+import pytest
+from msgspec.structs import replace
+
+import mtfed
+from mtfed.model.inference.export import export_model
+from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
+from mtfed.protocol.errors import ConfigurationError, DataWarning
+from mtfed.protocol.learning import TaskSettings
+from mtfed.simulation.in_process import InProcessFederation, define_federation, load_sites
+from mtfed.site.configuration import Policy
+from tests.data.samples import NOW, create_labels, subtract_hours, write_meds
+
+SUBJECTS = range(100)
+EVENTS = [(s, subtract_hours(2), code, 70 + s % 20) for s in SUBJECTS for code in ("HR", "MAP")]
+LABELS = {
+    "death": create_labels([(s, NOW, s % 20 > 12) for s in SUBJECTS]),
+    "stay": create_labels([(s, NOW, 3.0 + s % 5) for s in SUBJECTS], "float_value"),
+}
+
+
+@pytest.fixture(scope="module")
+def configuration(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("federation")
+    write_meds(directory / "sites/a", EVENTS, LABELS)
+    (directory / "features.csv").write_text("code,mean,std\nHR,80,10\nMAP,80,10\n")
+    tasks = {
+        "death": TaskSettings(type="binary", quorum=1),
+        "stay": TaskSettings(type="regression", mean=5, std=2, unit="days", quorum=1),
+    }
+    return FederationConfiguration(
+        name="test", features=directory / "features.csv", tasks=tasks, encoder_quorum=1
+    )
+
+
+@pytest.fixture(scope="module")
+def export_directory(configuration):
+    directory, settings = configuration.features.parent, configuration.get_settings()
+    definition, model = define_federation(configuration)
+    datasets, policy = load_sites(directory / "sites", definition, settings), Policy(minimum_subject_count=0)
+    federation = InProcessFederation(definition, model, settings=settings, datasets=datasets, policy=policy)
+    manifest = [federation.run_round() for _ in range(2)][-1]
+    export_model(directory / "model", definition=definition, manifest=manifest, model=federation.model)
+    return directory / "model"
+
+
+@pytest.mark.parametrize("known_count", [0, 80])
+def test_a_row_whose_outcome_is_unknown_is_scored(export_directory, tmp_path, known_count):
+    labels = LABELS["death"].with_columns(pl.when(pl.col("subject_id") < known_count).then("boolean_value"))
+    model = mtfed.load_model(export_directory)
+    expected = model.predict(write_meds(tmp_path / "known", EVENTS, LABELS), tasks=["death"])
+    predictions = model.predict(write_meds(tmp_path / "open", EVENTS, {"death": labels}), tasks=["death"])
+    assert predictions.drop("label").equals(expected.drop("label"))
+    assert predictions["label"].count() == known_count
+    paths = model.write_predictions(predictions, tmp_path / "predictions")
+    assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}
+
+
+def test_a_row_without_events_is_marked(export_directory, tmp_path):
+    with pytest.warns(DataWarning, match="2 of 100 rows have no event"):
+        predictions = mtfed.load_model(export_directory).predict(write_meds(tmp_path, EVENTS[4:], LABELS))
+    assert set(predictions.filter(has_events=False)["subject_id"]) == {0, 1}
+
+
+def test_labels_in_another_stated_unit_recalibrate_no_head(export_directory, tmp_path):
+    directory = write_meds(tmp_path / "meds", EVENTS, LABELS)
+    (directory / "labels/stay/unit.txt").write_text("weeks")
+    with pytest.warns(UserWarning, match="have the unit 'weeks'"):
+        records = mtfed.load_model(export_directory).recalibrate(directory, tmp_path / "model")
+    assert list(records) == ["death"]
+
+
+def test_an_exports_weights_are_refused_for_reordered_codes(configuration, export_directory, tmp_path):
+    (tmp_path / "features.csv").write_text("code,mean,std\nMAP,80,10\nHR,80,10\n")
+    model = ModelConfiguration(initial_weights=export_directory / "model.safetensors")
+    assert define_federation(replace(configuration, model=model))[0].is_pretrained
+    with pytest.raises(ConfigurationError, match=r"code 1 is 'HR' .* but 'MAP'"):
+        define_federation(replace(configuration, model=model, features=tmp_path / "features.csv"))
