@@ -4,6 +4,7 @@ import polars as pl
 
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.protocol.site_api import DeclineReason, ExclusionReason
+from mtfed.site.configuration import Policy
 from tests.site.federation import CODES, get_site_status, wait_until, write_dataset
 
 
@@ -50,3 +51,19 @@ async def test_only_the_regression_task_whose_labels_would_be_clipped_is_left_ou
     status = await get_site_status(federation.admin, "alpha")
     assert list(status.label_counts) == ["scaled"]
     assert status.excluded_tasks == {"unscaled": ExclusionReason.WRONG_LABEL_SCALE}
+
+
+async def test_a_damaged_file_of_an_excluded_task_does_not_stop_a_site(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(allowed_tasks=("sepsis",)))
+    path = site.read_configuration().data_directory / "labels/hiv/train/0.parquet"
+    path.parent.mkdir(parents=True)
+    path.write_bytes(b"PAR1")
+    federation.start_site(site)
+
+    async def has_registered():
+        status = await get_site_status(federation.admin, "alpha")
+        return status.label_counts or status.decline_reason
+
+    await wait_until(has_registered)
+    assert list((await get_site_status(federation.admin, "alpha")).label_counts) == ["sepsis"]

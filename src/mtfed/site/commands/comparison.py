@@ -9,6 +9,7 @@ from mtfed.data.assembly import hash_subjects
 from mtfed.data.dataset import Dataset, SiteDataset, load_dataset, load_site_dataset
 from mtfed.data.directory import HELD_OUT_SPLIT, TUNING_SPLIT
 from mtfed.data.meds import MedsReader
+from mtfed.data.read_policy import ReadPolicy
 from mtfed.model.comparison.baseline import LocalBaseline
 from mtfed.model.comparison.confidence_intervals import TaskComparison, compare_outputs
 from mtfed.model.inference.adaptation import adapt_export
@@ -53,10 +54,14 @@ def compare_models(
     requested = predictor.select_tasks(task_names)
     allowed = configuration.policy.select_tasks(requested)
 
-    dataset = load_site_dataset(directory, features=definition.features, tasks=allowed)
-    split = HELD_OUT_SPLIT if HELD_OUT_SPLIT in MedsReader(directory).read_splits()["split"] else TUNING_SPLIT
+    policy = ReadPolicy(allowed_tasks=configuration.policy.allowed_tasks)
+    dataset = load_site_dataset(directory, features=definition.features, tasks=allowed, policy=policy)
+    splits = MedsReader(directory, policy).read_splits()["split"]
+    split = HELD_OUT_SPLIT if HELD_OUT_SPLIT in splits else TUNING_SPLIT
     if split == HELD_OUT_SPLIT:
-        test = load_dataset(directory, features=definition.features, tasks=allowed, split=split)
+        test = load_dataset(
+            directory, features=definition.features, tasks=allowed, split=split, policy=policy
+        )
     else:
         dataset, test = _split_training_subjects(dataset.training), dataset.validation
     tasks, omitted_tasks = {}, {}

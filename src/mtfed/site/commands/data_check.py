@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from mtfed.data.dataset import list_tasks
+from mtfed.data.directory import list_task_directories
 from mtfed.protocol.errors import MtfedError
 from mtfed.protocol.site_api import ExclusionReason, FederationResponse
 from mtfed.site.commands.check_result import CheckResult
@@ -31,8 +31,9 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
     for task, explanation in data.admission.masked_only_tasks.items():
         yield CheckResult("data", "ok", f"task {task} trains only in masked rounds: {explanation}")
     known_names = {task.casefold() for task in federation.tasks}  # labels/ matches in any letter case.
+    names = (path.name for path in list_task_directories(configuration.data_directory) if path.is_dir())
     unknown_tasks = sorted(
-        {task for task in list_tasks(configuration.data_directory) if task.casefold() not in known_names}
+        {task for task in names if task.casefold() not in known_names}
         | {task for task in configuration.policy.allowed_tasks or () if task not in federation.tasks}
     )
     if unknown_tasks:

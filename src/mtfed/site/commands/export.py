@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from mtfed.data.dataset import SiteDataset, load_site_dataset
+from mtfed.data.read_policy import ReadPolicy
 from mtfed.model.inference.adaptation import adapt_export
 from mtfed.model.inference.export import Export, write_export
 from mtfed.protocol.errors import DataError
@@ -47,10 +48,13 @@ def read_shared_export(state: SiteState, *, tag: str | None) -> Export:
 
 def _load_adaptation_dataset(configuration: SiteConfiguration, export: Export) -> SiteDataset:
     """Bypass the running site's feature cache, which may be that of another version's schema."""
-    tasks = configuration.policy.select_tasks(export.manifest.settings.tasks)
+    tasks, policy = (
+        export.manifest.settings.tasks,
+        ReadPolicy(allowed_tasks=configuration.policy.allowed_tasks),
+    )
     try:
         return load_site_dataset(
-            configuration.data_directory, features=export.definition.features, tasks=tasks
+            configuration.data_directory, features=export.definition.features, tasks=tasks, policy=policy
         )
     except DataError as error:
         raise DataError(f"cannot adapt the heads: {error}. An export with --shared reads no data") from error

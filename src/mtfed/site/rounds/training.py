@@ -15,6 +15,7 @@ from mtfed.aggregation.updates import TrainingResult, encode_update
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
 from mtfed.data.label_scale import find_conflicting_units, find_misscaled_tasks
+from mtfed.data.read_policy import ReadPolicy
 from mtfed.masking.envelopes import list_protected_tasks
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
@@ -86,6 +87,10 @@ class PermittedData:
             raise DeclineError(DeclineReason.POLICY, message)
 
 
+def _create_read_policy(policy: Policy) -> ReadPolicy:
+    return ReadPolicy(allowed_tasks=policy.allowed_tasks, isolates_subjects=policy.privacy_budget is not None)
+
+
 def load_permitted_data(
     state: SiteState,
     configuration: SiteConfiguration,
@@ -101,7 +106,8 @@ def load_permitted_data(
     dataset = load_site_dataset(
         configuration.data_directory,
         features=definition.features,
-        tasks=configuration.policy.select_tasks(tasks),
+        tasks=tasks,
+        policy=_create_read_policy(configuration.policy),
         cache_directory=state.cache_directory,
     )
     ledger_file = ledger_file or LedgerFile(state.ledger_path, is_preview=True)
@@ -292,7 +298,7 @@ class TrainerCache:
             inputs = (
                 configuration,
                 has_budget,
-                compute_fingerprint(configuration.data_directory),
+                compute_fingerprint(configuration.data_directory, _create_read_policy(configuration.policy)),
                 definition,
                 tasks,
             )
