@@ -313,8 +313,10 @@ def test_only_verified_times_are_read_literally(tmp_path, time):
         assert list_known_subjects(tmp_path, events, 5) == expected
 
 
-def test_one_date_is_recognized_among_times_with_minutes(tmp_path):
+@pytest.mark.parametrize("timed_count", [0, 1])
+def test_one_date_is_recognized_among_times_with_minutes(tmp_path, timed_count):
     events = [
+        *[(2, subtract_hours(2.3), "X", None)] * timed_count,
         (1, subtract_hours(12), "X", None),
         *((1, subtract_hours(hours + 0.3), "Y", None) for hours in range(9)),
     ]

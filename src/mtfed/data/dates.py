@@ -81,10 +81,11 @@ def survey_times(batches: Iterable[pl.DataFrame], time_column: str = "local_time
     counts = pl.concat(tables, how="diagonal")
     # Counting subjects finds a few dates beside the long hourly series of other subjects.
     has_peak = _has_midnight_peak("count") | _has_midnight_peak("subject_count")
-    dated = counts.filter(has_peak | (count.sum() == 0).over("code")).drop_nulls("dates")
-    # Unless the dataset's times are often whole hours, even one 00:00 is no chance.
     hourly_count = count.filter(pl.col("hour").is_not_null()).sum()
     is_hourly = counts.select(hourly_count > _HOURLY_FRACTION * count.sum()).item()
+    # Unless the dataset's times are often whole hours, even one 00:00 of a rare code is no chance.
+    is_mostly_dated = (hourly_count == 0) & (pl.sum("midnight_count") >= count.sum()) & (not is_hourly)
+    dated = counts.filter(has_peak | ((count.sum() == 0) | is_mostly_dated).over("code")).drop_nulls("dates")
     is_systematic = not is_hourly or dated["dates"].explode().n_unique() >= _MINIMUM_DATE_COUNT
     return TimeSurvey(
         codes=counts["code"].drop_nulls().unique().to_list(),

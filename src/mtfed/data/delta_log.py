@@ -1,6 +1,7 @@
-"""The current files and columns of a Delta Lake table, whose directory also keeps its earlier versions."""
+"""The current files and columns of a Delta Lake table, and the partition values that file paths encode."""
 
 import functools
+import itertools
 import re
 from collections import defaultdict
 from collections.abc import Iterator
@@ -16,6 +17,7 @@ from mtfed.protocol.errors import DataError
 LOG_DIRECTORY = "_delta_log"
 
 _ADVICE = "export the current version of the Delta Lake table as plain Parquet files"
+_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _COMMIT_NAME = re.compile(r"(\d{20})\.json")
 _CHECKPOINT_NAME = re.compile(r"(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10}))?\.parquet")
 _READER_FEATURES = {
@@ -62,6 +64,13 @@ class Snapshot:
     """For each current file, the values of the partition columns, by their stored names."""
     column_names: dict[str, str] | None = None
     """The current name of each stored column. A column that is not listed was dropped."""
+
+
+def read_partition_values(path: Path) -> dict[str, str | None]:
+    """Read the directories such as `unit=mg%2FdL` in which Hive, Spark and Arrow store a column."""
+    names = itertools.takewhile(lambda name: "=" in name, reversed(path.parent.parts))
+    pairs = (name.split("=", 1) for name in names)
+    return {key: None if value == _NULL_PARTITION else unquote(value) for key, value in pairs}
 
 
 def find_snapshot(path: Path) -> Snapshot | None:

@@ -57,7 +57,7 @@ IS_REPEATED_ROW = pl.all_horizontal(pl.col(ROW_KEY).eq_missing(pl.col(ROW_KEY).s
 """For a table sorted by `ROW_KEY`. A hash table of 10 million keys would need several times the memory."""
 
 VALUE_COLUMNS = ("numeric_value", "numerical_value")  # Early MEDS tools wrote the second.
-_TIME_RANGE = (datetime(1, 1, 3), datetime(9999, 12, 29))
+_TIME_RANGE = (datetime(1, 1, 1), datetime(9999, 12, 29))
 """Databases write `infinity` as the largest integer, which no library can print or convert to a zone."""
 _SPLIT_SCHEMA = pl.Schema({"subject_id": pl.Int64, "split": pl.String})
 

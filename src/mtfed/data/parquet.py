@@ -4,19 +4,17 @@ PyArrow decodes the file, because it verifies page checksums and reads a fixed o
 """
 
 import contextlib
-import itertools
 import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
-from urllib.parse import unquote
 
 import polars as pl
 import pyarrow as pa
 from blake3 import blake3
 from pyarrow import parquet
 
-from mtfed.data.delta_log import find_snapshot
+from mtfed.data.delta_log import find_snapshot, read_partition_values
 from mtfed.protocol.errors import DataError
 
 BATCH_ROW_COUNT = 500_000
@@ -28,7 +26,6 @@ _PARTITION_TYPES = {
     **dict.fromkeys(["numeric_value", "float_value"], pa.float64()),
     "boolean_value": pa.bool_(),
 }
-_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _TRAILER_SIZE = 8
 """A Parquet file ends with its footer, the footer's size in 4 bytes, and `PAR1`."""
 
@@ -75,13 +72,6 @@ def _has_corrupt_footer(file: BinaryIO) -> bool:
     return marker == _CHECKSUM_MARKER and checksum != blake3(file.read()).digest()
 
 
-def _read_partition_values(path: Path) -> dict[str, str | None]:
-    """Read the directories such as `unit=mg%2FdL` in which Hive, Spark and Arrow store a column."""
-    names = itertools.takewhile(lambda name: "=" in name, reversed(path.parent.parts))
-    pairs = (name.split("=", 1) for name in names)
-    return {key: None if value == _NULL_PARTITION else unquote(value) for key, value in pairs}
-
-
 def _has_instants(metadata: parquet.FileMetaData) -> bool:
     """Tell the writers whose INT96 is in UTC from those, such as Impala, whose INT96 is a local time."""
     is_spark = any(key.startswith(b"org.apache.spark.") for key in metadata.metadata or {})
@@ -102,7 +92,7 @@ class ParquetReader:
                 paths = {column.path for column in file.schema if column.physical_type == "INT96"}
                 types |= dict.fromkeys(paths & types.keys(), pa.timestamp("us", "UTC"))
         snapshot = find_snapshot(path)
-        values = snapshot.partition_values[path] if snapshot else _read_partition_values(path)
+        values = snapshot.partition_values[path] if snapshot else read_partition_values(path)
         names = (snapshot and snapshot.column_names) or {name: name for name in (*types, *values)}
         self._stored_names = {names[name]: name for name in types if name in names}
         self.partition_values = {
