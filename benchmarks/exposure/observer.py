@@ -109,7 +109,7 @@ class Observer:
             weights=torch.ones(len(embeddings)),
             subject_indexes=np.arange(len(embeddings)),
         )
-        terms = compute_subject_terms(self._task, record.base, record.directives[self._task], rows)
+        terms, _ = compute_subject_terms(self._task, record.base, record.directives[self._task], rows)
         return torch.column_stack([terms, self._compute_errors(record, embeddings).square()])
 
     def _compute_errors(self, record: RoundRecord, embeddings: Tensor) -> Tensor:

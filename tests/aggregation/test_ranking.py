@@ -76,6 +76,14 @@ def test_a_lead_within_sampling_error_leaves_the_latest_version_the_best(task, s
     assert best_version == len(summaries) and not any("falling" in (alert or "") for alert in alerts)
 
 
+def test_a_cycle_on_unchanged_data_keeps_an_earlier_best_version():
+    ranking, common = VersionRanking(), {"next_trained_tasks": ("task",), "unchanged_tasks": ("task",)}
+    for version, auroc in enumerate([0.5, 0.9, 0.8, 0.8, 0.8]):
+        tasks, reason = {"task": create_summary(auroc)}, "request" if version == 3 else None
+        ranking.add_version(VersionValidation(version=version, tasks=tasks, cycle_reason=reason, **common))
+    assert ranking.find_best_versions()["task"].version == 1
+
+
 def test_an_untrained_version_is_never_the_best_and_raises_no_alert():
     untrained = create_summary(0.9, mean_error=0.4, calibration_z_score=50.0)
     best_version, alerts = rank_summaries([untrained] * 20, untrained_versions=range(21))

@@ -50,8 +50,8 @@ def create_rows(subject_count, label_functions, *, seed, rows_per_subject=1):
     )
 
 
-def create_federation(directory, tasks, datasets):
-    """Return a federation with the default settings and policy, whose sites train on all of `datasets`."""
+def create_federation(directory, tasks, datasets, policy=None):
+    """Return a federation with the default settings, whose sites train on all of `datasets`."""
     path = directory / "features.csv"
     write_features(path, [FeatureSpec(code=f"code-{index}", mean=0, std=1) for index in range(CODE_COUNT)])
     configuration = FederationConfiguration(name="test", features=path, tasks=tasks)
@@ -60,7 +60,9 @@ def create_federation(directory, tasks, datasets):
         f"site-{index:02}": SiteDataset.split_at(dataset, dataset.row_count)
         for index, dataset in enumerate(datasets)
     }
-    return InProcessFederation(definition, model, settings=configuration.get_settings(), datasets=sites)
+    return InProcessFederation(
+        definition, model, settings=configuration.get_settings(), datasets=sites, policy=policy
+    )
 
 
 def finish_cycle(federation, **options):

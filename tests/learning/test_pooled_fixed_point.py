@@ -10,8 +10,10 @@ from mtfed.data.dataset import SiteDataset
 from mtfed.model.training import sampling
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
+from mtfed.site.configuration import Policy, PrivacyBudget
 from tests.learning.linear_sites import (
     BINARY,
+    REGRESSION,
     create_federation,
     create_rows,
     define_outcome,
@@ -66,6 +68,32 @@ def test_the_mean_of_a_skewed_label_is_predicted(tmp_path):
     federation = create_federation(tmp_path, tasks, datasets)
     finish_cycle(federation)
     assert compute_mean_ratio(federation, "cost", datasets) == pytest.approx(1, abs=0.05)
+
+
+def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):
+    """A long stay has 40 rows, and a higher risk that no code shows."""
+    datasets = []
+    for seed in range(3):
+        rows = create_rows(3000, {"death": define_outcome(-1, 0)}, seed=seed, rows_per_subject=40)
+        is_long = rows.subject_ids % 2 == 0
+        rows.labels["death"][~is_long] = 0
+        datasets.append(rows.select_rows(is_long | (np.arange(rows.row_count) % 40 < 4)))
+    policy = Policy(privacy_budget=PrivacyBudget(epsilon=50, round_count=30))
+    federation = create_federation(tmp_path, {"death": BINARY}, datasets, policy)
+    finish_cycle(federation)
+    assert compute_mean_ratio(federation, "death", datasets) == pytest.approx(1, abs=0.15)
+
+
+def test_the_default_scaling_predicts_the_mean_of_labels_that_often_exceed_20(tmp_path):
+    labels = {
+        "days": lambda values, generator: (
+            11 * np.exp(0.4 * values[:, 0] + 0.7 * generator.normal(size=len(values)))
+        )
+    }
+    datasets = [create_rows(2000, labels, seed=seed) for seed in range(5)]
+    federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
+    finish_cycle(federation)
+    assert compute_mean_ratio(federation, "days", datasets) == pytest.approx(1, abs=0.05)
 
 
 def create_large_site(subject_count, *, labelled_count, positive_count):

@@ -297,6 +297,6 @@ def test_a_long_stay_keeps_its_whole_gradient_when_only_its_curvature_exceeds_th
         weights=torch.tensor([weight]),
         subject_indexes=np.zeros(1, np.intp),
     )
-    terms = compute_subject_terms("level", base, create_directive(), rows)[0].numpy()
+    terms = compute_subject_terms("level", base, create_directive(), rows)[0][0].numpy()
     assert terms[:3] == pytest.approx(weight * risk * np.array([1, 0, BIAS_INPUT]))
     assert np.linalg.norm(terms) == pytest.approx(SUBJECT_BOUND)

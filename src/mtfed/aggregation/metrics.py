@@ -12,6 +12,9 @@ from mtfed.protocol.validation import SUM_NAMES, ValidationSummary
 
 _MINIMUM_DENOMINATOR = 1e-6
 _MAXIMUM_METRIC = 1e30
+_LOSS_NOISE_SCALE = 4.0
+_SQUARED_LABEL_NOISE_SCALE = 4.0
+"""The standard deviations of one site's noise in a binary `loss_sum`, and in a `squared_label_sum`."""
 _SHARED_NOISE_SITE_COUNT = 4
 """The noise that the sites add to a masked sum in shares has about the variance of this many sites' own."""
 
@@ -46,9 +49,10 @@ def _add_binary_metrics(
         noise_variance = variance * counts["perturbed_subject_count"] + 2 * counts["perturbed_site_count"]
         return math.sqrt(variance / count), math.sqrt(noise_variance) / count
 
+    loss_error = _LOSS_NOISE_SCALE * math.sqrt(counts["perturbed_site_count"]) / count
     summary = replace(
         summary,
-        log_loss=max(means["loss_sum"], 0.0),
+        log_loss=_estimate_bounded_value(means["loss_sum"], loss_error, limit=math.inf),
         predicted_over_observed=_compute_ratio(predicted, observed),
         mean_error=predicted - observed,
         calibration_z_score=(predicted - observed)
@@ -62,28 +66,33 @@ def _add_binary_metrics(
     error_factor = 1 / math.sqrt(12) / pair_mean
     return replace(
         summary,
-        auroc=_estimate_fraction(0.5 + means["concordance_sum"] / pair_mean / 2, noise_error * error_factor),
+        auroc=_estimate_bounded_value(
+            0.5 + means["concordance_sum"] / pair_mean / 2, noise_error * error_factor
+        ),
         score_standard_error=math.hypot(sampling_error, noise_error) * error_factor,
     )
 
 
-def _estimate_fraction(measurement: float, noise_scale: float) -> float:
-    """Return the posterior mean of a value from 0 to 1, given a `measurement` with normal noise.
+def _estimate_bounded_value(measurement: float, noise_scale: float, *, limit: float = 1.0) -> float:
+    """Return the posterior mean of a value from 0 to `limit`, given a `measurement` with normal noise.
 
     Clipping would instead show a noisy task as perfect in every version.
     """
     if noise_scale > 0:
-        normal = NormalDist(min(max(measurement, -5 * noise_scale), 1 + 5 * noise_scale), noise_scale)
-        mass = normal.cdf(1) - normal.cdf(0)
-        measurement = normal.mean + normal.variance * (normal.pdf(0) - normal.pdf(1)) / mass
-    return min(max(measurement, 0.0), 1.0)
+        normal = NormalDist(min(max(measurement, -5 * noise_scale), limit + 5 * noise_scale), noise_scale)
+        mass = normal.cdf(limit) - normal.cdf(0)
+        measurement = normal.mean + normal.variance * (normal.pdf(0) - normal.pdf(limit)) / mass
+    return min(max(measurement, 0.0), limit)
 
 
 def _add_regression_metrics(
     summary: ValidationSummary, task: TaskSettings, means: Mapping[str, float], counts: Mapping[str, int]
 ) -> ValidationSummary:
     observed, predicted, count = means["label_sum"], means["prediction_sum"], summary.subject_count
-    loss = max(means["loss_sum"], _MINIMUM_DENOMINATOR)
+    # The noise of each site's sum, and that of the squares of its labels' noise.
+    site_count, square_variance = counts["perturbed_site_count"], counts["perturbed_subject_count"] / 8
+    loss_error = math.sqrt(site_count + square_variance) / count
+    loss = max(_estimate_bounded_value(means["loss_sum"], loss_error, limit=math.inf), _MINIMUM_DENOMINATOR)
     residual_error = (
         math.sqrt(loss * count + counts["perturbed_subject_count"] / 4 + 2 * counts["perturbed_site_count"])
         / count
@@ -98,11 +107,11 @@ def _add_regression_metrics(
         calibration_z_score=(predicted - observed) / residual_error,
     )
     variance = means["squared_label_sum"] - observed**2
-    if variance < _MINIMUM_DENOMINATOR:
+    variance_error = math.sqrt(_SQUARED_LABEL_NOISE_SCALE**2 * site_count + square_variance) / count
+    if variance < max(2 * variance_error, _MINIMUM_DENOMINATOR):  # The ratio would be mostly noise.
         return summary
-    return replace(
-        summary, r2=1 - loss / variance, score_standard_error=2 * math.sqrt(loss) * residual_error / variance
-    )
+    error = math.hypot(2 * math.sqrt(loss) * residual_error, loss_error, loss / variance * variance_error)
+    return replace(summary, r2=1 - loss / variance, score_standard_error=error / variance)
 
 
 def _compute_ratio(predicted: float, observed: float) -> float | None:

@@ -46,6 +46,14 @@ class TaskRanking:
         if summary.score + summary.coverage >= previous.score + previous.summary.coverage:
             self._candidates[index] = self._latest
 
+    def start_cycle(self, summary: ValidationSummary | None, *, is_data_unchanged: bool) -> None:
+        """Drop the versions so far, unless their scores are of the same data as the next ones.
+
+        `summary` is the new score of the latest model. It shows a change that no site has reported yet.
+        """
+        if not is_data_unchanged or (summary and self._latest and _is_better(self._latest.summary, summary)):
+            self._latest, self._candidates = None, {}
+
     def find_best_version(self) -> BestVersion | None:
         """Return the latest scored version, unless another is significantly better."""
         if (latest := self._latest) is None:
@@ -75,8 +83,15 @@ class VersionRanking:
     def __init__(self) -> None:
         self._tasks: defaultdict[str, TaskRanking] = defaultdict(TaskRanking)
         self._trained_tasks: tuple[str, ...] = ()
+        self._unchanged_tasks: tuple[str, ...] = ()
 
     def add_version(self, validation: VersionValidation) -> None:
+        if validation.cycle_reason is not None:
+            for task, ranking in self._tasks.items():
+                ranking.start_cycle(
+                    validation.tasks.get(task), is_data_unchanged=task in self._unchanged_tasks
+                )
+        self._unchanged_tasks = validation.unchanged_tasks
         for task, summary in validation.tasks.items():
             self._tasks[task].add_version(validation.version, summary, is_trained=task in self._trained_tasks)
         self._trained_tasks = validation.next_trained_tasks

@@ -33,7 +33,11 @@ class TaskType(ABC):
 
     @abstractmethod
     def scale_labels(self, labels: Tensor) -> Tensor:
-        """Convert labels to targets. NaN stays NaN."""
+        """Convert labels to targets, each by itself. NaN stays NaN."""
+
+    def scale_site_labels(self, labels: Tensor) -> Tensor:
+        """Like `scale_labels`, for all labels of a site. It clips only those far from the others."""
+        return self.scale_labels(labels)
 
     @abstractmethod
     def compute_means(self, outputs: Tensor) -> Tensor:
@@ -135,6 +139,14 @@ class RegressionTask(TaskType):
     def scale_labels(self, labels: Tensor) -> Tensor:
         targets = (labels - self.settings.mean) / self.settings.std
         return targets.clamp(-STANDARDIZED_LABEL_LIMIT, STANDARDIZED_LABEL_LIMIT)
+
+    def scale_site_labels(self, labels: Tensor) -> Tensor:
+        # Under the default `mean` and `std`, ordinary labels can exceed the limit. Standardized ones have an
+        # upper quartile below 2, and keep it.
+        magnitudes = self.scale_labels(labels[~labels.isnan()]).abs().numpy()
+        quartile = float(np.quantile(magnitudes, 0.75)) if len(magnitudes) else 0.0
+        limit = STANDARDIZED_LABEL_LIMIT * max(quartile / 2, 1)
+        return ((labels - self.settings.mean) / self.settings.std).clamp(-limit, limit)
 
     def compute_means(self, outputs: Tensor) -> Tensor:
         return outputs

@@ -68,9 +68,24 @@ class _HeadValidation(msgspec.Struct, gc=False):
     metrics: dict[str, MetricSummary] = {}
 
 
+class _TaskValidation(msgspec.Struct, gc=False):
+    check_version: int = 0
+
+
+class _Cycle(msgspec.Struct, gc=False):
+    base_version: int
+    reason: str = ""
+    validations: dict[str, _TaskValidation] = {}
+
+
+class _LearningState(msgspec.Struct, gc=False):
+    cycle: _Cycle | None = None
+
+
 class _ManifestValidation(msgspec.Struct, gc=False):
     version: int
     heads: dict[str, _HeadValidation]
+    learning_state: _LearningState = msgspec.field(default_factory=_LearningState)
 
 
 class _Receipt(msgspec.Struct, gc=False):
@@ -104,7 +119,14 @@ def extract_validation(encoded_manifest: Buffer) -> VersionValidation:
         if (summary := head.parent_validation or _convert_site_means(head.metrics))
     }
     trained_tasks = tuple(task for task, head in manifest.heads.items() if head.changed_version)
-    return VersionValidation(version=manifest.version - 1, tasks=summaries, next_trained_tasks=trained_tasks)
+    cycle = manifest.learning_state.cycle or _Cycle(base_version=-1)
+    return VersionValidation(
+        version=manifest.version - 1,
+        tasks=summaries,
+        next_trained_tasks=trained_tasks,
+        cycle_reason=cycle.reason if cycle.base_version == manifest.version - 1 else None,
+        unchanged_tasks=tuple(task for task, state in cycle.validations.items() if not state.check_version),
+    )
 
 
 def _convert_site_means(metrics: dict[str, MetricSummary]) -> ValidationSummary | None:

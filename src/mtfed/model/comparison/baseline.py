@@ -3,6 +3,7 @@
 It has the federation's encoder and linear heads, and uses nothing of the federation's local trainer.
 """
 
+import functools
 import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
@@ -160,15 +161,24 @@ class LocalBaseline:
         losses = []
         for index, name in enumerate(rows_by_task):
             task_type = self._task_types[name]
-            targets = task_type.scale_labels(torch.tensor(training.labels[name][batch], device=device))
+            targets = self._training_targets[name][batch].to(device)
             is_labelled = ~targets.isnan()
             losses.append(task_type.compute_losses(outputs[is_labelled, index], targets[is_labelled]).mean())
         return torch.stack(losses).mean()
 
+    @functools.cached_property
+    def _training_targets(self) -> dict[str, torch.Tensor]:
+        labels = self._dataset.training.labels
+        return {
+            name: task_type.scale_site_labels(torch.tensor(labels[name]))
+            for name, task_type in self._task_types.items()
+            if name in labels
+        }
+
     def _compute_validation_loss(self, model: Model, name: str) -> float:
         validation, task_type = self._dataset.validation, self._task_types[name]
         rows = np.flatnonzero(~np.isnan(validation.labels[name]))
-        rows = rows[:: math.ceil(len(rows) / _MAXIMUM_VALIDATION_ROW_COUNT)]
+        rows = np.sort(np.random.default_rng(0).permutation(rows)[:_MAXIMUM_VALIDATION_ROW_COUNT])
         outputs = compute_outputs(self._encoder, model, [name], validation.features, rows=rows)[:, 0]
-        targets = task_type.scale_labels(torch.tensor(validation.labels[name][rows]))
+        targets = task_type.scale_site_labels(torch.tensor(validation.labels[name][rows]))
         return float(task_type.compute_losses(torch.tensor(outputs), targets).mean())

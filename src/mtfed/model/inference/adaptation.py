@@ -76,7 +76,7 @@ def adapt_export(
             task_type,
             embeddings=embeddings,
             outputs=outputs,
-            targets=task_type.scale_labels(torch.from_numpy(labels)),
+            targets=task_type.scale_site_labels(torch.from_numpy(labels)),
             subject_ids=np.concatenate([part.subject_ids[rows] for part, rows in selections]),
         )
         export = shift_head(

@@ -51,7 +51,7 @@ def compare_means(
     labelled = select_labelled_rows(dataset, name)
     labels = np.concatenate([part.labels[name][rows] for part, rows in labelled], dtype=np.float64)
     subject_ids = np.concatenate([part.subject_ids[rows] for part, rows in labelled])
-    targets = task_type.scale_labels(torch.from_numpy(labels)).numpy()
+    targets = task_type.scale_site_labels(torch.from_numpy(labels)).numpy()
     with encoder.use_fast_kernels(), encoder.report_batches(report_progress):  # A round can be waiting.
         outputs = [
             compute_outputs(encoder, model, [name], part.features, rows=rows)[:, 0]

@@ -12,7 +12,7 @@ from mtfed.model.task_types import BinaryTask, TaskType
 RECALIBRATION_SUBJECT_COUNT = 5
 """In each class. The standard error of a logit offset is about one over the count's square root."""
 
-_OUTPUT_LIMIT = 40.0
+_OUTPUT_LIMIT = 200.0
 """No prevalence's logit and no standardized label exceeds this."""
 _BISECTION_COUNT = 50
 
@@ -20,7 +20,7 @@ _BISECTION_COUNT = 50
 def fit_offset(task_type: TaskType, outputs: Values, labels: Values) -> float:
     """Return the constant whose addition to `outputs` minimizes their loss. No label may be NaN."""
     values = torch.tensor(outputs, dtype=torch.float64)
-    mean_target = task_type.scale_labels(torch.tensor(labels, dtype=torch.float64)).mean()
+    mean_target = task_type.scale_site_labels(torch.tensor(labels, dtype=torch.float64)).mean()
     offset, radius = 0.0, float(values.abs().max()) + _OUTPUT_LIMIT
     for _ in range(_BISECTION_COUNT):
         radius /= 2

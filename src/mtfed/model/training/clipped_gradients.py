@@ -44,6 +44,8 @@ class Block:
     features: Tensor
     targets: Tensor
     """`[row_count, task_count]`, with NaN for no target."""
+    weights: Tensor
+    """The weight of each target's error, before the bound."""
     subject_indexes: Tensor
 
 
@@ -64,7 +66,7 @@ def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> tuple[
     embeddings = outputs.detach().cpu()
 
     # A gradient is scaled to the size of its errors, which needs no knowledge of the encoder's scale.
-    errors = public.compute_errors(embeddings, block.targets) * public.loss_weights
+    errors = public.compute_errors(embeddings, block.targets) * block.weights * public.loss_weights
     output_gradients = (errors.float() * public.error_limits) @ public.heads[:, :-1]
     gradients = _compute_gradients((outputs * output_gradients.to(encoder.device)).sum(), variables, module)
     norms = errors.norm(dim=1)

@@ -5,7 +5,6 @@ sum covers any one of them.
 """
 
 import math
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -53,18 +52,15 @@ def add_head_terms(
     terms: Terms, task: str, base: Model, directive: TrainingDirective, rows: HeadRows
 ) -> None:
     """Put the sample's `head` and `clipped_sum` into the task's `terms`, without noise."""
-    subject_terms, excesses = _bound_subject_terms(*_sum_rows(task, base, directive, rows))
+    subject_terms, clipped_terms = compute_subject_terms(task, base, directive, rows)
     flatten_terms(terms["head"])[:] = subject_terms.sum(0).numpy()
-    terms["clipped_sum"] = CLIPPED_FACTOR * float(excesses.clamp(max=1).sum())
+    terms["clipped_sum"] = float(clipped_terms.sum())
 
 
-def compute_subject_terms(task: str, base: Model, directive: TrainingDirective, rows: HeadRows) -> Tensor:
-    """Return each subject's part of the flattened `head` field, with a norm of at most `SUBJECT_BOUND`."""
-    return _bound_subject_terms(*_sum_rows(task, base, directive, rows))[0]
-
-
-def _sum_rows(task: str, base: Model, directive: TrainingDirective, rows: HeadRows) -> Sequence[Tensor]:
-    """Return each subject's gradient, curvatures and norm term, before the bound."""
+def compute_subject_terms(
+    task: str, base: Model, directive: TrainingDirective, rows: HeadRows
+) -> tuple[Tensor, Tensor]:
+    """Return each subject's part of `head`, flattened and within `SUBJECT_BOUND`, and of `clipped_sum`."""
     zeros = np.zeros(rows.embeddings.shape[1] + 1, np.float32)
     head = base.heads.get(task, zeros)
     task_type, squared_error = create_task_type(directive.tasks[task]), directive.squared_errors.get(task)
@@ -98,11 +94,11 @@ def _sum_rows(task: str, base: Model, directive: TrainingDirective, rows: HeadRo
     weights = rows.weights * compute_row_gain(state.row_ratio)
     subject_terms = torch.zeros(int(rows.subject_indexes.max()) + 1, row_terms.shape[1])
     subject_terms.index_add_(0, torch.from_numpy(rows.subject_indexes), weights[:, None] * row_terms)
-    return subject_terms.tensor_split([inputs.shape[1], -1], dim=1)
+    return _bound_subject_terms(*subject_terms.tensor_split([inputs.shape[1], -1], dim=1))
 
 
 def _bound_subject_terms(gradients: Tensor, curvatures: Tensor, norms: Tensor) -> tuple[Tensor, Tensor]:
-    """Return the bounded terms, and each gradient's relative excess over its bound.
+    """Return the bounded terms, and the `clipped_sum` term of each gradient's excess over its bound.
 
     The curvatures get what the others leave of the bound: a clipped gradient biases the head, and a clipped
     norm the next round's units. They also get the gradient's factor, as in iteratively reweighted least
@@ -112,4 +108,6 @@ def _bound_subject_terms(gradients: Tensor, curvatures: Tensor, norms: Tensor) -
     gradients, norms = gradients / ratios, norms.clamp(max=_NORM_BOUND)
     limits = (SUBJECT_BOUND**2 - gradients.square().sum(1, keepdim=True) - norms.square()).sqrt()
     divisors = ratios.maximum(curvatures.norm(dim=1, keepdim=True) / limits)
-    return torch.cat([gradients, curvatures / divisors, norms], dim=1), ratios - 1
+    return torch.cat([gradients, curvatures / divisors, norms], dim=1), CLIPPED_FACTOR * (ratios - 1).clamp(
+        max=1
+    )

@@ -35,6 +35,12 @@ _TASK_NORM_FRACTION = 0.3
 """A subject seldom has a large error in all tasks, so their joint bound allows this fraction of each's."""
 _SQUARED_ERROR_FACTOR = 0.5
 """The weight of a subject's squared error in its terms."""
+_ROW_COUNT_FACTOR = 0.1
+"""The weight of a subject's rows beyond its first in its terms, relative to the task's rows per subject."""
+_MAXIMUM_RELATIVE_ROW_COUNT = 5.0
+_SIGNIFICANT_NOISE_RATIO = 3.5
+_SCALAR_COUNT = 3
+"""A task's head terms are followed by its clipped sum, its rows and its squared error."""
 _TERM_VARIANCE = 0.01
 """About the variance that one subject adds to one of the larger directions of a head's gradient."""
 _MAXIMUM_BIAS_STEP = 3.0
@@ -102,8 +108,13 @@ class PrivateTrainer:
 
     def _sum_subjects(self, inputs: LocalRound, public: PublicHeads, key: bytes) -> tuple[Tensor, Tensor]:
         """Return the sums of `_sum_head_terms` and of `sum_gradients`."""
-        encoder, (rows, targets) = self._encoder, self._draw_rows(inputs.directive, key)
+        encoder, (rows, targets, row_counts) = self._encoder, self._draw_rows(inputs.directive, key)
         subject_indexes = np.unique(self._dataset.subject_ids[rows], return_inverse=True)[1]
+        row_ratios = torch.tensor(
+            [inputs.directive.get_task_state(name).row_ratio or 1.0 for name in inputs.directive.loss_weights]
+        )
+        # The second divisor leaves room within the bound for a stay of twice the mean length.
+        weights = row_counts / row_ratios / row_ratios.clamp(max=2)
         values = torch.tensor(compute_training_encoder(encoder.layout, inputs.base), device=encoder.device)
         embeddings = torch.empty(len(rows), encoder.layout.head_size - 1)
         encoder_sum = torch.zeros(len(values[self._trained_indexes]), dtype=torch.float64)
@@ -117,16 +128,21 @@ class PrivateTrainer:
                 block = Block(
                     features=gather_features(self._dataset.features, rows[part], encoder.device),
                     targets=targets[part],
+                    weights=weights[part],
                     subject_indexes=torch.from_numpy(subject_indexes[part] - subject_indexes[part.start]),
                 )
                 embeddings[part], gradient_sum = sum_gradients(encoder, public, block)
                 encoder_sum += gradient_sum
-        return _sum_head_terms(inputs, public, embeddings, targets, subject_indexes), encoder_sum
+        return _sum_head_terms(inputs, public, embeddings, targets, row_counts, subject_indexes), encoder_sum
 
-    def _draw_rows(self, directive: TrainingDirective, key: bytes) -> tuple[Rows, Tensor]:
-        """Return one row for each subject and task, by subject. No subject changes another's rows."""
+    def _draw_rows(self, directive: TrainingDirective, key: bytes) -> tuple[Rows, Tensor, Tensor]:
+        """Return one row for each subject and task, by subject, with its targets and the rows it stands for.
+
+        No subject changes another's rows.
+        """
         dataset = self._dataset
         targets = torch.full((dataset.row_count, len(directive.loss_weights)), torch.nan)
+        row_counts = torch.zeros_like(targets)
         by_subject = np.lexsort((dataset.prediction_times, dataset.subject_ids))
         for index, name in enumerate(directive.loss_weights):
             rows = by_subject[~np.isnan(dataset.labels[name][by_subject])]
@@ -134,10 +150,11 @@ class PrivateTrainer:
                 dataset.subject_ids[rows], return_index=True, return_counts=True
             )
             rows = rows[starts + (counts * KeyedNoise(key, subjects).draw_uniform()).astype(np.intp)]
+            row_counts[rows, index] = torch.from_numpy(counts).float()
             labels = torch.from_numpy(dataset.labels[name][rows])
             targets[rows, index] = create_task_type(directive.tasks[name]).scale_labels(labels)
         rows = by_subject[~targets.isnan().all(1).numpy()[by_subject]]
-        return rows, targets[rows]
+        return rows, targets[rows], row_counts[rows]
 
     def _iterate_blocks(self, subject_indexes: Rows) -> Iterator[slice]:
         size = INFERENCE_BATCH_SIZE if self._is_builtin else 1
@@ -159,12 +176,19 @@ class PrivateTrainer:
 
         terms, state = create_terms(self._encoder.layout.head_size), directive.get_task_state(name)
         terms["subject_count"] = weight * count
-        terms["row_count"] = (
-            weight * count * (state.row_ratio or 1)
-        )  # It leaves the ratio to the other sites.
-        terms["squared_error_sum"] = sums[-1] * error_limit**2 / _SQUARED_ERROR_FACTOR
-        flatten_terms(terms["head"])[:] = sums[:-1]
+        clipped_sum, row_sum, squared_error_sum = sums[-_SCALAR_COUNT:]
+        # A sum that could be only noise leaves the row ratio and the unit to the other sites.
+        threshold, row_ratio = (
+            _SIGNIFICANT_NOISE_RATIO * max(weight * noise_scale, share),
+            state.row_ratio or 1,
+        )
+        terms["row_count"] = weight * count * row_ratio
+        if row_sum > threshold:
+            terms["row_count"] = weight * count + row_ratio * row_sum / _ROW_COUNT_FACTOR
         terms["clipped_sum"] = share * draw_normal_vector(derive_key(key, name, "clipped"), 1)[0]
+        terms["clipped_sum"] += clipped_sum * (clipped_sum > threshold)
+        terms["squared_error_sum"] = squared_error_sum * error_limit**2 / _SQUARED_ERROR_FACTOR
+        flatten_terms(terms["head"])[:] = sums[:-_SCALAR_COUNT]
         if name not in inputs.base.heads or state.warmup_round_count:
             # The head follows the training head, whose bias needs a Newton step to reach the mean label.
             error_unit, curvature_unit = get_units(
@@ -200,23 +224,30 @@ def _sum_head_terms(
     public: PublicHeads,
     embeddings: Tensor,
     targets: Tensor,
+    row_counts: Tensor,
     subject_indexes: Rows,
 ) -> Tensor:
-    """Return each task's head terms and squared errors. A subject adds at most `_get_joint_bound` to all."""
+    """Return each task's head terms and scalars. A subject adds at most `_get_joint_bound` to all."""
     squared_errors = _SQUARED_ERROR_FACTOR * public.compute_errors(embeddings, targets).square()
     size = len(flatten_terms(create_terms(public.heads.shape[1])["head"]))
-    terms = torch.zeros(subject_indexes.max(initial=-1) + 1, len(public.heads), size + 1, dtype=torch.float64)
+    terms = torch.zeros(
+        subject_indexes.max(initial=-1) + 1, len(public.heads), size + _SCALAR_COUNT, dtype=torch.float64
+    )
     for index, name in enumerate(inputs.directive.loss_weights):
         if len(rows := np.flatnonzero(~targets[:, index].isnan().numpy())):
+            counts, row_ratio = row_counts[rows, index], inputs.directive.get_task_state(name).row_ratio
+            relative_counts = ((counts - 1) / (row_ratio or 1)).clamp(max=_MAXIMUM_RELATIVE_ROW_COUNT)
             head_rows = HeadRows(
                 embeddings=embeddings[rows],
                 targets=targets[rows, index],
-                weights=torch.ones(len(rows)),
+                weights=counts / row_ratio if row_ratio else torch.ones(len(rows)),
                 subject_indexes=np.arange(len(rows)),
             )
-            head_terms = compute_subject_terms(name, inputs.base, inputs.directive, head_rows)
+            parts = map(
+                sanitize_values, compute_subject_terms(name, inputs.base, inputs.directive, head_rows)
+            )
             terms[subject_indexes[rows], index] = torch.column_stack(
-                [sanitize_values(head_terms), squared_errors[rows, index]]
+                [*parts, _ROW_COUNT_FACTOR * relative_counts, squared_errors[rows, index]]
             )
     factors = (_get_joint_bound(len(public.heads)) / terms.flatten(1).norm(dim=1)).clamp(max=1)
     return torch.einsum("s,stv->tv", factors, terms)

@@ -17,7 +17,7 @@ from mtfed.protocol.learning import TrainingDirective
 def scale_labels(dataset: Dataset, directive: TrainingDirective, rows: Rows) -> Tensor:
     """Return `[row_count, task_count]`, with 0 where a row has no label."""
     columns = [
-        create_task_type(directive.tasks[name]).scale_labels(torch.from_numpy(dataset.labels[name][rows]))
+        create_task_type(directive.tasks[name]).scale_site_labels(torch.tensor(dataset.labels[name]))[rows]
         for name in directive.loss_weights
     ]
     return torch.stack(columns, dim=1).nan_to_num()

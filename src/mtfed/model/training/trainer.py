@@ -18,6 +18,7 @@ from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR
 from mtfed.codec import Model, Vector, compute_training_encoder, get_training_head
 from mtfed.codec.subspace import reduce_layout
 from mtfed.data.dataset import SiteDataset
+from mtfed.data.report_range import find_unreportable_tasks
 from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddings
 from mtfed.model.noise import derive_key, draw_normal_vector
@@ -195,10 +196,11 @@ class LocalTrainer:
         return 0 if inputs.is_masked else self._minimum_subject_count
 
     def _add_validation_terms(self, inputs: LocalRound, tasks: Mapping[str, Terms], key: bytes) -> None:
+        unreportable_tasks = find_unreportable_tasks(self._dataset.training, inputs.directive.tasks)
         reports = validate_model(
             self._encoder,
             inputs.base,
-            {name: inputs.directive.tasks[name] for name in tasks},
+            {name: inputs.directive.tasks[name] for name in tasks if name not in unreportable_tasks},
             self._dataset.validation,
             secret_seed=self._secret_seed if self._minimum_subject_count else None,
         )

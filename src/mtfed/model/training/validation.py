@@ -14,14 +14,15 @@ from mtfed.model.evaluation import compute_outputs
 from mtfed.model.metrics import Values
 from mtfed.model.noise import KeyedNoise, derive_key, draw_normal_vector
 from mtfed.model.task_types import create_task_type
-from mtfed.model.training.sampling import compute_row_weights
+from mtfed.model.training.sampling import Rows, compute_row_weights
 from mtfed.model.training.validation_sums import NOISE_SCALES, ValidationRows, compute_sums
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import SUM_NAMES, Baseline, ValidationReport, ValidationScope
 
 MAXIMUM_VALIDATION_ROW_COUNT = 4096
-"""This limit applies to each task. It bounds the time that a large site spends on validation in a round."""
+"""A task with more rows has an equal number of each subject's, and at least one."""
 
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _VARYING_NOISE_FRACTION = 0.2
 """The noise that changes with the model, relative to the constant noise."""
 _SHARED_NOISE_FACTOR = 2
@@ -37,10 +38,10 @@ def validate_model(
     secret_seed: bytes | None,
 ) -> dict[str, ValidationReport | None]:
     """Score `tasks` on the same rows in every round. A `secret_seed` of None gives exact sums."""
-    rows_by_task = {}
+    rows_by_task, weights = {}, {}
     for name in tasks:
         if name in dataset.labels and len(rows := np.flatnonzero(~np.isnan(dataset.labels[name]))):
-            rows_by_task[name] = rows[:: math.ceil(len(rows) / MAXIMUM_VALIDATION_ROW_COUNT)]
+            rows_by_task[name], weights[name] = _select_rows(dataset, rows)
     if not rows_by_task:
         return {}
     all_rows = np.unique(np.concatenate(list(rows_by_task.values())))
@@ -52,9 +53,30 @@ def validate_model(
             dataset.labels[name][rows],
             dataset.subject_ids[rows],
             noise_key=None if secret_seed is None else derive_key(secret_seed, "validation", name),
+            weights=weights[name],
         )
         for index, (name, rows) in enumerate(rows_by_task.items())
     }
+
+
+def _select_rows(dataset: Dataset, rows: Rows) -> tuple[Rows, Values]:
+    """Return a sample of `rows` that has every subject, and weights that keep each subject's share.
+
+    A hash of the subject and the time selects the rows, so they favor no time, and stay as the data grows.
+    """
+    subject_indexes = np.unique(dataset.subject_ids[rows], return_inverse=True)[1]
+    weights, row_counts = compute_row_weights(subject_indexes), np.bincount(subject_indexes)
+    if len(rows) <= MAXIMUM_VALIDATION_ROW_COUNT:
+        return rows, weights
+    hashes = dataset.subject_ids[rows].astype(np.uint64)
+    for _ in range(3):
+        hashes = (hashes ^ hashes >> np.uint64(29)) * _HASH_MULTIPLIER
+        hashes += dataset.prediction_times[rows].astype(np.uint64)
+    order = np.lexsort((hashes, subject_indexes))
+    ranks = np.arange(len(rows)) - np.repeat(row_counts.cumsum() - row_counts, row_counts)
+    limit = max(MAXIMUM_VALIDATION_ROW_COUNT // len(row_counts), 1)
+    selected = np.sort(order[ranks < limit])
+    return rows[selected], (weights * np.maximum(row_counts / limit, 1)[subject_indexes])[selected]
 
 
 def create_validation_report(
@@ -64,8 +86,11 @@ def create_validation_report(
     subject_ids: NDArray[np.int64],
     *,
     noise_key: bytes | None,
+    weights: Values | None = None,
 ) -> ValidationReport | None:
     """Return the sums over some labelled rows, or None if an output is not finite.
+
+    `weights` add up to 1. The default suits rows that are not a sample.
 
     `noise_key` must be secret, and the same in every round. It determines three kinds of noise:
 
@@ -79,7 +104,7 @@ def create_validation_report(
     rows = ValidationRows(
         outputs=outputs.astype(np.float64),
         labels=labels.astype(np.float64),
-        weights=len(subjects) * compute_row_weights(subject_indexes),
+        weights=len(subjects) * (compute_row_weights(subject_indexes) if weights is None else weights),
         subject_indexes=subject_indexes,
         subject_count=len(subjects),
     )

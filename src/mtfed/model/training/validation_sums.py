@@ -6,6 +6,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from mtfed.data.report_range import REPORTED_VALUE_LIMIT
 from mtfed.model.metrics import Values, count_pairs
 from mtfed.model.noise import KeyedNoise
 from mtfed.model.task_types import TaskType
@@ -24,7 +25,6 @@ NOISE_SCALES = {
 
 _REPORTED_LOGIT_LIMIT = 10.0
 _MAXIMUM_FLIP_PROBABILITY = 0.2
-_REPORTED_VALUE_LIMIT = 5.0
 _LABEL_NOISE_SCALE = 0.5
 
 
@@ -84,7 +84,7 @@ def _randomize_labels(rows: ValidationRows, subject_noise: KeyedNoise) -> Values
 def _sum_regression_rows(
     task_type: TaskType, rows: ValidationRows, subject_noise: KeyedNoise | None
 ) -> dict[str, float]:
-    limit = _REPORTED_VALUE_LIMIT
+    limit = REPORTED_VALUE_LIMIT
     targets = task_type.scale_labels(torch.tensor(rows.labels)).numpy().clip(-limit, limit)
     outputs = rows.outputs.clip(-limit, limit)
     noise_variance = 0.0

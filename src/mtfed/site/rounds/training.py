@@ -16,6 +16,7 @@ from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
 from mtfed.data.label_scale import find_conflicting_units, find_misscaled_tasks
 from mtfed.data.read_policy import ReadPolicy
+from mtfed.data.report_range import find_unreportable_tasks
 from mtfed.masking.envelopes import list_protected_tasks
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.definition import Definition
@@ -123,8 +124,11 @@ def _exclude_misscaled_tasks(data: PermittedData, tasks: Mapping[str, TaskSettin
     if data.ledger is not None:
         conflicts = find_conflicting_units(data.dataset.training.label_units, tasks)
         warnings = tuple(f"task {task}: {text}" for task, text in messages.items() if task not in conflicts)
-        data = replace(data, dataset=replace(data.dataset, warnings=data.dataset.warnings + warnings))
         messages = conflicts
+    else:
+        unreportable_tasks = find_unreportable_tasks(data.dataset.training, tasks).items()
+        warnings = tuple(f"task {task}: {text}" for task, text in unreportable_tasks if task not in messages)
+    data = replace(data, dataset=replace(data.dataset, warnings=data.dataset.warnings + warnings))
     for task in sorted(messages.keys() & data.label_counts):
         data.admission.exclude_task(task, ExclusionReason.WRONG_LABEL_SCALE, messages[task])
     return data
