@@ -7,13 +7,31 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from mtfed.admin.audit import audit_federation
-from mtfed.admin.backup import open_backup, write_backup_metadata
+from mtfed.admin.backup import OfflineArchive, create_backup, open_backup, write_backup_metadata
+from mtfed.admin.client import AdminClient
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import BlobKind, MetadataDump
-from mtfed.protocol.errors import ConfigurationError, FormatError, VerificationError
+from mtfed.protocol.errors import (
+    ConfigurationError,
+    FormatError,
+    MtfedError,
+    UnavailableError,
+    VerificationError,
+)
+from mtfed.protocol.trust import RetiredKey, TrustChain, TrustRecord
 from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
+from tests.admin.commands import (
+    accept_epoch,
+    are_replicas_ready,
+    read_json,
+    run_command,
+    run_replicas,
+    train_until,
+    wait_for_status,
+)
 from tests.admin.federation import BACKUP_VERSION
+from tests.coordinator.clusters import apply_settings
 from tests.support.commands import invoke_command
 from tests.support.system import corrupt_file
 
@@ -91,6 +109,7 @@ def test_audit_passes_and_leaves_the_backup_unchanged(backup):
         "update_count": 3 * BACKUP_VERSION,
         "rebuilt_version_count": BACKUP_VERSION + 1,
         "recomputed_versions": [BACKUP_VERSION],
+        "skipped_versions": [],
         "violations": [],
     }
     assert {path: path.stat().st_mtime_ns for path in backup.directory.rglob("*")} == modification_times
@@ -161,3 +180,86 @@ def test_corrupt_or_absent_metadata_is_refused(backup):
         invoke_command("audit", "--backup", backup.directory)
     with pytest.raises(ConfigurationError, match="not a complete backup"):
         invoke_command("audit", "--backup", backup.admin_directory)
+
+
+@pytest.mark.parametrize("has_admin_directory", [True, False])
+async def test_a_backup_cannot_vouch_for_its_own_signing_key(backup, tmp_path, has_admin_directory):
+    key = Ed25519PrivateKey.generate()
+    original_key = (await open_backup(backup.directory).get_definition()).public_key
+    await forge_version(backup, BACKUP_VERSION, lambda manifest: manifest, signing_key=key)
+    retired_key = RetiredKey(public_key=original_key, last_epoch=1, last_version=BACKUP_VERSION)
+    record = TrustRecord(
+        generation=1,
+        ca_certificate="",
+        public_key=key.public_key().public_bytes_raw(),
+        retired_keys=(retired_key,),
+    )
+    entries = open_backup(backup.directory).dump.entries | {
+        records.TRUST_KEY: encode(TrustChain(records=(record,)))
+    }
+    write_backup_metadata(backup.directory, MetadataDump(entries=entries))
+    source = (
+        "--backup",
+        backup.directory,
+        "--admin-directory",
+        backup.admin_directory if has_admin_directory else tmp_path,
+    )
+    for command in (("audit",), ("export", "--snapshot", tmp_path / "snapshot")):
+        with pytest.raises(MtfedError, match="certificate authority"):
+            await run_command(*command, *source)
+
+
+async def test_a_divided_audit_omits_no_refused_round(start_training, tmp_path):
+    """A restore refuses the round that was open, which is then between the versions 2 and 3."""
+    async with start_training(replica_count=1) as cluster:
+        await train_until(cluster, 2)
+        for site in cluster.sites.values():
+            await site.kill()
+        await apply_settings(cluster, last_version=3)
+        await wait_for_status(cluster.admin_directory, lambda status: status.current_round)
+        await run_command("coordinator", "backup", "--output-directory", tmp_path / "first")
+        await cluster.replicas["replica-1"].kill()
+        await run_command(
+            "coordinator", "restore", tmp_path / "first", "--output-directory", tmp_path / "new"
+        )
+        async with run_replicas(tmp_path / "new/replica-1"):
+            await wait_for_status(cluster.admin_directory, are_replicas_ready)
+            assert (await read_json("audit", "--last-version", 2))["refused_round_count"] == 1
+            await accept_epoch(cluster, 2)
+            for site in cluster.sites.values():
+                await site.start()
+            await train_until(cluster, 3)
+            reports = [
+                await read_json("audit", *part)
+                for part in (("--last-version", 2), ("--first-version", 3), ())
+            ]
+    first_count, second_count, total_count = (report["refused_round_count"] for report in reports)
+    assert first_count + second_count == total_count > 0
+
+
+async def test_the_audit_passes_only_if_it_has_recomputed_every_retained_version(start_training):
+    async with start_training(replica_count=1) as cluster:
+        await train_until(cluster, 6)
+        assert (await read_json("audit"))["recomputed_versions"] == [4, 5, 6]
+        blobs = BlobStore(cluster.replicas["replica-1"].paths.blob_directory)
+        blobs.delete_blob(records.get_update_key((await cluster.admin.get_manifest(5)).receipts[0]))
+        with pytest.raises(UnavailableError, match="incomplete: the updates of version 5 "):
+            await run_command("audit")
+
+
+async def test_a_corrupt_history_replaces_no_backup(start_training, tmp_path):
+    async with start_training(replica_count=1) as cluster:
+        await run_command("coordinator", "backup", "--output-directory", tmp_path / "backup")
+        expected = (tmp_path / "backup/metadata.msgpack").read_bytes()
+        dump = await cluster.admin.dump_metadata()
+        result = OfflineArchive(dump, []).results[1]
+        damaged = replace(result, version=replace(result.version, model_hash="0" * 64))
+
+        class DamagedClient(AdminClient):
+            async def dump_metadata(self):
+                return MetadataDump(entries=dump.entries | records.encode_result(damaged))
+
+        async with DamagedClient(cluster.admin_directory) as client:
+            with pytest.raises(VerificationError, match="signature of version 1"):
+                await create_backup(client, tmp_path / "backup")
+    assert (tmp_path / "backup/metadata.msgpack").read_bytes() == expected

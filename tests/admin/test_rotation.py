@@ -1,6 +1,7 @@
 """Rotating the certificate authority, the signing key and the token of a running federation."""
 
 import asyncio
+import contextlib
 import shutil
 import ssl
 
@@ -180,20 +181,27 @@ async def test_a_rotation_that_is_interrupted_after_any_change_is_finished_by_re
         response = await call_endpoint(self, endpoint, request, **options)
         if endpoint in (trust.INSTALL_FILE, trust.PUBLISH_TRUST):
             change = (getattr(request, "file", None), request.generation)
-            if change not in completed_requests:
+            # The repetition goes on to a second rotation, which has the same steps.
+            if change not in completed_requests and len(completed_requests) < interruption_count:
                 completed_requests.add(change)
                 raise InterruptedError
         return response
 
-    async with start_training(replica_count=1) as cluster:
+    async with start_training(replica_count=1) as cluster, contextlib.AsyncExitStack() as stack:
         monkeypatch.setattr(AdminClient, "call_endpoint", interrupt_after_new_change)
+        interruption_count = 0
         for command, change_count in zip(COMMANDS, (4, 2, 1), strict=True):
+            interruption_count += change_count
             for _ in range(change_count):
                 with pytest.raises(InterruptedError):
                     await run_command("coordinator", command)
                 await train_until(cluster, (await cluster.admin.get_version()).version + 1)
+            (pending_path,) = cluster.admin_directory.glob("*.new")
+            copied_secret = pending_path.read_bytes()
             await run_command("coordinator", command)
-        assert (await cluster.admin.fetch_trust()).generation == 3
+            assert pending_path.with_suffix("").read_bytes() != copied_secret
+            cluster.admin = await stack.enter_async_context(AdminClient(cluster.admin_directory))
+        assert (await cluster.admin.fetch_trust()).generation == 6
         assert not list(cluster.admin_directory.glob("*.new"))
         assert (await read_json("audit"))["rebuilt_version_count"] == 10
 

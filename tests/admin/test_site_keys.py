@@ -1,10 +1,23 @@
 """Inviting sites, and what a restore does to their keys."""
 
-import pytest
+import contextlib
+import shutil
 
+import pytest
+from msgspec.structs import replace
+
+from mtfed.admin.client import AdminClient
+from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.invitations import read_site_ids
+from mtfed.admin.revocations import reapply_revocations
+from mtfed.protocol.base import encode
+from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.errors import ConfigurationError, RequestError
+from mtfed.protocol.trust import PUBLISH_TRUST
+from mtfed.simulation.registration import register_tasks
 from mtfed.site.commands.enrollment import read_invitation
+from mtfed.storage.records import ROUND_KEY
+from mtfed.storage.seed import get_round, get_sites
 from tests.admin.commands import are_replicas_ready, run_command, run_replicas, wait_for_status
 
 
@@ -104,3 +117,114 @@ async def test_a_restore_keeps_a_replaced_key_invalid_and_readmits_its_successor
         states = {site.site_id: site.state for site in (await cluster.admin.get_status()).sites}
         assert states.pop("dismissed") == "revoked"
         assert states == dict.fromkeys((*site_ids, "unchanged", "added"), "enrolled")
+
+
+@contextlib.asynccontextmanager
+async def restore_backup(cluster, directory, *options):
+    await cluster.replicas["replica-1"].kill()
+    await run_command(
+        "coordinator", "restore", directory / "backup", "--output-directory", directory / "new", *options
+    )
+    async with run_replicas(directory / "new/replica-1"):
+        await wait_for_status(cluster.admin_directory, are_replicas_ready)
+        yield
+
+
+async def test_an_invitation_that_was_used_after_the_backup_stays_used(cluster, enroll_site, tmp_path):
+    await run_command("admin", "invite", "alpha", "--output-directory", tmp_path)
+    await run_command("coordinator", "backup", "--output-directory", tmp_path / "backup")
+    await enroll_site(tmp_path / "alpha.invitation.json", "alpha")
+    async with restore_backup(cluster, tmp_path):
+        with pytest.raises(RequestError, match="was used, replaced or revoked"):
+            await enroll_site(tmp_path / "alpha.invitation.json", "replayed")
+        await run_command("site", "accept-epoch", 2, "--state-directory", tmp_path / "alpha")
+
+
+async def test_a_longer_list_of_sites_costs_no_enrolled_site_its_key(cluster, enroll_site, tmp_path):
+    path, options = tmp_path / "sites.txt", ("--output-directory", tmp_path)
+    path.write_text("alpha\n")
+    await run_command("admin", "invite", "--sites-file", path, *options)
+    await enroll_site(tmp_path / "alpha.invitation.json", "alpha")
+    path.write_text("alpha\nbeta\n")
+    await run_command("admin", "invite", "--sites-file", path, *options)
+    await enroll_site(tmp_path / "beta.invitation.json", "beta")
+    await run_command("coordinator", "backup", "--output-directory", tmp_path / "backup")
+    async with restore_backup(cluster, tmp_path):
+        for name in ("alpha", "beta"):
+            await run_command("site", "accept-epoch", 2, "--state-directory", tmp_path / name)
+
+
+async def test_a_copy_that_keeps_deleted_files_has_the_revocation(cluster, enroll_site, tmp_path):
+    await run_command("coordinator", "backup", "--output-directory", tmp_path / "backup")
+    await run_command("admin", "invite", "alpha", "--output-directory", tmp_path)
+    await enroll_site(tmp_path / "alpha.invitation.json", "alpha")
+    copy = shutil.copytree(cluster.admin_directory, tmp_path / "copy")
+    await run_command("admin", "revoke", "alpha")
+    shutil.copytree(cluster.admin_directory, copy, dirs_exist_ok=True)
+    async with restore_backup(cluster, tmp_path, "--admin-directory", copy):
+        with pytest.raises(RequestError, match=r"revoked|needs a new invitation"):
+            await run_command("site", "accept-epoch", 2, "--state-directory", tmp_path / "alpha")
+
+
+@pytest.mark.parametrize("command", ["revoke", "invite"])
+async def test_a_backup_of_a_rolled_back_cluster_revives_no_key(cluster, enroll_site, tmp_path, command):
+    """The cluster has lost the change, and has reached a later round since."""
+    await run_command("admin", "invite", "alpha", "--output-directory", tmp_path)
+    await enroll_site(tmp_path / "alpha.invitation.json", "leaked")
+    dump = await cluster.admin.dump_metadata()
+    await (cluster.admin.revoke_site if command == "revoke" else cluster.admin.invite_site)("alpha")
+    entries = dump.entries | {ROUND_KEY: encode(replace(get_round(dump), round_number=5))}
+    restored = reapply_revocations(AdminDirectory(cluster.admin_directory), MetadataDump(entries=entries))
+    site = get_sites(restored)["alpha"]
+    assert site.is_revoked or site.public_key is None
+
+
+async def test_a_restore_makes_no_revoked_site_a_member(cluster, enroll_site, tmp_path):
+    await run_command("admin", "invite", "alpha", "--output-directory", tmp_path)
+    await enroll_site(tmp_path / "alpha.invitation.json", "alpha")
+    await register_tasks(tmp_path / "alpha")
+    await run_command("admin", "revoke", "alpha")
+    await run_command("admin", "invite", "alpha", "--output-directory", tmp_path)
+    await run_command("coordinator", "backup", "--output-directory", tmp_path / "backup")
+    async with restore_backup(cluster, tmp_path):
+        (site,) = (await cluster.admin.get_status()).sites
+        assert site.state == "revoked" or not site.label_counts
+
+
+async def test_a_new_token_voids_the_invitations_of_its_thief(cluster, enroll_site, tmp_path):
+    stolen = shutil.copytree(cluster.admin_directory, tmp_path / "stolen")
+    await run_command("admin", "invite", "alpha", "beta", "--output-directory", tmp_path)
+    await enroll_site(tmp_path / "alpha.invitation.json", "alpha")
+    await run_command(
+        "admin", "invite", "alpha", "--output", tmp_path / "forged.json", "--admin-directory", stolen
+    )
+    output = await run_command("coordinator", "rotate-token")
+    with pytest.raises(RequestError, match="was used, replaced or revoked"):
+        await enroll_site(tmp_path / "forged.json", "thief")
+    assert "alpha" in output and "beta" not in output
+    await enroll_site(tmp_path / "beta.invitation.json", "beta")
+    assert "Coordinator:" not in await run_command("site", "status", "--state-directory", tmp_path / "alpha")
+
+
+@pytest.mark.parametrize("command", ["rotate-token", "rotate-signing-key", "rotate-authority"])
+async def test_a_restore_finishes_a_rotation_that_was_interrupted_after_its_publication(
+    cluster, enroll_site, tmp_path, monkeypatch, command
+):
+    async def interrupt_after_publication(self, endpoint, request, **options):
+        response = await call_endpoint(self, endpoint, request, **options)
+        if endpoint is PUBLISH_TRUST:
+            raise InterruptedError
+        return response
+
+    await run_command("admin", "invite", "alpha", "--output-directory", tmp_path)
+    await enroll_site(tmp_path / "alpha.invitation.json", "alpha")
+    call_endpoint = AdminClient.call_endpoint
+    with monkeypatch.context() as patch:
+        patch.setattr(AdminClient, "call_endpoint", interrupt_after_publication)
+        with pytest.raises(InterruptedError):
+            await run_command("coordinator", command)
+    await run_command("coordinator", "backup", "--output-directory", tmp_path / "backup")
+    async with restore_backup(cluster, tmp_path):
+        await run_command("site", "accept-epoch", 2, "--state-directory", tmp_path / "alpha")
+        await run_command("audit")
+    assert not list(cluster.admin_directory.glob("*.new"))

@@ -77,6 +77,10 @@ class Archive(abc.ABC):
     async def list_damaged_blobs(self, verified_keys: Container[BlobKey]) -> list[BlobKey]:
         """Return the temporary blobs that should be retained but cannot be read. Skip `verified_keys`."""
 
+    async def list_retained_versions(self, records: Sequence[VersionRecord]) -> list[int]:
+        """Return those of the ascending `records` whose payloads the archive promises to have."""
+        return []
+
     async def map_items(
         self, description: str, function: Callable[[T], Awaitable[ResultT]], items: Sequence[T]
     ) -> list[ResultT]:

@@ -1,7 +1,7 @@
 """The audit, which checks a federation's history against the definition hash that the auditor holds."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from mtfed.admin import invariants
 from mtfed.admin.archive import Archive
@@ -14,6 +14,7 @@ from mtfed.protocol.errors import (
     VerificationError,
 )
 from mtfed.protocol.manifest import Refusal, RoundResult, SpecificationReference, VersionRecord
+from mtfed.protocol.rounds import OutdatedPlanError
 from mtfed.storage import records
 from mtfed.storage.rebuilding import RebuiltVersion
 
@@ -29,29 +30,38 @@ class AuditReport(Struct, frozen=True, kw_only=True):
     rebuilt_version_count: int
     recomputed_versions: tuple[int, ...]
     """The audited versions whose update payloads were still retained."""
+    skipped_versions: tuple[int, ...]
+    """The audited versions whose payloads should be retained, but were gone before the audit read them."""
     violations: tuple[str, ...]
 
 
 async def audit_federation(
     archive: Archive, *, first_version: int = 0, last_version: int | None = None
 ) -> AuditReport:
-    """Audit the rounds from `first_version` to `last_version` (None: the latest finished round)."""
-    first_round = (await archive.get_version(first_version)).round_number
+    """Audit the versions from `first_version` to `last_version` (None: the latest finished round).
+
+    A refused round belongs to the next version, or to the latest one, so adjacent ranges omit none.
+    """
+    await archive.get_version(first_version)
     last_record = await archive.get_version(last_version)
     if last_record.version < first_version:
         raise ConfigurationError(f"last_version {last_version} is below first_version {first_version}")
-    results = await archive.get_rounds(first_round)
-    if last_version is not None:
-        results = [result for result in results if result.round_number <= last_record.round_number]
+    parent = await archive.get_version(first_version - 1) if first_version else None
+    rounds = await archive.get_rounds(parent.round_number if parent else 0)
+    if last_version is not None and any(
+        item.version and item.version.version > last_version for item in rounds
+    ):
+        rounds = [result for result in rounds if result.round_number <= last_record.round_number]
+    results = [result for result in rounds if parent is None or result.round_number > parent.round_number]
     versions = [result.version for result in results if result.version is not None]
     expected_versions = await archive.get_versions(first_version, last_record.version)
-    parent = await archive.get_version(first_version - 1) if first_version else None
     audit = _Audit(archive, results, parent)
-    audit.violations += invariants.check_round_sequence(results)
+    audit.violations += invariants.check_round_sequence(rounds)
     if versions[: len(expected_versions)] != expected_versions:
         audit.violations.append("the rounds' results and the list of versions differ")
     # Retention deletes the payloads within a few rounds, so they are read first.
-    recomputed_versions = await audit.recompute_retained_versions()
+    retained_versions = await archive.list_retained_versions(versions)
+    recomputed_versions = await audit.recompute_retained_versions(retained_versions)
     for key in await archive.list_damaged_blobs(audit.verified_keys):
         audit.violations.append(f"blob {key} is missing or corrupt")
     await audit.check_records()
@@ -63,6 +73,7 @@ async def audit_federation(
         update_count=audit.update_count,
         rebuilt_version_count=rebuilt_version_count,
         recomputed_versions=tuple(recomputed_versions),
+        skipped_versions=tuple(audit.skipped_versions),
         violations=tuple(audit.violations),
     )
 
@@ -83,6 +94,7 @@ class _Audit:
         self._specifications: dict[int, SpecificationReference | None] = {}
         """The reference in each intact manifest, by version."""
         self.violations: list[str] = []
+        self.skipped_versions: list[int] = []
         self.verified_keys: set[BlobKey] = set()
         self.update_count = 0
 
@@ -147,7 +159,7 @@ class _Audit:
             self.violations.append(f"version {versions[rebuilt_count].version} cannot be rebuilt: {error}")
         return rebuilt_count
 
-    async def recompute_retained_versions(self) -> list[int]:
+    async def recompute_retained_versions(self, retained_versions: Container[int]) -> list[int]:
         """Aggregate each version again, newest first, while its inputs are retained."""
         recomputed_versions: list[int] = []
         for result in reversed(self._results):
@@ -158,13 +170,18 @@ class _Audit:
                 if (await self._archive.read_manifest(result.version)).is_migration:
                     continue
                 input_keys = await recompute_version(self._archive, result, parent)
+            except OutdatedPlanError:
+                break
             except _MISMATCH_ERRORS as error:
                 self.violations.append(f"{_describe_round(result)} cannot be recomputed: {error}")
                 break
-            if not input_keys:
+            if input_keys:
+                self.verified_keys.update(input_keys)
+                recomputed_versions.insert(0, result.version.version)
+            elif result.version.version in retained_versions:
+                self.skipped_versions.insert(0, result.version.version)
+            else:
                 break
-            self.verified_keys.update(input_keys)
-            recomputed_versions.insert(0, result.version.version)
         return recomputed_versions
 
 

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from mtfed.admin.archive import Archive
 from mtfed.admin.client import AdminClient
+from mtfed.admin.invariants import check_round_sequence
 from mtfed.aggregation.ranking import VersionRanking
 from mtfed.protocol.base import Struct, decode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind, MetadataDump
@@ -131,6 +132,7 @@ async def create_backup(client: AdminClient, directory: Path) -> BackupSummary:
     with lock_directory(directory):
         dump = await client.dump_metadata()
         history = OfflineArchive(dump, [])
+        await _verify_history(client, history)
         _check_destination(directory, history)
         blobs = BlobStore(directory / BLOB_DIRECTORY_NAME)
         permanent_keys = seed.list_referenced_blobs(dump)
@@ -149,6 +151,24 @@ async def create_backup(client: AdminClient, directory: Path) -> BackupSummary:
         copied_bytes=sum(sizes.values()),
         verified_blob_count=sum(size == 0 for size in sizes.values()),
     )
+
+
+async def _verify_history(client: AdminClient, history: OfflineArchive) -> None:
+    """Raise `VerificationError` for metadata that could not be restored, before it replaces any that can."""
+    await client.verify_versions(history.versions)
+    violations = list(check_round_sequence(history.results))
+    if [record.version for record in history.versions] != list(range(len(history.versions))):
+        violations.append("the versions are not consecutive")
+    if seed.get_round(history.dump).latest != history.versions[-1]:
+        violations.append("the latest version is not the last recorded one")
+    for record in history.versions:
+        stored = history.dump.entries.get(records.format_history_key(records.VERSION_PREFIX, record.version))
+        if stored is None or decode(stored, VersionRecord) != record:
+            violations.append(f"the two records of version {record.version} differ")
+    if violations:
+        raise VerificationError(
+            f"the cluster's history is corrupt, so nothing was backed up: {violations[0]}"
+        )
 
 
 def _check_destination(directory: Path, history: OfflineArchive) -> None:

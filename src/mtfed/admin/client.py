@@ -75,13 +75,14 @@ class AdminClient(Archive):
     async def invite_site(self, site_id: str) -> Invitation:
         """Register a one-time token for `site_id`. Only the token's hash reaches the cluster."""
         token = secrets.token_bytes(32)
+        token_hash = hash_bytes(token)
         request = admin_api.InviteRequest(
-            site_id=validate_new_name("site ID", site_id), token_hash=hash_bytes(token)
+            site_id=validate_new_name("site ID", site_id), token_hash=token_hash
         )
         round_number = (await self.execute_command(admin_api.INVITE, request)).last_round_number
         record_invitation(
             self._directory,
-            IssuedInvitation(site_id=site_id, round_number=round_number, token_hash=request.token_hash),
+            IssuedInvitation(site_id=site_id, round_number=round_number, token_hash=token_hash),
         )
         return Invitation(
             federation_id=self.configuration.federation_id,
@@ -90,6 +91,12 @@ class AdminClient(Archive):
             token=token,
             urls=self._advertised_urls,
             ca_certificate=self._directory.ca_certificate.read_text(encoding="ascii"),
+        )
+
+    async def void_invitation(self, site_id: str) -> None:
+        """Void the site's unused invitation. Its current key stays valid."""
+        await self.execute_command(
+            admin_api.INVITE, admin_api.InviteRequest(site_id=site_id, token_hash=None)
         )
 
     async def revoke_site(self, site_id: str) -> None:
@@ -233,6 +240,19 @@ class AdminClient(Archive):
             if error.code is ErrorCode.NOT_FOUND:
                 return None
             raise
+
+    async def list_retained_versions(self, records: Sequence[VersionRecord]) -> list[int]:
+        """They are the last `retained_round_count` of this epoch, or fewer just after that was raised."""
+        status, versions = await self.get_status(), list[int]()
+        count = status.settings.retained_round_count
+        for record in reversed(records):
+            if record.version <= status.latest.version - count or record.epoch != status.epoch:
+                break
+            versions.append(record.version)
+            if record.version:  # The setting at this commit decided which older versions were kept.
+                earlier_count = (await self.read_manifest(record)).settings.retained_round_count
+                count = min(count, status.latest.version - record.version + earlier_count)
+        return versions
 
     async def list_damaged_blobs(self, verified_keys: Container[BlobKey]) -> list[BlobKey]:
         """The payloads of the latest version are always retained, unless it predates a restore."""

@@ -8,8 +8,8 @@ from mtfed.admin.certificates import CertificateAuthority
 from mtfed.protocol.base import Digest, PositiveCount, Struct, decode, encode
 from mtfed.protocol.cluster import MetadataStoreKind, ReplicaAddress
 from mtfed.protocol.configuration import format_toml, read_toml
-from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.trust import TrustChain
+from mtfed.protocol.errors import ConfigurationError, VerificationError
+from mtfed.protocol.trust import TrustChain, follow_chain
 from mtfed.storage.files import write_atomically
 
 ADMIN_DIRECTORY_NAME = "admin"
@@ -99,6 +99,22 @@ class AdminDirectory:
         return (
             decode(self.trust_chain.read_bytes(), TrustChain) if self.trust_chain.exists() else TrustChain()
         )
+
+    def merge_trust_chain(self, saved_chain: TrustChain) -> TrustChain:
+        """Return the longer of this directory's chain and a backup's, or raise `VerificationError`.
+
+        The backup's is longer after an interrupted rotation, whose record this directory's CA has signed.
+        """
+        chain = self.read_trust_chain()
+        shorter, longer = sorted((chain, saved_chain), key=lambda item: item.generation)
+        ca_certificate = self.ca_certificate.read_text(encoding="ascii")
+        is_signed = follow_chain(longer, trusted=chain.latest, ca_certificate=ca_certificate) == longer.latest
+        if longer.records[: shorter.generation] != shorter.records or not is_signed:
+            raise VerificationError(
+                f"the saved rotations of the credentials are not those of {self.root}, "
+                "and its certificate authority has not signed them"
+            )
+        return longer
 
     def write_trust_chain(self, chain: TrustChain) -> None:
         write_atomically(self.trust_chain, encode(chain))

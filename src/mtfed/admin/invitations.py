@@ -10,6 +10,7 @@ from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.site_api import Invitation
 from mtfed.storage.files import create_directory, write_atomically
+from mtfed.storage.seed import get_sites
 
 _COLUMN_SEPARATORS = frozenset(',;\t"')
 _HEADERS = frozenset({"site", "sites", "siteid", "sitename", "id", "name", "hospital", "hospitals"})
@@ -39,6 +40,12 @@ def assign_paths(site_ids: Iterable[str], output_directory: Path) -> dict[str, P
         if other_id != site_id:
             raise ConfigurationError(f"the site IDs {other_id} and {site_id} differ only in letter case")
     return {site_id: output_directory / f"{site_id}.invitation.json" for site_id in spellings.values()}
+
+
+async def list_enrolled_sites(client: AdminClient) -> set[str]:
+    """Return the sites that can take part without a new invitation."""
+    sites = get_sites(await client.dump_metadata())
+    return {site_id for site_id, site in sites.items() if site.public_key and not site.has_departed}
 
 
 async def write_invitations(client: AdminClient, paths: Mapping[str, Path]) -> None:

@@ -17,16 +17,17 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RequestError, RoundRefusedError, VerificationError
 from mtfed.protocol.learning import LearningState
 from mtfed.protocol.manifest import Manifest, RoundResult, VersionRecord
-from mtfed.protocol.rounds import OutdatedPlanError, Receipt, RoundPlan, decode_plan
+from mtfed.protocol.rounds import Receipt, RoundPlan, decode_plan
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.records import get_optimizer_key, get_plan_key, get_update_key
 
 
 async def recompute_version(archive: Archive, result: RoundResult, parent: VersionRecord) -> list[BlobKey]:
-    """Return the inputs that reproduce the version, or none if one is gone or its plan is outdated.
+    """Return the inputs that reproduce the version, or none if one is gone.
 
-    Raise `VerificationError` if they give another manifest. The inputs are first copied to a temporary
-    directory, which bounds memory and the time in which retention could delete one.
+    Raise `VerificationError` if they give another manifest, and `OutdatedPlanError` for an earlier release's
+    round. The inputs are first copied to a temporary directory, which bounds memory and the time in which
+    retention could delete one.
     """
     assert result.version is not None
     manifest = await archive.read_manifest(result.version)
@@ -38,16 +39,14 @@ async def recompute_version(archive: Archive, result: RoundResult, parent: Versi
     with tempfile.TemporaryDirectory(prefix="mtfed-audit-") as directory:
         inputs = BlobStore(Path(directory))
         sizes = await copy_blobs(archive, inputs, optional=keys)
-        if sizes.keys() != set(keys):
+        plan_path = inputs.get_path(get_plan_key(result))
+        plan = decode_plan(plan_path.read_bytes()) if plan_path.exists() else None
+        if plan is None or sizes.keys() != set(keys):
             return []
 
         def read_payload(receipt: Receipt) -> bytes:
             return inputs.get_path(get_update_key(receipt)).read_bytes()
 
-        try:
-            plan = decode_plan(inputs.get_path(get_plan_key(result)).read_bytes())
-        except OutdatedPlanError:
-            return []
         try:
             await asyncio.to_thread(_check_summaries, definition, plan, manifest, read_payload)
             aggregate = await asyncio.to_thread(

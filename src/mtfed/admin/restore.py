@@ -10,9 +10,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from mtfed.admin.backup import OfflineArchive, list_temporary_blobs
-from mtfed.admin.directory import ADMIN_DIRECTORY_NAME, AdminConfiguration, AdminDirectory, get_pending_path
+from mtfed.admin.directory import ADMIN_DIRECTORY_NAME, AdminConfiguration, AdminDirectory
 from mtfed.admin.provisioning import select_metadata_store, stage_directories, write_replica_directory
 from mtfed.admin.revocations import reapply_revocations
+from mtfed.admin.rotation import finish_published_rotation
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import (
     MetadataDump,
@@ -59,13 +60,8 @@ async def restore_cluster(
             metadata_store=select_metadata_store(addresses) if addresses else previous.metadata_store,
             replicas=tuple(addresses) or previous.replicas,
         )
-        trust_chain = admin.read_trust_chain()
-        saved_chain = seed.get_trust_chain(archive.dump)
-        if trust_chain.records[: saved_chain.generation] != saved_chain.records:
-            raise ConfigurationError(
-                f"{admin_directory} has credentials that were rotated before the data was saved; "
-                "use the administration directory that rotated them"
-            )
+        trust_chain = admin.merge_trust_chain(seed.get_trust_chain(archive.dump))
+        finish_published_rotation(admin, trust_chain, is_drill=is_drill)
         dump = await _renew_signatures(archive, admin, trust_chain.latest)
         restored_dump, new_blobs = seed.create_restored_dump(
             reapply_revocations(admin, dump), epoch=configuration.epoch, trust_chain=trust_chain
@@ -104,10 +100,7 @@ async def _renew_signatures(
     definition = await archive.get_definition()
     signing_key = Ed25519PrivateKey.from_private_bytes(admin.signing_key.read_bytes())
     if signing_key.public_key().public_bytes_raw() != (trust or definition).public_key:
-        raise ConfigurationError(
-            f"{admin.signing_key} is not the signing key in force; if a rotation was interrupted, "
-            f"replace it with {get_pending_path(admin.signing_key)}"
-        )
+        raise ConfigurationError(f"{admin.signing_key} is not the signing key in force")
     entries = dict(archive.dump.entries)
     versions: list[VersionRecord] = []
     for result in archive.results:

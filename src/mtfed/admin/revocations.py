@@ -13,44 +13,68 @@ from mtfed.admin.directory import AdminDirectory
 from mtfed.protocol.base import Count, Digest, Name, Struct, T, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.configuration import format_toml, read_toml
-from mtfed.storage.files import synchronize_path, write_atomically
+from mtfed.storage.files import write_atomically
 from mtfed.storage.records import SITE_PREFIX, SiteRecord
 from mtfed.storage.seed import get_round, get_sites
 
 
 class Revocation(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     site_id: Name
     round_number: Count
     """The cluster's last round just after the revocation. Round numbers also rise across epochs."""
+    token_hash: Digest | None = None
+    """From version 2: that of the site's newest invitation, which may have the same `round_number`."""
+
+    def follows_invitation(self, invitation: "IssuedInvitation") -> bool:
+        return self.round_number > invitation.round_number or self.token_hash == invitation.token_hash
 
 
 class IssuedInvitation(Struct, frozen=True, kw_only=True):
-    """A site's newest invitation. A later revocation deletes it."""
+    """A site's newest invitation."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
     site_id: Name
     round_number: Count
     token_hash: Digest
+    earlier_token_hashes: tuple[Digest, ...] = ()
+    """From version 2. They identify an outdated record of the site, even with a higher round number."""
 
 
 def record_invitation(admin: AdminDirectory, invitation: IssuedInvitation) -> None:
-    write_atomically(
-        _get_record_path(admin.invitation_directory, invitation.site_id), format_toml(invitation)
-    )
+    path = _get_record_path(admin.invitation_directory, invitation.site_id)
+    if path.exists():
+        earlier = read_toml(path, IssuedInvitation)
+        invitation = replace(
+            invitation, earlier_token_hashes=(*earlier.earlier_token_hashes, earlier.token_hash)
+        )
+    write_atomically(path, format_toml(invitation))
 
 
 def record_revocation(admin: AdminDirectory, revocation: Revocation) -> None:
+    """The record alone voids the invitation, because a copy of the directory may keep a deleted file."""
+    path = _get_record_path(admin.invitation_directory, revocation.site_id)
+    if path.exists():
+        revocation = replace(revocation, token_hash=read_toml(path, IssuedInvitation).token_hash)
     write_atomically(
         _get_record_path(admin.revocation_directory, revocation.site_id), format_toml(revocation)
     )
-    if (path := _get_record_path(admin.invitation_directory, revocation.site_id)).exists():
-        path.unlink()
-        synchronize_path(path.parent)
+
+
+def list_valid_invitations(admin: AdminDirectory) -> list[IssuedInvitation]:
+    """Return each site's newest invitation, unless a revocation has followed it."""
+    revocations = {item.site_id: item for item in _read_records(admin.revocation_directory, Revocation)}
+    return [
+        invitation
+        for invitation in _read_records(admin.invitation_directory, IssuedInvitation)
+        if not (
+            (revocation := revocations.get(invitation.site_id)) and revocation.follows_invitation(invitation)
+        )
+    ]
 
 
 def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDump:
-    """Return `dump` without the keys that may have been revoked or replaced since it was taken.
+    """Return `dump` without the keys and invitations that may have been revoked or used since it was taken.
 
     A site that has enrolled since is left without a key, and registers it again with its enrollment proof.
     Any site may have spent its privacy budget since, so each counts as having registered.
@@ -61,14 +85,26 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
         site_id: _apply_invitation(site, site.unused_token_hash) if site.unused_token_hash else site
         for site_id, site in dumped_sites.items()
     }
+    token_hashes = {
+        name: site.unused_token_hash or site.used_token_hash for name, site in dumped_sites.items()
+    }
+    # A cluster whose disks were rolled back reaches a later round without the changes that it has lost.
+    known_sites = {
+        item.site_id
+        for item in _read_records(admin.invitation_directory, IssuedInvitation)
+        if token_hashes.get(item.site_id) in (None, item.token_hash, *item.earlier_token_hashes)
+    }
+    invitations = {item.site_id: item for item in list_valid_invitations(admin)}
     for revocation in _read_records(admin.revocation_directory, Revocation):
+        site_id = revocation.site_id
+        is_in_force = site_id in known_sites and site_id not in invitations
         # A site that `dump` lacks gets a record too, because the number of records decides the masking.
-        if revocation.round_number >= round_number or revocation.site_id not in sites:
-            sites[revocation.site_id] = sites.get(revocation.site_id, SiteRecord()).mark_revoked()
-    for invitation in _read_records(admin.invitation_directory, IssuedInvitation):
-        if invitation.round_number >= round_number:
-            site = dumped_sites.get(invitation.site_id, SiteRecord())
-            sites[invitation.site_id] = _apply_invitation(site, invitation.token_hash)
+        if revocation.round_number >= round_number or is_in_force or site_id not in sites:
+            sites[site_id] = sites.get(site_id, SiteRecord()).mark_revoked()
+    for site_id, invitation in invitations.items():
+        is_missing = site_id in known_sites and token_hashes.get(site_id) != invitation.token_hash
+        if invitation.round_number >= round_number or is_missing:
+            sites[site_id] = _apply_invitation(dumped_sites.get(site_id, SiteRecord()), invitation.token_hash)
     entries = {
         SITE_PREFIX + site_id: encode(replace(site, has_registered=True)) for site_id, site in sites.items()
     }
@@ -76,12 +112,22 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
 
 
 def _apply_invitation(site: SiteRecord, token_hash: Digest) -> SiteRecord:
-    if token_hash == site.used_token_hash and site.unused_token_hash is None:
-        return site
-    keyless = SiteRecord(label_counts=site.label_counts, budget_spending=site.budget_spending)
-    if token_hash in (site.used_token_hash, site.unused_token_hash):
-        return replace(keyless, unused_token_hash=site.unused_token_hash)
-    return replace(keyless, used_token_hash=token_hash)
+    """Treat the site's newest invitation as used, by a key that only an enrollment proof can name."""
+    if token_hash == site.used_token_hash:
+        if site.unused_token_hash is None:
+            return site
+        token_hash = site.unused_token_hash
+    is_member = not (site.is_revoked or site.is_suspended)
+    return replace(
+        site,
+        public_key=None,
+        is_revoked=False,
+        is_suspended=False,
+        revoked_at=None,
+        unused_token_hash=None,
+        used_token_hash=token_hash,
+        label_counts=site.label_counts if is_member else {},
+    )
 
 
 def _get_record_path(directory: Path, site_id: str) -> Path:

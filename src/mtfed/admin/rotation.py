@@ -2,13 +2,14 @@
 
 Each rotation first stores its new secret beside the current one, and replaces the current one only after
 the cluster has published the change. A rotation that was interrupted is therefore finished by repeating it.
+A copy of the directory may have that secret by then, so the repetition goes on to replace it as well.
 """
 
 import asyncio
 import contextlib
 import secrets
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 from mtfed.admin.certificates import CertificateAuthority
 from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import AdminDirectory, create_token, get_pending_path
+from mtfed.admin.revocations import list_valid_invitations
 from mtfed.protocol import trust
 from mtfed.protocol.base import Digest, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, Service
@@ -25,20 +27,32 @@ from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, U
 from mtfed.protocol.trust import TrustChain, TrustRecord
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage.files import lock_directory, replace_durably, write_atomically
+from mtfed.storage.seed import get_sites
 
 _RESTART_TIMEOUT_SECONDS = 600.0
 _POLL_SECONDS = 0.25
 
 
-async def rotate_token(admin_directory: Path) -> None:
-    """Replace the administration token. A majority of the replicas must be ready."""
+async def rotate_token(admin_directory: Path) -> list[str]:
+    """Replace the administration token. A majority of the replicas must be ready.
+
+    A thief of the former one may have issued invitations, so void each unused one that `admin_directory`
+    has no record of, and return the sites of those.
+    """
+    site_ids = []
     async with _start_rotation(admin_directory) as rotation:
         path = rotation.admin.token
-        token_hash = hash_bytes(_prepare_secret(path, create_token).strip())
-        if rotation.current.admin_token_hash != token_hash:
-            await rotation.publish_record(replace(rotation.current, admin_token_hash=token_hash))
-        await rotation.synchronize_replicas()
-        replace_durably(get_pending_path(path), path)
+        for token in _iterate_secrets(path, create_token):
+            if rotation.current.admin_token_hash != (token_hash := _hash_token(token)):
+                await rotation.publish_record(replace(rotation.current, admin_token_hash=token_hash))
+            await rotation.synchronize_replicas()
+            own_hashes = {invitation.token_hash for invitation in list_valid_invitations(rotation.admin)}
+            for site_id, site in get_sites(await rotation.client.dump_metadata()).items():
+                if site.unused_token_hash not in {None, *own_hashes}:
+                    await rotation.client.void_invitation(site_id)
+                    site_ids.append(site_id)
+            replace_durably(get_pending_path(path), path)
+    return site_ids
 
 
 async def rotate_signing_key(admin_directory: Path) -> int:
@@ -46,14 +60,13 @@ async def rotate_signing_key(admin_directory: Path) -> int:
     async with _start_rotation(admin_directory) as rotation:
         await rotation.require_all_replicas()
         path = rotation.admin.signing_key
-        private_key = _prepare_secret(path, lambda: secrets.token_bytes(32))
-        public_key = Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
-        if rotation.current.public_key != public_key:
-            for address in rotation.addresses:
-                await rotation.install_file(address, "next_signing_key", private_key)
-            await _publish_signing_key(rotation, public_key)
-        await rotation.synchronize_replicas()
-        replace_durably(get_pending_path(path), path)
+        for private_key in _iterate_secrets(path, lambda: secrets.token_bytes(32)):
+            if rotation.current.public_key != (public_key := _derive_public_key(private_key)):
+                for address in rotation.addresses:
+                    await rotation.install_file(address, "next_signing_key", private_key)
+                await _publish_signing_key(rotation, public_key)
+            await rotation.synchronize_replicas()
+            replace_durably(get_pending_path(path), path)
         return rotation.current.retired_keys[-1].last_version
 
 
@@ -61,6 +74,13 @@ async def rotate_authority(
     admin_directory: Path, *, report_progress: ProgressCallback = ignore_progress
 ) -> None:
     """Replace the CA and every replica's certificate. Each replica restarts twice, one at a time."""
+    path = AdminDirectory(admin_directory).ca_key
+    # Each CA needs a client of its own, which trusts it.
+    for _ in range(1 + get_pending_path(path).exists()):
+        await _rotate_authority_once(admin_directory, report_progress)
+
+
+async def _rotate_authority_once(admin_directory: Path, report_progress: ProgressCallback) -> None:
     async with _start_rotation(admin_directory) as rotation:
         await rotation.require_all_replicas()
         rotation.client.report_progress = report_progress
@@ -75,9 +95,56 @@ async def rotate_authority(
             await rotation.publish_record(replace(rotation.current, ca_certificate=certificate.decode()))
         await rotation.synchronize_replicas()
         await rotation.install_ca_file(certificate, "Removing the former CA")
-        write_atomically(admin.ca_certificate, certificate, mode=0o644)
-        replace_durably(get_pending_path(admin.ca_key), admin.ca_key)
-        admin.write_dashboard_certificate()
+        _install_pending_authority(admin, certificate)
+
+
+def finish_published_rotation(admin: AdminDirectory, chain: TrustChain, *, is_drill: bool) -> None:
+    """Put the secrets of `chain` in force in `admin`, for a cluster that was lost during their rotation."""
+    if (record := chain.latest) is None:
+        return
+    tests: dict[Path, Callable[[bytes], bool]] = {
+        admin.token: lambda secret: record.admin_token_hash in (None, _hash_token(secret)),
+        admin.signing_key: lambda secret: record.public_key == _derive_public_key(secret),
+        admin.ca_key: lambda secret: (
+            record.ca_certificate.encode() == CertificateAuthority.parse_pem(secret).serialize_certificate()
+        ),
+    }
+    outdated_paths = [path for path, is_in_force in tests.items() if not is_in_force(path.read_bytes())]
+    for path in outdated_paths:
+        if not (get_pending_path(path).exists() and tests[path](get_pending_path(path).read_bytes())):
+            raise ConfigurationError(
+                f"{admin.root} has credentials that were rotated before the data was saved, such as "
+                f"{path.name}; use the administration directory that rotated them"
+            )
+    if is_drill and outdated_paths:
+        raise ConfigurationError(f"the rotation of {outdated_paths[0]} was interrupted; repeat it first")
+    if not is_drill:
+        admin.write_trust_chain(chain)
+    for path in outdated_paths:
+        if path == admin.ca_key:
+            _install_pending_authority(admin, record.ca_certificate.encode())
+        else:
+            replace_durably(get_pending_path(path), path)
+
+
+def _install_pending_authority(admin: AdminDirectory, certificate: bytes) -> None:
+    write_atomically(admin.ca_certificate, certificate, mode=0o644)
+    replace_durably(get_pending_path(admin.ca_key), admin.ca_key)
+    admin.write_dashboard_certificate()
+
+
+def _hash_token(contents: bytes) -> Digest:
+    return hash_bytes(contents.decode("utf-8-sig").strip().encode())
+
+
+def _derive_public_key(private_key: bytes) -> bytes:
+    return Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
+
+
+def _iterate_secrets(path: Path, create_secret: Callable[[], bytes]) -> Iterator[bytes]:
+    """Yield the secret of an interrupted rotation, if any, and then a new one. The caller installs each."""
+    for _ in range(1 + get_pending_path(path).exists()):
+        yield _prepare_secret(path, create_secret)
 
 
 def _prepare_secret(path: Path, create_secret: Callable[[], bytes]) -> bytes:

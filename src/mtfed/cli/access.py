@@ -58,11 +58,14 @@ def run_with_client(admin_directory: Path, operation: "Callable[[AdminClient], A
 @asynccontextmanager
 async def open_archive(admin_directory: Path, backup_directory: Path | None) -> AsyncIterator["Archive"]:
     """Yield the backup if `backup_directory` is set, and otherwise the cluster."""
+    from mtfed.admin.authentication import authenticate_backup
     from mtfed.admin.backup import open_backup
     from mtfed.admin.client import AdminClient
 
     if backup_directory is not None:
-        yield open_backup(backup_directory)
+        archive = open_backup(backup_directory)
+        await authenticate_backup(archive, admin_directory)
+        yield archive
     else:
         async with AdminClient(admin_directory) as client:
             yield client

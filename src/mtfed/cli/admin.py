@@ -80,7 +80,9 @@ def invite_sites(
     site_ids: Annotated[
         list[str] | None, typer.Argument(metavar="SITE...", help="The sites' IDs.", show_default=False)
     ] = None,
-    sites_file: Annotated[Path | None, typer.Option(help="A text file with one site ID per line.")] = None,
+    sites_file: Annotated[
+        Path | None, typer.Option(help="A text file with one site ID per line. Enrolled sites are skipped.")
+    ] = None,
     output_directory: Annotated[
         Path, typer.Option(help="Receives SITE.invitation.json for each site.")
     ] = Path(),
@@ -90,7 +92,7 @@ def invite_sites(
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Write a one-time invitation for each new site, or for one that needs a new key."""
-    from mtfed.admin.invitations import assign_paths, read_site_ids, write_invitations
+    from mtfed.admin.invitations import assign_paths, list_enrolled_sites, read_site_ids, write_invitations
 
     paths = assign_paths(
         [*(site_ids or ()), *(read_site_ids(sites_file) if sites_file else ())], output_directory
@@ -101,6 +103,16 @@ def invite_sites(
         if len(paths) > 1:
             raise ConfigurationError(f"--output takes one site, not {len(paths)}; use --output-directory")
         paths = dict.fromkeys(paths, output_directory / output_path)
+    if sites_file is not None:
+        # An unused invitation is a second credential, and makes a restore distrust the site's key.
+        skipped_ids = (paths.keys() & run_with_client(admin_directory, list_enrolled_sites)) - set(
+            site_ids or ()
+        )
+        paths = {site_id: path for site_id, path in paths.items() if site_id not in skipped_ids}
+        if skipped_ids:
+            print_line(f"Skipped {len(skipped_ids)} enrolled sites. To replace a key, give its site as SITE.")
+        if not paths:
+            return
     run_with_client(admin_directory, lambda client: write_invitations(client, paths))
     site_id, path = next(iter(paths.items()))
     if len(paths) == 1:

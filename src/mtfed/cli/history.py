@@ -13,7 +13,7 @@ from mtfed.cli.access import (
     open_archive,
 )
 from mtfed.cli.output import JsonOption, print_json, print_line, print_warning, show_progress
-from mtfed.protocol.errors import ConfigurationError, VerificationError
+from mtfed.protocol.errors import ConfigurationError, UnavailableError, VerificationError
 
 
 @make_synchronous
@@ -57,7 +57,7 @@ async def audit_history(
 ) -> None:
     """Verify the manifest chain and the signatures, rebuild each version and recompute the retained ones.
 
-    The exit status is 1 if anything does not match.
+    The exit status is 1 if anything does not match, or if a retained version could not be recomputed.
     """
     from mtfed.admin.audit import audit_federation
 
@@ -75,7 +75,12 @@ async def audit_history(
         print_line(f"  Versions recomputed from their retained updates: {recomputed or 'none'}")
         for violation in report.violations:
             print_line(f"Violation: {violation}", style="red")
-        if not report.violations:
+        if not report.violations and not report.skipped_versions:
             print_line("The audit passed.", style="green")
     if report.violations:
         raise VerificationError(f"the audit failed; violations: {len(report.violations)}")
+    if report.skipped_versions:
+        raise UnavailableError(
+            f"the audit is incomplete: the updates of version {', '.join(map(str, report.skipped_versions))} "
+            "were gone before it could recompute them. At a fast pace, run `mtfed admin pause` first"
+        )

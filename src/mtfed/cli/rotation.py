@@ -70,6 +70,11 @@ def rotate_token(admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY
     """Replace the administration token, which also ends every dashboard session."""
     from mtfed.admin import rotation
 
-    asyncio.run(rotation.rotate_token(admin_directory))
+    site_ids = asyncio.run(rotation.rotate_token(admin_directory))
     print_line(f"Rotated the token. The new one is in {admin_directory / 'token'}.", style="bold")
+    if site_ids:
+        print_line(
+            f"Voided the unused invitations that {admin_directory} has not issued: {', '.join(site_ids)}. "
+            "Invite a site again if its invitation was yours."
+        )
     print_line(_COPY_ADVICE.format(admin_directory))

@@ -31,7 +31,8 @@ class InviteRequest(Struct, frozen=True, kw_only=True):
     """Replaces the site's unused invitation. Its current key stays valid until it enrolls again."""
 
     site_id: Name
-    token_hash: Digest
+    token_hash: Digest | None
+    """None only voids it."""
 
 
 class RevokeRequest(Struct, frozen=True, kw_only=True):

@@ -134,5 +134,5 @@ def _pack_pairs(rows: Tensor) -> Tensor:
 
 
 def _create_tiles(rows: Tensor) -> Tensor:
-    rows = functional.pad(rows, (0, 0, 0, -len(rows) % LANE_COUNT))
+    rows = torch.cat([rows, rows.new_zeros(-len(rows) % LANE_COUNT, rows.shape[1])])
     return rows.reshape(len(rows) // LANE_COUNT, LANE_COUNT, rows.shape[1]).mT.contiguous()

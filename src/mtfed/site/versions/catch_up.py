@@ -82,10 +82,15 @@ class CatchUp:
         costs = self._get_snapshot_costs(base_version, latest)
         if base_version is None and not costs:
             self._missing_snapshots.clear()  # The next attempt asks for each of them again.
-        records = [latest]
+        records, snapshots = [latest], dict[int, VersionRecord]()
         while True:
             snapshot_version = choose_snapshot(base_version, costs, records)
             start_version = (base_version if snapshot_version is None else snapshot_version) or 0
+            if snapshot_version is not None and snapshot_version not in snapshots:
+                # A migration may have changed the size since, which the estimate does not know.
+                snapshots[snapshot_version] = await self._get_record(snapshot_version, records)
+                costs[snapshot_version] += snapshots[snapshot_version].snapshot_size - latest.snapshot_size
+                continue
             if (count := min(records[0].version - start_version - 1, MAXIMUM_VERSION_COUNT)) <= 0:
                 break
             records[:0] = await self._client.list_versions(
@@ -94,7 +99,7 @@ class CatchUp:
         if snapshot_version is None:
             await self._follow_steps(records)
         else:
-            await self._install_snapshot(await self._get_record(snapshot_version, records))
+            await self._install_snapshot(snapshots[snapshot_version])
         if self._store.has_version(latest):
             self._missing_snapshots.clear()
             shutil.rmtree(self._directory, ignore_errors=True)
@@ -151,7 +156,7 @@ class CatchUp:
         older_versions = (newest >> shift << shift for shift in range(newest.bit_length() + 1))
         costs = dict.fromkeys((newest, newest - SNAPSHOT_INTERVAL, *older_versions), latest.snapshot_size)
         for path in self._directory.glob("snapshot-*"):
-            costs[int(path.name.split("-")[1])] = max(0, latest.snapshot_size - path.stat().st_size)
+            costs[int(path.name.split("-")[1])] = latest.snapshot_size - path.stat().st_size
         lowest_version = 0 if base_version is None else base_version + 1
         return {
             version: cost

@@ -1,0 +1,12 @@
+# `audit` and `export` accepted a backup with a foreign signature
+
+**Found by** an independent test of recovery. An unsigned trust record in the backup named the forger's key.
+
+**Cause.** A backup's newest trust record was used without a check, and `admin/` was ignored.
+
+**Fix.** The definition and the chain are checked against `admin/`. Without that directory nothing can vouch for a
+rotation, because the definition does not name the authority, so only the definition's own key is accepted.
+
+**Cost.** Reading a backup needs `admin/` once the signing key has been rotated.
+
+**Test.** `test_a_backup_cannot_vouch_for_its_own_signing_key`.
