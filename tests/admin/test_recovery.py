@@ -103,7 +103,8 @@ def test_restore_reapplies_only_revocations_that_may_be_newer(backup, round_offs
         record_revocation(admin, Revocation(site_id=site_id, round_number=BACKUP_VERSION + round_offset))
     dump = open_backup(backup.directory).dump
     entries = reapply_revocations(admin, dump).entries
-    assert entries.keys() == dump.entries.keys()
+    assert entries.keys() == dump.entries.keys() | {f"{SITE_PREFIX}invited-later"}
+    assert decode(entries[f"{SITE_PREFIX}invited-later"], SiteRecord).is_revoked  # It counts for masking.
     assert decode(entries[f"{SITE_PREFIX}alpha"], SiteRecord).is_revoked == is_revoked
 
 

@@ -203,6 +203,7 @@ class _Replica:
             committer,
             migrator,
             aggregator.holder_history,
+            alerts,
         )
         self._create_maintenance = functools.partial(
             Maintenance,

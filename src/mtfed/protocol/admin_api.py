@@ -156,6 +156,8 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     free_disk_bytes: Count | None = None
     certificate_days_remaining: float | None = None
     alerts: tuple[str, ...] = ()
+    has_round_failure: bool = False
+    """Whether it cannot advance the round, for the reason in `alerts`."""
 
 
 class ClusterStatus(Struct, frozen=True, kw_only=True):
@@ -176,7 +178,7 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     refusal_reason: RefusalReason | None = None
     """That of the last refused round."""
     is_stalled: bool = False
-    """Whether too few sites are able to meet the encoder quorum, or several rounds in a row were refused."""
+    """Whether too few sites take part, several rounds in a row were refused, or the leader cannot work."""
     alerts: tuple[str, ...] = ()
     """Conditions of the sites and rounds. Each replica has its own alerts besides."""
     has_pending_migration: bool = False

@@ -99,6 +99,7 @@ class AdminRoutes:
     async def _exclude_absent(self, view: ClusterView, _: Empty) -> Change:
         if self._monitor.get_context().is_recovering:
             raise UnavailableError("running sites may still be reconnecting to this replica")
+        await self._monitor.synchronize_table()
         sites = await self._status.list_site_statuses()
         counted_tasks = quorums.select_counted_tasks(view.sites, view.settings, view.round)
         absent_ids = (site.site_id for site in sites if not site.is_available)

@@ -95,6 +95,9 @@ class StatusReporter:
             if is_masked and record.quorums is not None:
                 stall = describe_missing_key_holders(sites)
             stall = stall or describe_stall(sites, plan, refused_round_count, refusal_reason)
+        for replica in replicas:
+            if replica.is_leader and replica.has_round_failure:
+                stall = f"training is stalled: the leader {replica.address.name} cannot advance the round"
         return ClusterStatus(
             name=self._history.definition.name,
             epoch=view.federation.epoch,

@@ -39,7 +39,7 @@ class Election:
         """Stop the heartbeats for long enough that another replica can take over."""
         if time.monotonic() >= self._resigned_until:
             _logger.warning("resigning as leader")
-            self._resigned_until = time.monotonic() + 1.5 * self._timeout_seconds
+        self._resigned_until = time.monotonic() + 1.5 * self._timeout_seconds
 
     async def run_election(self) -> NoReturn:
         conditions: dict[str, int] = {}

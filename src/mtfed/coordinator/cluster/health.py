@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import timedelta
 
-from mtfed.coordinator.alerts import Alerts
+from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.cluster.credentials import Credentials, get_remaining_validity
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.peers import Peers
@@ -71,5 +71,6 @@ class ReplicaHealth:
             free_disk_bytes=self.free_disk_bytes,
             certificate_days_remaining=get_remaining_validity(self._credentials.certificate)
             / timedelta(days=1),
+            has_round_failure=AlertKind.ROUND in self._alerts.messages,
             alerts=tuple(self._alerts.messages.values()),
         )

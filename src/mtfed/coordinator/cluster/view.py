@@ -86,7 +86,7 @@ class ClusterView:
         self._changed = Signal()
         self._timeout_seconds = timeout_seconds
         self._key_revisions: dict[str, int] = {}
-        self._changed_at = -math.inf
+        self.changed_at = -math.inf
         self._round_start = (-1, 0.0)
         self._next_read: asyncio.Task[None] | None = None
         self._synchronized_at = -math.inf
@@ -95,7 +95,7 @@ class ClusterView:
     @property
     def is_connected(self) -> bool:
         """Whether a change has arrived recently, or `confirm_connection` has shown that there was none."""
-        return time.monotonic() - self._changed_at < self._timeout_seconds
+        return time.monotonic() - self.changed_at < self._timeout_seconds
 
     @property
     def round_age_seconds(self) -> float:
@@ -197,8 +197,8 @@ class ClusterView:
         """Between rounds the leader's heartbeats are rarer than the timeout. A read needs no flush."""
         interval_seconds = self._timeout_seconds / 2
         while True:
-            await asyncio.sleep(max(self._changed_at + interval_seconds - time.monotonic(), RETRY_SECONDS))
-            if time.monotonic() >= self._changed_at + interval_seconds:
+            await asyncio.sleep(max(self.changed_at + interval_seconds - time.monotonic(), RETRY_SECONDS))
+            if time.monotonic() >= self.changed_at + interval_seconds:
                 with contextlib.suppress(UnavailableError):
                     await self.synchronize_revision()
                     self._advance_revision(self.revision)
@@ -207,7 +207,7 @@ class ClusterView:
         """Wake the waiters of `round_changed` when changes stop arriving, and when this task is cancelled."""
         try:
             while True:
-                await asyncio.sleep(self._changed_at + self._timeout_seconds - time.monotonic())
+                await asyncio.sleep(self.changed_at + self._timeout_seconds - time.monotonic())
                 if not self.is_connected:
                     self.round_changed.notify_waiters()
                     await self._changed.wait(self._timeout_seconds)
@@ -321,8 +321,8 @@ class ClusterView:
     def _advance_revision(self, revision: int) -> None:
         self.revision = revision
         if not self.is_connected:
-            self.outage_started_at, self.outage_ended_at = self._changed_at, time.monotonic()
-        self._changed_at = time.monotonic()
+            self.outage_started_at, self.outage_ended_at = self.changed_at, time.monotonic()
+        self.changed_at = time.monotonic()
         self._changed.notify_waiters()
 
 

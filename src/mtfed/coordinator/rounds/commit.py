@@ -17,10 +17,16 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator, OptimizerStateLostError
 from mtfed.coordinator.rounds.key_holders import ANSWER_REFUSAL_REASONS
-from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
-from mtfed.protocol.errors import ClassMinimumError, FaultySiteError, RefusalReason, RoundRefusedError
-from mtfed.protocol.manifest import Refusal, RoundResult, VersionRecord
+from mtfed.protocol.errors import (
+    ClassMinimumError,
+    FaultySiteError,
+    FormatError,
+    RefusalReason,
+    RoundRefusedError,
+)
+from mtfed.protocol.manifest import Manifest, Refusal, RoundResult, VersionRecord
 from mtfed.protocol.rounds import OutdatedPlanError, Receipt
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
@@ -61,6 +67,7 @@ class RoundCommitter:
         is_superseded, puts = False, {}
         try:
             aggregate = await self._aggregator.aggregate_round(record, receipts, answers)
+            _check_manifest(aggregate.manifest)
             result, blobs = self.prepare_version(result, record.latest, aggregate)
         except OutdatedPlanError as error:
             is_superseded = True
@@ -182,3 +189,11 @@ class RoundCommitter:
         )
         result = replace(result, refusal_hash=hash_bytes(encode(refusal)))
         return result, {records.get_refusal_key(result): encode(refusal)}
+
+
+def _check_manifest(manifest: Manifest) -> None:
+    """Only decoding checks a record's bounds, and an undecodable version would end every replica."""
+    try:
+        decode(encode(manifest), Manifest)
+    except FormatError as error:
+        raise RoundRefusedError(RefusalReason.NON_FINITE_AGGREGATE, str(error)) from error

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.planning import plan_round
 from mtfed.aggregation.protection import SitePolicy
+from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.election import Election
@@ -27,9 +28,9 @@ from mtfed.coordinator.rounds.key_holders import (
 )
 from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
-from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration
-from mtfed.protocol.errors import RefusalReason, UnavailableError
+from mtfed.protocol.errors import FormatError, MtfedError, RefusalReason, UnavailableError
 from mtfed.protocol.masking import KeyHolders
 from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
@@ -39,8 +40,14 @@ from mtfed.storage.records import COMMAND_COUNT_KEY, ROUND_KEY, SETTINGS_KEY, Ro
 _TICK_SECONDS = 0.2
 _IDLE_SECONDS = 5.0
 _LOGGED_SITE_COUNT = 20
+_STEP_TIMEOUT_FACTOR = 10
+"""As a multiple of `leader_timeout_seconds`."""
 
 _logger = logging.getLogger(__name__)
+
+
+class _InvalidPlanError(MtfedError):
+    """The settings give a plan that has a value out of range."""
 
 
 @dataclass
@@ -57,6 +64,7 @@ class RoundDriver:
     _committer: RoundCommitter
     _migrator: Migrator
     _holder_history: KeyHolderHistory
+    _alerts: Alerts
 
     def __post_init__(self) -> None:
         self._wait_times = round_logic.WaitTimes()
@@ -70,19 +78,40 @@ class RoundDriver:
             revision = self._view.revision
             try:
                 if self._election.is_leader:
-                    await self._advance_round()
+                    await self._supervise_step()
                 failing_since = None
+                self._alerts.update_alert(AlertKind.ROUND, None)
+            except _InvalidPlanError as error:  # Every replica would fail alike, so this one keeps its role.
+                self._alerts.update_alert(AlertKind.ROUND, f"{error}. Correct them with `mtfed admin apply`")
             except UnavailableError as error:
                 _logger.warning("cannot advance round %d: %s", self._view.round.round_number, error)
                 failing_since = failing_since or time.monotonic()
                 # The cause may be local, such as a full disk or a one-way partition.
-                has_failed_long = (
-                    time.monotonic() - failing_since > self._configuration.leader_timeout_seconds
-                )
-                if has_failed_long and self._peers.get_names():
-                    self._election.resign_leadership()
+                if time.monotonic() - failing_since > self._configuration.leader_timeout_seconds:
+                    self._report_failure(str(error))
                 await asyncio.sleep(RETRY_SECONDS)
             await self._view.wait_for_change(revision, self._get_sleep_seconds())
+
+    async def _supervise_step(self) -> None:
+        """Let another replica lead while a step hangs. The step continues, because it may only be slow."""
+
+        async def resign_repeatedly() -> NoReturn:
+            timeout_seconds = _STEP_TIMEOUT_FACTOR * self._configuration.leader_timeout_seconds
+            await asyncio.sleep(timeout_seconds)
+            while True:
+                self._report_failure(f"a step has taken over {timeout_seconds:g} s; check its disk and CPU")
+                await asyncio.sleep(RETRY_SECONDS)
+
+        watchdog = asyncio.create_task(resign_repeatedly())
+        try:
+            await self._advance_round()
+        finally:
+            watchdog.cancel()
+
+    def _report_failure(self, cause: str) -> None:
+        self._alerts.update_alert(AlertKind.ROUND, f"this replica cannot advance the round: {cause}")
+        if self._peers.get_names():
+            self._election.resign_leadership()
 
     def _get_sleep_seconds(self) -> float:
         """Any change of the view ends the sleep, so only decisions that depend on the time need a timer."""
@@ -105,6 +134,7 @@ class RoundDriver:
                     record, conditions | self._view.get_conditions(SETTINGS_KEY, COMMAND_COUNT_KEY)
                 )
             case RoundState.OPEN:
+                self._monitor.require_majority()
                 await self._seal_round(record, conditions)
             case RoundState.SEALED:
                 await self._finish_round(record, conditions)
@@ -114,6 +144,7 @@ class RoundDriver:
         settings = view.settings
         if view.get_seconds_to_next_round() != 0:
             return
+        self._monitor.require_majority()
         label_counts, is_masked = view.select_members()
         if len(label_counts) < round_logic.get_required_site_count(previous, settings, is_masked=is_masked):
             return
@@ -144,7 +175,7 @@ class RoundDriver:
             },
             retraining_count=settings.retraining_count or 0,
         )
-        encoded_plan = encode(plan)
+        encoded_plan = _encode_plan(plan)
         record = RoundRecord(
             round_number=plan.round_number,
             state=RoundState.OPEN,
@@ -178,12 +209,11 @@ class RoundDriver:
         expects_answer = False
         if (plan := await self._history.find_plan(record)) is not None:
             self._holder_history.last_terms = terms = plan.masking
-            waited_seconds = time.monotonic() - max(view.round_changed_at, view.outage_ended_at)
+            context = self._monitor.get_context()
+            waited_seconds = context.now - max(view.round_changed_at, context.outage_ended_at)
             if terms is not None and waited_seconds < compute_answer_timeout(terms):
-                answered_sites, monitor = [answer.site_id for answer in answers], self._monitor
-                expects_answer = can_answer(
-                    terms.key_holders, answered_sites, monitor.table, monitor.get_context()
-                )
+                answered_sites = [answer.site_id for answer in answers]
+                expects_answer = can_answer(terms.key_holders, answered_sites, self._monitor.table, context)
             is_short = needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers))
             if expects_answer and (is_short or answers == self._refused_answers):
                 return
@@ -239,3 +269,13 @@ class RoundDriver:
         if self._view.settings.migration_hash:
             return True  # The sites may be unable to train the model that it replaces.
         return len(self._view.receipts) < plan.quorums.encoder and self._view.has_lower_quorum()
+
+
+def _encode_plan(plan: RoundPlan) -> bytes:
+    """Only decoding checks a record's bounds, and no replica could read a plan that exceeds one."""
+    data = encode(plan)
+    try:
+        decode(data, RoundPlan)
+    except FormatError as error:
+        raise _InvalidPlanError(f"the settings give a value that is out of range ({error})") from error
+    return data

@@ -2,8 +2,10 @@
 
 import asyncio
 import importlib.metadata
+import math
 import secrets
 import time
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -26,19 +28,26 @@ _SILENT_CHECK_COUNT = 10
 """For a key holder. Unlike a time, a count does not include a pause of this replica."""
 _IDLE_INTERVAL_SECONDS = 3.0
 _RETRY_SECONDS = 1.0
+_SILENT_PEER_SECONDS = 1.0
+"""A peer that has sent nothing for this long may be unable to connect, so it is asked for its table."""
+_SYNCHRONIZATION_LIFETIME_SECONDS = 5.0
 _RELEASE = importlib.metadata.version("mtfed")
 
 
 class LivenessReport(Struct, frozen=True, kw_only=True):
+    sender: Name
     processes: tuple[ProcessRecord, ...]
     """Their times are relative to the creation of the report."""
     unreachable_peers: tuple[Name, ...] = ()
     """The receiver relays them to these replicas, which the sender cannot reach."""
+    requests_table: bool = False
 
 
 class LivenessResponse(Struct, frozen=True, kw_only=True):
     observer_id: int
     """It changes when the receiver restarts."""
+    processes: tuple[ProcessRecord, ...] = ()
+    """The receiver's whole table, if it was requested or the receiver cannot connect to the sender."""
 
 
 REPORT_LIVENESS = Endpoint("/v1/peer/liveness", LivenessReport, LivenessResponse)
@@ -72,17 +81,37 @@ class SiteMonitor:
         self._responding_peers: set[str] = set()
         """The peers that have answered a report since the last check."""
         self._checked = Signal()
+        self._contact_times: dict[str, float] = {}
+        self._synchronized_at = -math.inf
 
     def get_context(self) -> RoundContext:
         now, view = time.monotonic(), self._view
+        outage = (
+            (view.outage_started_at, view.outage_ended_at) if view.is_connected else (view.changed_at, now)
+        )
         return RoundContext(
             now=now,
             round_number=view.round.round_number,
             round_opened_at=now - view.round_age_seconds,
             latest_version=view.round.latest.version,
-            outage_started_at=view.outage_started_at,
-            outage_ended_at=view.outage_ended_at,
+            outage_started_at=outage[0],
+            outage_ended_at=outage[1],
         )
+
+    def require_majority(self) -> None:
+        """Raise `UnavailableError` if too few peers answer for the table to have every running site."""
+        if 1 + len(self._unreported_sites.keys() - self._unreachable_peers) < self._peers.majority:
+            names = ", ".join(sorted(self._unreachable_peers))
+            raise UnavailableError(f"replica {self._peers.name} cannot reach the peer ports of {names}")
+
+    async def synchronize_table(self) -> None:
+        """Merge the table of every peer that answers, or raise `UnavailableError` without a majority."""
+        if time.monotonic() > self._synchronized_at + _SYNCHRONIZATION_LIFETIME_SECONDS:
+            await asyncio.gather(
+                *(self._exchange_reports(name, [], requests_table=True) for name in self._unreported_sites)
+            )
+            self.require_majority()
+            self._synchronized_at = time.monotonic()
 
     def list_awaited_sites(self, plan: RoundPlan, context: RoundContext) -> list[str]:
         """Return the members that the open round waits for."""
@@ -163,12 +192,19 @@ class SiteMonitor:
             )
 
     async def merge_report(self, report: LivenessReport) -> LivenessResponse:
-        now = time.monotonic()
-        for process in report.processes:
-            self.table.merge_process(process.shift_times(now))
+        self._merge_processes(report.sender, report.processes)
         for name in self._unreported_sites.keys() & report.unreachable_peers:
             self._unreported_sites[name].update(item.site_id for item in report.processes)
-        return LivenessResponse(observer_id=self.table.observer_id)
+        sends_table = report.requests_table or report.sender in self._unreachable_peers
+        return LivenessResponse(
+            observer_id=self.table.observer_id,
+            processes=self._list_processes(self.table.iterate_site_ids() if sends_table else ()),
+        )
+
+    def _merge_processes(self, peer_name: str, processes: Iterable[ProcessRecord]) -> None:
+        self._contact_times[peer_name] = now = time.monotonic()
+        for process in processes:
+            self.table.merge_process(process.shift_times(now))
 
     async def monitor_sites(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -201,31 +237,44 @@ class SiteMonitor:
         observer_id = None
         while True:
             await self._checked.wait(_IDLE_INTERVAL_SECONDS)
-            if not unreported_sites and not self._key_holder_checks:
+            is_silent = time.monotonic() > self._contact_times.get(name, -math.inf) + _SILENT_PEER_SECONDS
+            if not (
+                unreported_sites or self._key_holder_checks or is_silent or name in self._unreachable_peers
+            ):
                 continue
             site_ids = list(unreported_sites)
             unreported_sites.clear()
-            try:
-                response = await self._peers.call_endpoint(
-                    name, REPORT_LIVENESS, self._create_report(site_ids)
-                )
-            except UnavailableError:
+            if (response := await self._exchange_reports(name, site_ids)) is None:
                 unreported_sites.update(site_ids)
-                self._unreachable_peers.add(name)
                 await asyncio.sleep(_RETRY_SECONDS)
-                continue
-            self._unreachable_peers.discard(name)
-            self._responding_peers.add(name)
-            if response.observer_id != observer_id:
+            elif response.observer_id != observer_id:
                 observer_id = response.observer_id
                 unreported_sites.update(self.table.iterate_site_ids())
 
-    def _create_report(self, site_ids: list[str]) -> LivenessReport:
-        now = time.monotonic()
-        return LivenessReport(
-            processes=tuple(item.shift_times(-now) for item in self.table.list_processes(site_ids)),
+    async def _exchange_reports(
+        self, name: str, site_ids: Iterable[str], *, requests_table: bool = False
+    ) -> LivenessResponse | None:
+        """Return None if the peer `name` does not answer."""
+        report = LivenessReport(
+            sender=self._peers.name,
+            processes=self._list_processes(site_ids),
             unreachable_peers=tuple(self._unreachable_peers),
+            requests_table=requests_table,
         )
+        try:
+            response = await self._peers.call_endpoint(name, REPORT_LIVENESS, report)
+        except UnavailableError:
+            self._unreachable_peers.add(name)
+            return None
+        self._unreachable_peers.discard(name)
+        self._responding_peers.add(name)
+        self._merge_processes(name, response.processes)
+        return response
+
+    def _list_processes(self, site_ids: Iterable[str]) -> tuple[ProcessRecord, ...]:
+        """Return the sites' processes, with times relative to now."""
+        now = time.monotonic()
+        return tuple(item.shift_times(-now) for item in self.table.list_processes(site_ids))
 
 
 def _remove_closed_connections(connections: dict[T, web.RequestHandler]) -> list[T]:

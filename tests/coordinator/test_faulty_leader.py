@@ -1,0 +1,105 @@
+"""One replica of three that cannot work never halts the rounds, and a halt is shown."""
+
+import asyncio
+import contextlib
+import contextvars
+
+import pytest
+
+from mtfed.protocol.cluster import PORT_COUNT, Service
+from mtfed.protocol.errors import UnavailableError
+from mtfed.runtime.failpoints import Failpoint
+from mtfed.simulation.cluster import ClusterOptions
+from mtfed.simulation.faults.partition import Partition, ReplicaNetwork
+from tests.coordinator.clusters import apply_settings
+from tests.coordinator.hanging_disk import MARKER_NAME
+from tests.site.federation import wait_until
+
+HANGING_DISK = ClusterOptions(replica_modules=["tests.coordinator.hanging_disk"])
+
+
+@pytest.fixture
+def block_ports(monkeypatch):
+    """`block_ports(replica, *services)` drops the data of the inbound connections of those services."""
+    relay_connection, blocked_ports = ReplicaNetwork._relay_connection, set()
+    relayed_port = contextvars.ContextVar("relayed_port")
+
+    async def relay_with_port(network, relay, connection):
+        relayed_port.set(relay.upstream_port)
+        await relay_connection(network, relay, connection)
+
+    def find_partition(_network, _direction):
+        return Partition(frozenset()) if relayed_port.get() in blocked_ports else None
+
+    monkeypatch.setattr(ReplicaNetwork, "_relay_connection", relay_with_port)
+    monkeypatch.setattr(ReplicaNetwork, "_find_partition", find_partition)
+    return lambda replica, *services: blocked_ports.update(
+        replica.address.port + PORT_COUNT + service for service in services
+    )
+
+
+async def start_sites_beside_blocked_leader(start_cluster, small_cohort, block_ports, *services):
+    cluster = await start_cluster(replica_count=3, last_version=2, options=ClusterOptions(has_relays=True))
+
+    async def find_leader():
+        return [item.address.name for item in (await cluster.admin.get_status()).replicas if item.is_leader]
+
+    leader = cluster.replicas[(await wait_until(find_leader))[0]]
+    block_ports(leader, *services)
+    await cluster.add_sites({path.name: path for path in sorted((small_cohort / "sites").iterdir())[:6]})
+    return cluster, leader
+
+
+async def test_rounds_continue_if_the_leader_accepts_no_connection(block_ports, start_cluster, small_cohort):
+    cluster, _ = await start_sites_beside_blocked_leader(
+        start_cluster, small_cohort, block_ports, Service.API, Service.PEER
+    )
+    await cluster.wait_for_version(2, timeout_seconds=120)
+
+
+async def test_a_replica_that_gets_no_reports_excludes_no_running_site(
+    block_ports, start_cluster, small_cohort
+):
+    _, replica = await start_sites_beside_blocked_leader(
+        start_cluster, small_cohort, block_ports, Service.PEER
+    )
+
+    async def exclude_absent_sites():
+        with contextlib.suppress(UnavailableError):  # It is refused just after a replica's start.
+            return [await replica.admin.exclude_absent_sites()]
+
+    assert await wait_until(exclude_absent_sites) == [()]
+
+
+async def test_another_replica_leads_while_the_disk_of_the_leader_hangs(start_cluster):
+    cluster = await start_cluster(replica_count=3, site_count=2, last_version=1, options=HANGING_DISK)
+    await cluster.wait_for_version(1)
+    (cluster.replicas[cluster.get_leader_name()].paths.data_directory / MARKER_NAME).touch()
+    await apply_settings(cluster, last_version=3)
+    await cluster.wait_for_version(3, timeout_seconds=120)
+
+
+async def test_the_status_shows_that_the_only_replica_hangs(start_cluster):
+    cluster = await start_cluster(site_count=2, last_version=1, options=HANGING_DISK)
+    await cluster.wait_for_version(1)
+    (marker := cluster.replicas["replica-1"].paths.data_directory / MARKER_NAME).touch()
+    await apply_settings(cluster, last_version=2)
+
+    async def get_stalled_status():
+        return (status := await cluster.admin.get_status()).is_stalled and status
+
+    status = await wait_until(get_stalled_status)
+    assert "cannot advance the round" in status.alerts[0] and "disk" in status.replicas[0].alerts[0]
+    marker.unlink()
+    await cluster.wait_for_version(2)
+
+
+async def test_a_leader_that_is_paused_after_the_seal_refuses_no_round(start_cluster):
+    cluster = await start_cluster(site_count=5, last_version=1)
+    await cluster.wait_for_version(1)
+    with cluster.breakpoints.arm_breakpoint(Failpoint.SEAL_WRITTEN, lambda _: True) as hold:
+        await apply_settings(cluster, last_version=2)
+        await cluster.supervise_operation(hold, "the seal of round 2")
+        await asyncio.sleep(35)  # It outlasts the wait for the key holders' answers.
+    await cluster.wait_for_version(2)
+    assert cluster.last_round == 2
