@@ -314,3 +314,29 @@ async def test_the_page_is_readable_on_a_phone(large_history_url, color_scheme):
         assert await page.evaluate(MEASURE_SMALLEST_FONT) >= 11
         for tone in ("accent", "good", "warning", "critical", "neutral"):
             assert await page.evaluate(MEASURE_BADGE_CONTRAST, tone) >= 4.5
+
+
+async def test_the_page_tells_validation_from_training_and_marks_an_outage_that_lasts(tmp_path):
+    tasks = {"mortality": {"type": "binary", "quorum": 1}, "sepsis": {"type": "binary"}}
+    path = write_federation(tmp_path, tasks=tasks, last_version=35, encoder_quorum=1)
+    write_dataset(tmp_path / "data")
+    async with (
+        run_cluster(path, tmp_path / "run", replica_count=1) as cluster,
+        open_in_chromium(cluster.replicas["replica-1"].url) as page,
+    ):
+        await sign_in(page, read_token(cluster))
+        await cluster.add_sites(dict.fromkeys(("alpha", "beta"), tmp_path / "data"))
+        await expect(page.locator("#version-title")).to_have_text("Version 35")
+        await page.get_by_role("button", name="sepsis").click()
+        trained_version = (await cluster.admin.get_manifest(35)).heads["sepsis"].changed_version
+        await expect(page.locator("#version-updates-title")).to_have_text(
+            "2 sites only validated the head of sepsis in this round. "
+            f"It was last trained in v{trained_version}."
+        )
+
+        await cluster.sites["beta"].kill()
+        card = page.locator(".task.blocked")
+        await expect(card).to_contain_text("beta: absent")
+        await apply_settings(cluster, last_version=40)
+        await expect(card.locator(".stale-range")).to_have_count(5)
+        await expect(card.locator("svg")).to_contain_text("v40")

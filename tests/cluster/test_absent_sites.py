@@ -105,7 +105,12 @@ async def test_one_command_continues_after_most_sites_have_left(start_cluster):
     replica = cluster.replicas["replica-1"]
     await replica.stop()
     await replica.start()
-    status = await get_site_status(cluster.admin, "site-001")
+
+    async def get_known_status():
+        status = await get_site_status(cluster.admin, "site-001")
+        return status.outcome != "unknown" and status
+
+    status = await wait_until(get_known_status)
     assert (status.outcome, status.seconds_since_seen, status.label_counts) == ("absent", None, {})
     await train_until(cluster, 4)
     assert await list_contributors(cluster, 4) == ["site-000", "site-004", "site-005", "site-006"]

@@ -22,7 +22,17 @@ MAXIMUM_MIGRATION_SIZE = 2 * 1024**3
 _LISTED_NAME_COUNT = 8
 
 SiteOutcome = Literal[
-    "absent", "outdated", "uploaded", "declined", "stalled", "behind", "late", "included", "active"
+    "suspended",
+    "unknown",
+    "absent",
+    "outdated",
+    "uploaded",
+    "declined",
+    "stalled",
+    "behind",
+    "late",
+    "included",
+    "active",
 ]
 """The first of these that applies. docs/operations.md explains each."""
 
@@ -132,7 +142,7 @@ class TaskStatus(Struct, frozen=True, kw_only=True):
     quorum: PositiveCount
     """That of the next round."""
     missing_sites: tuple[MissingSite, ...] = ()
-    """Set if the head is stale or `site_count` is below `quorum`. The most recent loss is first."""
+    """Set if the head is stale, or fewer than `quorum` sites can take part. The most recent loss is first."""
     advice: str | None = None
     """Set if the head cannot meet its quorum until an operator acts."""
 

@@ -3,12 +3,14 @@
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
-from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext
+from mtfed.aggregation.planning import select_label_counts
+from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
 from mtfed.protocol.admin_api import SiteOutcome, SiteStatus, format_names
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import KEY_HOLDER_COUNT
 from mtfed.protocol.rounds import Receipt, RoundPlan
+from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import DeclineReason, ExclusionReason, Phase
 from mtfed.storage.records import SiteRecord
 
@@ -22,6 +24,7 @@ def list_site_statuses(
     table: LivenessTable,
     context: RoundContext,
     *,
+    settings: Settings,
     label_counts: Mapping[str, dict[str, int]],
     plan: RoundPlan | None,
     uploaded: Mapping[str, Receipt],
@@ -31,8 +34,12 @@ def list_site_statuses(
     """`uploaded` has the receipts of the current round, and `included` those of the latest version."""
 
     def get_outcome(site_id: str, process: ProcessRecord | None, update_round: int) -> SiteOutcome:
-        if process is None or context.now >= process.expires_at:
-            return "absent"
+        if sites[site_id].is_suspended:
+            return "suspended"
+        if process is None:
+            return "unknown" if context.is_recovering else "absent"
+        if context.now >= process.expires_at:
+            return "unknown" if is_running(process, context) else "absent"
         if process.failure_reason is DeclineReason.OUTDATED_RELEASE:
             return "outdated"
         if site_id in uploaded:
@@ -58,8 +65,11 @@ def list_site_statuses(
         decline = max(declines, key=lambda process: process.declined_round, default=None)
         rates = [source.uplink_kilobits_per_second for source in (process, receipt) if source is not None]
         failure_reason = process.failure_reason if process else None
+        permitted_counts = select_label_counts(
+            settings, {} if site.has_departed else {site_id: site.label_counts}
+        )
         unmasked_tasks = [
-            task for task in site.masked_only_tasks if task not in label_counts.get(site_id, {})
+            task for task in permitted_counts.get(site_id, ()) if task not in label_counts.get(site_id, {})
         ]
         return SiteStatus(
             site_id=site_id,

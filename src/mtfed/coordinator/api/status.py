@@ -140,6 +140,7 @@ class StatusReporter:
             {site_id: view.get_current_site(site_id) for site_id in view.sites},
             self._monitor.table,
             dataclasses.replace(self._monitor.get_context(), round_number=record.round_number),
+            settings=view.settings.settings,
             label_counts=view.select_members()[0],
             plan=plan,
             uploaded=view.receipts if view.round.round_number == record.round_number else {},

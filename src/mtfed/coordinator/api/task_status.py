@@ -12,6 +12,7 @@ from mtfed.storage.records import SiteRecord
 _REVOKED = "revoked"
 _SUSPENDED = "suspended"
 _RESTRICTED = "restricted in federation.toml"
+_EXCLUDED = "excluded until it returns"
 _REMEDIES: dict[str, str] = {
     _REVOKED: "invite a revoked site again",
     _SUSPENDED: "invite a suspended site again",
@@ -38,16 +39,25 @@ def describe_task(
     """`manifest` is that of the latest version, `quorum` that of the next round, and `now` a Unix time."""
     head = manifest.heads.get(task) or HeadRecord(quorum=quorum, is_stale=False, changed_version=0)
     members = [site for site in sites if task in site.label_counts]
+    # A site whose outcome is unknown may be reconnecting.
+    absent_count = sum(not site.is_available and site.outcome != "unknown" for site in members)
+    lacks_quorum = len(members) - absent_count < quorum
     missing_sites: list[MissingSite] = []
-    if head.is_stale or len(members) < quorum:
+    if head.is_stale or lacks_quorum:
         missing_sites = [
-            *filter(None, (_find_former_member(task, site, records[site.site_id]) for site in sites)),
+            *filter(None, (_find_former_member(task, site, records[site.site_id], now) for site in sites)),
             *filter(None, (_find_missing_member(site, head, manifest, now) for site in members)),
         ]
         missing_sites.sort(key=lambda site: site.since or 0.0, reverse=True)
     advice = None
     if len(members) < quorum and any(site.state != "invited" for site in sites):
         advice = _describe_remedies(task, settings, missing_sites, member_count=len(members), quorum=quorum)
+    elif absent_count and (lacks_quorum or head.is_below_minimum):
+        shortage = f"its quorum is {quorum}" if lacks_quorum else "they have too few subjects in one class"
+        advice = (
+            f"Only {len(members) - absent_count} of its {len(members)} sites take part, and {shortage}. "
+            "Contact the missing sites; each rejoins by itself."
+        )
     elif head.is_below_minimum:
         advice = (
             "Without the site that has the most, its sites have too few subjects in one class. To train it, "
@@ -64,7 +74,7 @@ def describe_task(
     )
 
 
-def _find_former_member(task: str, site: SiteStatus, record: SiteRecord) -> MissingSite | None:
+def _find_former_member(task: str, site: SiteStatus, record: SiteRecord, now: float) -> MissingSite | None:
     """Return why a site that has or had labels for `task` is not one of its members."""
     if task in site.label_counts:
         return None
@@ -74,22 +84,30 @@ def _find_former_member(task: str, site: SiteStatus, record: SiteRecord) -> Miss
         return MissingSite(site_id=site.site_id, reason=reason, since=record.revoked_at)
     if task not in record.excluded_tasks and task not in record.withdrawal_times:
         return None
-    # `mtfed admin exclude-absent` also withdraws a site's tasks.
-    withdrawal = "withdrawn" if site.is_available else f"withdrawn, {_describe_outcome(site)}"
-    reason = _REVOKED if record.is_revoked else record.excluded_tasks.get(task, withdrawal)
-    return MissingSite(site_id=site.site_id, reason=reason, since=record.withdrawal_times.get(task))
+    since = record.withdrawal_times.get(task)
+    if record.is_revoked or task in record.excluded_tasks:
+        reason = _REVOKED if record.is_revoked else record.excluded_tasks[task]
+    elif record.label_counts or site.is_available:
+        reason = "withdrawn"
+    else:  # `mtfed admin exclude-absent` withdraws all tasks of a site.
+        reason, since = f"{_describe_outcome(site)}, {_EXCLUDED}", _get_absence_time(site, now)
+    return MissingSite(site_id=site.site_id, reason=reason, since=since)
 
 
 def _find_missing_member(
     site: SiteStatus, head: HeadRecord, manifest: Manifest, now: float
 ) -> MissingSite | None:
     if not site.is_contributing:
-        seconds = site.seconds_since_seen if site.outcome == "absent" else None
-        since = None if seconds is None else now - seconds
+        since = _get_absence_time(site, now)
         return MissingSite(site_id=site.site_id, reason=_describe_outcome(site), since=since)
     if head.is_stale and not manifest.is_migration and site.site_id not in head.withheld_sites:
         return MissingSite(site_id=site.site_id, reason=f"no update in version {manifest.version}")
     return None
+
+
+def _get_absence_time(site: SiteStatus, now: float) -> float | None:
+    seconds = site.seconds_since_seen if site.outcome == "absent" else None
+    return None if seconds is None else now - seconds
 
 
 def _describe_outcome(site: SiteStatus) -> str:
@@ -102,8 +120,10 @@ def _describe_remedies(
     """Return advice for a task with fewer members than its quorum. Without any, no quorum can be met."""
     remedies = [f"add a site that has `labels/{task}` and whose policy allows the task"]
     remedies += sorted({_REMEDIES[site.reason] for site in missing_sites if site.reason in _REMEDIES})
+    if any(site.reason.endswith(_EXCLUDED) for site in missing_sites):
+        remedies.insert(0, "contact the excluded sites, each of which rejoins by itself")
     if not member_count:
-        return f"No site may train it. To train it, {', or '.join(remedies)}."
+        return f"No site can train it now. To train it, {', or '.join(remedies)}."
     if settings.tasks[task].quorum is None and member_count >= MINIMUM_HEAD_QUORUM:
         remedies.append("run `mtfed admin apply`, which computes the quorum anew")
     else:

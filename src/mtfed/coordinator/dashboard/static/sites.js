@@ -6,6 +6,7 @@ import { renderTable } from "./table.js";
 
 // The table lists the outcomes in this order, so that problems come first.
 const OUTCOME_TONES = {
+  suspended: "critical",
   absent: "critical",
   outdated: "critical",
   stalled: "critical",
@@ -15,6 +16,7 @@ const OUTCOME_TONES = {
   active: "accent",
   included: "accent",
   uploaded: "good",
+  unknown: "neutral",
   invited: "neutral",
   revoked: "neutral",
 };

@@ -41,7 +41,6 @@ function listPoints(task, metric, curvePoints, { best_versions: bestVersions, co
       value: summary[metric.field],
       standardError: summary[metric.errorField] ?? 0,
       text: `${describeSummary(summary)}${isStale ? ", stale" : ""}\n${formatTime(time) ?? "The initial model"}`,
-      isStale,
       isBest: version === best?.version,
     }));
 }
@@ -68,9 +67,10 @@ function createTaskCard(task, status, { curvePoints, highlights }) {
   const [head, alert] = [status.tasks[task], getOwn(highlights.task_alerts, task)];
   const points = listPoints(task, metric, curvePoints, highlights);
   const last = points.at(-1);
+  const samples = [...curvePoints, status.latest].map(({ version, stale_tasks: tasks }) => ({ version, isStale: tasks.includes(task) }));
   return createHtml(
     "article",
-    { class: `card task ${head.state} ${alert ? "alerted" : ""}`, "data-key": task },
+    { class: `card task ${head.state} ${head.advice ? "blocked" : ""} ${alert ? "alerted" : ""}`, "data-key": task },
     createRow(
       createHtml("h3", {}, task),
       createText("badges", head.state !== "fresh" && createHeadBadge(head.state), alert && createBadge("alert", "critical")),
@@ -81,7 +81,7 @@ function createTaskCard(task, status, { curvePoints, highlights }) {
       createText("note", metric.label, last && ` at v${formatCount(last.version)}`),
     ),
     last
-      ? createCurve(points, { task, label: `${metric.label} of ${task} by version`, reference: metric.reference })
+      ? createCurve(points, { task, label: `${metric.label} of ${task} by version`, reference: metric.reference, samples })
       : createHtml("p", { class: "empty" }, "No version in this range has this metric yet."),
     alert && createHtml("p", { class: "reason critical" }, alert),
     (head.state === "stale" || head.advice) && createHeadProblem(head),

@@ -6,6 +6,23 @@ import { formatMetric, getMetrics } from "./metrics.js";
 import { changeSelection, createVersionLink } from "./navigation.js";
 import { renderTable } from "./table.js";
 
+/** The updates of a validation round hold only metrics, and change no parameter. */
+function isValidationRound(manifest) {
+  return Object.values(manifest.heads).some((head) => head.is_converged);
+}
+
+function describeUpdates(manifest, task, count) {
+  const head = getOwn(manifest.heads, task);
+  if (!isValidationRound(manifest)) {
+    return `${formatQuantity(count, "update")} to ${head ? `the head of ${task}` : "the encoder. Select a task above to list its sites"}`;
+  }
+  const version = head?.changed_version;
+  return [
+    `${formatQuantity(count, "site")} only validated ${head ? `the head of ${task}` : "the model"} in this round.`,
+    version > 0 && [" It was last trained in ", createVersionLink({ version, task }, `v${formatCount(version)}`), "."],
+  ];
+}
+
 function renderUpdates(manifest, selectedTask) {
   const head = getOwn(manifest.heads, selectedTask);
   const updates = manifest.updates.filter(({ receipt }) => !head || receipt.summary.tasks.includes(selectedTask));
@@ -20,8 +37,8 @@ function renderUpdates(manifest, selectedTask) {
     { heading: "Digest", getContent: ({ receipt }) => createHtml("code", {}, receipt.digest.slice(0, 12)) },
     { heading: "Heads", className: "list", getContent: describeHeads },
   ];
-  const part = head ? `the head of ${selectedTask}` : "the encoder. Select a task above to list its sites";
-  updateContent(getElement("version-updates-title"), `${formatQuantity(updates.length, "update")} to ${part}`);
+  if (isValidationRound(manifest)) columns.splice(1, 1);
+  updateContent(getElement("version-updates-title"), describeUpdates(manifest, selectedTask, updates.length));
   renderTable(getElement("version-updates"), columns, updates, { emptyText: "No updates." });
 }
 
@@ -45,7 +62,7 @@ function renderHeads({ manifest, head_states: states }, { validation, bestVersio
     createMetricColumn("AUROC or R²", "score"),
     createMetricColumn("Loss", "loss"),
     createMetricColumn("Predicted/observed", "calibration"),
-    { heading: "Applied", className: "number", getContent: ([, head]) => Object.keys(head.site_weights).length },
+    { heading: isValidationRound(manifest) ? "Validated" : "Applied", className: "number", getContent: ([, head]) => Object.keys(head.site_weights).length },
     { heading: "Withheld", className: "number", getContent: ([, head]) => head.withheld_sites.length },
     { heading: "Quorum", className: "number", getContent: ([, head]) => head.quorum },
     { heading: "Changed at", className: "number", getContent: ([, head]) => `v${head.changed_version}` },

@@ -1,0 +1,89 @@
+"""Each state, reason and advice of the status is true."""
+
+import dataclasses
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from mtfed.aggregation.planning import select_members
+from mtfed.coordinator.api.site_status import list_site_statuses
+from mtfed.coordinator.api.task_status import describe_task
+from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
+from mtfed.protocol.settings import SiteSettings
+from mtfed.protocol.site_api import Caller, Phase
+from mtfed.storage.records import SiteRecord
+from tests.aggregation.federation import Federation
+
+NOW = 1000.0
+SITE = SiteRecord(public_key=bytes(32), label_counts={"rare": 50}, masked_only_tasks=("rare",))
+SITES = dict.fromkeys("abcdef", SITE)
+
+
+def describe_federation(records, *, absent_sites="", outage_ended_at=0, head_changes=None, **setting_changes):
+    """Return the sites' statuses and that of task `rare`. The absent sites were last seen 100 s ago."""
+    manifest = Federation().commit_round().manifest
+    manifest = replace(manifest, heads={"rare": replace(manifest.heads["rare"], **(head_changes or {}))})
+    settings, table = replace(manifest.settings, **setting_changes), LivenessTable(1)
+    context = RoundContext(NOW, 2, NOW - 200, 1, -math.inf, outage_ended_at)
+    for site_id in records if not outage_ended_at else ():
+        caller = Caller(site_id=site_id, known_version=None, instance_id=1)
+        seen_at = NOW - 100 * (site_id in absent_sites)
+        table.record_request(caller, Phase.IDLE, dataclasses.replace(context, now=seen_at))
+    members, _ = select_members(
+        settings,
+        {site_id: {} if site.is_revoked else site.label_counts for site_id, site in records.items()},
+        {site_id: site.masked_only_tasks for site_id, site in records.items()},
+        suspended_sites={site_id for site_id, site in records.items() if site.is_suspended},
+    )
+    sites = list_site_statuses(
+        records,
+        table,
+        context,
+        settings=settings,
+        label_counts=members,
+        plan=None,
+        uploaded={},
+        included={},
+        last_finished_round=1,
+    )
+    return sites, describe_task(
+        "rare", settings, manifest, sites, records, quorum=4, changed_at=None, now=NOW
+    )
+
+
+def test_a_suspended_site_does_not_contribute():
+    (site, *_), _ = describe_federation(SITES | {"a": replace(SITE, is_suspended=True)})
+    assert (site.outcome, site.is_contributing, site.excluded_tasks) == ("suspended", False, {})
+
+
+def test_a_restricted_or_revoked_site_is_not_said_to_have_too_few_subjects():
+    records = SITES | dict.fromkeys("ab", replace(SITE, is_revoked=True))
+    sites, task = describe_federation(records, sites={"c": SiteSettings(tasks=())})
+    assert [site.excluded_tasks for site in sites] == [{}] * 6
+    assert [site.reason for site in task.missing_sites] == ["revoked"] * 2 + ["restricted in federation.toml"]
+    assert "minimum_subject_count" not in task.advice
+
+
+@pytest.mark.parametrize(
+    ("absent_sites", "head_changes"),
+    [("ab", {"is_stale": True, "is_below_minimum": True}), ("abc", {"is_converged": True})],
+)
+def test_an_outage_names_its_sites_and_advises_contacting_them(absent_sites, head_changes):
+    _, task = describe_federation(SITES, absent_sites=absent_sites, head_changes=head_changes)
+    assert [site.site_id for site in task.missing_sites if site.reason == "absent"] == list(absent_sites)
+    assert "Contact the missing sites" in task.advice and "minimum_subject_count" not in task.advice
+
+
+def test_an_excluded_site_is_absent_since_it_stopped():
+    excluded = replace(SITE, label_counts={}, masked_only_tasks=(), withdrawal_times={"rare": NOW})
+    _, task = describe_federation(dict.fromkeys(SITES, excluded), absent_sites="abcdef")
+    assert {(site.reason, site.since) for site in task.missing_sites} == {
+        ("absent, excluded until it returns", NOW - 100)
+    }
+    assert "rejoins by itself" in task.advice
+
+
+def test_no_site_is_called_absent_just_after_a_restart_of_every_replica():
+    sites, task = describe_federation(SITES, outage_ended_at=NOW - 5)
+    assert {site.outcome for site in sites} == {"unknown"} and task.advice is None
