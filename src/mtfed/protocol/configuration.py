@@ -11,9 +11,14 @@ import msgspec
 import tomli_w
 from msgspec import inspect
 
-from mtfed.protocol.base import Count, Struct, T
+from mtfed.protocol.base import Count, Struct, T, encode
 from mtfed.protocol.errors import ConfigurationError
 from mtfed.protocol.settings import Settings
+
+_MAXIMUM_TASK_NAME_SIZE = 200
+"""A file name has at most 255 bytes, and commands add to a task's name."""
+_MAXIMUM_SETTINGS_SIZE = 8 * 1024**2
+"""They are one value of the metadata store."""
 
 
 class ModelConfiguration(Struct, frozen=True, kw_only=True):
@@ -42,7 +47,20 @@ class FederationConfiguration(Settings, frozen=True, kw_only=True):
                 )
 
     def get_settings(self) -> Settings:
-        return Settings(**{name: getattr(self, name) for name in Settings.__struct_fields__})
+        """Raise `ConfigurationError` for settings that a replica or a site could not store."""
+        settings = Settings(**{name: getattr(self, name) for name in Settings.__struct_fields__})
+        for task in settings.tasks:
+            if len(task.encode()) > _MAXIMUM_TASK_NAME_SIZE:
+                raise ConfigurationError(
+                    f"the name of task {task} has over {_MAXIMUM_TASK_NAME_SIZE} bytes in UTF-8, "
+                    "which is too long for its file names"
+                )
+        if (size := len(encode(settings))) > _MAXIMUM_SETTINGS_SIZE:
+            raise ConfigurationError(
+                f"the settings have {size:,} bytes, and at most {_MAXIMUM_SETTINGS_SIZE:,} can be stored; "
+                "remove some [sites.NAME] tables"
+            )
+        return settings
 
 
 def read_toml(path: Path, value_type: type[T]) -> T:

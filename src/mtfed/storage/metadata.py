@@ -1,6 +1,6 @@
 """The interface of the metadata store: a linearizable key-value store with revisions."""
 
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from mtfed.protocol.cluster import MetadataPosition
@@ -8,6 +8,9 @@ from mtfed.protocol.cluster import MetadataPosition
 ABSENT = 0
 """The revision of a key that does not exist."""
 MAXIMUM_OPERATION_COUNT = 128
+MAXIMUM_TRANSACTION_SIZE = 10 * 1024**2
+"""In bytes. It is the largest that etcd recommends."""
+_BATCH_SIZE = 256 * 1024
 _PAGE_SIZE = 2000
 
 
@@ -72,6 +75,16 @@ async def verify_entries(store: MetadataStore) -> None:
     """Read every entry, which raises `CorruptRecordError` unless each matches its checksum."""
     async for _ in iterate_pages(store):
         pass
+
+
+def take_batch(puts: Iterable[tuple[str, bytes]]) -> dict[str, bytes]:
+    """Return the first of `puts`, as many as one transaction can have beside a few other keys."""
+    batch, size = {}, 0
+    for key, value in puts:
+        batch[key], size = value, size + len(value)
+        if len(batch) >= MAXIMUM_OPERATION_COUNT - 8 or size >= _BATCH_SIZE:
+            break
+    return batch
 
 
 def get_range_end(prefix: str) -> bytes:

@@ -1,7 +1,6 @@
 """The metadata that a new cluster starts from: version 0, or a backup in a new epoch."""
 
 import contextlib
-import itertools
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -19,7 +18,7 @@ from mtfed.protocol.trust import TrustChain
 from mtfed.storage import records
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.checksums import read_hashed_file, write_hashed_file
-from mtfed.storage.metadata import ABSENT, MAXIMUM_OPERATION_COUNT, MetadataStore
+from mtfed.storage.metadata import ABSENT, MetadataStore, take_batch
 from mtfed.storage.records import FederationRecord, RoundRecord, RoundState, SettingsRecord
 
 ROUNDS_PER_EPOCH = 10_000_000
@@ -158,6 +157,6 @@ async def apply_seed(store: MetadataStore, seed: MetadataDump) -> None:
     `ROUND_KEY` is written last, and its absence is the condition of every transaction.
     """
     items = iter(sorted(seed.entries.items(), key=lambda item: item[0] == records.ROUND_KEY))
-    while batch := dict(itertools.islice(items, MAXIMUM_OPERATION_COUNT // 2)):
+    while batch := take_batch(items):
         if await store.commit_transaction(conditions={records.ROUND_KEY: ABSENT}, puts=batch) is None:
             return

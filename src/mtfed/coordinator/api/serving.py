@@ -30,6 +30,8 @@ STALL_TIMEOUT_SECONDS = 60.0
 BLOB_KEY_PATTERN = "{key:.+}"
 
 _CHUNK_SIZE = 256 * 1024
+_MINIMUM_BYTES_PER_SECOND = 1000
+"""A site gives up a transfer far above this rate."""
 _BLOB_KEY = re.compile(rf"({'|'.join(BlobKind)})/([0-9]{{1,12}})/([0-9a-f]{{64}})")
 _ERROR_CODES = {
     FormatError: ErrorCode.BAD_REQUEST,
@@ -111,9 +113,10 @@ def check_protocol_version(request: web.Request) -> None:
 
 
 async def read_body(request: web.Request) -> bytes:
-    """Read a body of at most the application's `client_max_size`, however slowly it arrives."""
+    """Read a body of at most the application's `client_max_size`, unless it stalls or only trickles."""
     chunks: list[bytes] = []
-    size = 0
+    size, loop = 0, asyncio.get_running_loop()
+    started_at = loop.time()
     try:
         async with asyncio.timeout(STALL_TIMEOUT_SECONDS) as timeout:
             while max(size, request.content_length or 0) <= request.client_max_size:
@@ -121,7 +124,8 @@ async def read_body(request: web.Request) -> bytes:
                     return b"".join(chunks)
                 chunks.append(chunk)
                 size += len(chunk)
-                deadline = asyncio.get_running_loop().time() + STALL_TIMEOUT_SECONDS
+                earned_until = started_at + size / _MINIMUM_BYTES_PER_SECOND
+                deadline = min(loop.time(), earned_until) + STALL_TIMEOUT_SECONDS
                 if deadline - (timeout.when() or 0) > STALL_TIMEOUT_SECONDS / 60:  # A new timer is costly.
                     timeout.reschedule(deadline)
     except (OSError, web.RequestPayloadError) as error:

@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from mtfed.coordinator.cluster.command_log import Change, take_batch
+from mtfed.coordinator.cluster.command_log import Change
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.admin_api import InviteRequest, PauseRequest, RevokeRequest
 from mtfed.protocol.base import Struct, encode
@@ -14,6 +14,7 @@ from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.listings import MAXIMUM_TAG_COUNT, TagRequest, Tags
 from mtfed.protocol.settings import Settings
+from mtfed.storage.metadata import take_batch
 from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, TAGS_KEY, SettingsRecord, SiteRecord
 
 MAXIMUM_SITE_COUNT = 4096

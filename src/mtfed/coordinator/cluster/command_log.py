@@ -1,6 +1,6 @@
 """The log through which every administrative change commits. See `mtfed.protocol.commands`."""
 
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -9,10 +9,7 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.commands import CommandHeader, CommandResult, LogPosition
 from mtfed.storage import records
-from mtfed.storage.metadata import MAXIMUM_OPERATION_COUNT
 from mtfed.storage.records import COMMAND_COUNT_KEY, TRUST_KEY, CommandRecord
-
-_MAXIMUM_BATCH_SIZE = 256 * 1024
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -26,16 +23,6 @@ class Change:
     """None cancels the command."""
     is_complete: bool = True
     """False for a batch that the command needs before it can commit. The change is then computed again."""
-
-
-def take_batch(puts: Iterable[tuple[str, bytes]]) -> dict[str, bytes]:
-    """Return as many of `puts` as one `Change` can have beside a few other keys."""
-    batch, size = {}, 0
-    for key, value in puts:
-        batch[key], size = value, size + len(value)
-        if len(batch) >= MAXIMUM_OPERATION_COUNT - 8 or size >= _MAXIMUM_BATCH_SIZE:
-            break
-    return batch
 
 
 async def fetch_next_position(view: ClusterView) -> LogPosition:

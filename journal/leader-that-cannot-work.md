@@ -1,0 +1,23 @@
+# A leader that could not work kept its role
+
+**Found by** independent tests of the cluster and at scale. The refusal after a pause was in the project's own records.
+
+**How it showed.** With inbound connections to the leader dropped, or with the flushes of its blobs hanging, no round committed for minutes, two replicas were healthy, and `mtfed status` showed no alert. A leader
+that was paused after a seal refused the round with `key_holders_lost`, although none was lost.
+
+**Causes.** Liveness reports and key offers reached the leader only through inbound requests, so it found no key holders and returned silently. Its heartbeats did not depend on its progress. After a pause, it judged the
+sites' timeouts before the next change of the metadata had told it of the pause.
+
+**Fix.**
+
+- A replica that cannot connect to a peer puts its liveness table into its responses to that peer, and a replica asks a peer that has been silent for a second.
+- A leader that reaches no majority on the peer ports neither opens nor seals a round, and resigns.
+- A step that takes over 10 times `leader_timeout_seconds` makes the leader resign until the step ends. The step is not cancelled, so a slow aggregation still commits.
+- Either failure raises the alert `round`, and the status is stalled while the leader has it.
+- A view that has had no change for its timeout counts as being in an outage.
+
+A timeout on each local write was not built. It would cover only the calls that have one, and would fail a write that is merely slow.
+
+**What remains.** A hung disk halts rounds for 30 s each time that its replica first leads. Uploads to a follower whose disk hangs time out before their sites move on.
+
+**Cost.** An idle replica sends each peer a report every 3 s. **Tests.** `tests/coordinator/test_faulty_leader.py`.

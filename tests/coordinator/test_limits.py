@@ -1,0 +1,77 @@
+"""Within the documented limits a cluster works, and beyond them a command is refused at once."""
+
+import asyncio
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from mtfed.coordinator.api import serving
+from mtfed.protocol.base import encode
+from mtfed.protocol.errors import ConfigurationError, UnavailableError
+from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.settings import SiteSettings
+from mtfed.storage import records, sqlite
+
+TASKS = {f"住院期间急性肾损伤{index:02}": TaskSettings(type="binary") for index in range(14)}
+
+
+def create_site_settings(tasks):
+    return {f"hospital-{index:04}": SiteSettings(tasks=tuple(tasks)) for index in range(4096)}
+
+
+async def test_three_replicas_serve_settings_for_the_largest_number_of_sites(start_cluster):
+    sites = create_site_settings(TASKS)
+    cluster = await asyncio.wait_for(start_cluster(replica_count=3, tasks=TASKS, sites=sites), 200)
+    await cluster.admin.pause_training()
+    assert (await cluster.admin.get_status()).settings.sites == sites
+
+
+@pytest.mark.parametrize(
+    ("settings", "message"),
+    [
+        ({"tasks": {"\U00020bb7" * 64: TaskSettings(type="binary")}}, "too long for its file names"),
+        ({"tasks": TASKS, "sites": create_site_settings([*TASKS] * 6)}, r"remove some \[sites.NAME\] tables"),
+    ],
+)
+async def test_settings_that_cannot_be_stored_are_refused(start_cluster, settings, message):
+    with pytest.raises(ConfigurationError, match=message):
+        await start_cluster(**settings)
+
+
+async def test_exclude_absent_covers_more_sites_than_one_transaction_holds(start_cluster):
+    cluster = await start_cluster()
+    replica = cluster.replicas["replica-1"]
+    await replica.kill()
+    site_ids = tuple(f"hospital-{index:04}" for index in range(300))
+    site = encode(records.SiteRecord(public_key=bytes(32), label_counts={"mortality": 50}))
+    async with sqlite.SqliteStore(replica.paths.metadata_directory / sqlite.FILE_NAME) as store:
+        for site_id in site_ids:
+            await store.commit_transaction(conditions={}, puts={records.SITE_PREFIX + site_id: site})
+    await replica.start()
+    assert await cluster.admin.exclude_absent_sites() == site_ids
+    task = (await cluster.admin.get_status()).tasks["mortality"]
+    assert (task.site_count, task.quorum) == (0, 2)
+
+
+async def test_a_body_that_only_trickles_is_not_awaited(monkeypatch):
+    monkeypatch.setattr(serving, "STALL_TIMEOUT_SECONDS", 3.0)
+    sent_count, counts_at_timeout = 0, []
+
+    async def read_body(request):
+        with pytest.raises(UnavailableError):
+            await serving.read_body(request)
+        counts_at_timeout.append(sent_count)
+        return web.Response()
+
+    application = web.Application()
+    application.router.add_post("/", read_body)
+    async with TestServer(application) as server:
+        _, writer = await asyncio.open_connection(server.host, server.port)
+        writer.write(b"POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 1000\r\n\r\n")
+        while sent_count < 20 and not counts_at_timeout:
+            writer.write(b"x")
+            sent_count += 1
+            await asyncio.sleep(0.5)
+        writer.transport.abort()
+        assert counts_at_timeout
