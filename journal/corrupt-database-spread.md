@@ -17,9 +17,12 @@ comparison passed. It also counted a copy as a witness.
 | A majority of all members, itself included, must have the member's hash | Before it serves, and every minute | A lost write, or a record from before the upgrade |
 | The leader must be confirmed in that way, and match its checksums | Before a member deletes its data, or starts so far behind that it gets a snapshot | Nothing is copied from a disputed database |
 
-A member whose log reaches the leader's snapshot replays the log on its own database, so it may join a dispute and decide it. A cold start prefers such members for its
-first four attempts. A peer that fails its own checksums outvotes nobody. Revisions are compared by linearizable reads, which finds a member that lags and so fails its compactions.
+A member whose log reaches the leader's snapshot replays the log on its own database, so it may join a dispute and decide it. A cold start takes another member only if too few
+such logs exist. A peer that fails its own checksums outvotes nobody. Revisions are compared by linearizable reads, which finds a member that lags and so fails its compactions.
 The confirmation also closes the gap in [safe-rejoin.md](safe-rejoin.md): a member that has applied overwritten entries is outvoted before it serves.
+
+The first fix lifted that rule after four failed cold starts, so that one full disk could not block two others. An independent check showed that each dispute is such a
+failure: after about six minutes the corrupt database was copied and outvoted the intact one. It also found that a flipped bucket name passed as an empty database.
 
 I first meant to treat different compaction revisions as a difference. They are transient, and can be so on intact members, so they count as no answer.
 
@@ -27,6 +30,6 @@ Records of 0.3.1 are written again with checksums at the first start, after the 
 
 **Cost.** 12 bytes a record. With a year's 105,120 records of 450 bytes, in one run on a loaded machine: 0.9 s for the walk at each start, 3.7 s for the leader's
 checksums before a copy, and 33 s for the first start after the upgrade. If two databases differ, both match their checksums and the third member is far behind, the cluster
-halts for the operator. It also halts, without a loss, if a bit flips in a *running* leader and a paused member gets its snapshot before the next comparison.
+halts for the operator. A cold start waits for a full disk if the third member is far behind. The cluster also halts, without a loss, if a bit flips in a *running* leader and a paused member gets its snapshot before the next comparison.
 
-**Tests.** `tests/storage/test_corrupt_database.py`, whose cases all fail on 0.3.1.
+**Tests.** `tests/storage/test_corrupt_database.py`, whose cases all fail on 0.3.1, and `test_no_number_of_failures_...` in `tests/storage/test_decisions.py`.

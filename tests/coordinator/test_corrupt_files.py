@@ -66,3 +66,10 @@ async def test_a_flipped_generation_in_the_address_file_is_not_adopted(create_re
     data[data.index(b"generation", data.index(b"replica-1")) + len(b"generation")] ^= 2
     path.write_bytes(data)
     assert Peers(paths, configuration, None).get_addresses()[1].generation == 1
+
+
+async def test_an_unreadable_address_file_is_ignored(create_replicas):
+    paths = create_replicas(3)[0]
+    configuration = read_toml(paths.configuration, ReplicaConfiguration)
+    (paths.data_directory / "addresses.v2.msgpack").mkdir()
+    assert Peers(paths, configuration, None).get_addresses() == list(configuration.replicas)

@@ -6,7 +6,6 @@ The file `ready` exists while the supervisor has yielded. The process exits when
 import argparse
 import asyncio
 import contextlib
-import errno
 import inspect
 import logging
 import os
@@ -65,11 +64,11 @@ def limit_file_size(size):
     signal.signal(signal.SIGUSR1, lambda *_: resource.setrlimit(resource.RLIMIT_FSIZE, limits))
 
 
-def fail_log_reads():
-    """Make this process's reads of the log fail as on a bad sector."""
+def fail_log_reads(error_number):
+    """Make this process's reads of the log fail as on a bad sector or inode."""
 
     def read_records(segment):
-        raise OSError(errno.EIO, os.strerror(errno.EIO), str(segment))
+        raise OSError(error_number, os.strerror(error_number), str(segment))
 
     wal._iterate_records = read_records
 
@@ -109,15 +108,15 @@ def main():
     parser.add_argument("--step", choices=STEPS)
     parser.add_argument("--signal", type=int, default=signal.SIGKILL)
     parser.add_argument("--file-size-limit", type=int)
-    parser.add_argument("--unreadable-log", action="store_true")
+    parser.add_argument("--log-errno", type=int)
     arguments = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message).600s")
     if arguments.step:
         install_fault(arguments.step, arguments.signal, arguments.directory / "fired")
     if arguments.file_size_limit:
         limit_file_size(arguments.file_size_limit)
-    if arguments.unreadable_log:
-        fail_log_reads()
+    if arguments.log_errno:
+        fail_log_reads(arguments.log_errno)
     asyncio.run(run_replica(ReplicaPaths(arguments.directory)))
 
 

@@ -1,6 +1,8 @@
 """Replicas start while there is no quorum."""
 
 import asyncio
+import errno
+import os
 import signal
 
 import pytest
@@ -105,12 +107,13 @@ async def test_crash_during_bootstrap(new_cluster, step):
     await new_cluster.verify_writes()
 
 
-async def test_an_unreadable_log_blocks_no_cold_start(cluster):
+@pytest.mark.parametrize("error_number", [errno.EIO, errno.EBADMSG])
+async def test_an_unreadable_log_blocks_no_cold_start(cluster, error_number):
     cluster.kill_all()
-    cluster.replicas[0].start("--unreadable-log")
+    cluster.replicas[0].start("--log-errno", error_number)
     await cluster.start()
     await cluster.verify_writes()
-    assert "Input/output error" in cluster.replicas[0].read_log()
+    assert os.strerror(error_number) in cluster.replicas[0].read_log()
 
 
 async def test_a_new_cluster_starts_with_one_empty_disk(new_cluster):

@@ -132,9 +132,10 @@ async def test_the_check_of_a_stopped_database_finds_each_flip_that_changes_a_re
         path.write_bytes(data.replace(stored_value, altered))
         with pytest.raises(FormatError, match="does not match its checksum"):
             replica.disk.verify_database()
-    path.write_bytes(data.replace(b"data/150", b"data/250"))
-    with pytest.raises(FormatError):
-        replica.disk.verify_database()
+    for old, new in ((b"data/150", b"data/250"), (b"key", b"kex"), (b"meta", b"metc")):
+        path.write_bytes(data.replace(old, new))
+        with pytest.raises(FormatError):
+            replica.disk.verify_database()
 
     # Most offsets are in free space. Any other exception than `FormatError` would end the replica.
     generator, error_count = random.Random(0), 0

@@ -84,6 +84,21 @@ def test_failed_cold_starts_can_avoid_any_one_of_equal_logs():
     assert len(subsets) == 3
 
 
+@pytest.mark.parametrize("commit_index", [2001, 1999])
+def test_no_number_of_failures_starts_a_member_that_needs_a_copy_in_place_of_a_witness(commit_index):
+    logs = [
+        replace(create_log(2, 2002), commit_index=2001, snapshot_index=2000),
+        replace(create_log(2, 2001), commit_index=commit_index),
+        replace(create_log(2, 50), commit_index=50),
+    ]
+    for failure_count in range(100):
+        reports = create_agreed_reports(logs, attempt_id=str(failure_count))
+        reports = [
+            replace(item, attempt=replace(item.attempt, failure_count=failure_count)) for item in reports
+        ]
+        assert list_first_members(reports) == ["a", "b"]
+
+
 def test_no_member_starts_until_all_have_seen_the_same_attempts():
     reports = create_agreed_reports([create_log(2, 5)] * 3)
     assert len(list_first_members(reports)) == 2

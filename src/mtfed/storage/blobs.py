@@ -16,6 +16,7 @@ from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.errors import StorageError, VerificationError
 from mtfed.storage.files import (
     create_directory,
+    is_corruption_error,
     iterate_parts,
     remove_path,
     synchronize_path,
@@ -139,7 +140,7 @@ class BlobStore:
         return False
 
     def _handle_read_error(self, key: BlobKey, error: OSError) -> None:
-        if error.errno == errno.EIO:
+        if is_corruption_error(error):
             _logger.warning("removing unreadable blob %s: %s", key, error)
             self.delete_blob(key)
         elif error.errno != errno.ENOENT:

@@ -1,6 +1,7 @@
 """Crash-safe file writes, directory locks and the limit on open files."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import resource
@@ -17,6 +18,11 @@ from mtfed.protocol.errors import ConfigurationError, StorageError
 _OPEN_FILE_LIMIT = 10240
 """The highest soft limit that every version of macOS accepts."""
 _MINIMUM_WRITEBACK_SIZE = 512 * 1024
+
+
+def is_corruption_error(error: OSError) -> bool:
+    """Whether a read failed on a bad sector or inode. Another failure, such as EACCES, loses no data."""
+    return errno.errorcode.get(error.errno or 0) in ("EIO", "EBADMSG", "EUCLEAN", "ENOTDIR", "EISDIR")
 
 
 def raise_open_file_limit() -> None:
@@ -76,10 +82,10 @@ def read_range(path: Path, offset: int, size: int) -> bytes:
 
 def create_directory(path: Path) -> None:
     """Create `path` and its missing parents, so that they survive a power loss."""
-    if path.is_dir():
-        return
-    create_directory(path.parent)
     with translate_write_errors(path):
+        if path.is_dir():
+            return
+        create_directory(path.parent)
         path.mkdir(exist_ok=True)
         synchronize_path(path.parent)
 

@@ -148,7 +148,7 @@ class EtcdSupervisor:
     def _check_fence(self) -> None:
         if self._exchange.is_duplicate:
             self._disk.mark_fenced()
-        if self._disk.fence_marker.exists():
+        if self._disk.has_marker(self._disk.fence_marker):
             raise ConfigurationError(
                 f"this directory is fenced ({self._disk.fence_marker}): it ran while another copy of "
                 f"replica {self._address.name} answered at the replica's address. Delete it. To move the "
@@ -162,7 +162,7 @@ class EtcdSupervisor:
             name=self._address.name,
             attempt_id=self._exchange.create_attempt_id(),
             log=self._read_usable_log(),
-            is_marked_for_bootstrap=self._disk.bootstrap_marker.exists(),
+            is_marked_for_bootstrap=self._disk.has_marker(self._disk.bootstrap_marker),
             failure_count=self._failure_count,
         )
 

@@ -53,13 +53,15 @@ class Peers:
         # A cold start has no metadata to read, so the addresses of replacements are also kept on disk.
         # Version 1 of the file had no hash, and is not read.
         self._address_path = paths.data_directory / "addresses.v2.msgpack"
-        if self._address_path.exists():
-            try:
-                stored = read_hashed_file(self._address_path, _AddressFile)
-                # A restore can start the generations again.
-                self._merge_addresses(stored.addresses if stored.cluster_name == self._cluster_name else ())
-            except FormatError as error:  # The peers and the metadata have the addresses too.
-                _logger.warning("ignoring the corrupt file %s: %s", self._address_path, error)
+        try:
+            stored = read_hashed_file(self._address_path, _AddressFile)
+        except FileNotFoundError:
+            pass
+        except (FormatError, OSError) as error:  # The peers and the metadata have the addresses too.
+            _logger.warning("ignoring the corrupt file %s: %s", self._address_path, error)
+        else:
+            if stored.cluster_name == self._cluster_name:  # A restore can start the generations again.
+                self._merge_addresses(stored.addresses)
 
     @property
     def address(self) -> ReplicaAddress:

@@ -53,6 +53,7 @@ def verify_database(etcd_directory: Path) -> DatabaseState:
     try:
         with path.open("rb", buffering=0) as file:
             tree = _Tree(file)
+            _require(tree.buckets.keys() >= {b"key", b"meta"}, "a bucket is missing")
             _verify_members(tree)
             meta = dict(tree.iterate_bucket(b"meta"))
             compacted_revision = max(
@@ -111,11 +112,11 @@ class _Tree:
         second = self._read_meta(first[1] if first else mmap.PAGESIZE)
         _require(bool(first or second), "both meta pages are corrupt")
         _, self._page_size, root_id, self._page_count = max(first, second)
-        self._buckets = dict(self._iterate_page(self._read_page(root_id)))
+        self.buckets = dict(self._iterate_page(self._read_page(root_id)))
 
     def iterate_bucket(self, name: bytes) -> _Items:
         """Yield the keys and values in order. A missing bucket is empty."""
-        if (bucket := self._buckets.get(name)) is None:
+        if (bucket := self.buckets.get(name)) is None:
             return
         (root_id,) = _BUCKET_HEADER.unpack_from(bucket)
         previous_key = b""

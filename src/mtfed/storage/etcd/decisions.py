@@ -14,8 +14,6 @@ from mtfed.storage.etcd.wal import LogState
 
 _BOOTSTRAP_TERM = 1
 """The term of the entries that list the initial members. The first leader has a higher term."""
-_COPY_FAILURE_COUNT = 4
-"""After this many failures, a cold start also tries members that need a copy of the leader's database."""
 
 
 class Role(enum.StrEnum):
@@ -105,14 +103,18 @@ def _choose_cold_start(reports: Sequence[ReplicaReport]) -> list[str]:
     if len(logs) < majority:
         return []
     names = sorted(logs, key=lambda name: (logs[name].position, name), reverse=True)
-    failure_counts = {report.attempt.name: report.attempt.failure_count for report in reports}
-    if any(failure_counts.values()):
+    if any(report.attempt.failure_count for report in reports):
         # A disk may be full, or the logs may end in different memberships: try another subset.
         view = compute_view(reports)
         names.sort(key=lambda name: hash_bytes(encode([view, name])))
     newest_name = max(names, key=lambda name: logs[name].position)
-    if failure_counts[newest_name] < _COPY_FAILURE_COUNT:
-        names.sort(key=lambda name: needs_database_copy(logs[name], logs[newest_name].snapshot_index))
+    # The leader's database is still unconfirmed, so a member that may need a copy of it is the last resort,
+    # however often the others fail. The newest of those logs is the least likely to need one.
+    lagging_names = [
+        name for name in names if needs_database_copy(logs[name], logs[newest_name].snapshot_index)
+    ]
+    lagging_names.sort(key=lambda name: logs[name].position, reverse=True)
+    names = [name for name in names if name not in lagging_names] + lagging_names
     highest_term_name = max(names, key=lambda name: logs[name].current_term)
     return list(dict.fromkeys([newest_name, highest_term_name, *names]))[:majority]
 

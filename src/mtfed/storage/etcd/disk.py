@@ -1,11 +1,11 @@
 """The files of one member: etcd's data directory and the marker files."""
 
 import contextlib
-import errno
 import os
 import secrets
 import shutil
 from collections.abc import Iterator
+from pathlib import Path
 
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError, FormatError, StorageError
@@ -13,6 +13,7 @@ from mtfed.storage.etcd.database import DatabaseState, verify_database
 from mtfed.storage.etcd.wal import LogState, find_snapshot_index, read_log_state
 from mtfed.storage.files import (
     create_directory,
+    is_corruption_error,
     synchronize_path,
     translate_write_errors,
     write_atomically,
@@ -79,6 +80,12 @@ class MemberDisk:
             return not isinstance(error, FileNotFoundError)
         return True
 
+    def has_marker(self, marker: Path) -> bool:
+        """A marker on a corrupt file system counts as absent, so that the replica can still report."""
+        with contextlib.suppress(FormatError), self._translate_read_errors():
+            return marker.exists()
+        return False
+
     def mark_fenced(self) -> None:
         write_atomically(self.fence_marker, _MARKER_CONTENTS)
 
@@ -87,8 +94,8 @@ class MemberDisk:
         self.delete_etcd_data()
 
     def delete_etcd_data(self) -> None:
-        if self.etcd_directory.exists():
-            with translate_write_errors(self.etcd_directory):
+        with translate_write_errors(self.etcd_directory):
+            if self.etcd_directory.exists():
                 shutil.rmtree(self.etcd_directory)
                 synchronize_path(self._directory)
 
@@ -105,8 +112,7 @@ class MemberDisk:
         try:
             yield
         except OSError as error:
-            # A bad sector is corruption. Another failure, such as a missing permission, loses no data.
-            error_type = FormatError if error.errno == errno.EIO else StorageError
+            error_type = FormatError if is_corruption_error(error) else StorageError
             raise error_type(f"cannot read {self.etcd_directory}: {error}") from error
 
 

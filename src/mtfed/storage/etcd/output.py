@@ -10,7 +10,7 @@ _UNUSABLE_DATA = re.compile(
     "permanently removed"
     "|crc mismatch|proto: |unexpected EOF|(?:wal|walpb|snap): |is out of range"  # The log and its snapshots.
     "|invalid database|checksum error|file size too small|failed to get all reachable pages"  # bbolt.
-    r"|read \S+: input/output error"
+    r"|(?:read|open|stat) \S+: (?:input/output error|bad message|structure needs cleaning)"
     "|failed to unmarshal|failed to recover (?:v3 backend )?from snapshot"
     "|'put' with an unexpected smaller revision|range failed to find revision pair"
 )
