@@ -1,15 +1,19 @@
 """The installation scripts, and the commands in restricted environments."""
 
 import hashlib
+import importlib.metadata
 import json
 import os
 import platform
 import shutil
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
+from packaging.requirements import Requirement
+from packaging.version import Version
 
 from mtfed.cli.output import print_error, print_json, print_line, print_table
 from mtfed.simulation.runner import select_replica_count
@@ -108,3 +112,12 @@ def test_control_characters_are_printed_as_escapes(capsys):
     output = document + "".join(capsys.readouterr())
     assert not set(output) & set("\x1b\x9b\u202e")
     assert output.count(r"a\u001b[31m\u009b\u202eb") == 6
+
+
+@pytest.mark.parametrize("name", ["numba", "torch"])
+def test_a_dependency_whose_internals_are_used_admits_no_untested_release(name):
+    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
+    (requirement,) = (item for item in map(Requirement, project["dependencies"]) if item.name == name)
+    installed = Version(importlib.metadata.version(name))
+    assert installed in requirement.specifier
+    assert f"{installed.major}.{installed.minor + 10}" not in requirement.specifier
