@@ -19,6 +19,8 @@ without notice; such a site now sends nothing until its operator decides.
 One case remains: if the whole state directory is lost or outdated and the coordinator is restored before the site
 connects, no copy has the total. A new state directory therefore still waits for its operator.
 
+An independent test of this fix found [two](budget-lost-with-configuration.md) [gaps](outdated-ledger-and-log.md).
+
 **Cost.** One metadata write per update of a site with a budget, before its receipt instead of after its round. Each
 poll reads the ledger.
 

@@ -11,6 +11,9 @@ reads them. A corrupt file counts as lost, and `enroll` replaces a corrupt ident
 is verified as well, which covers files of version 1, and the record in `retained/installed` stands in for a lost or
 outdated one.
 
+An independent test found that the identity, the epoch and the seed of an earlier release never got a checksum, since
+nothing rewrites them. A running site now does (`test_the_files_of_an_earlier_release_get_a_checksum`).
+
 **Cost.** Earlier releases cannot read a state directory that this one has written.
 
 **Test.** `test_no_flipped_bit_of_a_state_file_is_trusted` flips every bit of four files.

@@ -6,6 +6,7 @@ import threading
 
 import pytest
 
+from mtfed.protocol.base import encode
 from mtfed.protocol.errors import FormatError, StorageError
 from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.state import AcceptedEpoch, Identity, SiteTrust, read_file
@@ -104,6 +105,18 @@ async def test_a_faulty_version_file_neither_stops_a_site_nor_lowers_its_version
     federation.start_site(site)
     await federation.apply_settings(last_version=3)
     await wait_for_installation(site, 3)
+
+
+async def test_the_files_of_an_earlier_release_get_a_checksum(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site()
+    site.epoch_path.write_bytes(encode(AcceptedEpoch(format_version=1, epoch=1)))
+    federation.start_site(site)
+    await wait_for_installation(site, 1)
+    await federation.stop_site(site)
+    site.epoch_path.write_bytes(site.epoch_path.read_bytes().replace(b"epoch\x01", b"epoch\x03"))
+    with pytest.raises(FormatError, match="corrupt"):
+        site.read_epoch()
 
 
 async def test_a_new_enrollment_repairs_a_corrupt_identity(start_federation):

@@ -6,10 +6,13 @@ import shutil
 import pytest
 
 from mtfed.protocol import site_api
+from mtfed.site.activity import read_activity
+from mtfed.site.client import connect_site
 from mtfed.site.commands.status import get_site_status
 from mtfed.site.configuration import Policy
-from tests.site.federation import wait_for_installation, wait_until
-from tests.site.test_privacy import list_sent_updates
+from mtfed.site.privacy_ledger import LedgerFile, reconcile_ledger
+from tests.site.federation import wait_for_installation, wait_until, write_labels
+from tests.site.test_privacy import list_sent_updates, set_policy
 from tests.site.test_privacy_budget import BUDGET, get_budget_status, run_until_version
 
 
@@ -84,16 +87,48 @@ async def test_the_coordinator_has_the_cost_of_an_update_with_its_first_byte(sta
     assert (await get_budget_status(site)).spent_epsilon == expected.spent_epsilon
 
 
-async def test_a_budget_that_is_lost_with_the_state_directory_does_not_end_silently(start_federation):
+@pytest.mark.parametrize("lost_part", ["directory", "configuration"])
+async def test_a_budget_that_is_lost_with_site_toml_does_not_end_silently(start_federation, lost_part):
     federation = await start_federation()
-    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
+    site = await federation.enroll_site()
     await run_until_version(federation, site, 1)
-    shutil.rmtree(site.directory)
+    set_policy(site, privacy_budget=BUDGET)
+    await run_until_version(federation, site, 2)
+    shutil.rmtree(site.directory) if lost_part == "directory" else site.configuration_path.unlink()
     await federation.enroll_site()
+    write_labels(federation.directory / "alpha-data", "sepsis", 250)
     federation.proxy.exchanges.clear()
     federation.start_site(site)
-    await wait_for_installation(site, 1)
+    await wait_until(
+        lambda: (
+            read_activity(site).blocking_error
+            or federation.proxy.select_exchanges(site_api.REGISTER_TASKS.path)
+        )
+    )
     assert not federation.proxy.select_exchanges(site_api.REGISTER_TASKS.path)
     assert "had a privacy budget" in (await get_site_status(site.directory)).blocking_error
-    site.ledger_path.unlink()
+    set_policy(site, requires_privacy_budget=False)
     await wait_until(lambda: federation.proxy.select_exchanges(site_api.REGISTER_TASKS.path))
+
+
+async def test_the_log_shows_the_exact_releases_that_an_outdated_ledger_lacks(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site()
+    outdated = site.ledger_path.read_bytes()
+    await run_until_version(federation, site, 1)
+    site.ledger_path.write_bytes(outdated)
+    set_policy(site, privacy_budget=BUDGET)
+    assert (await get_budget_status(site)).has_uncovered_releases
+
+
+async def test_the_log_repairs_an_outdated_ledger_after_a_restore(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
+    outdated = site.ledger_path.read_bytes()
+    async with connect_site(site) as client:
+        restored_federation = await client.get_federation()
+    await run_until_version(federation, site, 1)
+    expected = LedgerFile(site.ledger_path).read_record().spent_cost
+    site.ledger_path.write_bytes(outdated)
+    reconcile_ledger(site, LedgerFile(site.ledger_path), restored_federation)
+    assert LedgerFile(site.ledger_path).read_record().spent_cost == expected > 0

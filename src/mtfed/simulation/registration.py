@@ -3,6 +3,8 @@
 import asyncio
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from mtfed.protocol import site_api
 from mtfed.site.client import connect_site
 from mtfed.site.privacy_ledger import LedgerFile
@@ -13,6 +15,7 @@ from mtfed.site.state import SiteState
 async def register_tasks(state_directory: Path) -> PermittedData:
     """Send the label counts that the enrolled site in `state_directory` would send when it first runs."""
     state = SiteState(state_directory)
+    ledger_file = LedgerFile(state.ledger_path)
     async with connect_site(state) as client:
         federation = await client.get_federation()
         data = await asyncio.to_thread(
@@ -21,8 +24,9 @@ async def register_tasks(state_directory: Path) -> PermittedData:
             state.read_configuration(),
             federation.get_latest_definition(),
             federation.tasks,
-            ledger_file=LedgerFile(state.ledger_path),
+            ledger_file=ledger_file,
         )
         if data.admission.registration != site_api.get_registration(federation):
-            await client.call_endpoint(site_api.REGISTER_TASKS, data.admission.registration)
+            request = replace(data.admission.registration, budget_spending=ledger_file.get_spending())
+            await client.call_endpoint(site_api.REGISTER_TASKS, request)
     return data

@@ -143,6 +143,7 @@ class _SiteLoop:
         federation = await self._client.get_federation()
         verify_definition(self._client.egress.identity, federation.definition)
         check_epoch(self._state.read_epoch(), federation.epoch)
+        await asyncio.to_thread(self._state.add_checksums)
         if federation.epoch != self._epoch:
             await self._store.enter_epoch(federation.epoch)
             self._epoch, self._handled_round = federation.epoch, 0

@@ -9,8 +9,9 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from mtfed.protocol import site_api
 from mtfed.protocol.base import NonNegative, Struct, encode
-from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.protocol.site_api import BudgetSpending, FederationResponse
 from mtfed.site.egress_log import read_records
 from mtfed.site.privacy_budget import PrivacyBudget, compute_epsilon
@@ -61,6 +62,8 @@ class LedgerFile:
         self._path = None if is_preview else path
         stored = read_recomputable_file(path, LedgerRecord) if path and is_preview else None
         self.record = stored or LedgerRecord()
+        self.has_read_log = False
+        """Whether `record` covers the egress log, which shows that a file was outdated at the start."""
 
     def read_record(self) -> LedgerRecord:
         if self._path is not None:
@@ -187,13 +190,9 @@ def open_ledger(state: SiteState, budget: PrivacyBudget | None, file: LedgerFile
     return None
 
 
-def check_budget_is_set(budget: PrivacyBudget | None, record: LedgerRecord) -> None:
-    """A budget that was lost with site.toml must not end without the operator's decision."""
-    if budget is None and record.is_incomplete and record.spent_cost and not record.has_uncovered_releases:
-        raise BudgetSpentError(
-            "the site had a privacy budget in its former state directory, but site.toml has none; set "
-            "privacy_budget again, or delete privacy/ledger.msgpack to continue without a budget"
-        )
+def has_spent_budget(state: SiteState, federation: FederationResponse) -> bool:
+    record = LedgerFile(state.ledger_path, is_preview=True).record.add_copy(federation.budget_spending)
+    return bool(record.spent_cost or _read_logged_spending(state).spent_cost)
 
 
 def get_budget_status(
@@ -201,7 +200,8 @@ def get_budget_status(
 ) -> BudgetStatus:
     """Return the status that the ledger has once it is repaired. Nothing is written."""
     file = LedgerFile(state.ledger_path, is_preview=True)
-    file.record = _repair_record(state, file.record, federation, is_lost=_is_ledger_lost(state))
+    logged = _read_logged_spending(state)
+    file.record = _repair_record(file.record, logged, federation, is_lost=_is_ledger_lost(state))
     return PrivacyLedger(budget, secret_seed=b"", file=file).get_status()
 
 
@@ -209,8 +209,15 @@ def reconcile_ledger(state: SiteState, file: LedgerFile, federation: FederationR
     """Add what a lost, corrupt or outdated ledger lacks. A coordinator can only raise the spent cost."""
     if is_lost := _is_ledger_lost(state):
         state.ledger_path.unlink(missing_ok=True)
+    is_log_needed = file.read_record().has_uncovered_releases is None
+    with contextlib.suppress(ConfigurationError):  # Nothing is released while site.toml is invalid.
+        is_log_needed |= (
+            not file.has_read_log and state.read_configuration().policy.privacy_budget is not None
+        )
+    logged = _read_logged_spending(state) if is_log_needed else None
     with file.update_record():
-        file.record = _repair_record(state, file.record, federation, is_lost=is_lost)
+        file.record = _repair_record(file.record, logged, federation, is_lost=is_lost)
+    file.has_read_log |= is_log_needed
 
 
 def _is_ledger_lost(state: SiteState) -> bool:
@@ -218,28 +225,37 @@ def _is_ledger_lost(state: SiteState) -> bool:
 
 
 def _repair_record(
-    state: SiteState, record: LedgerRecord, federation: FederationResponse | None, *, is_lost: bool
+    record: LedgerRecord,
+    logged: BudgetSpending | None,
+    federation: FederationResponse | None,
+    *,
+    is_lost: bool,
 ) -> LedgerRecord:
-    copy = federation.budget_spending if federation else None
-    if record.has_uncovered_releases is None:
-        record = record.add_copy(_read_logged_spending(state)).add_copy(copy)
-        # A site that has registered label counts and has spent nothing did so without a budget.
-        has_exact_counts = federation is not None and federation.has_registered and not record.spent_cost
-        if has_exact_counts and (is_lost or record.is_incomplete):
-            return replace(record, has_uncovered_releases=True)
-    return record.add_copy(copy)
+    is_unknown = record.has_uncovered_releases is None and (is_lost or record.is_incomplete)
+    record = record.add_copy(logged).add_copy(federation.budget_spending if federation else None)
+    # If a site has registered label counts and has spent nothing, it did so without a budget.
+    if is_unknown and federation is not None and federation.has_registered and not record.spent_cost:
+        return replace(record, has_uncovered_releases=True)
+    return record
 
 
 def _read_logged_spending(state: SiteState) -> BudgetSpending:
-    """Releases up to 0.3.1 sent no flag, but sent reports before any spending only without a budget."""
+    """Counts or a piece of an update have left without a budget if their request has an empty total.
+
+    Releases up to 0.3.1 sent no flag, but sent reports before any total only without a budget.
+    """
     spending = BudgetSpending(spent_cost=0.0, has_uncovered_releases=False)
-    has_flag = has_early_reports = False
+    has_flag = has_early_reports = has_exact_release = False
     for entry in read_records(state.directory):
-        if isinstance(entry, RequestRecord) and (fields := (entry.message or {}).get("budget_spending")):
-            logged = msgspec.convert(fields, BudgetSpending)
+        if isinstance(entry, RequestRecord) and (message := entry.message) and "budget_spending" in message:
+            if message["budget_spending"] is None:
+                has_exact_release |= entry.path == site_api.UPLOAD.path or bool(message.get("label_counts"))
+                continue
+            logged = msgspec.convert(message["budget_spending"], BudgetSpending)
             spending = spending.merge_copy(logged)
             has_flag |= logged.has_uncovered_releases is not None
         elif isinstance(entry, UpdateRecord) and not spending.spent_cost:
             reports = entry.reports.values()
             has_early_reports |= any(isinstance(report, dict) and any(report.values()) for report in reports)
-    return replace(spending, has_uncovered_releases=True) if has_early_reports and not has_flag else spending
+    is_uncovered = has_exact_release or (has_early_reports and not has_flag)
+    return replace(spending, has_uncovered_releases=True) if is_uncovered else spending

@@ -66,7 +66,8 @@ def show_status(
         )
     if budget and budget.has_uncovered_releases:
         print_line(
-            "The site has sent counts or updates outside this budget. They had no privacy guarantee.",
+            "The site has sent counts or updates outside this budget, or its records cannot rule that out. "
+            "Those had no privacy guarantee.",
             style="yellow",
         )
     for task, explanation in status.excluded_tasks.items():

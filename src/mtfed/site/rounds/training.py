@@ -30,7 +30,6 @@ from mtfed.site.privacy_ledger import (
     BudgetSpentError,
     LedgerFile,
     PrivacyLedger,
-    check_budget_is_set,
     open_ledger,
 )
 from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_privately
@@ -294,7 +293,12 @@ class TrainerCache:
         with translate_errors(DeclineReason.POLICY):
             configuration = self._state.read_configuration()
             budget, file = configuration.policy.privacy_budget, self._ledger_file
-            check_budget_is_set(budget, file.read_record())
+            if budget is None and configuration.policy.requires_privacy_budget:
+                raise DeclineError(
+                    DeclineReason.POLICY,
+                    "the site has had a privacy budget, but site.toml has none; set privacy_budget again, "
+                    "or remove requires_privacy_budget to continue without one",
+                )
             has_budget = (
                 not budget or PrivacyLedger(budget, secret_seed=b"", file=file).count_remaining_rounds() > 0
             )
