@@ -4,9 +4,12 @@ import asyncio
 
 from msgspec.structs import replace
 
+from mtfed.data.schema import read_features, write_features
 from mtfed.protocol.base import decode, encode, hash_bytes
+from mtfed.protocol.definition import Feature
 from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.rounds import RoundPlan
+from mtfed.protocol.settings import CodecSettings
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import run_cluster
 from mtfed.storage import records, sqlite
@@ -32,6 +35,16 @@ async def test_settings_that_give_an_invalid_plan_stall_the_rounds_until_they_ar
         assert "encoder_noise" in (await wait_until(get_stalled_status)).replicas[0].alerts[0]
         await apply_settings(cluster, training=TrainingSettings())
         await cluster.wait_for_version(31)
+
+
+async def test_the_lowest_downlink_rate_is_not_rounded_below_its_bound(start_cluster, small_cohort, tmp_path):
+    features, path = read_features(small_cohort / "features.csv"), tmp_path / "features.csv"
+    # With the parameter count n of 42 codes, 0.01 * n / n is below 0.01.
+    added = [Feature(code=f"ADDED{index}", mean=0, std=1) for index in range(42 - len(features))]
+    write_features(path, [*features, *added])
+    codec = CodecSettings(downlink_bits=0.01)
+    cluster = await start_cluster(site_count=2, last_version=1, features=path, codec=codec)
+    await cluster.wait_for_version(1, timeout_seconds=120)
 
 
 async def test_a_round_whose_stored_plan_is_invalid_is_refused(start_cluster):

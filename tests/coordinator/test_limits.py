@@ -1,17 +1,22 @@
 """Within the documented limits a cluster works, and beyond them a command is refused at once."""
 
 import asyncio
+import shlex
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from mtfed.coordinator.api import serving
+from mtfed.coordinator.metrics import Metrics
 from mtfed.protocol.base import encode
 from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import SiteSettings
 from mtfed.storage import records, sqlite
+from mtfed.storage.etcd.binary import find_etcd
+from tests.coordinator.clusters import apply_settings
+from tests.site.federation import wait_until
 
 TASKS = {f"住院期间急性肾损伤{index:02}": TaskSettings(type="binary") for index in range(14)}
 
@@ -75,3 +80,41 @@ async def test_a_body_that_only_trickles_is_not_awaited(monkeypatch):
             await asyncio.sleep(0.5)
         writer.transport.abort()
         assert counts_at_timeout
+
+
+async def test_a_client_that_reads_no_response_loses_its_connection(monkeypatch):
+    monkeypatch.setattr(serving, "STALL_TIMEOUT_SECONDS", 1.0)
+    monkeypatch.setattr(serving, "_MINIMUM_BYTES_PER_SECOND", 10**9, raising=False)
+    connections = []
+
+    async def send_large_response(request):
+        connections.append(request.protocol)
+        return web.Response(body=bytes(64 * 1024**2))
+
+    application = web.Application(middlewares=[serving.create_error_middleware(Metrics())])
+    application.router.add_get("/", send_large_response)
+    async with TestServer(application) as server:
+        _, writer = await asyncio.open_connection(server.host, server.port)
+        writer.write(b"GET / HTTP/1.1\r\nHost: test\r\n\r\n")
+        try:
+            await wait_until(lambda: connections and not connections[0].connected, timeout_seconds=60)
+        finally:
+            writer.transport.abort()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the history of all rounds stays in etcd")
+async def test_the_history_can_outgrow_the_quota_of_etcd(start_cluster, tmp_path, monkeypatch):
+    """A quota of 2 MiB stands for 2 GiB, and the names of the stale tasks add 80 kB to each round."""
+    wrapper = tmp_path / "etcd"
+    wrapper.write_text(
+        f'#!/bin/sh\nexec {shlex.quote(str(find_etcd()))} "$@" --quota-backend-bytes={2**21}\n'
+    )
+    wrapper.chmod(0o755)
+    monkeypatch.setenv("MTFED_ETCD", str(wrapper))
+    cluster = await start_cluster(replica_count=3, site_count=2, last_version=1)
+    await cluster.wait_for_version(1)
+    stale_tasks = {f"{index:03}{'肾' * 60}": TaskSettings(type="binary") for index in range(220)}
+    tasks = (await cluster.admin.get_status()).settings.tasks | stale_tasks
+    await apply_settings(cluster, tasks=tasks, last_version=50)
+    for version in range(2, 51):
+        await wait_until(lambda version=version: cluster.latest_version >= version, timeout_seconds=30)

@@ -59,15 +59,29 @@ def create_error_middleware(metrics: Metrics) -> Middleware:
             refusal = ErrorResponse(code=code, message=str(error))
         else:
             metrics.requests.labels(route, "ok").inc()
-            return response
+            return await _send_response(request, response)
         metrics.requests.labels(route, refusal.code).inc()
         _logger.debug("refused %s: %s", route, refusal.message)
         response = create_response(refusal, status=refusal.code.http_status)
         if refusal.code is ErrorCode.UNAUTHORIZED:  # RFC 9110 requires a challenge with status 401.
             response.headers["WWW-Authenticate"] = 'Bearer realm="mtfed"'
-        return response
+        return await _send_response(request, response)
 
     return translate_errors
+
+
+async def _send_response(request: web.Request, response: web.StreamResponse) -> web.StreamResponse:
+    """Close the connection of a client that does not read. aiohttp would wait for it without end."""
+    if not response.prepared:
+        seconds = STALL_TIMEOUT_SECONDS + (response.content_length or 0) / _MINIMUM_BYTES_PER_SECOND
+        try:
+            async with asyncio.timeout(seconds):
+                await response.prepare(request)
+                await response.write_eof()
+        except OSError:  # Includes the timeout.
+            if request.transport is not None:
+                request.transport.abort()
+    return response
 
 
 def create_response(message: Struct, *, status: int = 200) -> web.Response:
