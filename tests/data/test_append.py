@@ -394,3 +394,12 @@ def test_a_failed_write_names_the_file_and_changes_nothing(append_rows, director
     assert (result.returncode, len(result.stderr.splitlines())) == (1, 1), result.stderr
     assert "cannot write" in result.stderr
     assert read_files(directory) == files
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a second result of one time equals a correction"
+)
+def test_a_second_result_of_one_time_in_a_later_export_is_kept(append_rows, directory):
+    for value in (4, 5):
+        append_rows(f"1,2024-01-01 08:00,K,{value}")
+    assert read_values(directory) == [(1, 4), (1, 5)]

@@ -80,3 +80,19 @@ def test_an_exports_weights_are_refused_for_reordered_codes(configuration, expor
     assert define_federation(replace(configuration, model=model))[0].is_pretrained
     with pytest.raises(ConfigurationError, match=r"code 1 is 'HR' .* but 'MAP'"):
         define_federation(replace(configuration, model=model, features=tmp_path / "features.csv"))
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="only init, apply and inference check an encoder"
+)
+def test_a_stored_encoder_that_mixes_rows_is_not_trained(configuration):
+    plain = ModelConfiguration(encoder="tests.model.encoders:Plain")
+    definition, model = define_federation(replace(configuration, model=plain))
+    definition, settings = (
+        replace(definition, encoder="tests.model.encoders:BatchCentered"),
+        configuration.get_settings(),
+    )
+    datasets = load_sites(configuration.features.parent / "sites", definition, settings)
+    policy = Policy(minimum_subject_count=0, permitted_encoder=definition.encoder)
+    federation = InProcessFederation(definition, model, settings=settings, datasets=datasets, policy=policy)
+    assert not federation.run_round().updates

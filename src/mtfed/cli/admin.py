@@ -185,6 +185,7 @@ async def apply_settings(
     """Put an edited federation.toml and features.csv in force from the next round, with new quorums."""
     from mtfed.admin.changes import check_fixed_keys, has_model_change, list_changes
     from mtfed.admin.client import AdminClient
+    from mtfed.admin.initial_weights import check_initial_weights
 
     federation = read_toml(federation_path, FederationConfiguration)
     settings = federation.get_settings()
@@ -193,6 +194,7 @@ async def apply_settings(
         manifest = await client.get_manifest(status.latest.version)
         definition = await client.read_definition(manifest)
         check_fixed_keys(federation, definition, status.settings)
+        await check_initial_weights(client, federation, definition, manifest)
         for site_id in sorted(settings.sites.keys() - {site.site_id for site in status.sites}):
             print_warning(f"sites.{site_id} has no effect yet: no site with that ID was invited")
         for task in sorted(status.settings.tasks.keys() - settings.tasks.keys()):

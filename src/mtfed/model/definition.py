@@ -40,7 +40,7 @@ def create_definition(
     """Read the schema, build and validate the encoder, and return the definition with version 0."""
     features = read_new_features(configuration.features, stored_features)
     name, weights_path = configuration.model.encoder, configuration.model.initial_weights
-    weights = {} if weights_path is None else _read_weights(weights_path)
+    weights = {} if weights_path is None else read_weights(weights_path)
     for tensor_name, earlier_version in _EARLIER_TENSOR_NAMES.items():
         if name in BUILTIN_ENCODERS and any(key.endswith(tensor_name) for key in weights):
             format_version = earlier_version
@@ -89,7 +89,7 @@ def create_initial_snapshot(encoder: Encoder) -> Model:
     return Model(encoder=values.numpy(), heads={})
 
 
-def _read_weights(path: Path) -> dict[str, torch.Tensor]:
+def read_weights(path: Path) -> dict[str, torch.Tensor]:
     try:
         return safetensors.torch.load_file(path)
     except (OSError, safetensors.SafetensorError) as error:
