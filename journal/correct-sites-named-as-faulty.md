@@ -19,11 +19,12 @@ could be wrong. Nothing made a correct site satisfy any of these tests.
 
 One module, `aggregation/limits.py`, derives the limits from a site's assignment, and both sides call it.
 
-1. Training ends by clipping the two results that have no natural bound: the encoder's delta and the training heads' deltas. That raises no flag.
-2. A site flags its update only for a result that training cannot give: a count above its subjects, a gradient above the sum of its subjects' bounds, or a delta that exceeds its limit after the clipping.
+1. Training ends by clipping the encoder's delta and the training heads' deltas to their limits. That raises no flag.
+2. A site flags its update only for a result that training cannot give: a count above its subjects, a gradient above the sum of its subjects' bounds, or an encoder delta above the sum of the largest
+   normalized steps and the noise. The noise has no natural bound, so the optimizer clips it.
 3. The site states, for each segment, the power of two that bounds its residues *before* the modulus, and scales the segment down if that would exceed the limit. A range that is too narrow therefore only
    [refuses the round](wrapped-sums.md).
-4. The coordinator checks that the bound is within the limit, and that the residues are within the bound. Under masks the site proves that. A correct site passes with certainty.
+4. The coordinator checks that the bound is within the limit, and that the residues are within the bound. Under masks the site proves both to the key holders. A correct site passes with certainty.
 
 ### The proof
 
@@ -37,17 +38,26 @@ The samples could not stay. They [leaked](single-sites-under-masks.md), and they
 | A check by the site alone, or known test values in each update | It trusts the faulty site's code, and one site that evades it halts training |
 | **A zero-knowledge interval proof** | Chosen |
 
-The proof needs only linear openings of masked values, so the site can supply them. The coordinator verifies it from the update alone, and each key holder confirms that the site has opened its two streams
-truthfully. The encoder has 96 sampled coordinates and 32 checks of the pads. A task has 24 randomly signed sums of all of its terms, and 8 checks.
+The proof needs only linear openings of masked values, so the site can supply them. The coordinator opens the masked trials, and each key holder removes the masks: two
+from its own seeds, and the third from the envelope, checked against a public hash. The encoder has 96 sampled coordinates and 32 checks of the pads. A task has 12 randomly signed sums of all of its terms, and 4 checks.
 
 The proof accepts a window of twice the stated interval. So at 8 bits it says nothing about a bound of 64 or more. Faulty residues of such a site make the sum overflow, and in the follow-up's
 wider range its bound is low enough.
 
+## What an independent check of the first version found
+
+| Find | Change |
+|---|---|
+| The coordinator verified the proof, and so had each bound. Over 12 rounds those told the small sites without a positive from the others | Only the key holders get the bounds. They know the class counts anyway |
+| Every large delta was clipped without a flag, so a site whose training was 1,000 times too large was no longer named | The bound of step 2 |
+| A site with a privacy budget was flagged once its data had grown twelvefold, because its count is released only once | It scales its released sums to that count. That uses no data |
+| A site that misstated one stream had every round refused, because the first pair of answers, with one objection, decided the reason | A pair that agrees on a faulty site decides |
+
 ## Cost
 
-- A fault inside the local steps cannot be told from extreme valid data. Its delta is clipped to the limit, and is no longer flagged. On four cohorts of 8 to 240 sites, no correct delta exceeded .46 of its limit.
-- The coordinator learns the size of each segment to a factor of two. The samples gave that too.
+- A faulty delta of up to about 8 to 20 times the limit cannot be told from extreme valid data. It is clipped to the limit, and is not flagged. On four cohorts of 8 to 240 sites, no correct delta exceeded .46 of its limit.
+- A key holder learns the size of each segment to a factor of two.
 - A site that overstates its bound is judged only by the limit, which is wide. That is a crafted update, which the fault model does not cover.
-- An update grows by about 1.6 kB and 1.6 kB per task, and an answer loses its samples (42 kB at 240 sites). Updates have format 4, answers 2, envelopes 2 and plans 6, so every site must upgrade.
+- An update grows by about 1.5 kB and 1.2 kB per task, a key holder downloads about 0.7 kB more per segment (both calculated), and an answer loses its samples (42 kB at 240 sites). Updates have format 4, answers 2, envelopes 2 and plans 6, so every site must upgrade.
 
 **Tests.** `tests/masking/test_correct_sites.py` and `tests/masking/test_range_proofs.py`.

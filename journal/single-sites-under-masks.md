@@ -7,7 +7,7 @@
 **How it showed.** Each cycle's first round opened 16 exact coordinates of every site's encoder delta, and every other round 16 with noise of only 2.3 times their size. After an overflow, 64 exact coordinates of two correct sites were
 opened. They exposed a site's only positive with an AUROC of .64 to .92.
 
-**Cause and fix.** The coordinator needed the size of a site's residues, and read it from their values. A [zero-knowledge proof](correct-sites-named-as-faulty.md#the-proof) now shows the size, and the answers hold only sums.
+**Cause and fix.** The coordinator needed the size of a site's residues, and read it from their values. A [zero-knowledge proof](correct-sites-named-as-faulty.md#the-proof) now shows it to the key holders, and the answers hold only sums.
 
 **Tests.** `test_the_opened_values_are_uniform_whatever_the_residues` and `test_the_answers_hold_nothing_of_a_single_site`. They replace a test that measured the noise of two answers, although the coordinator can have three.
 

@@ -290,3 +290,18 @@ noise's variance. If they are independent, the sums, the first round and the coa
 
 **A follow-up exposed the small sites because another site was faulty.** [faulty-sites](faulty-sites.md#exact-samples-of-only-the-suspects) has the first of two remedies. A follow-up could open exact samples only of the suspects, but it then needs another reference than
 the other sites' samples, and an overflow names no suspect. Or a site could take the step of exact samples from the size of its own residues, which keeps the norm and hides the direction, but narrows the margin of detection at 8 bits.
+
+## After the fixes of 0.4.0
+
+The local step, the heads' sums and the division of the noise have changed, and the samples are gone. One cycle on `hospital`, 24 sites, seed 11, one run of each release. A cell has one / seven absences.
+
+| Subject | 0.3.1 | 0.4.0 | Control, 0.4.0 |
+|---|---|---|---|
+| The only positive among 72 subjects | .71 / .72 | .62 / .67 | .59 / .62 |
+| The same, from the samples of round 1, and of a suspect | .66, .80 | No samples | |
+| A positive of a task at 7 sites | .78 / .75 | .79 / .75 | .56 / .60 |
+| A regression outlier, 8 targets | .72 / .75 | .73 / .72 | .72 / .70 |
+| The only positive among 12 validation subjects | .55 / .49 | .66 / .57 | .50 / .53 |
+
+The rare task is unchanged, and still misses .67. No single sum exposes it: the best has .69, and their combination .79. The rows with 24 targets have a standard error of about .05, so neither the fall of the first nor the rise of the
+last is established. Earlier runs gave .66 for the last. No new protection was tried. `tests/learning/test_exposure.py` is the expected failure.

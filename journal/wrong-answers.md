@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A wrong `tasks_below_minimum` kept a head stale or refused its rounds, and nobody was named. A wrong `robust_tasks` kept small sites out of the encoder | The lists of two answers were united or intersected | The two answers must agree on every verdict. Otherwise the third decides, and the wrong one is named |
-| An answer with two swapped pages was committed, and took a task's squared error from 0.45 to 2,200 | The checksum was 8 plain sums, which any reordering by a multiple of 8 preserves | Each position has a pseudorandom odd weight |
+| An answer with two swapped pages was committed, and took a task's squared error from 0.45 to 2,200 | The checksum was 8 plain sums, which any reordering by a multiple of 8 preserves | It is 32 sums with pseudorandom weights. A first version had odd weights in 8 lanes, and an independent check passed it with an even number of flipped top bits |
 | An answer of the wrong size was rejected, but its key holder was never named or avoided | The replica that received it rejected it, and told no other | It is stored, and fails each pair that has it |
 | A new leader named an avoided key holder at once | Only the old leader's memory had the wrong answer | The round's record has it |
 

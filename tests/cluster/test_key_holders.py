@@ -21,7 +21,7 @@ from mtfed.simulation.scenario import Scenario
 from mtfed.storage.records import get_refusal_key
 from tests.admin.commands import accept_epoch, run_command, run_replicas, train_until
 from tests.cluster import pooling_every_task
-from tests.cluster.broken_builds import answering_wrongly, sending_garbage
+from tests.cluster.broken_builds import answering_wrongly, sending_garbage, sending_invalid_envelopes
 from tests.cluster.scenarios import read_scenario, run_without_violation
 from tests.coordinator.clusters import apply_settings
 
@@ -178,6 +178,15 @@ async def test_a_new_leader_avoids_the_key_holder_of_a_wrong_answer(start_cluste
     await train_until(cluster, 2)
     (replica,) = (await cluster.admin.get_status()).replicas
     assert f"{answering_wrongly.SITE_ID} in round 1" in replica.alerts[0]
+
+
+async def test_a_site_whose_envelope_is_invalid_for_two_key_holders_stops_one_round(start_cluster):
+    options = ClusterOptions(site_modules=[sending_invalid_envelopes.__name__])
+    cluster = await start_cluster(site_count=5, options=options, minimum_site_count=5, last_version=1)
+    await cluster.wait_for_version(1)
+    assert (await cluster.admin.get_manifest(1)).round_number == 2
+    suspended = [site.site_id for site in (await cluster.admin.get_status()).sites if site.is_suspended]
+    assert suspended == [sending_invalid_envelopes.SITE_ID]
 
 
 async def test_a_site_that_sends_masked_garbage_is_suspended_until_it_enrolls_again(start_cluster):

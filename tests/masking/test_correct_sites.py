@@ -1,15 +1,17 @@
 """A site that runs the unchanged program on valid data is never flagged, suspected or suspended."""
 
-import dataclasses
+from unittest import mock
 
-import numpy as np
 import pytest
 
+from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.trainer import LocalTrainer
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TrainingSettings
 from mtfed.protocol.settings import CodecSettings, Settings
 from mtfed.site.configuration import Policy
+from mtfed.site.privacy_budget import PrivacyBudget
+from mtfed.site.privacy_ledger import PrivacyLedger
 from tests.learning.cohort import TASKS, Cohort, create_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -57,27 +59,42 @@ def test_no_accepted_setting_makes_a_correct_site_faulty(settings, tmp_path):
     commit_versions(federation, 4)
 
 
+def test_a_site_with_a_budget_may_grow_after_its_count_was_released(tmp_path):
+    sites, (grown,) = Cohort(1200, seed=1).split_sites(5), Cohort(15_000, seed=2).split_sites(1).values()
+    federation = create_federation(tmp_path, sites, tasks={"common": TASKS["common"]}, policy=Policy())
+    policy = Policy(privacy_budget=PrivacyBudget(epsilon=8))
+    ledger = PrivacyLedger(policy.privacy_budget, secret_seed=bytes(32))
+    with mock.patch("mtfed.site.rounds.training.PrivacyLedger", return_value=ledger):
+        for dataset in (sites["site-4"], grown):
+            federation.set_dataset("site-4", dataset, policy)
+            commit_versions(federation, 2)
+
+
 @pytest.mark.parametrize("site_count", [4, 6], ids=["unmasked", "masked"])
 @pytest.mark.parametrize("bits", [8, 16])
 @pytest.mark.parametrize("factor", [30, 1e4, 1e12])
 def test_results_that_have_no_natural_bound_are_accepted_at_any_size(
     factor, bits, site_count, tmp_path, monkeypatch
 ):
-    """The local steps and the rows per subject depend on the data and on a custom encoder."""
+    """The noise, the heads' steps and the rows per subject depend on the data and the encoder."""
     federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(site_count), policy=Policy())
     federation.apply_settings(Settings(tasks=TASKS, codec=CodecSettings(uplink_bits=bits)))
     commit_versions(federation, 1)
-    train_round, trainers = LocalTrainer.train_round, []
+    train_round, draw_noise, trainers = LocalTrainer.train_round, TrainingHeads.draw_noise_gradient, []
+
+    def get_factor():
+        return factor if trainers[-1] is trainers[0] else 1
 
     def train_large_result(trainer, inputs):
         trainers.append(trainer)
         result = train_round(trainer, inputs)
-        if trainer is not trainers[0]:
-            return result
         for terms in result.tasks.values():
-            terms["training_delta"] *= factor
-            terms["row_count"] *= factor
-        return dataclasses.replace(result, coefficients=np.float32(factor) * result.coefficients)
+            terms["training_delta"] *= get_factor()
+            terms["row_count"] *= get_factor()
+        return result
 
     monkeypatch.setattr(LocalTrainer, "train_round", train_large_result)
+    monkeypatch.setattr(
+        TrainingHeads, "draw_noise_gradient", lambda *values: get_factor() * draw_noise(*values)
+    )
     commit_versions(federation, 2)

@@ -2,6 +2,7 @@
 
 import functools
 import math
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.segments import get_segment_formats
 from mtfed.masking.shares import create_share
+from mtfed.model.training.optimizer import LocalOptimizer
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import TrainingSettings
@@ -17,7 +19,7 @@ from mtfed.protocol.settings import CodecSettings, Settings
 from mtfed.site.configuration import Policy
 from tests.learning import cohort
 from tests.learning.cohort import TASKS, Cohort
-from tests.masking.faults import corrupt_residues, run_faulty_round, scale_result
+from tests.masking.faults import FACTOR, corrupt_residues, run_faulty_round, scale_result
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 FAULTY_ID = "site-0"
@@ -46,6 +48,18 @@ def test_a_scaled_result_is_scaled_down_and_keeps_the_sites_data(part, tmp_path)
         test_cohort.compute_scores(test_cohort.compute_outputs(item)) for item in (faulty, correct)
     )
     assert np.all(scores > expected - 0.01)
+
+
+def test_a_fault_inside_the_local_steps_is_flagged(federation):
+    get_coefficients = LocalOptimizer.get_coefficients
+
+    def scale_coefficients():
+        return mock.patch.object(
+            LocalOptimizer, "get_coefficients", lambda optimizer: FACTOR * get_coefficients(optimizer)
+        )
+
+    for _ in range(4):
+        assert run_faulty_round(federation, FAULTY_ID, context=scale_coefficients) == (True, {FAULTY_ID})
 
 
 def test_a_large_training_delta_is_flagged_from_the_first_round(tmp_path):
@@ -131,13 +145,13 @@ def test_a_site_that_skips_its_own_bounds_is_suspended(part, federation, monkeyp
     assert outcomes == [(False, set()), (False, {FAULTY_ID})]
 
 
-def test_a_site_that_misstates_its_streams_to_pass_the_range_proof_is_suspended(tmp_path):
+def test_a_site_that_misstates_its_streams_is_suspended(tmp_path):
     federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
     plan = federation.open_round()
     payloads = {site_id: federation.create_payload(plan, site_id) for site_id in plan.members}
     update = decode(payloads["site-4"], Update)
-    *others, last = (proof := update.range_proofs[""]).stream_openings
-    swapped = replace(proof, stream_openings=(last, *others))  # The opened values stay the same.
+    *others, last = (proof := update.range_proofs[""]).opening_digests
+    swapped = replace(proof, opening_digests=(last, *others))
     payloads["site-4"] = encode(replace(update, range_proofs=update.range_proofs | {"": swapped}))
     with pytest.raises(FaultySiteError, match="site-4: the key holders find the envelope invalid"):
         federation.commit_round(plan, payloads)
@@ -154,6 +168,7 @@ def test_the_answers_hold_nothing_of_a_single_site(is_follow_up, tmp_path):
     formats = get_segment_formats(federation.definition.layout, federation.open_round().code, TASKS)
     share_size = sum(formats[name].size for name in formats.keys() - set(manifest.stale_tasks))
     assert len(manifest.receipts) == len(sites)
+    assert not decode(federation.create_payload(federation.open_round(), "site-0"), Update).bound_exponents
     assert all(answer.size < share_size + 400 for answer in manifest.answers)
 
 
@@ -181,12 +196,14 @@ def test_a_site_with_an_invalid_envelope_is_suspended(tmp_path):
     assert len(federation.run_round().updates) == 5
 
 
-@pytest.mark.parametrize("fault", ["flipped_bit", "swapped_pages"])
+@pytest.mark.parametrize("fault", ["flipped_bit", "swapped_pages", "top_bits"])
 def test_a_wrong_share_gets_its_round_refused(fault, tmp_path, monkeypatch):
     def create_wrong_share(*sums):
         share = create_share(*sums)
         if fault == "flipped_bit":
             share[0] ^= 1
+        elif fault == "top_bits" and len(share) > 4096:
+            share[:4096].view("<u8")[:128] ^= np.uint64(1 << 63)
         elif len(share) > 4096:
             share[:4096] = np.roll(share[:4096], 2048)
         return share

@@ -20,8 +20,8 @@ from mtfed.protocol.signing import create_offer_statement
 SITE_KEYS = {f"holder-{index}": Ed25519PrivateKey.generate() for index in range(3)}
 SEGMENTS = {
     "": SegmentTerms(bits=8, length=4096, quorum=3),
-    "common": SegmentTerms(bits=64, length=33, quorum=3),
-    "rare": SegmentTerms(bits=16, length=10, quorum=2),
+    "common": SegmentTerms(bits=64, length=57, quorum=3),
+    "rare": SegmentTerms(bits=16, length=34, quorum=2),
 }
 
 
@@ -60,11 +60,14 @@ class Round:
             site_id=site_id,
             classes=ClassCounts(minimum=minimum, counts=counts),
             encoder_part=encoder_part,
-            bound_exponents=dict.fromkeys(SEGMENTS, 6),
+            bound_exponents=dict.fromkeys(SEGMENTS, 10),
         )
         self.masked[site_id] = {name: values + masks[name] for name, values in self.residues[site_id].items()}
         digest = hash_bytes(site_id.encode())
-        claims = {name: create_claim(self.masked[site_id][name], 6, proofs[name]) for name in proofs}
+        claims = {
+            name: create_claim(name, self.masked[site_id][name], proofs[name], exponent_limit=10)
+            for name in proofs
+        }
         self.envelopes[site_id] = [
             Envelope(
                 site_id=site_id,
@@ -201,6 +204,7 @@ def test_nothing_is_released_if_a_pooled_task_misses_the_minimum(pooled_tasks, e
         {"tasks_below_minimum": ("rare",)},
         {"robust_tasks": ("common",)},
         {"is_encoder_withheld": True},
+        {"out_of_range_sites": ("site-0",)},
         {"shares": {"": memoryview(b"truncated")}},
         {"unreadable_sites": ("site-0",)},
     ],

@@ -5,23 +5,26 @@ import pytest
 from scipy.stats import chisquare
 
 from mtfed.codec.residues import append_checksum
-from mtfed.masking import range_proofs
-from mtfed.masking.range_proofs import create_proof, get_pad_terms, is_proof_valid
+from mtfed.masking.range_proofs import create_claim, create_proof, get_pad_terms, is_bound_proven, open_claim
 from mtfed.protocol.masking import SegmentTerms
 
 _generator = np.random.default_rng()
 
 
 def prove_values(name, values, exponent, dtype):
-    """Return whether the proof for the integers `values` is valid, and the proof."""
+    """Return whether the proof for the integers `values` is valid, its choices and its opened values."""
     residues = append_checksum(np.asarray(values, np.int64).astype(dtype))
     segment = SegmentTerms(bits=8 * residues.itemsize, length=len(residues), quorum=1)
     streams, pad_streams = (
         np.frombuffer(_generator.bytes(3 * length * residues.itemsize), dtype).reshape(3, -1)
         for length in (segment.length, get_pad_terms(name, segment)[1].length)
     )
-    proof = create_proof(name, residues, exponent, streams=streams, pad_streams=pad_streams)
-    return is_proof_valid(name, sum(streams, residues), exponent, proof), proof
+    proof, bounds = create_proof(name, residues, exponent, streams=streams, pad_streams=pad_streams)
+    claim = create_claim(name, sum(streams, residues), proof, exponent_limit=40)
+    opened = open_claim(
+        name, claim, bounds[0], holder_index=0, streams=streams[1:], pad_streams=pad_streams[1:]
+    )
+    return is_bound_proven(opened, claim, exponent), list(proof.choices), opened
 
 
 @pytest.mark.parametrize("dtype", ["<u1", "<u2"])
@@ -48,14 +51,10 @@ def test_the_bound_of_a_task_covers_each_of_its_terms(value, expected):
 
 
 @pytest.mark.parametrize("value", [-8, 0, 7])
-def test_the_opened_values_are_uniform_whatever_the_residues(value, monkeypatch):
-    """The coordinator sees each opened sum, and which pad it has."""
-    open_trials, openings, counts = range_proofs._open_trials, [], np.zeros((16, 2))
-    monkeypatch.setattr(
-        range_proofs, "_open_trials", lambda *values: openings.append(open_trials(*values)) or openings[-1]
-    )
+def test_the_opened_values_are_uniform_whatever_the_residues(value):
+    """A key holder sees each opened sum, and which pad it has."""
+    counts = np.zeros((16, 2))
     for _ in range(100):
-        _, proof = prove_values("", np.full(4096, value), 3, "<u1")
-        sums = (openings[-1] - sum(openings[-4:-1]) + 8)[-len(proof.choices) :]
-        np.add.at(counts, (sums, list(proof.choices)), 1)
+        _, choices, opened = prove_values("", np.full(4096, value), 3, "<u1")
+        np.add.at(counts, (opened[-len(choices) :] + 8, choices), 1)
     assert chisquare(counts.ravel()).pvalue > 1e-9

@@ -87,15 +87,15 @@ def aggregate_round(
     task_sites = list_task_sites(plan, receipts)
     update_sum = early_sum if early_sum and early_sum.is_subset(receipts) else UpdateSum(layout, plan)
     update_sum.add_updates(receipts, read_payload)
-    if site_ids := sorted(update_sum.out_of_range_sites):
-        if plan.is_follow_up:
-            raise FaultySiteError(site_ids, "the update is out of range")
-        message = f"the updates of {', '.join(site_ids)} are out of range"
-        raise RoundRefusedError(RefusalReason.SUSPECT_UPDATE, message)
     tasks = [task for task, sites in task_sites.items() if len(sites) >= plan.quorums.heads[task]]
     release = Release()
     if plan.masking is not None:
         release = combine_answers(plan.masking, list(map(read_payload, answers)), tasks)
+    if site_ids := sorted(update_sum.out_of_range_sites | release.out_of_range_sites):
+        if plan.is_follow_up:
+            raise FaultySiteError(site_ids, "the update is out of range")
+        message = f"the updates of {', '.join(site_ids)} are out of range"
+        raise RoundRefusedError(RefusalReason.SUSPECT_UPDATE, message)
     tasks = [task for task in tasks if task not in release.tasks_below_minimum]
     sums = update_sum.decode_sums(tasks, release.mask_sums, is_encoder_withheld=release.is_encoder_withheld)
     if release.is_encoder_withheld:

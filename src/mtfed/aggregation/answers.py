@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 import numpy as np
 from msgspec import UNSET, UnsetType
 
+from mtfed.aggregation.limits import compute_exponent_limit
+from mtfed.aggregation.planning import create_assignment
 from mtfed.codec.residues import Residues
 from mtfed.masking.holder import hash_sealed_set
 from mtfed.masking.range_proofs import create_claim
@@ -41,6 +43,8 @@ class Release:
     """What the answers of a round reveal."""
 
     mask_sums: dict[str, Residues] = field(default_factory=dict)
+    out_of_range_sites: frozenset[str] = frozenset()
+    """If there is one, nothing else is revealed."""
     is_encoder_withheld: bool = False
     tasks_below_minimum: frozenset[str] = frozenset()
     robust_tasks: frozenset[str] | UnsetType = UNSET
@@ -54,14 +58,17 @@ def get_held_terms(plan: RoundPlan, site_id: str) -> MaskingTerms:
     return plan.masking
 
 
-def extract_envelopes(terms: MaskingTerms, receipt: Receipt, payload: Buffer) -> tuple[Envelope, ...]:
+def extract_envelopes(plan: RoundPlan, receipt: Receipt, payload: Buffer) -> tuple[Envelope, ...]:
     """Return each key holder's envelope of a validated update."""
-    update = decode(payload, Update)
+    update, terms = decode(payload, Update), plan.masking
+    assert terms is not None, f"round {plan.round_number} has no masks"
+    assignment = create_assignment(plan, receipt.site_id, seconds_remaining=0)
     claims = {
         name: create_claim(
+            name,
             np.frombuffer(update.segments[name], f"<u{terms.segments[name].bits // 8}"),
-            update.bound_exponents[name],
             proof,
+            exponent_limit=compute_exponent_limit(assignment, name),
         )
         for name, proof in update.range_proofs.items()
     }
@@ -93,8 +100,10 @@ def validate_answer(
             raise FormatError(f"it is not the answer of {site_id} for the sealed set of round {expected[1]}")
         if not answer.shares.keys() <= terms.segments.keys():
             raise FormatError(f"the shares must be a subset of {sorted(terms.segments)}")
-        if not set(answer.unreadable_sites) <= {receipt.site_id for receipt in receipts}:
-            raise FormatError("unreadable_sites must be a subset of the sealed set")
+        if not {*answer.unreadable_sites, *answer.out_of_range_sites} <= {
+            receipt.site_id for receipt in receipts
+        }:
+            raise FormatError("unreadable_sites and out_of_range_sites must be subsets of the sealed set")
     except FormatError as error:
         raise RequestError(ErrorCode.INVALID_UPDATE, str(error)) from error
     return UpdateSummary(tasks=tuple(sorted(filter(None, answer.shares))))
@@ -118,6 +127,8 @@ def combine_answers(terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Coll
     if _get_verdicts(first) != _get_verdicts(second):
         message = f"the answers of {first.site_id} and {second.site_id} disagree on the sums to release"
         raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, message)
+    if first.out_of_range_sites:
+        return Release(out_of_range_sites=frozenset(first.out_of_range_sites))
     below_minimum = frozenset(first.tasks_below_minimum)
     if exposed_tasks := below_minimum.intersection(terms.pooled_tasks):
         raise ClassMinimumError(exposed_tasks)
@@ -144,4 +155,9 @@ def combine_answers(terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Coll
 
 def _get_verdicts(answer: Answer) -> tuple[object, ...]:
     """Return what every correct key holder of a round concludes alike."""
-    return answer.tasks_below_minimum, answer.robust_tasks, answer.is_encoder_withheld
+    return (
+        answer.out_of_range_sites,
+        answer.tasks_below_minimum,
+        answer.robust_tasks,
+        answer.is_encoder_withheld,
+    )

@@ -27,12 +27,11 @@ from mtfed.codec.residues import (
     decode_rotated,
 )
 from mtfed.codec.subspace import reduce_layout
-from mtfed.masking.range_proofs import is_proof_valid
 from mtfed.protocol.base import Buffer, decode
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.masking import ENCODER_SEGMENT
-from mtfed.protocol.rounds import Assignment, Receipt, RoundPlan, Update
+from mtfed.protocol.rounds import Receipt, RoundPlan, Update
 
 ReadPayload = Callable[[Receipt], Buffer]
 
@@ -61,9 +60,9 @@ class UpdateSum:
             name: np.zeros(value.length, value.dtype) for name, value in formats.items()
         }
         self._receipts: dict[str, Receipt] = {}
-        self._bound_sums = dict.fromkeys(formats, 0)
+        self._limit_sums = dict.fromkeys(formats, 0)
         self.out_of_range_sites: set[str] = set()
-        """The sites whose residues exceed their stated bound, or whose bound exceeds its limit."""
+        """The sites whose unmasked residues exceed their stated bound, or whose bound exceeds its limit."""
         self._step_scales: list[tuple[float, ...]] = []
 
     def add_updates(self, receipts: Iterable[Receipt], read_payload: ReadPayload) -> None:
@@ -74,8 +73,12 @@ class UpdateSum:
                 assignment = create_assignment(self.plan, receipt.site_id, seconds_remaining=0)
                 for name, residues in parse_segments(self._layout, self.plan, update).items():
                     self._segments[name] += residues
-                    self._bound_sums[name] += 1 << update.bound_exponents[name]
-                    if not _is_in_range(assignment, update, name, residues):
+                    limit = compute_exponent_limit(assignment, name)
+                    self._limit_sums[name] += 1 << limit
+                    exponent = update.bound_exponents.get(name)
+                    if exponent is not None and (
+                        exponent > limit or not _is_within_bound(residues[:-CHECKSUM_LENGTH], 1 << exponent)
+                    ):
                         self.out_of_range_sites.add(receipt.site_id)
                 self._receipts[receipt.site_id] = receipt
                 self._step_scales.append(update.step_scales)
@@ -134,18 +137,9 @@ class UpdateSum:
 
     def _decode_terms(self, task: str, residues: Residues) -> Terms:
         head_size = self._layout.head_size if self.plan.code else None
-        if not _is_within_bound(residues, self._bound_sums[task]):
+        if not _is_within_bound(residues, self._limit_sums[task]):
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
         return parse_terms(decode_fixed_point(residues), head_size)
-
-
-def _is_in_range(assignment: Assignment, update: Update, name: str, residues: Residues) -> bool:
-    exponent = update.bound_exponents[name]
-    if exponent > compute_exponent_limit(assignment, name):
-        return False
-    if assignment.masking is None:
-        return _is_within_bound(residues[:-CHECKSUM_LENGTH], 1 << exponent)
-    return is_proof_valid(name, residues, exponent, update.range_proofs[name])
 
 
 def _is_within_bound(residues: Residues, bound: int) -> bool:

@@ -177,7 +177,7 @@ def pack_update(
             base_model_hash=assignment.base_model_hash,
             step_scales=step_scales,
             segments={name: residues.data.cast("B") for name, residues in segments.items()},
-            bound_exponents=exponents,
+            bound_exponents={} if assignment.masking else exponents,
             envelopes=envelopes,
             range_proofs=proofs,
             mask_checksums=mask_checksums,
@@ -223,8 +223,8 @@ def validate_update(layout: Layout, plan: RoundPlan, *, site_id: str, payload: B
         if len(update.envelopes) != (expected_count := KEY_HOLDER_COUNT if plan.masking else 0):
             raise FormatError(f"the update has {len(update.envelopes)} envelopes, expected {expected_count}")
         segments = parse_segments(layout, plan, update)
-        if update.bound_exponents.keys() != segments.keys():
-            raise FormatError("bound_exponents must have an entry for each segment")
+        if update.bound_exponents.keys() != set(() if plan.masking else segments):
+            raise FormatError("bound_exponents must have an entry for each unmasked segment")
         if update.range_proofs.keys() != set(segments if plan.masking else ()):
             raise FormatError("range_proofs must have an entry for each masked segment")
         for name, proof in update.range_proofs.items():

@@ -20,7 +20,10 @@ Residues = NDArray[np.unsignedinteger[Any]]
 
 FIXED_POINT_TYPE = np.dtype("<u8")
 FIXED_POINT_SCALE = 2.0**20
-CHECKSUM_LENGTH = 8
+CHECKSUM_LENGTH = 32
+"""A change of only the top bits escapes each of these sums with a probability of one half."""
+_CHECKSUM_ROW_LENGTH = 4093
+"""A prime, so that changes at a regular distance fall into different columns, and do not cancel."""
 
 
 def get_rotated_length(value_count: int) -> int:
@@ -78,22 +81,19 @@ def append_checksum(residues: Residues) -> Residues:
 
 
 def compute_checksum(residues: Residues) -> Residues:
-    """Return the weighted sums of `CHECKSUM_LENGTH` interleaved lanes, aligned at the end. It is linear."""
-    weighted = residues * _generate_checksum_weights(len(residues), residues.dtype)
-    padded = np.concatenate([np.zeros(-len(residues) % BLOCK_SIZE, residues.dtype), weighted])
-    # NumPy adds long rows much faster than short ones.
-    block = padded.reshape(-1, BLOCK_SIZE).sum(axis=0, dtype=residues.dtype)
-    checksum: Residues = block.reshape(-1, CHECKSUM_LENGTH).sum(axis=0, dtype=residues.dtype)
-    return checksum
+    """Return the last `CHECKSUM_LENGTH` residues plus pseudorandom sums of all others. It is linear."""
+    body, dtype = residues[:-CHECKSUM_LENGTH], residues.dtype
+    if len(body) > _CHECKSUM_ROW_LENGTH:
+        padded = np.concatenate([body, np.zeros(-len(body) % _CHECKSUM_ROW_LENGTH, dtype)])
+        body = padded.reshape(-1, _CHECKSUM_ROW_LENGTH).sum(axis=0, dtype=dtype)
+    sums = (_generate_checksum_weights(dtype)[:, : len(body)] * body).sum(axis=1, dtype=dtype)
+    return np.asarray(residues[-CHECKSUM_LENGTH:] + sums)
 
 
-@functools.lru_cache(maxsize=8)
-def _generate_checksum_weights(length: int, dtype: np.dtype[Any]) -> Residues:
-    """They are odd, so that any one change shows, and pseudorandom, so that a reordering does."""
-    data = blake3.blake3(b"mtfed checksum").digest(length * dtype.itemsize)
-    weights: Residues = np.frombuffer(data, dtype) | 1
-    weights[-CHECKSUM_LENGTH:] = 1
-    return weights
+@functools.cache
+def _generate_checksum_weights(dtype: np.dtype[Any]) -> Residues:
+    data = blake3.blake3(b"mtfed checksum").digest(CHECKSUM_LENGTH * _CHECKSUM_ROW_LENGTH * dtype.itemsize)
+    return np.frombuffer(data, dtype).reshape(CHECKSUM_LENGTH, -1)
 
 
 def _get_half_modulus(dtype: np.dtype[Any]) -> int:

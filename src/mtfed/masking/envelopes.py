@@ -66,14 +66,14 @@ def create_masks(
 ) -> tuple[dict[str, Residues], tuple[bytes, ...], dict[str, RangeProof]]:
     """Return a new mask for each of `segments`, each key holder's ciphertext, and each segment's proof."""
     seeds = [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
-    masks, proofs = {}, {}
+    masks, proofs, bounds = {}, {}, {}
     for name, residues in segments.items():
         segment = terms.segments.get(name)
         if segment is None or (segment.bits, segment.length) != (8 * residues.itemsize, len(residues)):
             raise FormatError(f"the masking terms do not fit the segment of {name or 'the encoder'}")
         first, second, third = (generate_stream(seed, name, segment)[: len(residues)] for seed in seeds)
         masks[name] = first + second + third
-        proofs[name] = create_proof(
+        proofs[name], bounds[name] = create_proof(
             name,
             residues,
             bound_exponents[name],
@@ -85,7 +85,12 @@ def create_masks(
     for index, holder in enumerate(terms.key_holders):
         first_seed, second_seed = (seeds[(index + offset) % KEY_HOLDER_COUNT] for offset in (1, 2))
         contents = encode(
-            EnvelopeContents(seeds=(first_seed, second_seed), classes=classes, encoder_part=encoder_part)
+            EnvelopeContents(
+                seeds=(first_seed, second_seed),
+                classes=classes,
+                encoder_part=encoder_part,
+                bounds={name: parts[index] for name, parts in bounds.items()},
+            )
         )
         public_key = X25519PublicKey.from_public_bytes(holder.offer.public_key)
         ciphertexts.append(_SUITE.encrypt(contents, public_key, info=context))

@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from mtfed.codec.residues import Residues
 from mtfed.masking.envelopes import open_envelope
-from mtfed.masking.range_proofs import get_pad_terms, is_claim_true
+from mtfed.masking.range_proofs import get_pad_terms, is_bound_proven, open_claim
 from mtfed.masking.shares import create_share, generate_stream
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.errors import FormatError, VerificationError
@@ -37,6 +37,7 @@ class HeldRound:
         self._private_key: X25519PrivateKey | None = private_key
         self._digests: dict[str, Digest] = {}
         self._unreadable_sites: list[str] = []
+        self._out_of_range_sites: set[str] = set()
         self._classes: defaultdict[str, list[ClassCounts]] = defaultdict(list)
         """By segment, an entry for each site that has it."""
         self._encoder_parts: Counter[EncoderPart] = Counter()
@@ -63,13 +64,23 @@ class HeldRound:
                 self._unreadable_sites.append(envelope.site_id)
 
     def _add_streams(self, envelope: Envelope, name: str, contents: EnvelopeContents) -> None:
-        """Raise `FormatError` if the site's range proof misstates one of them."""
-        segment, claim = self.terms.segments[name], envelope.proof_claims.get(name)
-        for index, (seed, sums) in enumerate(zip(contents.seeds, self._sums, strict=True), self._index + 1):
-            stream = generate_stream(seed, name, segment)
-            pad_stream = generate_stream(seed, *get_pad_terms(name, segment))
-            if claim is None or not is_claim_true(name, claim, index, stream[: segment.length], pad_stream):
-                raise FormatError(f"the range proof of site {envelope.site_id} does not fit its seeds")
+        """Also verify the segment's range proof, or raise `FormatError` if it is invalid."""
+        segment = self.terms.segments[name]
+        claim, bound = envelope.proof_claims.get(name), contents.bounds.get(name)
+        if claim is None or bound is None:
+            raise FormatError(f"the envelope of site {envelope.site_id} lacks a range proof")
+        streams = [generate_stream(seed, name, segment) for seed in contents.seeds]
+        opened = open_claim(
+            name,
+            claim,
+            bound,
+            holder_index=self._index,
+            streams=[stream[: segment.length] for stream in streams],
+            pad_streams=[generate_stream(seed, *get_pad_terms(name, segment)) for seed in contents.seeds],
+        )
+        if not is_bound_proven(opened, claim, bound.exponent):
+            self._out_of_range_sites.add(envelope.site_id)
+        for stream, sums in zip(streams, self._sums, strict=True):
             sums[name] = sums[name] + stream if name in sums else stream
 
     def answer_round(self, sealed_set_hash: Digest) -> Answer:
@@ -93,7 +104,8 @@ class HeldRound:
             if len(sites) >= self.terms.segments[name].quorum and name not in below_minimum
         }
         has_exposed_labels = not set(below_minimum).isdisjoint(self.terms.pooled_tasks)
-        if ENCODER_SEGMENT not in released or has_exposed_labels or self._unreadable_sites:
+        has_faulty_site = bool(self._unreadable_sites or self._out_of_range_sites)
+        if ENCODER_SEGMENT not in released or has_exposed_labels or has_faulty_site:
             released.clear()
         quorum = self.terms.segments[ENCODER_SEGMENT].quorum
         is_encoder_withheld = bool(released) and not _has_enough_trainers(self._encoder_parts, quorum)
@@ -111,6 +123,7 @@ class HeldRound:
             is_encoder_withheld=is_encoder_withheld,
             tasks_below_minimum=below_minimum,
             robust_tasks=tuple(task for task in tasks if _has_margin(task, self._classes[task])),
+            out_of_range_sites=tuple(sorted(self._out_of_range_sites)),
             unreadable_sites=tuple(sorted(self._unreadable_sites)),
         )
 

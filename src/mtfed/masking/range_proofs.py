@@ -8,7 +8,8 @@ the masked residues and pads, the *challenge*, then decides what each trial open
 - one value of the segment plus the pad that keeps the sum in the interval. That sum is uniform, whatever the
   value. No pad can do this for a value that is more than `width` outside of the interval.
 
-So the opened values depend on no data. See journal/correct-sites-named-as-faulty.md.
+So the opened values depend only on the bound. Only the key holders learn it, and each verifies the proof.
+See journal/correct-sites-named-as-faulty.md.
 """
 
 import secrets
@@ -19,12 +20,20 @@ import numpy as np
 from msgspec.structs import replace
 
 from mtfed.codec.residues import CHECKSUM_LENGTH, Residues
-from mtfed.protocol.base import Buffer, Digest, encode, hash_bytes
+from mtfed.protocol.base import Buffer, encode
 from mtfed.protocol.errors import FormatError
-from mtfed.protocol.masking import ENCODER_SEGMENT, KEY_HOLDER_COUNT, ProofClaim, RangeProof, SegmentTerms
+from mtfed.protocol.masking import (
+    ENCODER_SEGMENT,
+    KEY_HOLDER_COUNT,
+    ProofClaim,
+    RangeProof,
+    SecretBound,
+    SegmentTerms,
+)
 
 _ENCODER_TRIAL_COUNT = 128
-_TASK_TRIAL_COUNT = 32
+_TASK_TRIAL_COUNT = 16
+_DIGEST_SIZE = 32
 _PAD_CHECK_DIVISOR = 4
 """One of this many trials opens its pads."""
 
@@ -41,8 +50,11 @@ def create_proof(
     *,
     streams: Sequence[Residues],
     pad_streams: Sequence[Residues],
-) -> RangeProof:
-    """Prove the bound `2 ** exponent` of the unmasked `residues`, whose mask is the sum of `streams`."""
+) -> tuple[RangeProof, list[SecretBound]]:
+    """Prove the bound `2 ** exponent` of the unmasked `residues`, whose mask is the sum of `streams`.
+
+    Return the public part, and that of each key holder.
+    """
     dtype, trial_count = residues.dtype, _get_trial_count(name)
     width = _get_width(exponent, dtype.itemsize)
     offsets, orders = np.frombuffer(secrets.token_bytes(2 * trial_count * dtype.itemsize), dtype).reshape(
@@ -51,15 +63,17 @@ def create_proof(
     pads = np.repeat(offsets[:, None] % width, 2, axis=1)
     pads[np.arange(trial_count), orders % 2] -= width
     masked_pads = sum(pad_streams, pads.ravel()).tobytes()
-    challenge = _compute_challenge(sum(streams, residues), masked_pads, exponent)
+    challenge = _compute_challenge(sum(streams, residues), masked_pads)
     _, trials = _split_trials(name, challenge)
     sums = _draw_values(name, residues, challenge) + width // 2 + pads[trials, 0]
     choices = (sums >= width).astype(np.uint8).tobytes()
-    first, second, third = (
+    openings = [
         _open_trials(name, stream, pad_stream, challenge, choices).tobytes()
         for stream, pad_stream in zip(streams, pad_streams, strict=True)
-    )
-    return RangeProof(masked_pads=masked_pads, choices=choices, stream_openings=(first, second, third))
+    ]
+    first, second, third = map(_compute_digest, openings)
+    proof = RangeProof(masked_pads=masked_pads, choices=choices, opening_digests=(first, second, third))
+    return proof, [SecretBound(exponent=exponent, missing_opening=opening) for opening in openings]
 
 
 def validate_proof(name: str, proof: RangeProof, item_size: int) -> None:
@@ -70,39 +84,54 @@ def validate_proof(name: str, proof: RangeProof, item_size: int) -> None:
         len(proof.masked_pads) != 2 * trial_count * item_size
         or len(proof.choices) != trial_count - pad_check_count
         or max(proof.choices) > 1
-        or {len(data) for data in proof.stream_openings} != {(trial_count + pad_check_count) * item_size}
+        or {len(digest) for digest in proof.opening_digests} != {_DIGEST_SIZE}
     ):
         raise FormatError(f"the range proof of {name or 'the encoder'} is malformed")
 
 
-def is_proof_valid(name: str, masked_residues: Residues, exponent: int, proof: RangeProof) -> bool:
-    """Return whether `proof` shows the bound, provided that the key holders confirm its `ProofClaim`."""
-    dtype = masked_residues.dtype
-    challenge = _compute_challenge(masked_residues, proof.masked_pads, exponent)
-    opened = _open_trials(
-        name, masked_residues, np.frombuffer(proof.masked_pads, dtype), challenge, proof.choices
-    ) - sum(np.frombuffer(data, dtype) for data in proof.stream_openings)
-    width, sum_count = _get_width(exponent, dtype.itemsize), len(proof.choices)
-    pads = np.sort(opened[:-sum_count].reshape(-1, 2), axis=1)
-    are_pads_valid = np.all(pads[:, 0] < width) and np.all(pads[:, 0] - width == pads[:, 1])
-    return bool(are_pads_valid and np.all(opened[-sum_count:] + width // 2 < width))
-
-
-def create_claim(masked_residues: Residues, exponent: int, proof: RangeProof) -> ProofClaim:
-    first, second, third = map(hash_bytes, proof.stream_openings)
+def create_claim(
+    name: str, masked_residues: Residues, proof: RangeProof, *, exponent_limit: int
+) -> ProofClaim:
+    challenge = _compute_challenge(masked_residues, proof.masked_pads)
+    pads = np.frombuffer(proof.masked_pads, masked_residues.dtype)
     return ProofClaim(
-        challenge=_compute_challenge(masked_residues, proof.masked_pads, exponent),
+        challenge=challenge,
         choices=proof.choices,
-        opening_hashes=(first, second, third),
+        opening_digests=proof.opening_digests,
+        masked_opening=_open_trials(name, masked_residues, pads, challenge, proof.choices).tobytes(),
+        exponent_limit=exponent_limit,
     )
 
 
-def is_claim_true(
-    name: str, claim: ProofClaim, seed_index: int, stream: Residues, pad_stream: Residues
-) -> bool:
-    """Return whether the site has opened the streams of its seed `seed_index` truthfully."""
-    opening = _open_trials(name, stream, pad_stream, claim.challenge, claim.choices)
-    return hash_bytes(opening.tobytes()) == claim.opening_hashes[seed_index % KEY_HOLDER_COUNT]
+def open_claim(
+    name: str,
+    claim: ProofClaim,
+    bound: SecretBound,
+    *,
+    holder_index: int,
+    streams: Sequence[Residues],
+    pad_streams: Sequence[Residues],
+) -> Residues:
+    """Unmask the trials with a key holder's two streams. Raise `FormatError` if the site misstates one."""
+    openings = [bound.missing_opening] + [
+        _open_trials(name, stream, pad_stream, claim.challenge, claim.choices).tobytes()
+        for stream, pad_stream in zip(streams, pad_streams, strict=True)
+    ]
+    for index, opening in enumerate(openings, holder_index):
+        has_digest = _compute_digest(opening) == claim.opening_digests[index % KEY_HOLDER_COUNT]
+        if not has_digest or len(opening) != len(claim.masked_opening):
+            raise FormatError(f"the range proof of {name or 'the encoder'} does not fit its seeds")
+    opened, *masks = (np.frombuffer(data, streams[0].dtype) for data in (claim.masked_opening, *openings))
+    return np.asarray(opened - sum(masks))
+
+
+def is_bound_proven(opened: Residues, claim: ProofClaim, exponent: int) -> bool:
+    """Return whether the values of `open_claim` show the bound `2 ** exponent`, within its limit."""
+    width, sum_count = _get_width(exponent, opened.itemsize), len(claim.choices)
+    pads = np.sort(opened[:-sum_count].reshape(-1, 2), axis=1)
+    are_pads_valid = np.all(pads[:, 0] < width) and np.all(pads[:, 0] - width == pads[:, 1])
+    are_sums_valid = np.all(opened[-sum_count:] + width // 2 < width)
+    return bool(are_pads_valid and are_sums_valid) and exponent <= claim.exponent_limit
 
 
 def _get_trial_count(name: str) -> int:
@@ -114,22 +143,26 @@ def _get_width(exponent: int, item_size: int) -> int:
     return 1 << min(exponent + 1, 8 * item_size - 1)
 
 
-def _compute_challenge(masked_residues: Residues, masked_pads: Buffer, exponent: int) -> Digest:
-    return hash_bytes(encode(("mtfed range proof 1", exponent, masked_pads, masked_residues.data.cast("B"))))
+def _compute_digest(data: bytes) -> bytes:
+    return blake3.blake3(data).digest(_DIGEST_SIZE)
 
 
-def _expand_challenge(challenge: Digest, purpose: str, size: int) -> bytes:
-    return blake3.blake3(f"{challenge}/{purpose}".encode()).digest(size)
+def _compute_challenge(masked_residues: Residues, masked_pads: Buffer) -> bytes:
+    return _compute_digest(encode(("mtfed range proof 1", masked_pads, masked_residues.data.cast("B"))))
 
 
-def _split_trials(name: str, challenge: Digest) -> list[np.typing.NDArray[np.intp]]:
+def _expand_challenge(challenge: bytes, purpose: str, size: int) -> bytes:
+    return blake3.blake3(challenge + purpose.encode()).digest(size)
+
+
+def _split_trials(name: str, challenge: bytes) -> list[np.typing.NDArray[np.intp]]:
     """Return the trials that open their pads, and those that open a sum."""
     count = _get_trial_count(name)
     order = np.frombuffer(_expand_challenge(challenge, "trials", 8 * count), "<u8").argsort(kind="stable")
     return np.split(order, [count // _PAD_CHECK_DIVISOR])
 
 
-def _draw_values(name: str, residues: Residues, challenge: Digest) -> Residues:
+def _draw_values(name: str, residues: Residues, challenge: bytes) -> Residues:
     """Return coordinates of the encoder, or randomly signed sums of all of a task's terms. It is linear."""
     residues, trial_count = residues[:-CHECKSUM_LENGTH], _get_trial_count(name)
     count = trial_count - trial_count // _PAD_CHECK_DIVISOR
@@ -141,9 +174,7 @@ def _draw_values(name: str, residues: Residues, challenge: Digest) -> Residues:
     return np.asarray(signed.sum(axis=1, dtype=residues.dtype))
 
 
-def _open_trials(
-    name: str, residues: Residues, pads: Residues, challenge: Digest, choices: bytes
-) -> Residues:
+def _open_trials(name: str, residues: Residues, pads: Residues, challenge: bytes, choices: bytes) -> Residues:
     """Return the checked pads, and then the sums. It is linear, so it applies to each stream too."""
     pads, (checked, trials) = pads.reshape(-1, 2), _split_trials(name, challenge)
     sums = _draw_values(name, residues, challenge) + pads[trials, np.frombuffer(choices, np.uint8)]

@@ -23,6 +23,8 @@ privacy budget only that of the heads."""
 EncoderPart = Literal["all", "inputs", "none"]
 """The tensors that an update trains. A privacy budget trains only `INPUT_TENSOR` of a built-in encoder."""
 INPUT_TENSOR: Final = "input_weight"
+BoundExponent = Annotated[int, Meta(ge=0, le=1024)]
+"""Before the masks and the modulus, a segment's residues are within plus or minus 2 to this power."""
 Seed = Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 
@@ -82,29 +84,40 @@ class ClassCounts(Struct, frozen=True, kw_only=True):
     """The subjects in the smaller class of each task. A task that is absent has 0."""
 
 
+class SecretBound(Struct, frozen=True, kw_only=True):
+    """The part of a `RangeProof` that only a key holder gets, because a bound depends on the labels."""
+
+    exponent: BoundExponent
+    missing_opening: bytes
+    """What the streams of the seed that this key holder lacks add to the opened values."""
+
+
 class EnvelopeContents(Struct, frozen=True, kw_only=True):
     seeds: tuple[Seed, Seed]
     """Those of the two indexes after the key holder's own, cyclically."""
     classes: ClassCounts
     encoder_part: EncoderPart
+    bounds: dict[SegmentName, SecretBound]
 
 
 class RangeProof(Struct, frozen=True, kw_only=True):
-    """It shows the bound of one masked segment, and none of its values. See `masking.range_proofs`."""
+    """It shows the key holders the bound of one masked segment, and no value. See `masking.range_proofs`."""
 
     masked_pads: bytes
     choices: bytes
     """For each trial that opens a sum, the index of its pad."""
-    stream_openings: tuple[bytes, bytes, bytes]
-    """What the streams of each seed add to the opened values."""
+    opening_digests: tuple[bytes, bytes, bytes]
+    """The hashes of what the streams of each seed add to the opened values."""
 
 
 class ProofClaim(Struct, frozen=True, kw_only=True):
-    """The part of a `RangeProof` that only the key holders can check."""
+    """What the coordinator derives from a masked segment and its `RangeProof`, for the key holders."""
 
-    challenge: Digest
+    challenge: bytes
     choices: bytes
-    opening_hashes: tuple[Digest, Digest, Digest]
+    opening_digests: tuple[bytes, bytes, bytes]
+    masked_opening: bytes
+    exponent_limit: Count
 
 
 class Envelope(Struct, frozen=True, kw_only=True):
@@ -132,5 +145,7 @@ class Answer(Struct, frozen=True, kw_only=True):
     tasks_below_minimum: tuple[Name, ...]
     robust_tasks: tuple[Name, ...] = ()
     """The tasks that would meet the class minimum without any one of their sites."""
+    out_of_range_sites: tuple[Name, ...] = ()
+    """The sites whose range proof fails. If there is one, the answer has no share."""
     unreadable_sites: tuple[Name, ...]
     """The sites whose envelope is invalid. If there is one, the answer has no share."""

@@ -21,7 +21,7 @@ from mtfed.protocol.definition import Subspace
 from mtfed.protocol.errors import FormatError, UnavailableError
 from mtfed.protocol.evolution import BASELINE_CAPABILITIES, CapabilityBits, decode_response
 from mtfed.protocol.learning import LearningState, TrainingDirective
-from mtfed.protocol.masking import MaskingTerms, NoiseScope, RangeProof, SegmentName
+from mtfed.protocol.masking import BoundExponent, MaskingTerms, NoiseScope, RangeProof, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
 
 PLAN_VERSION: Final = 6
@@ -149,8 +149,8 @@ class Update(Struct, frozen=True, kw_only=True):
     """The unit of each tensor's coefficients. It depends on the encoder's code, and on no data."""
     segments: dict[SegmentName, memoryview]
     """The residues of a non-empty subset of the member's tasks and, under the empty name, of the encoder."""
-    bound_exponents: dict[SegmentName, Annotated[int, Meta(ge=0, le=1024)]]
-    """Before the masks and the modulus, a segment's residues are within plus or minus 2 to this power."""
+    bound_exponents: dict[SegmentName, BoundExponent] = {}
+    """In a round without masks. Otherwise they are in the envelopes."""
     range_proofs: dict[SegmentName, RangeProof] = {}
     """In a masked round, the proof of each bound."""
     envelopes: tuple[bytes, ...] = ()

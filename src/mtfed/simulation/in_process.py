@@ -221,7 +221,7 @@ class InProcessFederation:
                 parent=self.model,
                 optimizer_state=self._optimizer_state,
                 receipts=receipts,
-                answers=self._collect_answers(plan.masking, receipts, blobs) if plan.masking else (),
+                answers=self._collect_answers(plan, plan.masking, receipts, blobs) if plan.masking else (),
                 read_payload=lambda receipt: blobs[receipt.digest],
                 optimizer_factory=self._optimizer_factory,
                 thread_count=thread_count,
@@ -255,9 +255,9 @@ class InProcessFederation:
         )
 
     def _collect_answers(
-        self, terms: MaskingTerms, receipts: Sequence[Receipt], blobs: dict[str, bytes]
+        self, plan: RoundPlan, terms: MaskingTerms, receipts: Sequence[Receipt], blobs: dict[str, bytes]
     ) -> list[Receipt]:
-        envelopes = [extract_envelopes(terms, receipt, blobs[receipt.digest]) for receipt in receipts]
+        envelopes = [extract_envelopes(plan, receipt, blobs[receipt.digest]) for receipt in receipts]
         answers = []
         for index, site_id in enumerate(terms.holder_ids[:REQUIRED_ANSWER_COUNT]):
             held_round = self._key_rings[site_id].accept_terms(terms)

@@ -9,8 +9,8 @@ from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.masking.holder import hash_sealed_set
 from mtfed.protocol.errors import ErrorCode, RequestError
-from mtfed.protocol.masking import Envelope, MaskingTerms
-from mtfed.protocol.rounds import Receipt
+from mtfed.protocol.masking import Envelope
+from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import ENVELOPE_WAIT_SECONDS, EnvelopesRequest, EnvelopesResponse
 from mtfed.runtime.concurrency import map_concurrently, process_cached_files
 from mtfed.storage import records
@@ -35,7 +35,8 @@ class EnvelopeRelay:
         if view.round.round_number < request.round_number:
             await view.synchronize_revision()
         self._require_unfinished(request.round_number)
-        terms = get_held_terms(await self._history.get_plan(view.round), site_id)
+        plan = await self._history.get_plan(view.round)
+        terms = get_held_terms(plan, site_id)
         wait_seconds = ENVELOPE_WAIT_SECONDS if site_id in view.receipts else _AWAITED_HOLDER_WAIT_SECONDS
         while (
             view.round.state is RoundState.OPEN
@@ -47,7 +48,7 @@ class EnvelopeRelay:
         receipts, end = view.list_receipts_by_revision(), request.known_count + _MAXIMUM_BATCH_LENGTH
         is_complete = view.round.state is RoundState.SEALED and end >= len(receipts)
         index = terms.holder_ids.index(site_id)
-        envelopes = await self._read_envelopes(terms, receipts[request.known_count : end], index)
+        envelopes = await self._read_envelopes(plan, receipts[request.known_count : end], index)
         return EnvelopesResponse(
             envelopes=tuple(envelopes),
             sealed_set_hash=hash_sealed_set(item.digest for item in receipts) if is_complete else None,
@@ -58,16 +59,14 @@ class EnvelopeRelay:
         if record.round_number != round_number or record.state is RoundState.FINISHED:
             raise RequestError(ErrorCode.LATE, f"round {round_number} is neither open nor sealed")
 
-    async def _read_envelopes(
-        self, terms: MaskingTerms, receipts: list[Receipt], index: int
-    ) -> list[Envelope]:
+    async def _read_envelopes(self, plan: RoundPlan, receipts: list[Receipt], index: int) -> list[Envelope]:
         def read_local_envelope(receipt: Receipt) -> Envelope | None:
             payload = self._replicator.blobs.get_blob(records.get_update_key(receipt))
-            return None if payload is None else extract_envelopes(terms, receipt, payload)[index]
+            return None if payload is None else extract_envelopes(plan, receipt, payload)[index]
 
         async def fetch_envelope(receipt: Receipt) -> Envelope:
             payload = await self._replicator.read_required_blob(records.get_update_key(receipt))
-            return extract_envelopes(terms, receipt, payload)[index]
+            return extract_envelopes(plan, receipt, payload)[index]
 
         local = await process_cached_files(
             lambda: list(map(read_local_envelope, receipts)), [receipt.size for receipt in receipts]

@@ -25,8 +25,8 @@ _FAST_KILOBITS_PER_SECOND = 20_000
 _FAILOVER_SECONDS = 30.0
 _AVOIDED_ROUND_COUNTS = {RefusalReason.KEY_HOLDERS_LOST: 1, RefusalReason.IMPLAUSIBLE_SUM: 1000}
 """A wrong answer makes the sum implausible, and only a third answer shows which of the two it was."""
-ANSWER_REFUSAL_REASONS = (*_AVOIDED_ROUND_COUNTS, RefusalReason.FAULTY_SITE)
-"""One wrong answer can cause these, so another pair of answers may succeed."""
+ANSWER_REFUSAL_REASONS = tuple(_AVOIDED_ROUND_COUNTS)
+"""One wrong answer can cause these, so another pair may succeed. Any other needs two that agree."""
 
 
 class KeyHolderHistory:

@@ -23,7 +23,7 @@ _BIAS_RATE_FACTOR = 0.4
 """The two factors multiply `head_learning_rate`, for a training head's weights and for its bias."""
 _MAXIMUM_BIAS_STEP = 3
 """The limit of a bias's step before `_BIAS_RATE_FACTOR`, in logits or standard deviations."""
-_MAXIMUM_ERROR_RATIO = 2.0
+MAXIMUM_ERROR_RATIO = 2.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -132,4 +132,4 @@ class TrainingHeads:
         """
         if not self._expected_error_sum:
             return 0.0
-        return min(math.sqrt(self._error_sum / self._expected_error_sum), _MAXIMUM_ERROR_RATIO)
+        return min(math.sqrt(self._error_sum / self._expected_error_sum), MAXIMUM_ERROR_RATIO)

@@ -4,6 +4,7 @@ Nothing in it is specific to an architecture, and no statistic that it computes 
 journal/training-round.md records the alternatives.
 """
 
+import math
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -17,7 +18,10 @@ from mtfed.model.encoders.encoder import Encoder
 from mtfed.model.encoders.linear_layers import is_transform_active
 from mtfed.model.encoders.trained_tensors import TrainedTensor
 from mtfed.model.noise import derive_key, draw_normal_vector
+from mtfed.model.training.heads import MAXIMUM_ERROR_RATIO
+from mtfed.model.training.sampling import MAXIMUM_BATCH_FACTOR
 from mtfed.protocol.definition import Subspace
+from mtfed.protocol.learning import TrainingSettings
 
 PRECONDITIONER_ROW_COUNT = 64
 """The number of rows from which each preconditioner is estimated."""
@@ -32,6 +36,17 @@ _WHITENING_DAMPING = 0.03
 _SAMPLING_DAMPING = 1.5
 """Among n subjects, each one alone has 1 / n of the trace. A lower damping would remove its gradient."""
 _NOISE_RANK = 32
+
+
+def compute_largest_step_sum(settings: TrainingSettings) -> float:
+    """Return a bound on the RMS of a site's delta without its noise, in step scales. It holds for any data.
+
+    Step t is divided by an RMS that is at least its own over the root of t.
+    """
+    root_sum = 2 / 3 * math.pow(settings.step_count + 1, 1.5)
+    input_scale = math.pow(1 + 1 / _FREQUENCY_FLOOR, _FREQUENCY_EXPONENT)
+    largest_step = _RELATIVE_RATE_FACTOR * settings.learning_rate * MAXIMUM_ERROR_RATIO * input_scale
+    return largest_step * root_sum * math.sqrt(MAXIMUM_BATCH_FACTOR)  # The last factor is `SiteScale.gain`.
 
 
 class LocalOptimizer:
@@ -52,6 +67,7 @@ class LocalOptimizer:
         damping = max(_WHITENING_DAMPING, _SAMPLING_DAMPING / subject_count)
         with torch.no_grad(), _InputRecorder() as recorder:
             encoder.embed(sample_features)
+        self._step_scales = encoder.get_step_scales(subspace)
         self._tensors = [
             _TensorOptimizer(
                 tensor,
@@ -59,7 +75,7 @@ class LocalOptimizer:
                 step_size=_RELATIVE_RATE_FACTOR * learning_rate * scale,
                 damping=damping,
             )
-            for tensor, scale in zip(encoder.trained_tensors, encoder.get_step_scales(subspace), strict=True)
+            for tensor, scale in zip(encoder.trained_tensors, self._step_scales, strict=True)
         ]
 
     def apply_gradients(self, error_ratio: float) -> None:
@@ -73,15 +89,25 @@ class LocalOptimizer:
         for tensor in self._tensors:
             tensor.apply_gradient(error_ratio)
 
-    def add_noise(self, key: bytes) -> None:
+    def add_noise(self, key: bytes, *, limit: float) -> None:
         """Turn the gradients of random errors into noise in the coefficients, at the last step's rate.
 
         The noise keeps the directions of the tasks, and is white along each tensor's longest axis. A subject
         stands out in the many weak directions of that axis, and predictions depend on the few strong ones.
         journal/white-noise.md compares it with noise in the errors alone.
+
+        A gradient near zero gives any rate, so the noise's RMS, in step scales, is clipped to `limit`.
         """
-        for index, tensor in enumerate(self._tensors):
-            tensor.add_noise(derive_key(key, str(index)))
+        noises = [
+            tensor.draw_noise(derive_key(key, str(index))) for index, tensor in enumerate(self._tensors)
+        ]
+        energy = sum(
+            float(noise.double().square().sum()) / scale**2
+            for noise, scale in zip(noises, self._step_scales, strict=True)
+        )
+        rms = math.sqrt(energy / sum(noise.numel() for noise in noises))
+        for tensor, noise in zip(self._tensors, noises, strict=True):
+            tensor.coefficients += noise * (limit / rms) if rms > limit else noise
 
     def get_coefficients(self) -> Vector:
         """Return the sum of the steps so far, in the layout of the subspace."""
@@ -114,14 +140,14 @@ class _TensorOptimizer:
             self.coefficients += step
             self._tensor.add_step(step)
 
-    def add_noise(self, key: bytes) -> None:
+    def draw_noise(self, key: bytes) -> Tensor:
         noise = self._tensor.take_gradient()
         self._preconditioner.scale_inputs(noise)
         self._preconditioner.whiten_inputs(noise)
         _randomize_longest_axis(noise, self.coefficients, key)
         self._preconditioner.whiten_inputs(noise)
         self._preconditioner.scale_inputs(noise)
-        self.coefficients += self._rate * noise
+        return self._rate * noise
 
 
 class _Preconditioner:

@@ -13,7 +13,15 @@ import torch
 from torch import Tensor
 
 from mtfed.aggregation.heads import get_units
-from mtfed.aggregation.terms import NOISE_SCALE, SUBJECT_BOUND, Doubles, Terms, create_terms, flatten_terms
+from mtfed.aggregation.terms import (
+    NOISE_SCALE,
+    NORM_FACTOR,
+    SUBJECT_BOUND,
+    Doubles,
+    Terms,
+    create_terms,
+    flatten_terms,
+)
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import Vector, compute_training_encoder
 from mtfed.data.dataset import Dataset
@@ -44,6 +52,8 @@ _SCALAR_COUNT = 3
 _TERM_VARIANCE = 0.01
 """About the variance that one subject adds to one of the larger directions of a head's gradient."""
 _MAXIMUM_BIAS_STEP = 3.0
+_NOISE_MARGIN = 4
+"""In standard deviations."""
 _ENCODER_RATE_FACTOR = 12.0
 """The RMS of the encoder's delta, relative to its step scale and to the rate of all local steps."""
 
@@ -171,8 +181,9 @@ class PrivateTrainer:
         directive, count = inputs.directive, self._subject_counts[name]
         share = NOISE_SCALE / math.sqrt(directive.noise_site_counts[name])
         weight = min(max(count / (count + noise_scale**2 / _TERM_VARIANCE), share / noise_scale), 1)
-        missing_scale = math.sqrt(max(share**2 - (weight * noise_scale) ** 2, 0))
-        sums = weight * sums + missing_scale * draw_normal_vector(derive_key(key, name), len(sums))
+        factor = weight / self._estimate_growth(sums, count, noise_scale)
+        missing_scale = math.sqrt(max(share**2 - (factor * noise_scale) ** 2, 0))
+        sums = factor * sums + missing_scale * draw_normal_vector(derive_key(key, name), len(sums))
 
         terms, state = create_terms(self._encoder.layout.head_size), directive.get_task_state(name)
         terms["subject_count"] = weight * count
@@ -198,6 +209,15 @@ class PrivateTrainer:
             step = -error_unit * terms["head"]["gradient"][-1] / curvature
             terms["training_delta"][-1] = weight * count * step.clip(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
         return terms
+
+    def _estimate_growth(self, sums: Doubles, count: float, noise_scale: float) -> float:
+        """Return how far the released `sums` exceed those of `count` subjects. The data may have grown."""
+        head = create_terms(self._encoder.layout.head_size)["head"]
+        flatten_terms(head)[:] = sums[:-_SCALAR_COUNT]
+        norm_sum = float(head["norm_sum"]) - _NOISE_MARGIN * noise_scale
+        noise_norm = (math.sqrt(len(head["gradient"])) + _NOISE_MARGIN) * noise_scale
+        gradient_norm = float(np.linalg.norm(head["gradient"])) - noise_norm
+        return max(norm_sum / (2 * NORM_FACTOR * count), gradient_norm / (SUBJECT_BOUND * count), 1)
 
     def _create_coefficients(self, directive: TrainingDirective, subspace: Subspace, sums: Doubles) -> Vector:
         encoder, settings = self._encoder, directive.training

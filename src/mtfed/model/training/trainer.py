@@ -69,6 +69,8 @@ class LocalRound:
     """For each stale task, the version whose outputs the site keeps."""
     baselines: MutableMapping[str, Baseline] = field(default_factory=dict)
     """The site's only state between rounds. The trainer updates it."""
+    noise_limit: float = math.inf
+    """The largest RMS of the noise in the encoder's delta, in step scales."""
     target_time: float = math.inf
     """A large site draws fewer rows, so as to finish at about this `time.monotonic`."""
     deadline: float = math.inf
@@ -350,7 +352,7 @@ class LocalTrainer:
             if heads.has_noise:
                 outputs = self._embed_batch(rows[:_NOISE_ROW_COUNT])
                 _propagate_gradient(outputs, heads.draw_noise_gradient(len(outputs)))
-                optimizer.add_noise(generator.bytes(32))
+                optimizer.add_noise(generator.bytes(32), limit=inputs.noise_limit / scale.gain)
         return np.float32(scale.gain) * optimizer.get_coefficients()
 
     def _embed_batch(self, rows: Rows) -> Tensor:

@@ -48,18 +48,27 @@ class _Part:
 
 
 def clip_deltas(
-    layout: Layout, assignment: Assignment, result: TrainingResult, subject_counts: Mapping[str, float]
+    layout: Layout,
+    assignment: Assignment,
+    result: TrainingResult,
+    subject_counts: Mapping[str, float],
+    *,
+    largest_rms: float,
 ) -> TrainingResult:
-    """Clip the results of the local steps. Valid data can give them any size, so this is no fault."""
+    """Clip the results of the local steps to their limits. Valid data can exceed those, so this is no fault.
+
+    No data gives the encoder's delta an RMS above `largest_rms`. Such a result is left to `bound_result`.
+    """
     if assignment.code is None:
         return result
     tasks, coefficients = _copy_values(result)
     for tensor, indexes in reduce_layout(layout, assignment.code.subspace).iterate_slices():
         if assignment.trains_only_inputs and tensor.name != INPUT_TENSOR:
             coefficients[indexes] = 0
-    for part in _iterate_deltas(
-        layout, assignment, replace(result, tasks=tasks), coefficients, subject_counts
-    ):
+    parts = list(
+        _iterate_deltas(layout, assignment, replace(result, tasks=tasks), coefficients, subject_counts)
+    )
+    for part in parts if parts[-1].size <= _ROUNDING_MARGIN * largest_rms else ():
         if part.limit < part.size < math.inf:
             part.values[:] *= part.limit / part.size
     return replace(result, tasks=tasks, coefficients=coefficients.astype(np.float32))
@@ -137,7 +146,7 @@ def _iterate_deltas(
     coefficients: Doubles,
     subject_counts: Mapping[str, float],
 ) -> Iterator[_Part]:
-    """Yield the training heads' deltas of `result`, and the encoder's `coefficients`."""
+    """Yield the training heads' deltas of `result`, and last the encoder's `coefficients`."""
     code = assignment.code
     assert code is not None
     for task, terms in result.tasks.items():

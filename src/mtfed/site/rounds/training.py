@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from polars.exceptions import PanicException
 
+from mtfed.aggregation.limits import compute_delta_limit
 from mtfed.aggregation.updates import TrainingResult, encode_update
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
@@ -208,6 +209,7 @@ class SiteTrainer:
         """
         import torch
 
+        from mtfed.model.training.optimizer import compute_largest_step_sum
         from mtfed.model.training.trainer import LocalRound
 
         assigned_weights = assignment.directive.loss_weights
@@ -235,6 +237,7 @@ class SiteTrainer:
             baselines={} if baselines is None else baselines,
             directive=msgspec.structs.replace(assignment.directive, loss_weights=loss_weights),
             anchors=anchors,
+            noise_limit=compute_delta_limit(assignment),
             target_time=time.monotonic() + target_seconds,
             deadline=time.monotonic() + time_limit_seconds,
             report_progress=report_progress,
@@ -242,7 +245,10 @@ class SiteTrainer:
         torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
         with translate_errors(DeclineReason.TRAINING_ERROR):
             result = self._trainer.train_round(inputs)
-            return clip_deltas(self.definition.layout, assignment, result, self._subject_counts)
+            largest_rms = inputs.noise_limit + compute_largest_step_sum(assignment.directive.training)
+            return clip_deltas(
+                self.definition.layout, assignment, result, self._subject_counts, largest_rms=largest_rms
+            )
 
     def _list_protected_tasks(self, assignment: Assignment) -> set[str]:
         """Return the tasks whose class minimum is left to the round's key holders."""
