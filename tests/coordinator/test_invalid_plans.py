@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from mtfed.data.schema import read_features, write_features
 from mtfed.protocol.base import decode, encode, hash_bytes
-from mtfed.protocol.definition import Feature
 from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.settings import CodecSettings
@@ -40,7 +39,7 @@ async def test_settings_that_give_an_invalid_plan_stall_the_rounds_until_they_ar
 async def test_the_lowest_downlink_rate_is_not_rounded_below_its_bound(start_cluster, small_cohort, tmp_path):
     features, path = read_features(small_cohort / "features.csv"), tmp_path / "features.csv"
     # With the parameter count n of 42 codes, 0.01 * n / n is below 0.01.
-    added = [Feature(code=f"ADDED{index}", mean=0, std=1) for index in range(42 - len(features))]
+    added = [replace(features[0], code=f"ADDED{index}") for index in range(42 - len(features))]
     write_features(path, [*features, *added])
     codec = CodecSettings(downlink_bits=0.01)
     cluster = await start_cluster(site_count=2, last_version=1, features=path, codec=codec)
