@@ -9,7 +9,7 @@ disks in turn lost the latest version's updates. Corrupt copies of its plan made
 and neither they nor optimizer states were ever hashed.
 
 **Fix.** One function, `repair_all_blobs`, runs before readiness and in the daily scrub. It takes what to keep from `BlobRetention`: the permanent blobs, the retained
-snapshots, and the plans, updates and optimizer states. An interrupted pass continues where it stopped.
+snapshots, and the plans, updates and optimizer states. An interrupted pass does not hash an unchanged file again.
 
 Retention now keeps the inputs of the last `retained_round_count` *versions* as well as rounds, with the optimizer state of the oldest one's parent. The manual had promised
 that an audit recomputes that many, and it recomputed one fewer.

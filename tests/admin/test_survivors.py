@@ -7,11 +7,13 @@ import shutil
 import pytest
 
 from mtfed.admin.audit import audit_federation
+from mtfed.admin.backup import open_backup
 from mtfed.admin.client import AdminClient
 from mtfed.protocol.cluster import BlobKind
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.storage import records
+from mtfed.storage.blobs import get_blob_path
 from tests.admin.commands import are_replicas_ready, run_command, run_replicas, wait_for_status
 from tests.coordinator.clusters import apply_settings, get_replica_blob_path, list_blob_paths
 from tests.support.commands import invoke_command
@@ -99,3 +101,12 @@ async def test_recover_keeps_the_versions_after_a_lost_refusal_record(start_clus
         report = await audit_federation(client)
     assert (report.last_version, report.violations) == (3, ())
     assert "refused rounds are lost" in output
+
+
+def test_an_unreadable_blob_is_taken_from_the_next_directory(backup, tmp_path):
+    archive = open_backup(backup.directory)
+    key = records.get_step_key(archive.versions[1])
+    expected = archive.read_blob(key)
+    get_blob_path(tmp_path / "survivor", key).mkdir(parents=True)
+    archive.blob_directories = [tmp_path / "survivor", *archive.blob_directories]
+    assert expected is not None and archive.read_blob(key) == expected

@@ -17,7 +17,9 @@ KEY, VALUE, ALTERED_VALUE = "record", b"the stored value", b"the stored valuf"
 async def flush_databases(*replicas):
     for replica in replicas:
         await retry_until_available(lambda store=replica.store: store.get_range(KEY))
-        await replica.gateway.call_endpoint("/v3/maintenance/hash", {}, Message)
+        await retry_until_available(
+            lambda gateway=replica.gateway: gateway.call_endpoint("/v3/maintenance/hash", {}, Message)
+        )
     # etcd reads from a copy of its write buffer until the next write.
     await retry_until_available(lambda: replica.store.commit_transaction(conditions={}, puts={"flush": b""}))
 
@@ -112,6 +114,26 @@ async def test_a_bit_that_flips_in_a_running_leader_is_neither_read_nor_copied(c
         lambda: "so it is not copied" in wiped.read_log() or "database is corrupt" in leader.read_log()
     )
     assert not wiped.disk.etcd_directory.exists()
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=False,  # The periodic comparison can come first.
+    reason="etcd sends its snapshot to a reconnected member without asking the supervisor",
+)
+async def test_a_member_that_reconnects_does_not_copy_a_running_corrupt_leader(cluster):
+    isolated = await cluster.find_follower()
+    others = [replica for replica in cluster.replicas if replica is not isolated]
+    database = get_database(isolated.disk.etcd_directory)
+    with cluster.isolate_replica(isolated):
+        # A running leader keeps 5,000 entries behind its snapshot.
+        await asyncio.gather(*(cluster.write_keys(others[0], 130) for _ in range(50)))
+        await flush_databases(*others)
+        status = await others[0].fetch_status()
+        flip_bit(others[0] if status.leader == status.header.member_id else others[1])
+    await cluster.wait_until(lambda: b"data/6400" in database.read_bytes())
+    is_copied = ALTERED_VALUE in database.read_bytes()
+    assert not is_copied
 
 
 @pytest.mark.parametrize("new_cluster", [1], indirect=True)

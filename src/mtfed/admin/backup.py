@@ -24,7 +24,7 @@ from mtfed.protocol.validation import BestVersion, VersionValidation
 from mtfed.storage import records, seed
 from mtfed.storage.blobs import BlobStore, get_blob_path, list_blob_keys
 from mtfed.storage.checksums import read_hashed_file, write_hashed_file
-from mtfed.storage.files import lock_directory
+from mtfed.storage.files import is_corruption_error, lock_directory
 
 METADATA_FILE_NAME = "metadata.msgpack"
 BLOB_DIRECTORY_NAME = "blobs"
@@ -110,9 +110,12 @@ class OfflineArchive(Archive):
 
     def read_blob(self, key: BlobKey) -> bytes | None:
         for directory in self.blob_directories:
-            path = get_blob_path(directory, key)
-            if path.exists() and hash_bytes(data := path.read_bytes()) == key.digest:
-                return data
+            try:
+                if hash_bytes(data := get_blob_path(directory, key).read_bytes()) == key.digest:
+                    return data
+            except OSError as error:
+                if not (isinstance(error, FileNotFoundError) or is_corruption_error(error)):
+                    raise
         return self.new_blobs.get(key)
 
 

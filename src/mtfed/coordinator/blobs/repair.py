@@ -25,8 +25,11 @@ class BlobRepair:
     _replicator: Replicator
     _retention: BlobRetention
     _alerts: Alerts
-    _verified_keys: set[BlobKey] = field(default_factory=set)
-    """The progress of an interrupted `repair_all_blobs`. Hashing a long history takes minutes."""
+    _verified_files: dict[BlobKey, tuple[int, ...]] = field(default_factory=dict)
+    """The progress of an interrupted `repair_all_blobs`, which takes minutes with a long history.
+
+    Each blob has its file's identity, because the disk can be exchanged before the next call.
+    """
 
     async def repair_all_blobs(self) -> None:
         """Hash every blob that retention keeps, and fetch those that are missing or corrupt.
@@ -51,7 +54,7 @@ class BlobRepair:
             if records.get_manifest_key(version) not in lost_keys:
                 optimizer_key = records.get_optimizer_key(await self._history.get_manifest(version))
                 await self._repair_keys([optimizer_key] if optimizer_key else [])
-        self._verified_keys.clear()
+        self._verified_files.clear()
         if lost_keys:
             self._report_lost_blobs(lost_keys)
         else:
@@ -84,19 +87,28 @@ class BlobRepair:
     async def _repair_keys(self, keys: Sequence[BlobKey]) -> list[BlobKey]:
         """Return the lost blobs."""
 
-        def select_damaged_blobs(batch: list[BlobKey]) -> list[BlobKey]:
+        def select_damaged_blobs(batch: Sequence[BlobKey]) -> list[BlobKey]:
             """Check a batch in one call, because a task per blob would occupy the event loop for minutes."""
-            return [key for key in batch if not self._replicator.blobs.verify_blob(key)]
+            return [key for key in batch if not self._verify_blob(key)]
 
         lost_keys = []
-        remaining_keys = [key for key in keys if key not in self._verified_keys]
-        for start in range(0, len(remaining_keys), _CHECK_BATCH_SIZE):
-            batch = remaining_keys[start : start + _CHECK_BATCH_SIZE]
-            lost_keys += await self._replicator.repair_blobs(
-                await asyncio.to_thread(select_damaged_blobs, batch)
+        for start in range(0, len(keys), _CHECK_BATCH_SIZE):
+            damaged_keys = await asyncio.to_thread(
+                select_damaged_blobs, keys[start : start + _CHECK_BATCH_SIZE]
             )
-            self._verified_keys |= set(batch).difference(lost_keys)
+            lost_keys += await self._replicator.repair_blobs(damaged_keys)
         return lost_keys
+
+    def _verify_blob(self, key: BlobKey) -> bool:
+        try:
+            status = self._replicator.blobs.get_path(key).stat()
+        except OSError:
+            return False
+        identity = (status.st_dev, status.st_ino, status.st_ctime_ns)
+        if self._verified_files.get(key) != identity and not self._replicator.blobs.verify_blob(key):
+            return False
+        self._verified_files[key] = identity
+        return True
 
     def _report_lost_blobs(self, lost_keys: list[BlobKey]) -> None:
         self._alerts.update_alert(
