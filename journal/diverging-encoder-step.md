@@ -32,7 +32,11 @@ rate cost .015 of AUROC in a small federation, where the growing noise took it u
 
 After 8 rounds at 25 or 100 times the local rate, `admin retrain` now ends within .005 of an undisturbed run in five of six cases, and .02 below it in one.
 
-**Federations of 0.3.1.** The one on PhysioNet went from R² -78 to .72 in the cycle that follows the upgrade, and to .75 after `admin retrain`; a new one reaches .76.
+**A model that has diverged.** With the fixes above, the 0.3.1 federation on PhysioNet went from R² -78 to .72 in the cycle after the upgrade. Those that a high rate had ruined did not recover:
+their weights were 10 to 50 times too large for any bounded step, and their heads 10⁷ times. So an upgrade or `admin retrain` now starts a `divergence` cycle if most heads validate far worse
+than a constant. It scales the encoder back to its initial size, clears the heads and trains at the full rate. Four such federations ended at .747, .753, .754 and .807, where new ones reach .76 and .81.
+
+The size of the weights was rejected as the evidence, because a tensor without decay grows over many cycles, and a healthy model would then be erased. A federation without metrics, or with `initial_weights`, is therefore never restarted.
 
 **Cost.** The optimizer state doubles. [Quality](../docs/quality.md) has the scores.
 

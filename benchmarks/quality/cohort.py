@@ -85,5 +85,6 @@ def load_cohort(
     if test is None:
         dataset = load_dataset(directory / TEST_DIRECTORY, features=definition.features, tasks=settings.tasks)
         test = SiteDataset.split_at(dataset, 0)
+        (cache_directory / TEST_DIRECTORY).mkdir(parents=True, exist_ok=True)
         write_cache(cache_directory / TEST_DIRECTORY, key, test)
     return Cohort(definition, initial_model, settings, sites, test.validation)

@@ -148,6 +148,11 @@ def test_a_task_with_few_labels_gains_from_a_declared_relation(sign):
     )
 
 
+def test_a_task_with_few_labels_gains_from_a_measured_relation():
+    weights = 0.9 * WEIGHTS[0] + 0.4 * WEIGHTS[1]
+    assert score_scarce_head(weights) > score_scarce_head(weights, lending_strength=0) + 0.005
+
+
 def test_an_unrelated_task_loses_nothing_to_lending():
     assert score_scarce_head(WEIGHTS[1]) > score_scarce_head(WEIGHTS[1], lending_strength=0) - 0.003
 

@@ -83,7 +83,7 @@ class Cohort:
         )
 
 
-def create_federation(directory, sites, *, tasks=TASKS, policy=UNPROTECTED_POLICY):
+def create_federation(directory, sites, *, tasks=TASKS, policy=None):
     definition, model = define_federation(directory)
     return InProcessFederation(
         definition, model, settings=Settings(tasks=tasks), datasets=sites, policy=policy

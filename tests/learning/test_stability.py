@@ -4,8 +4,11 @@ import dataclasses
 
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
+from mtfed.data.dataset import SiteDataset
+from mtfed.protocol.learning import CycleReason
 from tests.learning.linear_sites import (
     REGRESSION,
     compute_skill,
@@ -20,6 +23,9 @@ pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 LABELS = {f"value-{index}": define_value(index) for index in range(6)}
 TASKS = dict.fromkeys(LABELS, REGRESSION)
 HOLDOUT = create_rows(3000, LABELS, seed=1000)
+EARLY_DIP = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the heads lag the encoder until its norm is measured"
+)
 
 
 def create_sites(directory, site_count, subject_count):
@@ -51,6 +57,46 @@ def test_a_federation_recovers_from_a_cycle_at_a_hundred_times_the_rate(tmp_path
     federation.apply_settings(settings)
     federation.retraining_count += 1
     finish_cycle(federation)
+    assert compute_lowest_r2(federation) > 0.75
+
+
+@pytest.mark.parametrize(("version", "limit"), [(2, 0.1), (6, 0.1), pytest.param(6, 0.02, marks=EARLY_DIP)])
+def test_an_early_upgrade_from_a_release_without_head_states_lowers_no_score(tmp_path, version, limit):
+    federation = create_sites(tmp_path, 2, 2000)
+    for _ in range(version):
+        state = federation.run_round().learning_state
+    state = replace(state, tasks=UNSET, embedding_norm=UNSET, cycle=replace(state.cycle, head_lags=UNSET))
+    federation.manifest, federation._optimizer_state = (
+        replace(federation.manifest, learning_state=state),
+        None,
+    )
+    scores = [compute_lowest_r2(federation)]
+    for _ in range(4):
+        federation.run_round()
+        scores.append(compute_lowest_r2(federation))
+    assert min(scores) > scores[0] - limit
+
+
+@pytest.mark.parametrize("cause", ["upgrade", "request"])
+def test_a_model_whose_weights_have_exploded_is_trained_anew(tmp_path, cause):
+    federation = create_sites(tmp_path, 0, 0)
+    for index in range(3):
+        federation.set_dataset(
+            f"site-{index}", SiteDataset.split_at(create_rows(1200, LABELS, seed=index), 1000)
+        )
+    for _ in range(4):
+        federation.run_round()
+    noise = np.random.default_rng(0).normal(0, 3, len(federation.model.encoder)).astype(np.float32)
+    federation.model = dataclasses.replace(federation.model, encoder=federation.model.encoder + noise)
+    finish_cycle(federation)
+    assert compute_lowest_r2(federation) < -1000
+    if cause == "upgrade":
+        state = federation.manifest.learning_state
+        state = replace(state, cycle=replace(state.cycle, head_lags=UNSET))
+        federation.manifest = replace(federation.manifest, learning_state=state)
+    federation.retraining_count += cause == "request"
+    finish_cycle(federation)
+    assert federation.manifest.learning_state.cycle.reason is CycleReason.DIVERGENCE
     assert compute_lowest_r2(federation) > 0.75
 
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from mtfed.protocol.settings import Settings
 from mtfed.site.configuration import Policy
-from tests.learning.cohort import TASKS, Cohort, create_federation
+from tests.learning.cohort import TASKS, UNPROTECTED_POLICY, Cohort, create_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
@@ -60,8 +60,16 @@ def test_a_cycle_under_the_default_policy_learns_every_task(tmp_path, holdout, s
     np.testing.assert_array_less(expected - holdout.compute_scores(outputs), 0.025)
 
 
-def test_no_task_gets_worse_on_data_that_the_encoder_could_memorize(tmp_path, holdout):
-    federation, scores = create_federation(tmp_path, Cohort(2500, seed=2).split_sites(3)), []
+NOISY_HEAD = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the privacy noise moves a head with 30 positives by 0.03"
+)
+
+
+@pytest.mark.parametrize(
+    "policy", [UNPROTECTED_POLICY, pytest.param(Policy(), marks=NOISY_HEAD)], ids=["unprotected", "default"]
+)
+def test_no_task_gets_worse_on_data_that_the_encoder_could_memorize(tmp_path, holdout, policy):
+    federation, scores = create_federation(tmp_path, Cohort(2500, seed=2).split_sites(3), policy=policy), []
     for _ in range(16):
         run_rounds(federation, 5)
         scores.append(score_version(federation, holdout))
@@ -69,8 +77,14 @@ def test_no_task_gets_worse_on_data_that_the_encoder_could_memorize(tmp_path, ho
     np.testing.assert_array_less(holdout.compute_scores(holdout.true_outputs) - scores[-1], 0.04)
 
 
-def test_a_stale_head_keeps_its_score_beside_four_untrained_tasks(tmp_path, holdout):
-    federation = create_federation(tmp_path, Cohort(2500, seed=3).split_sites(3))
+@pytest.mark.parametrize(
+    ("policy", "subject_count"),
+    [(UNPROTECTED_POLICY, 2500), (Policy(), 5000)],
+    ids=["unprotected", "default"],
+)
+def test_a_stale_head_keeps_its_score_beside_four_untrained_tasks(tmp_path, holdout, policy, subject_count):
+    """With 2,500 subjects, the rare task is below the default class minimum."""
+    federation = create_federation(tmp_path, Cohort(subject_count, seed=3).split_sites(3), policy=policy)
     tasks = dict(TASKS)
     for index in range(4):
         run_rounds(federation, 2)

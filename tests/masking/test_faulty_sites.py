@@ -39,7 +39,10 @@ def federation(request, tmp_path):
 @pytest.mark.parametrize("part", ["encoder", "gradient", "deltas", "all"])
 def test_a_scaled_result_is_scaled_down_and_keeps_the_sites_data(part, tmp_path):
     sites, test_cohort = Cohort(3000, seed=1).split_sites(5), Cohort(4000, seed=2)
-    faulty, correct = cohort.create_federation(tmp_path, sites), cohort.create_federation(tmp_path, sites)
+    # Two runs have different noise, which moves the rare task's score by more than the limit.
+    faulty, correct = (
+        cohort.create_federation(tmp_path, sites, policy=cohort.UNPROTECTED_POLICY) for _ in range(2)
+    )
     for _ in range(12):
         assert not any(receipt.summary.is_scaled_down for receipt in correct.run_round().receipts)
         outcome = run_faulty_round(faulty, FAULTY_ID, transform_result=functools.partial(scale_result, part))

@@ -21,13 +21,25 @@ from tests.model.training_setup import create_dataset, define_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
+NOISELESS = TrainingSettings(encoder_noise=0)
+"""Other rows get other noise, which hides the direction of a single delta."""
 
-def run_two_rounds(directory, *, pace, subject_count, upload_seconds, first_round_delay=0, **changes):
+
+def run_rounds(
+    directory,
+    *,
+    pace,
+    subject_count,
+    upload_seconds,
+    round_count=2,
+    training=NOISELESS,
+    first_round_delay=0,
+    **changes,
+):
     """Return each round's result, and its rows by whether they have a gradient."""
     definition, model = define_federation(directory)
     sites = Cohort(subject_count, seed=1).split_sites(2)
-    # Other rows get other noise, which would hide the delta's direction.
-    settings = Settings(tasks=TASKS, pace=pace, training=TrainingSettings(encoder_noise=0))
+    settings = Settings(tasks=TASKS, pace=pace, training=training)
     plan = InProcessFederation(definition, model, settings=settings, datasets=sites).open_round()
     data = apply_policy(Policy(), sites["site-0"], TASKS, secret_seed=bytes(32))
     trainer = SiteTrainer(SiteConfiguration(data_directory=directory), definition, data)
@@ -39,8 +51,10 @@ def run_two_rounds(directory, *, pace, subject_count, upload_seconds, first_roun
             time.sleep(first_round_delay / settings.training.step_count)
 
     trainer._trainer._encoder.module.register_forward_pre_hook(count_rows)
-    for _ in range(2):
+    for index in range(round_count):
         row_counts = Counter()
+        if index > 1:
+            assignment = replace(assignment, round_number=index)
         rounds.append((trainer.run_round(model, assignment, upload_seconds=upload_seconds), row_counts))
     return rounds
 
@@ -51,7 +65,7 @@ def run_two_rounds(directory, *, pace, subject_count, upload_seconds, first_roun
     ids=["slow link", "slow CPU"],
 )
 def test_a_slow_large_site_trains_on_fewer_rows_in_the_same_direction(cause, tmp_path):
-    (full, full_counts), (result, counts) = run_two_rounds(
+    (full, full_counts), (result, counts) = run_rounds(
         tmp_path, pace="continuous", subject_count=3000, **cause
     )
     assert counts[True] < 0.45 * full_counts[True]
@@ -63,13 +77,21 @@ def test_a_slow_large_site_trains_on_fewer_rows_in_the_same_direction(cause, tmp
         assert next(means) == pytest.approx(next(means), rel=0.4)
 
 
+def test_under_the_default_noise_a_slow_sites_mean_delta_has_the_direction_of_a_fast_ones(tmp_path):
+    options = {"pace": "continuous", "subject_count": 3000, "round_count": 7, "training": TrainingSettings()}
+    fast, slow = (run_rounds(tmp_path, upload_seconds=seconds, **options)[1:] for seconds in (None, 600))
+    assert slow[0][1][True] < 0.45 * fast[0][1][True]
+    means = [np.mean([result.coefficients for result, _ in rounds], axis=0) for rounds in (fast, slow)]
+    assert np.corrcoef(*means)[0, 1] > 0.4
+
+
 @pytest.mark.parametrize(
     ("pace", "subject_count", "upload_seconds"),
     [("continuous", 200, 600), ("continuous", 3000, 4), ("fixed", 3000, 600), ("continuous", 3000, None)],
     ids=["small site", "small federation", "fixed pace", "in process"],
 )
 def test_other_sites_send_the_same_update_at_any_speed(pace, subject_count, upload_seconds, tmp_path):
-    (first, _), (second, _) = run_two_rounds(
+    (first, _), (second, _) = run_rounds(
         tmp_path, pace=pace, subject_count=subject_count, upload_seconds=upload_seconds
     )
     assert first.coefficients.tobytes() == second.coefficients.tobytes()
@@ -79,7 +101,7 @@ def test_other_sites_send_the_same_update_at_any_speed(pace, subject_count, uplo
 def test_smaller_batches_alone_change_only_the_delta(tmp_path, monkeypatch):
     limits = iter([RowLimits(), RowLimits(batch_size=96)])
     monkeypatch.setattr(RowBudget, "select_limits", lambda *_: next(limits))
-    (full, _), (result, _) = run_two_rounds(tmp_path, pace="continuous", subject_count=3000, upload_seconds=4)
+    (full, _), (result, _) = run_rounds(tmp_path, pace="continuous", subject_count=3000, upload_seconds=4)
     assert np.linalg.norm(result.coefficients) != np.linalg.norm(full.coefficients)
     assert np.corrcoef(result.coefficients, full.coefficients)[0, 1] > 0.5
     for task, terms in result.tasks.items():

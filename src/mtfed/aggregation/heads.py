@@ -14,6 +14,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from mtfed.aggregation.divergence import is_reset_round
 from mtfed.aggregation.lending import Prior, create_prior
 from mtfed.aggregation.linear_algebra import (
     clip_eigenvalues,
@@ -22,7 +23,7 @@ from mtfed.aggregation.linear_algebra import (
     multiply_arrays,
     orthonormalize_vectors,
 )
-from mtfed.aggregation.schedule import compute_head_rate
+from mtfed.aggregation.schedule import RESTART_PEAK_RATE, compute_head_rate
 from mtfed.aggregation.terms import (
     BIAS_INPUT,
     ERROR_LIMIT,
@@ -104,6 +105,10 @@ def update_heads(
     layout: Layout, plan: RoundPlan, parent: Model, sums: Mapping[str, Terms], delivered: Mapping[str, float]
 ) -> dict[str, FreshHead]:
     """Return the next state of each head in `sums`. `delivered` has the fraction of each task's subjects."""
+    if is_reset_round(plan):
+        zeros, state = np.zeros(layout.head_size, np.float32), TaskState()
+        head = FreshHead(head=zeros, training_head=zeros, state=state, squared_error=1.0, lending_tasks=())
+        return dict.fromkeys(sums, head)
     pooled_row = sum(
         (sums[task]["head"]["bias_curvatures"] for task in sorted(sums)), np.zeros(layout.head_size)
     )
@@ -180,6 +185,9 @@ def _update_head(
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
         steps = (direction, *state.steps)[: PROBE_COUNT - 2]
         state = replace(state, steps=steps, output_variance=output_variance)
+    elif (cycle := plan.learning_state.cycle) and cycle.peak_rate > RESTART_PEAK_RATE:
+        # The head would lag an encoder that still moves fast. Sites with a budget train no training head.
+        head = training_head if training_head[:-1].any() else head
     if task in parent.heads:
         state = replace(state, unit_factor=_adapt_unit_factor(settings, state, terms))
     return FreshHead(

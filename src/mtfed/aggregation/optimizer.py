@@ -6,12 +6,13 @@ arithmetic must be bit-exact on any CPU.
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from statistics import median_low
 from typing import ClassVar, Protocol
 
 import numpy as np
 
+from mtfed.aggregation.divergence import is_reset_round
 from mtfed.aggregation.state import parse_state, serialize_state
 from mtfed.aggregation.sums import RoundSums
 from mtfed.aggregation.whitening import whiten_step
@@ -45,6 +46,7 @@ class EncoderStep:
     """The layout of the coefficients."""
     parents: Mapping[str, Vector]
     """The base version's tensors that are not hashed. They have about the norms of its training encoder."""
+    hashed_parents: Mapping[str, Vector] = field(default_factory=dict)
     step_scales: Sequence[float]
     delta: Vector
     parent_factors: list[float]
@@ -59,9 +61,13 @@ class Transform(Protocol):
 
 
 def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
+    if is_reset_round(plan):
+        return [Reset()]
     settings = plan.settings.aggregation
     return [
-        TrustRegion(settings.learning_rate, rate=plan.rate),
+        TrustRegion(
+            settings.learning_rate, rate=plan.rate, is_trained=bool(plan.learning_state.squared_errors)
+        ),
         NesterovMomentum(settings.momentum, learning_rate=plan.rate),
         HashedGain(plan.hashed_gain),
         Whitening(settings.whitening_gain, fraction=plan.rate * plan.rate, damping=plan.whitening_damping),
@@ -86,6 +92,11 @@ def compute_encoder_step(
             tensor.name: parent[part]
             for tensor, part in layout.iterate_slices()
             if tensor.name not in subspace.shapes
+        },
+        hashed_parents={
+            tensor.name: parent[part]
+            for tensor, part in layout.iterate_slices()
+            if tensor.name in subspace.shapes
         },
         step_scales=sums.step_scales,
         delta=sums.mean_delta.copy(),
@@ -118,6 +129,21 @@ def _clear_untrained_rows(step: EncoderStep, rounding_errors: Sequence[float]) -
                     rows[index] = 0
 
 
+class Reset(Transform):
+    """Drops the delta, and scales each tensor down to about its initial RMS."""
+
+    def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
+        step.delta[:] = 0
+        tensors, parents = step.layout.tensors, {**step.parents, **step.hashed_parents}
+        # A custom encoder's layout has no initial bounds, and its step scales are divided by this root.
+        root = math.sqrt(max(sum(tensor.is_quantized for tensor in tensors), 1))
+        for index, (tensor, scale) in enumerate(zip(tensors, step.step_scales, strict=True)):
+            parent, initial_rms = parents[tensor.name], tensor.initial_bound / math.sqrt(3) or root * scale
+            step.parent_factors[index] = initial_rms / max(
+                math.sqrt(sum_squares(parent) / parent.size), initial_rms
+            )
+
+
 @dataclass(frozen=True)
 class TrustRegion(Transform):
     """Multiplies the mean delta by `gain`, and limits it to a radius that shrinks after an overshoot.
@@ -131,13 +157,15 @@ class TrustRegion(Transform):
 
     gain: float
     rate: float
+    is_trained: bool
+    """Without a last delta, as after an upgrade, a trained encoder starts at the smallest radius."""
     state_names: ClassVar[tuple[str, ...]] = ("last_delta",)
 
     def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
         last_delta = state["last_delta"]
         factor = math.sqrt(max(self.rate, _MINIMUM_RADIUS_RATE))
         smallest, largest = (radius / factor for radius in _RADIUS_RANGE)
-        radius = _FIRST_RADIUS / factor
+        radius = smallest if self.is_trained else _FIRST_RADIUS / factor
         if last_size := _measure_size(step, last_delta):
             growth = _RADIUS_GROWTH + _RADIUS_COSINE_GAIN * _measure_cosine(step, last_delta)
             radius = min(max(growth * last_size, smallest), largest)

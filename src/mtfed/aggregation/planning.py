@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import plan_affinity
 from mtfed.aggregation.codes import plan_code, select_downlink_bits
+from mtfed.aggregation.divergence import select_learning_state
+from mtfed.aggregation.heads import WARMUP_ROUND_COUNT
 from mtfed.aggregation.protection import (
     SitePolicy,
     count_noise_sites,
@@ -172,12 +174,13 @@ def plan_round(
         event_count=event_count,
         retraining_count=retraining_count,
     )
+    state = select_learning_state(base, cycle, warmup_round_count=WARMUP_ROUND_COUNT)
     rate, code = compute_rate(cycle, base.version, event_count), None
     if not cycle.has_ended:
         code = plan_code(
             definition,
             settings,
-            base.learning_state,
+            state,
             round_number=round_number,
             retry_rms=retry_rms,
         )
@@ -245,9 +248,7 @@ def plan_round(
             encoder_counts,
             policies,
         ),
-        learning_state=replace(
-            base.learning_state, cycle=cycle, affinity=plan_affinity(base, settings.tasks)
-        ),
+        learning_state=replace(state, cycle=cycle, affinity=plan_affinity(base, settings.tasks)),
         rate=rate,
         weight_decay=compute_weight_decay(settings.aggregation, rate, event_count),
         hashed_gain=compute_hashed_gain(event_count),

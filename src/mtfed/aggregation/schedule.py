@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from mtfed.aggregation.divergence import has_diverged
 from mtfed.codec import UNCHANGED_STEP_HASH
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import AggregationSettings, Cycle, CycleReason, TaskSettings
@@ -87,6 +88,12 @@ def plan_cycle(
             label_counts={task: count for task, count in cycle.label_counts.items() if task in label_counts},
             has_ended=cycle.has_ended or _compute_annealing(age + 1, event_count) < FINAL_ANNEALING,
         )
+    if (
+        reason in (CycleReason.START, CycleReason.REQUEST)
+        and has_diverged(base)
+        and not definition.is_pretrained
+    ):
+        reason, peak_rate = CycleReason.DIVERGENCE, 1.0
     return Cycle(
         base_version=base.version,
         peak_rate=peak_rate,

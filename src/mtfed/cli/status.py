@@ -21,6 +21,7 @@ _CYCLE_REASONS = {
     CycleReason.START: "it is the first one",
     CycleReason.REQUEST: "`mtfed admin retrain` asked for it",
     CycleReason.MIGRATION: "the model was changed",
+    CycleReason.DIVERGENCE: "the model had diverged",
     CycleReason.NEW_TASK: "a task began to train",
     CycleReason.GROWTH: "a task's labels grew",
     CycleReason.RETURN: "a task's sites returned",

@@ -124,6 +124,8 @@ class CycleReason(enum.StrEnum):
     RETURN = "return"
     """A task's sites are back, after they missed the end or most of the last cycle."""
     SHIFT = "shift"
+    DIVERGENCE = "divergence"
+    """An upgrade or a request has found the model far worse than a constant, so training starts anew."""
 
 
 class Cycle(Struct, frozen=True, kw_only=True):
