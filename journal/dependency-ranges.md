@@ -11,7 +11,8 @@ aggregation, data, protocol, formats and installation) were run in two new ones:
 | A plain `pip install`: PyTorch 2.14.1, Numba 0.68.1 | All pass |
 | Every dependency at its lower bound | With PyTorch 2.5.0, inference with "40m" raised on padding an empty tensor. With Polars 2.0.0, two tests of a large append failed, and a second run of them hung. Typer 0.19 warns at import with Click 8.5, which the tests take for an error |
 
-**Fix.** The padding is a concatenation. Polars needs 2.2 and Typer 0.26. Numba and PyTorch end at the newest tested
+**Fix.** The padding is a concatenation. Polars needs 2.2 and Typer 0.37, since 0.26 ignored `MTFED_ADMIN_DIRECTORY`. The tests that had
+failed then passed with the other lower bounds, except three of the commands, which ran with Typer 0.26. Numba and PyTorch end at the newest tested
 minor release.
 
 **Cost.** A new minor release of either needs a test run and a new bound.
