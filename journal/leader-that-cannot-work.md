@@ -13,11 +13,12 @@ sites' timeouts before the next change of the metadata had told it of the pause.
 - A replica that cannot connect to a peer puts its liveness table into its responses to that peer, and a replica asks a peer that has been silent for a second.
 - A leader that reaches no majority on the peer ports neither opens nor seals a round, and resigns.
 - A step that takes over 10 times `leader_timeout_seconds` makes the leader resign until the step ends. The step is not cancelled, so a slow aggregation still commits.
-- Either failure raises the alert `round`, and the status is stalled while the leader has it.
+- A replica whose write has hung for 30 s, or that has reached no majority for 5 s, refuses sites and does not lead. With the failover alone, each round still lost the one or two sites that used it.
+- Each failure raises the alert `round`, and the status is stalled while the leader has it.
 - A view that has had no change for its timeout counts as being in an outage.
 
 A timeout on each local write was not built. It would cover only the calls that have one, and would fail a write that is merely slow.
 
-**What remains.** A hung disk halts rounds for 30 s each time that its replica first leads. Uploads to a follower whose disk hangs time out before their sites move on.
+**What remains.** A hung disk halts the rounds, or costs them that replica's sites, for its first 30 s.
 
 **Cost.** An idle replica sends each peer a report every 3 s. **Tests.** `tests/coordinator/test_faulty_leader.py`.

@@ -14,8 +14,9 @@ Losses that 0.3.1 stored have no generation, so they can keep the stored quorum 
 | Option | Outcome |
 |---|---|
 | A counter of withdrawals for each task | Not built. One site that leaves and returns would lower the quorum each time |
+| The last round's quorum bounds every loss | Built first. After a site withdrew, a round opened and the site returned, the quorum stayed at 4 with 3 of 7 revoked. An independent test found it, and two ways in which a restore lost the generation |
 | Every dropped task is a withdrawal | Not built. An unmounted label directory, or a registration that predates the task's return, would lower it |
 
-**What remains.** No site is known to have a task that was never in the federation, so its first quorum follows the sites that have registered it. A site of 0.3.1 gives no reason for `allowed_tasks`, and counts until the next `apply`.
+**What remains.** With losses that 0.3.1 stored, a withdrawal that is later undone can leave the quorum one step lower. No site is known to have a task that was never in the federation, so its first quorum follows the sites that have registered it. A site of 0.3.1 gives no reason for `allowed_tasks`, and counts until the next `apply`.
 
-**Cost.** One optional field in a site's record, and one exclusion reason. **Tests.** `tests/cluster/test_quorums.py`; all four fail on 0.3.1.
+**Cost.** One optional field in a site's record, and one exclusion reason. **Tests.** `tests/cluster/test_quorums.py`; its four tests without a restore were run on 0.3.1, and fail there.

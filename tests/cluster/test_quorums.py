@@ -4,6 +4,7 @@ import pytest
 
 from mtfed.simulation.cluster import run_cluster
 from mtfed.site.configuration import Policy
+from tests.admin.commands import are_replicas_ready, run_command, run_replicas, wait_for_status
 from tests.admin.federation import write_federation
 from tests.coordinator.clusters import apply_settings, train_until
 from tests.formats.sample import update_site_configuration
@@ -45,8 +46,12 @@ async def revoke_sites(cluster, site_ids):
 
 
 async def test_a_withdrawal_does_not_make_revoked_sites_lower_a_quorum(cluster):
+    await cluster.admin.pause_training()
+    await apply_settings(cluster, last_version=2)
     await revoke_sites(cluster, "efg")
     await set_policy(cluster, "a", Policy(minimum_subject_count=1000), expected_tasks=())
+    await cluster.admin.resume_training()
+    await cluster.wait_for_version(2)
     assert await get_quorums(cluster) == (4, 4)
     await set_policy(cluster, "a", Policy(), expected_tasks=TASKS)
     assert await get_quorums(cluster) == (5, 5)
@@ -81,3 +86,21 @@ async def test_a_task_that_returns_counts_the_sites_that_have_not_registered_it_
     await train_until(cluster, 5)
     head = (await cluster.admin.get_manifest(5)).heads["sepsis"]
     assert (head.quorum, head.is_stale, head.changed_version) == (5, True, 1)
+
+
+@pytest.mark.parametrize("is_invited_again", [False, True])
+async def test_a_restore_does_not_make_revoked_sites_lower_a_quorum(cluster, tmp_path, is_invited_again):
+    options = ("--admin-directory", cluster.admin_directory)
+    await apply_settings(cluster)
+    await revoke_sites(cluster, "efg" * is_invited_again)
+    await run_command("coordinator", "backup", "--output-directory", tmp_path / "backup", *options)
+    for site in cluster.sites.values():
+        await site.kill()
+    for site_id in "efg":
+        await (cluster.admin.invite_site if is_invited_again else cluster.admin.revoke_site)(site_id)
+    await cluster.replicas["replica-1"].kill()
+    restore = ("coordinator", "restore", tmp_path / "backup", "--output-directory", tmp_path / "new")
+    await run_command(*restore, *options)
+    async with run_replicas(tmp_path / "new/replica-1"):
+        await wait_for_status(cluster.admin_directory, are_replicas_ready)
+        assert await get_quorums(cluster) == (5, 5)

@@ -2,15 +2,20 @@
 
 import time
 
-from mtfed.storage.blobs import BlobStore
+from mtfed.storage import blobs
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 MARKER_NAME = "hanging"
 
 
 def prepare_fork():
-    @wrap_attribute(BlobStore, "put_blob")
-    def put_blob(original, store, key, data):
-        while (store.temporary_directory.parents[1] / MARKER_NAME).exists():
+    def wait_for_disk(path):
+        while any((directory / MARKER_NAME).exists() for directory in path.parents[:3]):
             time.sleep(0.1)
-        original(store, key, data)
+
+    for name in ("write_atomically", "synchronize_path"):
+
+        @wrap_attribute(blobs, name)
+        def write_after_wait(original, path, *arguments, **options):
+            wait_for_disk(path)
+            return original(path, *arguments, **options)

@@ -6,11 +6,14 @@ import contextvars
 
 import pytest
 
+from mtfed.protocol import site_api
 from mtfed.protocol.cluster import PORT_COUNT, Service
+from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import UnavailableError
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import ClusterOptions
 from mtfed.simulation.faults.partition import Partition, ReplicaNetwork
+from mtfed.site.client import connect_site
 from tests.coordinator.clusters import apply_settings
 from tests.coordinator.hanging_disk import MARKER_NAME
 from tests.site.federation import wait_until
@@ -36,6 +39,20 @@ def block_ports(monkeypatch):
     return lambda replica, *services: blocked_ports.update(
         replica.address.port + PORT_COUNT + service for service in services
     )
+
+
+async def wait_until_sites_are_refused(cluster, replica, message):
+    async def is_refused():
+        try:
+            await client.egress.call_endpoint(
+                replica.url, site_api.GET_FEDERATION, Empty(), timeout_seconds=30
+            )
+        except UnavailableError as error:
+            return message in str(error)
+        return False
+
+    async with connect_site(cluster.sites["site-000"].state) as client:
+        await wait_until(is_refused)
 
 
 async def start_sites_beside_blocked_leader(start_cluster, small_cohort, block_ports, *services):
@@ -74,16 +91,31 @@ async def test_a_replica_that_gets_no_reports_excludes_no_running_site(
 async def test_another_replica_leads_while_the_disk_of_the_leader_hangs(start_cluster):
     cluster = await start_cluster(replica_count=3, site_count=2, last_version=1, options=HANGING_DISK)
     await cluster.wait_for_version(1)
-    (cluster.replicas[cluster.get_leader_name()].paths.data_directory / MARKER_NAME).touch()
-    await apply_settings(cluster, last_version=3)
+    replica = cluster.replicas[cluster.get_leader_name()]
+    async with cluster.hold_rounds():
+        await apply_settings(cluster, last_version=3)
+        (replica.paths.data_directory / MARKER_NAME).touch()
     await cluster.wait_for_version(3, timeout_seconds=120)
+    await wait_until_sites_are_refused(cluster, replica, "a write to the disk")
+
+
+async def test_a_replica_that_reaches_no_peer_port_sends_its_sites_to_the_others(block_ports, start_cluster):
+    cluster = await start_cluster(
+        replica_count=3, site_count=2, last_version=1, options=ClusterOptions(has_relays=True)
+    )
+    await cluster.wait_for_version(1)
+    replica, *others = cluster.replicas.values()
+    for other in others:
+        block_ports(other, Service.PEER)
+    await wait_until_sites_are_refused(cluster, replica, "cannot reach the peer ports")
 
 
 async def test_the_status_shows_that_the_only_replica_hangs(start_cluster):
     cluster = await start_cluster(site_count=2, last_version=1, options=HANGING_DISK)
     await cluster.wait_for_version(1)
-    (marker := cluster.replicas["replica-1"].paths.data_directory / MARKER_NAME).touch()
-    await apply_settings(cluster, last_version=2)
+    async with cluster.hold_rounds():
+        await apply_settings(cluster, last_version=2)
+        (marker := cluster.replicas["replica-1"].paths.data_directory / MARKER_NAME).touch()
 
     async def get_stalled_status():
         return (status := await cluster.admin.get_status()).is_stalled and status

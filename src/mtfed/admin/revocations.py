@@ -10,11 +10,11 @@ from typing import Literal
 from msgspec.structs import replace
 
 from mtfed.admin.directory import AdminDirectory
-from mtfed.protocol.base import Count, Digest, Name, Struct, T, encode, hash_bytes
+from mtfed.protocol.base import Count, Digest, Name, Struct, T, decode, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.storage.files import write_atomically
-from mtfed.storage.records import SITE_PREFIX, SiteRecord
+from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, SettingsRecord, SiteRecord
 from mtfed.storage.seed import get_round, get_sites
 
 
@@ -80,9 +80,12 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
     Any site may have spent its privacy budget since, so each counts as having registered.
     """
     round_number = get_round(dump).round_number
+    generation = decode(dump.entries[SETTINGS_KEY], SettingsRecord).generation
     dumped_sites = get_sites(dump)
     sites = {
-        site_id: _apply_invitation(site, site.unused_token_hash) if site.unused_token_hash else site
+        site_id: _apply_invitation(site, site.unused_token_hash, generation)
+        if site.unused_token_hash
+        else site
         for site_id, site in dumped_sites.items()
     }
     token_hashes = {
@@ -100,24 +103,27 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
         is_in_force = site_id in known_sites and site_id not in invitations
         # A site that `dump` lacks gets a record too, because the number of records decides the masking.
         if revocation.round_number >= round_number or is_in_force or site_id not in sites:
-            sites[site_id] = sites.get(site_id, SiteRecord()).mark_revoked()
+            sites[site_id] = sites.get(site_id, SiteRecord()).record_departure(generation).mark_revoked()
     for site_id, invitation in invitations.items():
         is_missing = site_id in known_sites and token_hashes.get(site_id) != invitation.token_hash
         if invitation.round_number >= round_number or is_missing:
-            sites[site_id] = _apply_invitation(dumped_sites.get(site_id, SiteRecord()), invitation.token_hash)
+            sites[site_id] = _apply_invitation(
+                dumped_sites.get(site_id, SiteRecord()), invitation.token_hash, generation
+            )
     entries = {
         SITE_PREFIX + site_id: encode(replace(site, has_registered=True)) for site_id, site in sites.items()
     }
     return MetadataDump(entries=dump.entries | entries)
 
 
-def _apply_invitation(site: SiteRecord, token_hash: Digest) -> SiteRecord:
+def _apply_invitation(site: SiteRecord, token_hash: Digest, generation: int) -> SiteRecord:
     """Treat the site's newest invitation as used, by a key that only an enrollment proof can name."""
     if token_hash == site.used_token_hash:
         if site.unused_token_hash is None:
             return site
         token_hash = site.unused_token_hash
-    is_member = not (site.is_revoked or site.is_suspended)
+    if site.has_departed:  # It is no member, and still counts toward the quorums.
+        site = site.replace_label_counts({}, generation)
     return replace(
         site,
         public_key=None,
@@ -126,7 +132,6 @@ def _apply_invitation(site: SiteRecord, token_hash: Digest) -> SiteRecord:
         revoked_at=None,
         unused_token_hash=None,
         used_token_hash=token_hash,
-        label_counts=site.label_counts if is_member else {},
     )
 
 

@@ -5,6 +5,8 @@ import errno
 import logging
 import os
 import re
+import threading
+import time
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import BinaryIO
@@ -48,6 +50,8 @@ class BlobStore:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._write_start_times: dict[int, float] = {}
+        """By thread."""
         self.temporary_directory = directory / "temporary"
         """For files that `adopt_files` will move into the store. Emptied at construction."""
         with contextlib.suppress(OSError):  # The directory stays, because a full disk cannot create one.
@@ -69,11 +73,25 @@ class BlobStore:
 
     def put_blob(self, key: BlobKey, data: Buffer | Iterable[Buffer]) -> None:
         """Store `data` durably, or raise `VerificationError` or `StorageError` and store nothing."""
-        write_atomically(
-            self.get_path(key),
-            _verify_parts(key, iterate_parts(data)),
-            temporary_directory=self.temporary_directory,
-        )
+        with self._time_write():
+            write_atomically(
+                self.get_path(key),
+                _verify_parts(key, iterate_parts(data)),
+                temporary_directory=self.temporary_directory,
+            )
+
+    def get_longest_write_seconds(self) -> float:
+        """Return for how long the oldest unfinished write has run."""
+        now = time.monotonic()
+        return now - min(self._write_start_times.copy().values(), default=now)
+
+    @contextlib.contextmanager
+    def _time_write(self) -> Iterator[None]:
+        self._write_start_times[threading.get_ident()] = time.monotonic()
+        try:
+            yield
+        finally:
+            del self._write_start_times[threading.get_ident()]
 
     def adopt_files(self, paths: Mapping[Path, BlobKey]) -> None:
         """Move files from `temporary_directory` into the store, durably, or raise `StorageError`.
@@ -81,11 +99,11 @@ class BlobStore:
         The caller has verified each one's hash. They share the flush of their directory.
         """
         for path, key in paths.items():
-            with translate_write_errors(path):
+            with self._time_write(), translate_write_errors(path):
                 synchronize_path(path)
                 path.replace(self.get_path(key))
         for kind in {key.kind for key in paths.values()}:
-            with translate_write_errors(self._directory / kind):
+            with self._time_write(), translate_write_errors(self._directory / kind):
                 synchronize_path(self._directory / kind)
 
     def link_blob(self, key: BlobKey) -> bool:

@@ -19,6 +19,7 @@ from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
+from mtfed.coordinator.rounds.availability import require_availability
 from mtfed.coordinator.rounds.envelopes import EnvelopeRelay
 from mtfed.coordinator.rounds.ingest import AnswerIngest, Ingest
 from mtfed.coordinator.rounds.site_monitor import AuthenticatedSite, SiteMonitor
@@ -92,6 +93,7 @@ class SiteRoutes:
     async def _read_request(self, request: web.Request) -> tuple[site_api.Caller, bytes]:
         serving.check_protocol_version(request)
         self._health.require_ready()
+        require_availability(self._replicator.blobs, self._peers, self._monitor)
         return parse_caller(request), await serving.read_body(request)
 
     async def _authenticate_site(self, request: web.Request) -> tuple[AuthenticatedSite, bytes]:

@@ -13,14 +13,13 @@ from mtfed.storage.records import RoundRecord, SettingsRecord, SiteRecord
 
 
 def select_counted_tasks(
-    sites: Mapping[str, SiteRecord], record: SettingsRecord, previous: RoundRecord
+    sites: Mapping[str, SiteRecord], record: SettingsRecord, *, counts_undated_losses: bool
 ) -> dict[str, dict[str, int]]:
     """Return, as label counts of 1, the tasks toward whose quorums each site counts.
 
-    A restore and releases up to 0.3.1 record no generation for a loss. Such a loss counts only while the
-    quorums of `previous` are in force, and so bound the result.
+    A loss that a release up to 0.3.1 stored is undated: it has no generation.
     """
-    default_generation = record.generation if _get_former_quorums(record, previous) else None
+    default_generation = record.generation if counts_undated_losses else None
 
     def list_tasks(site: SiteRecord) -> list[str]:
         lost_tasks = site.withdrawal_times.keys() - site.excluded_tasks.keys()
@@ -44,18 +43,18 @@ def select_counted_tasks(
 
 
 def compute_next_quorums(
-    sites: Mapping[str, SiteRecord],
-    record: SettingsRecord,
-    previous: RoundRecord,
-    members: Mapping[str, Mapping[str, int]],
+    sites: Mapping[str, SiteRecord], record: SettingsRecord, previous: RoundRecord
 ) -> Quorums:
-    """Return the quorums of the round that follows `previous` and has the label counts `members`."""
-    floors = compute_quorums(record.settings, select_counted_tasks(sites, record, previous), None)
-    if former := _get_former_quorums(record, previous):  # A lost site keeps a quorum, but never raises it.
-        heads = {task: min(quorum, former.heads.get(task, quorum)) for task, quorum in floors.heads.items()}
-        floors = Quorums(encoder=min(floors.encoder, former.encoder), heads=heads)
-    return compute_quorums(record.settings, members, floors)
+    """Return the quorums of the round that follows `previous`."""
 
+    def compute_counted_quorums(floors: Quorums | None, *, counts_undated_losses: bool) -> Quorums:
+        counted_tasks = select_counted_tasks(sites, record, counts_undated_losses=counts_undated_losses)
+        return compute_quorums(record.settings, counted_tasks, floors)
 
-def _get_former_quorums(record: SettingsRecord, previous: RoundRecord) -> Quorums | None:
-    return previous.quorums if previous.settings_generation == record.generation else None
+    floors, former = None, previous.quorums
+    if former is not None and previous.settings_generation == record.generation:
+        # An undated loss may precede the last recomputation, so it can keep a quorum but never raise it.
+        limits = compute_counted_quorums(None, counts_undated_losses=True)
+        heads = {task: min(quorum, former.heads.get(task, 1)) for task, quorum in limits.heads.items()}
+        floors = Quorums(encoder=min(limits.encoder, former.encoder), heads=heads)
+    return compute_counted_quorums(floors, counts_undated_losses=False)

@@ -143,7 +143,7 @@ class ClusterView:
         )
 
     def compute_next_quorums(self) -> Quorums:
-        return quorums.compute_next_quorums(self.sites, self.settings, self.round, self.select_members()[0])
+        return quorums.compute_next_quorums(self.sites, self.settings, self.round)
 
     def has_lower_quorum(self) -> bool:
         """Whether the next round would have a lower encoder quorum than the current one."""

@@ -18,6 +18,7 @@ from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import RETRY_SECONDS, ClusterView
 from mtfed.coordinator.rounds import round_logic
+from mtfed.coordinator.rounds.availability import require_availability
 from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.coordinator.rounds.key_holders import (
     KeyHolderHistory,
@@ -77,6 +78,7 @@ class RoundDriver:
         while True:
             revision = self._view.revision
             try:
+                require_availability(self._replicator.blobs, self._peers, self._monitor)
                 if self._election.is_leader:
                     await self._supervise_step()
                 failing_since = None

@@ -77,7 +77,8 @@ class SiteMonitor:
         self._key_holder_checks: dict[tuple[str, int, int], int] = {}
         """The checks since the last request for envelopes, by site, instance and round."""
         self._unreported_sites: dict[str, set[str]] = {name: set() for name in peers.get_names()}
-        self._unreachable_peers: set[str] = set()
+        self._unreachable_peers: dict[str, float] = {}
+        """The time of each one's first failure since its last response."""
         self._responding_peers: set[str] = set()
         """The peers that have answered a report since the last check."""
         self._checked = Signal()
@@ -98,11 +99,16 @@ class SiteMonitor:
             outage_ended_at=outage[1],
         )
 
-    def require_majority(self) -> None:
-        """Raise `UnavailableError` if too few peers answer for the table to have every running site."""
-        if 1 + len(self._unreported_sites.keys() - self._unreachable_peers) < self._peers.majority:
-            names = ", ".join(sorted(self._unreachable_peers))
-            raise UnavailableError(f"replica {self._peers.name} cannot reach the peer ports of {names}")
+    def require_majority(self, *, tolerated_seconds: float = 0.0) -> None:
+        """Raise `UnavailableError` if too few peers answer for the replicas' tables to be complete."""
+        cutoff_time = time.monotonic() - tolerated_seconds
+        names = sorted(
+            name for name, failed_at in self._unreachable_peers.items() if failed_at <= cutoff_time
+        )
+        if 1 + len(self._unreported_sites) - len(names) < self._peers.majority:
+            raise UnavailableError(
+                f"replica {self._peers.name} cannot reach the peer ports of {', '.join(names)}"
+            )
 
     async def synchronize_table(self) -> None:
         """Merge the table of every peer that answers, or raise `UnavailableError` without a majority."""
@@ -264,9 +270,9 @@ class SiteMonitor:
         try:
             response = await self._peers.call_endpoint(name, REPORT_LIVENESS, report)
         except UnavailableError:
-            self._unreachable_peers.add(name)
+            self._unreachable_peers.setdefault(name, time.monotonic())
             return None
-        self._unreachable_peers.discard(name)
+        self._unreachable_peers.pop(name, None)
         self._responding_peers.add(name)
         self._merge_processes(name, response.processes)
         return response

@@ -1,0 +1,18 @@
+"""Whether a replica that reaches the metadata store can also take part in rounds."""
+
+from mtfed.coordinator.cluster.peers import Peers
+from mtfed.coordinator.rounds.site_monitor import SiteMonitor
+from mtfed.protocol.errors import UnavailableError
+from mtfed.storage.blobs import BlobStore
+
+_WRITE_TIMEOUT_SECONDS = 30.0
+_ISOLATION_TIMEOUT_SECONDS = 5.0
+
+
+def require_availability(blobs: BlobStore, peers: Peers, monitor: SiteMonitor) -> None:
+    """Raise `UnavailableError` if this replica should leave its sites and the leader's role to its peers."""
+    if blobs.get_longest_write_seconds() > _WRITE_TIMEOUT_SECONDS and peers.get_names():
+        raise UnavailableError(
+            f"a write to the disk of replica {peers.name} has taken over {_WRITE_TIMEOUT_SECONDS:g} s"
+        )
+    monitor.require_majority(tolerated_seconds=_ISOLATION_TIMEOUT_SECONDS)
