@@ -38,6 +38,20 @@ than a constant. It scales the encoder back to its initial size, clears the head
 
 The size of the weights was rejected as the evidence, because a tensor without decay grows over many cycles, and a healthy model would then be erased. A federation without metrics, or with `initial_weights`, is therefore never restarted.
 
-**Cost.** The optimizer state doubles. [Quality](../docs/quality.md) has the scores.
+**Gain and cost.** The optimizer state doubles. These runs compare 974f262 with 3ce46de, which also has the fixes of the sample, the bound and the masks. No fix was tuned on their seeds or their synthetic
+cohorts; the natural sites' test set is the one used in tuning.
+
+| Cohort | Before | After |
+|---|---|---|
+| 240 sites, `default`, `hospital` and `hospital-holdout`: rounds to target | 10, 12, 19 | 9, 8, 21 |
+| The same: mean minus pooled, at the end | -.004, +.001, -.002 | -.003, +.004, .000 |
+| 12 natural sites: mean score of three seeds | .735, .732, .736 | .742, .732, .736 |
+| 120 natural sites | .756, .751, .752 | .752, .751, .750 |
+| The same: largest fall of a task from its best earlier version | .144 | .100 |
+| 180 sites of 10 stays | .576, .556, .561 | .567, .563, .568 |
+
+**Not fixed.** At those 180 sites, the hours until a stay ends have R² -.07 (before: -.05), and a mean that is 19% low. Replaying that head on two runs' embeddings gave -.044 on average. It was -.052
+without noise, -.036 with a third of the clipping's target, -.042 with a prior 39 times as narrow, -.025 with both, and -.067 with ten times the damping. None beats a constant: its outputs explain 1 to 2% of the variance, so
+the encoder has memorized the few long stays. `test_pooled_fixed_point.py` has the biased mean as an expected failure.
 
 **Tests.** `tests/learning/test_stability.py`.

@@ -108,6 +108,15 @@ def test_a_lead_that_other_subjects_can_explain_is_ignored(changes):
     assert best_version == 21 and not any(alerts)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the margin assumes the worst of each absence")
+def test_a_fall_of_a_tenth_raises_an_alert_while_a_tenth_of_the_sites_is_absent_in_each_round():
+    scores = [0.85] * 12 + [0.75] * 6
+    summaries = [
+        create_summary(score, coverage=0.9, subject_count=900 + index) for index, score in enumerate(scores)
+    ]
+    assert rank_summaries(summaries)[1][-1]
+
+
 def test_versions_that_lack_the_same_site_are_compared():
     summaries = [create_summary(score, coverage=0.8) for score in (0.85, 0.8)]
     assert rank_summaries(summaries)[0] == 1

@@ -70,6 +70,23 @@ def test_the_mean_of_a_skewed_label_is_predicted(tmp_path):
     assert compute_mean_ratio(federation, "cost", datasets) == pytest.approx(1, abs=0.05)
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the noise hides the few subjects that are clipped"
+)
+def test_a_small_federation_predicts_the_mean_of_a_label_with_a_long_tail(tmp_path):
+    labels = {
+        "cost": lambda values, generator: np.exp(
+            0.3 * values[:, 0] + 1.3 * generator.normal(size=len(values))
+        )
+    }
+    datasets = [create_rows(50, labels, seed=seed) for seed in range(10)]
+    federation = create_federation(
+        tmp_path, {"cost": TaskSettings(type="regression", mean=2.4, std=5.4)}, datasets
+    )
+    finish_cycle(federation)
+    assert compute_mean_ratio(federation, "cost", datasets) == pytest.approx(1, abs=0.05)
+
+
 def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):
     """A long stay has 40 rows, and a higher risk that no code shows."""
     datasets = []

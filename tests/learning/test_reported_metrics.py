@@ -12,7 +12,7 @@ from mtfed.model.inference.recalibration import fit_offset
 from mtfed.model.task_types import create_task_type
 from mtfed.model.training.validation import validate_model
 from mtfed.protocol.base import encode
-from mtfed.protocol.learning import CycleReason
+from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.listings import extract_validation
 from tests.learning.linear_sites import (
     BINARY,
@@ -55,6 +55,19 @@ def test_noise_never_makes_a_loss_zero_or_a_score_certain(task):
         summary = summarize_reports(task, create_reports(task, sites, seed=seed))
         assert summary.loss > 0.01
         assert summary.score is None or summary.score_standard_error > 0.05
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a report clips labels to 5 standard deviations"
+)
+def test_the_reported_r2_of_a_label_with_a_long_tail_is_its_true_one():
+    generator = np.random.default_rng(0)
+    means = np.exp(generator.normal(size=20_000))
+    labels = means * np.exp(0.7 * generator.normal(size=len(means)) - 0.245)
+    task = TaskSettings(type="regression", mean=float(labels.mean()), std=float(labels.std()))
+    rows = (means - task.mean) / task.std, labels, np.arange(len(labels))
+    summary = summarize_reports(task, create_reports(task, [rows]))
+    assert summary.r2 == pytest.approx(1 - np.mean(np.square(means - labels)) / labels.var(), abs=0.05)
 
 
 def test_a_large_site_validates_on_every_subject_and_every_prediction_time(tmp_path):
