@@ -51,6 +51,7 @@ wider range its bound is low enough.
 | The coordinator verified the proof, and so had each bound. Over 12 rounds those told the small sites without a positive from the others | Only the key holders get the bounds. They know the class counts anyway |
 | Every large delta was clipped without a flag, so a site whose training was 1,000 times too large was no longer named | The bound of step 2 |
 | A site with a privacy budget was flagged once its data had grown twelvefold, because its count is released only once | It scales its released sums to that count. That uses no data |
+| At `clip_factor = 1`, the sampling error of a site of 200,000 subjects exceeded the limit of its norms | The limit is twice the sum of its subjects' bounds |
 | A site that misstated one stream had every round refused, because the first pair of answers, with one objection, decided the reason | A pair that agrees on a faulty site decides |
 
 ## Cost

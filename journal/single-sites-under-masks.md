@@ -18,7 +18,8 @@ opened. They exposed a site's only positive with an AUROC of .64 to .92.
 **Cause.** A site sends zeros if none of its tasks may train the encoder, and a budget trains only `input_weight`. Both counted toward the encoder's quorum.
 
 **Fix.** Each envelope says which part of the encoder its update trains. The key holders withhold the encoder's share unless the updates that train it meet the quorum, are at least two, and include no lone site that trains all tensors.
-The heads still learn, and the manifest gives every update the weight 0. If the plan shows a lone site among sites with a budget, that site trains only `input_weight` too, so that the federation keeps training together.
+The heads still learn, and the manifest gives every update the weight 0. If the plan shows a lone site among sites with a budget, that site trains only `input_weight` too, so that the federation keeps training together. A site that missed the last round does not count: without that, an independent check
+found that one absence withheld every round while five budgets ran out.
 
 | Quorum for the updates that train | Verdict |
 |---|---|

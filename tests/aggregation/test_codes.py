@@ -6,8 +6,11 @@ import numpy as np
 import pytest
 
 from mtfed.aggregation.codes import UPDATE_SIZE
+from mtfed.aggregation.segments import get_segment_formats
+from mtfed.aggregation.sums import UpdateSum
 from mtfed.aggregation.terms import flatten_terms
 from mtfed.codec import compute_training_encoder
+from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TrainingSettings
@@ -158,6 +161,21 @@ def test_one_wrapped_block_refuses_the_round_and_later_ranges_fit_it(factor):
             retry_rms = error.retry_rms
     for _ in range(4):
         commit_large_block(factor)
+
+
+def test_a_task_sum_that_is_out_of_range_refuses_the_round():
+    """Wrong masks with a valid checksum could give such a sum."""
+    federation = Federation()
+    plan = federation.plan_round()
+    payloads, update_sum = federation.create_payloads(plan), UpdateSum(federation.layout, plan)
+    update_sum.add_updates(
+        federation.create_receipts(plan, payloads), lambda receipt: payloads[receipt.site_id]
+    )
+    length = get_segment_formats(federation.layout, plan.code, ["rare"])["rare"].length - CHECKSUM_LENGTH
+    mask = append_checksum(np.full(length, 2**62, "<u8")) - append_checksum(np.zeros(length, "<u8"))
+    with pytest.raises(RoundRefusedError, match="task rare is out of range") as error:
+        update_sum.decode_sums(["rare"], {"rare": mask})
+    assert error.value.reason == RefusalReason.IMPLAUSIBLE_SUM
 
 
 def test_a_task_update_that_is_out_of_range_refuses_the_round():

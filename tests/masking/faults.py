@@ -33,8 +33,11 @@ def scale_result(part, _site_id, result):
 
 
 @contextlib.contextmanager
-def corrupt_residues(kind, part, *, has_valid_checksum):
-    """`kind` is "scaled" or "garbage", and `part` is "encoder" or "tasks"."""
+def corrupt_residues(kind, part, *, has_valid_checksum, checks_bound=False):
+    """`kind` is "scaled", "garbage" or "one_value", and `part` is "encoder" or "tasks".
+
+    Without `checks_bound` the site does not notice, so that only the others can find the fault.
+    """
     encode_segments = updates.encode_segments
 
     def encode_faulty_segments(*arguments):
@@ -43,6 +46,8 @@ def corrupt_residues(kind, part, *, has_valid_checksum):
             if (part == "tasks") == bool(name):
                 if kind == "scaled":
                     residues = (FACTOR * residues.astype(np.uint64)).astype(residues.dtype)
+                elif kind == "one_value":
+                    residues[0] ^= 1 << (8 * residues.itemsize - 1)
                 else:
                     residues = np.frombuffer(_generator.bytes(residues.nbytes), residues.dtype)
                 segments[name] = (
@@ -50,7 +55,10 @@ def corrupt_residues(kind, part, *, has_valid_checksum):
                 )
         return segments
 
-    with mock.patch.object(updates, "encode_segments", encode_faulty_segments):
+    is_within_bound = updates.is_within_bound if checks_bound else lambda *_: True
+    with mock.patch.multiple(
+        updates, encode_segments=encode_faulty_segments, is_within_bound=is_within_bound
+    ):
         yield
 
 

@@ -4,6 +4,7 @@ from unittest import mock
 
 import pytest
 
+from mtfed.aggregation.terms import SUBJECT_BOUND
 from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.trainer import LocalTrainer
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
@@ -57,6 +58,20 @@ def test_no_accepted_setting_makes_a_correct_site_faulty(settings, tmp_path):
     federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6), policy=Policy())
     federation.apply_settings(Settings(tasks=TASKS, **settings))
     commit_versions(federation, 4)
+
+
+def test_a_head_sample_of_subjects_at_their_bound_is_not_flagged(tmp_path):
+    """A sample of 400 subjects can stand for a fifth more than the site has."""
+    federation = create_federation(tmp_path, Cohort(9000, seed=1).split_sites(5), policy=Policy())
+    federation.apply_settings(Settings(tasks=TASKS, aggregation=AggregationSettings(clip_factor=1)))
+
+    def raise_norms(_site_id, result):
+        for terms in result.tasks.values():
+            terms["head"]["norm_sum"] = 1.2 * SUBJECT_BOUND * terms["subject_count"]
+        return result
+
+    manifest = federation.run_round(transform_result=raise_norms)
+    assert not any(receipt.summary.is_scaled_down for receipt in manifest.receipts)
 
 
 def test_a_site_with_a_budget_may_grow_after_its_count_was_released(tmp_path):

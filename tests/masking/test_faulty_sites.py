@@ -93,6 +93,14 @@ def test_garbage_with_a_valid_checksum_stops_two_rounds(part, federation):
     assert outcomes == [(False, set()), (False, {FAULTY_ID}), (True, set()), (True, set())]
 
 
+def test_one_corrupt_residue_with_a_valid_checksum_is_never_committed(federation):
+    context = functools.partial(
+        corrupt_residues, "one_value", "encoder", has_valid_checksum=True, checks_bound=True
+    )
+    outcomes = [run_faulty_round(federation, FAULTY_ID, context=context) for _ in range(3)]
+    assert outcomes == [(False, set()), (False, {FAULTY_ID}), (True, set())]
+
+
 @pytest.mark.parametrize(
     ("part", "bits", "first_round"),
     [("encoder", 8, 1), ("encoder", 8, 5), ("encoder", 16, 5), ("tasks", 16, 1), ("tasks", 16, 5)],

@@ -64,6 +64,15 @@ def test_one_site_among_sites_with_a_budget_trains_only_their_tensor(tmp_path, r
             assert is_trained == (tensor.name == "input_weight"), tensor.name
 
 
+def test_sites_with_a_budget_keep_training_while_one_of_two_others_is_absent(tmp_path):
+    federation = create_mixed_federation(tmp_path, BUDGET_POLICY, default_count=2)
+    federation.run_round()
+    manifests = [federation.run_round(absent_sites={"site-1"}) for _ in range(4)]
+    assert [manifest.updates[0].weight > 0 for manifest in manifests] == [False, True, True, True]
+    assert all(update.weight for update in federation.run_round().updates)
+    assert not federation.open_round().trains_only_inputs
+
+
 def test_a_head_has_all_of_its_noise_if_other_sites_add_none(tmp_path, released_sums):
     """`probe_curvatures` is symmetric before the noise."""
     federation = create_mixed_federation(tmp_path, Policy(minimum_subject_count=0))

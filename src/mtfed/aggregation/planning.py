@@ -237,7 +237,7 @@ def plan_round(
         reporting_site_counts=count_noise_sites(capped_counts, policies, ("all",)),
         trains_only_inputs=masking is not None
         and definition.encoder in BUILTIN_ENCODERS
-        and has_lone_site(encoder_counts, policies),
+        and has_lone_site(encoder_counts, policies, base),
         quorums=quorums,
         task_weights=task_weights,
         total_label_counts=totals,

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
+from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import NoiseScope
 
 LabelCounts = Mapping[str, Mapping[str, int]]
@@ -74,7 +75,11 @@ def scale_noise_variances(
     }
 
 
-def has_lone_site(encoder_counts: LabelCounts, policies: Mapping[str, SitePolicy]) -> bool:
-    """Return whether only one site would train the tensors that sites with a privacy budget do not."""
-    other_count = sum(policies[site_id].noise_scope != "budget" for site_id in encoder_counts)
-    return other_count == 1 < len(encoder_counts)
+def has_lone_site(encoder_counts: LabelCounts, policies: Mapping[str, SitePolicy], base: Manifest) -> bool:
+    """Return whether at most one site would train the tensors that sites with a privacy budget do not.
+
+    A site that has missed the round of `base` is expected to miss this one.
+    """
+    other_sites = {site_id for site_id in encoder_counts if policies[site_id].noise_scope != "budget"}
+    present_sites = {receipt.site_id for receipt in base.receipts} or other_sites
+    return len(other_sites) < len(encoder_counts) and len(other_sites & present_sites) <= 1

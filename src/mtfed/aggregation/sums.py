@@ -25,6 +25,7 @@ from mtfed.codec.residues import (
     compute_checksum,
     decode_fixed_point,
     decode_rotated,
+    is_within_bound,
 )
 from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.base import Buffer, decode
@@ -77,7 +78,7 @@ class UpdateSum:
                     self._limit_sums[name] += 1 << limit
                     exponent = update.bound_exponents.get(name)
                     if exponent is not None and (
-                        exponent > limit or not _is_within_bound(residues[:-CHECKSUM_LENGTH], 1 << exponent)
+                        exponent > limit or not is_within_bound(residues[:-CHECKSUM_LENGTH], 1 << exponent)
                     ):
                         self.out_of_range_sites.add(receipt.site_id)
                 self._receipts[receipt.site_id] = receipt
@@ -137,14 +138,9 @@ class UpdateSum:
 
     def _decode_terms(self, task: str, residues: Residues) -> Terms:
         head_size = self._layout.head_size if self.plan.code else None
-        if not _is_within_bound(residues, self._limit_sums[task]):
+        if not is_within_bound(residues, self._limit_sums[task]):
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
         return parse_terms(decode_fixed_point(residues), head_size)
-
-
-def _is_within_bound(residues: Residues, bound: int) -> bool:
-    signed = residues.view(f"<i{residues.itemsize}")
-    return -bound <= int(signed.min(initial=0)) and int(signed.max(initial=0)) < bound
 
 
 def list_task_sites(plan: RoundPlan, receipts: Sequence[Receipt]) -> dict[str, list[str]]:

@@ -14,11 +14,14 @@ from mtfed.aggregation.terms import Doubles, Terms, flatten_terms
 from mtfed.codec import Vector
 from mtfed.codec.geometry import check_finite
 from mtfed.codec.residues import (
+    CHECKSUM_LENGTH,
     FIXED_POINT_SCALE,
+    Residues,
     append_checksum,
     compute_checksum,
     encode_fixed_point,
     encode_rotated,
+    is_within_bound,
     rotate_values,
 )
 from mtfed.codec.subspace import reduce_layout
@@ -31,6 +34,7 @@ from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
     INPUT_TENSOR,
     KEY_HOLDER_COUNT,
+    MAXIMUM_BOUND_EXPONENT,
     ClassCounts,
     EncoderPart,
     RangeProof,
@@ -143,6 +147,15 @@ def encode_update(
     )
 
 
+def _state_bound(assignment: Assignment, name: str, residues: Residues, size: float) -> int:
+    """Return the exponent for `size`, or one above every limit if a fault has taken a residue beyond it.
+
+    A range proof opens few coordinates, so it can miss a few corrupt ones. The checksum covers later faults.
+    """
+    exponent = compute_bound_exponent(assignment, name, size)
+    return exponent if is_within_bound(residues[:-CHECKSUM_LENGTH], 1 << exponent) else MAXIMUM_BOUND_EXPONENT
+
+
 def pack_update(
     assignment: Assignment,
     segments: Segments,
@@ -155,7 +168,9 @@ def pack_update(
     is_scaled_down: bool = False,
 ) -> bytes:
     """Return the update that has `segments`, under masks if the round has them. See `measure_residues`."""
-    exponents = {name: compute_bound_exponent(assignment, name, sizes[name]) for name in segments}
+    exponents = {
+        name: _state_bound(assignment, name, residues, sizes[name]) for name, residues in segments.items()
+    }
     proofs: dict[str, RangeProof] = {}
     envelopes: tuple[bytes, ...] = ()
     mask_checksums = {}

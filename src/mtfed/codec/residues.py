@@ -64,6 +64,11 @@ def center_residues(residues: Residues) -> Vector:
     return signed.astype(np.float32) / np.float32(_get_half_modulus(residues.dtype))
 
 
+def is_within_bound(residues: Residues, bound: int) -> bool:
+    signed = residues.view(f"<i{residues.itemsize}")
+    return -bound <= int(signed.min(initial=0)) and int(signed.max(initial=0)) < bound
+
+
 def encode_fixed_point(values: NDArray[np.float64]) -> Residues:
     return np.rint(values * FIXED_POINT_SCALE).astype("<i8").view(FIXED_POINT_TYPE)
 

@@ -23,7 +23,8 @@ privacy budget only that of the heads."""
 EncoderPart = Literal["all", "inputs", "none"]
 """The tensors that an update trains. A privacy budget trains only `INPUT_TENSOR` of a built-in encoder."""
 INPUT_TENSOR: Final = "input_weight"
-BoundExponent = Annotated[int, Meta(ge=0, le=1024)]
+MAXIMUM_BOUND_EXPONENT: Final = 1024
+BoundExponent = Annotated[int, Meta(ge=0, le=MAXIMUM_BOUND_EXPONENT)]
 """Before the masks and the modulus, a segment's residues are within plus or minus 2 to this power."""
 Seed = Annotated[bytes, Meta(min_length=32, max_length=32)]
 

@@ -142,7 +142,7 @@ def list_encoder_alerts(manifest: Manifest) -> list[str]:
         return []
     return [
         f"round {manifest.round_number} trained only the heads, because too few sites trained the encoder "
-        "for its sum to hide each of them. It needs more sites that meet a task's class minimum"
+        "for its sum to hide each of them. Sites are absent, or too few meet a task's class minimum"
     ]
 
 

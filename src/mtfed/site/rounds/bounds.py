@@ -25,6 +25,8 @@ from mtfed.protocol.rounds import Assignment
 _FIRST_ROUND_FACTOR = 8
 """The gradients of a task without a head are this many times the later ones."""
 _ROUNDING_MARGIN = 1.001
+_SAMPLING_MARGIN = 2
+"""A head sample, which has hundreds of subjects, stands for less than this multiple of the site's."""
 _TRAINING_DELTA_LIMIT = 1.4
 """For each subject and local step, at a `head_learning_rate` of 1."""
 _TRAINING_NOISE_LIMIT = 16
@@ -103,7 +105,9 @@ def _repair_result(
             raise FormatError(f"the terms of task {task} are corrupt")
         # Each subject's part has a bounded norm, and the noise grows with the root of the length.
         gradient = terms["head"]["gradient"]
-        limit = SUBJECT_BOUND * (count + NOISE_SUBJECT_COUNT + 4 * math.sqrt(len(gradient)))
+        limit = SUBJECT_BOUND * (
+            _SAMPLING_MARGIN * count + NOISE_SUBJECT_COUNT + 4 * math.sqrt(len(gradient))
+        )
         usual_size = 0.02 * _get_effective_count(assignment, task, count)
         gradients.append(
             _Part(gradient, float(np.linalg.norm(gradient)), usual_size, assignment.clip_factor * limit)
@@ -134,8 +138,9 @@ def _get_effective_count(assignment: Assignment, task: str, subject_count: float
 
 
 def _iterate_counts(terms: Terms, count: float, clip_factor: float) -> Iterator[_Part]:
-    limit = clip_factor * 4 * (count + NOISE_SUBJECT_COUNT)
+    limit = clip_factor * _SAMPLING_MARGIN * (count + NOISE_SUBJECT_COUNT)
     yield _Part(flatten_terms(terms), float(terms["subject_count"]), count, limit)
+    limit *= SUBJECT_BOUND / NORM_FACTOR
     yield _Part(flatten_terms(terms["head"]), float(terms["head"]["norm_sum"]) / NORM_FACTOR, count, limit)
 
 
