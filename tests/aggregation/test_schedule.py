@@ -236,6 +236,26 @@ def test_a_head_that_returns_for_only_the_last_round_is_not_converged(converged_
     assert federation.finish_cycle() == [CycleReason.RETURN]
 
 
+def create_federation_with_two_large_sites():
+    counts = {site_id: {"common": 6000 if index < 2 else 1500} for index, site_id in enumerate(SITE_IDS[:7])}
+    return ValidatingFederation(label_counts=counts)
+
+
+@pytest.mark.parametrize("outage_version", [0, 5, 10])
+def test_the_return_of_large_sites_starts_a_cycle_although_the_quorum_has_held(outage_version):
+    federation = create_federation_with_two_large_sites()
+    federation.run_rounds(outage_version)
+    assert CycleReason.RETURN not in federation.finish_cycle(site_ids=SITE_IDS[2:7])
+    assert federation.run_rounds(2) + federation.finish_cycle() == [CycleReason.RETURN]
+
+
+def test_a_large_site_that_validates_but_never_trains_starts_only_one_cycle():
+    federation, reasons = create_federation_with_two_large_sites(), []
+    for _ in range(MAXIMUM_CYCLE_LENGTH):
+        reasons += federation.run_rounds(1, site_ids=SITE_IDS[bool(federation.plan_round().code) : 7])
+    assert reasons == [CycleReason.START, CycleReason.RETURN]
+
+
 def test_the_last_cycle_of_an_earlier_release_is_followed_by_one_that_trains_every_head(federation):
     state = federation.manifest.learning_state
     state = replace(state, cycle=replace(state.cycle, head_lags=UNSET))

@@ -51,6 +51,8 @@ _GROWTH_FACTOR = 1.2
 """A cycle starts when a task delivers this multiple of the count that it had at the last start."""
 _RETURN_FACTOR = 2
 """A cycle starts when a task delivers this multiple of the mean count that the last cycle trained on."""
+_HEAD_RETURN_FACTOR = 1.25
+"""Or this multiple of the count that its head was fitted to. Random absences of a tenth stay below it."""
 _MAXIMUM_HEAD_LAG = 0.1
 """A head that ends a cycle with a longer lag, relative to the peak rate, is outdated."""
 _SHIFT_ROUND_COUNT = 3
@@ -137,13 +139,21 @@ def _find_restart_reason(
     }
     if any(count > _GROWTH_FACTOR * cycle.label_counts[task] for task, count in delivered.items()):
         return CycleReason.GROWTH
-    trained = cycle.trained_counts or {}
     if cycle.has_ended and any(
-        count > _RETURN_FACTOR * trained.get(task, 0) or base.heads[task].is_outdated
+        base.heads[task].is_outdated or _have_sites_returned(cycle, task, count)
         for task, count in delivered.items()
     ):
         return CycleReason.RETURN
     return CycleReason.SHIFT if (cycle.shifted_round_count or 0) >= _SHIFT_ROUND_COUNT else None
+
+
+def _have_sites_returned(cycle: Cycle, task: str, delivered_count: int) -> bool:
+    """Return whether the encoder or the head was trained on far fewer labels than `delivered_count`."""
+    trained_count = (cycle.trained_counts or {}).get(task, 0)
+    # A site that only ever validates must not start one cycle after another.
+    count = min(delivered_count, trained_count) if cycle.reason is CycleReason.RETURN else delivered_count
+    fitted_count = (cycle.fitted_counts or {}).get(task, count)
+    return delivered_count > _RETURN_FACTOR * trained_count or count > _HEAD_RETURN_FACTOR * fitted_count
 
 
 def advance_cycle(
@@ -161,13 +171,24 @@ def advance_cycle(
         + plan.rate / rate_sum * (delivered_counts.get(task, 0) - previous.get(task, 0))
         for task in plan.settings.tasks
     }
-    head_lags = dict(cycle.head_lags or {})
+    head_lags, fitted_counts = dict(cycle.head_lags or {}), dict(cycle.fitted_counts or {})
     for task, settings in plan.settings.tasks.items():
-        if task not in delivered_counts:
+        if (count := delivered_counts.get(task)) is None:
             head_lags[task] = head_lags.get(task, 0) + plan.rate
-        elif task in head_lags:
-            head_lags[task] *= 1 - compute_head_rate(settings, plan.rate)
-    return replace(cycle, rate_sum=rate_sum, trained_counts=trained_counts, head_lags=head_lags)
+            continue
+        head_rate = compute_head_rate(settings, plan.rate)
+        if task in head_lags:
+            head_lags[task] *= 1 - head_rate
+        fitted_count = fitted_counts.get(task, count)
+        step_fraction = head_rate * count / max(cycle.label_counts.get(task, 0), count)
+        fitted_counts[task] = fitted_count + step_fraction * (count - fitted_count)
+    return replace(
+        cycle,
+        rate_sum=rate_sum,
+        trained_counts=trained_counts,
+        fitted_counts=fitted_counts,
+        head_lags=head_lags,
+    )
 
 
 def compute_rate(cycle: Cycle, base_version: int, event_count: float) -> float:

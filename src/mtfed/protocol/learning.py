@@ -152,6 +152,8 @@ class Cycle(Struct, frozen=True, kw_only=True):
     """The label counts of the last round's updates, for each task that met its quorum."""
     trained_counts: dict[Name, NonNegative] | UnsetType = UNSET
     """The mean of those counts over the cycle's rounds, weighted by their rates."""
+    fitted_counts: dict[Name, NonNegative] | UnsetType = UNSET
+    """Their mean weighted by each round's share in the head, which is largest for the last rounds."""
     rate_sum: NonNegative | UnsetType = UNSET
     head_lags: dict[Name, NonNegative] | UnsetType = UNSET
     """For each head that has missed rounds of the cycle: the sum of their rates, less what its later steps
