@@ -250,6 +250,9 @@ async def test_a_pending_migration_can_be_cancelled_and_is_restored_if_intact(
 
             await wait_until(has_no_pending_migration)
             await assert_valid_history(admin, migration_versions=[2] if is_step_corrupt else [2, 3])
+            assert ("was discarded" in " ".join((await admin.get_status()).alerts)) == is_step_corrupt
+            await admin.apply_settings(settings)
+            assert "was discarded" not in " ".join((await admin.get_status()).alerts)
 
 
 async def test_a_running_federation_gains_units(start_cluster, small_cohort, features):

@@ -202,6 +202,16 @@ def test_a_declining_copy_does_not_exclude_the_original_and_is_detected():
     assert (table.list_duplicated_sites(since=108), table.list_duplicated_sites(since=109)) == (["a"], [])
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a request does not say when it was sent")
+def test_a_repeated_request_of_a_stopped_process_is_no_duplicate():
+    table = create_table()
+    table.start_timeout("a", 1, 102, is_disconnected=True)
+    for now in (110, 120):
+        table.record_request(SECOND_PROCESS, Phase.IDLE, create_context(now))
+    table.record_request(SITE, Phase.TRAINING, create_context(121))  # A proxy repeats it.
+    assert table.list_duplicated_sites(since=0) == []
+
+
 def test_reports_give_the_same_result_in_any_order():
     stale, first, second = LivenessTable(1), create_table(1), LivenessTable(2)
     merge_tables(stale, first)

@@ -81,6 +81,8 @@ class SettingsRecord(Struct, frozen=True, kw_only=True):
     """Their heads stay in the model, so they can return only with the same type and scaling."""
     migration_hash: Digest | UnsetType = UNSET
     """The migration that the leader commits before it opens another round."""
+    has_discarded_migration: bool | UnsetType = UNSET
+    """Whether the migration of the last `admin apply` could not be committed."""
     retraining_count: Count | UnsetType = UNSET
     """Raised by each `admin retrain`. A round that finds another value in its cycle starts a new cycle."""
 

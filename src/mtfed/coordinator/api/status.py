@@ -37,6 +37,9 @@ from mtfed.storage.records import RoundRecord, RoundState, SettingsRecord
 
 _PEER_TIMEOUT_SECONDS = 1.0
 _ALERT_INTERVAL_SECONDS = 15.0
+_DISCARDED_MIGRATION_ALERT = (
+    "the change of the model was discarded: its step or its base was lost. Repeat `mtfed admin apply`"
+)
 
 
 @dataclass
@@ -122,6 +125,7 @@ class StatusReporter:
             is_stalled=stall is not None,
             alerts=(
                 *([stall] if stall else []),
+                *([_DISCARDED_MIGRATION_ALERT] if settings.has_discarded_migration else []),
                 *list_site_alerts(sites, self._monitor.table, context.now),
                 *list_encoder_alerts(manifest),
                 *self._alerts.task_messages.values(),

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Collection
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.coordinator.cluster.command_log import Change
@@ -99,7 +100,13 @@ def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsR
         if old_task.list_forbidden_changes(settings.tasks.get(name, old_task)):
             raise RequestError(ErrorCode.CONFLICT, f"the type and scaling of task {name} cannot change")
     removed_tasks = {name: task for name, task in known_tasks.items() if name not in settings.tasks}
-    return replace(old, settings=settings, generation=old.generation + 1, removed_tasks=removed_tasks)
+    return replace(
+        old,
+        settings=settings,
+        generation=old.generation + 1,
+        removed_tasks=removed_tasks,
+        has_discarded_migration=UNSET,
+    )
 
 
 def _replace_record(view: ClusterView, key: str, record: Struct) -> Change:

@@ -67,7 +67,7 @@ class Migrator:
         previous, migration_hash = view.round, view.settings.migration_hash
         assert migration_hash is not UNSET
         conditions = view.get_conditions(ROUND_KEY, SETTINGS_KEY, TRUST_KEY)
-        puts = {SETTINGS_KEY: encode(replace(view.settings, migration_hash=UNSET))}
+        settings = replace(view.settings, migration_hash=UNSET)
         step = await self._replicator.read_blob(records.get_migration_key(migration_hash))
         try:
             if step is None:
@@ -75,14 +75,19 @@ class Migrator:
             aggregate = await self._create_version(previous, step)
         except FormatError as error:  # A recovery from a minority can lose the step or its base.
             _logger.error("discarding the pending migration; repeat `mtfed admin apply`: %s", error)
-            await view.commit_transaction(conditions=conditions, puts=puts)
+            settings = replace(settings, has_discarded_migration=True)
+            await view.commit_transaction(conditions=conditions, puts={SETTINGS_KEY: encode(settings)})
             return
         result, blobs = self._committer.prepare_version(
             RoundResult(round_number=aggregate.manifest.round_number), previous.latest, aggregate
         )
         # Without a plan hash the next round opens at once, at either pace.
         if await self._committer.commit_result(
-            replace(previous, plan_hash=None), result, blobs, conditions, puts=puts
+            replace(previous, plan_hash=None),
+            result,
+            blobs,
+            conditions,
+            puts={SETTINGS_KEY: encode(settings)},
         ):
             details = {"version": aggregate.manifest.version}
             _logger.info("committed the migration of round %d", result.round_number, extra=details)
