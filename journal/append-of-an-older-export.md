@@ -12,3 +12,7 @@ times. Two cases have two valid readings and remain the documented replacement: 
 has a new modification time, and a second real result with the subject, code and time of a stored one.
 
 **Test.** `test_an_older_export_undoes_no_correction`.
+
+**An independent check of the fix** found that a file of corrections with only early rows lowered the recorded latest time,
+so that the old export passed again. The record keeps each maximum:
+`test_a_repeated_export_does_not_undo_a_file_of_corrections`.

@@ -11,3 +11,7 @@ the labels for this decision. The cost: a table whose features and labels share 
 and needs `--prediction-date end`.
 
 **Test.** `test_a_date_is_unknown_until_it_ends`, `test_an_append_changes_no_stored_date`.
+
+**An independent check of the fix** found that it moved offsets of 24 and 48 hours by a day. The exemption therefore stays
+for a directory whose median subject starts within a year of 2000-01-01, the origin of offsets. A record of `--time-unit`
+would have missed stored directories. Test: `test_offsets_of_whole_days_are_no_dates`.

@@ -12,3 +12,7 @@ events are static still depends on all subjects; `site check` reports when they 
 from the bound.
 
 **Test.** `test_one_subject_does_not_change_how_the_others_are_read`.
+
+**An independent check of the fix** found that relative times from 1970-01-01 lost all labels. Each subject's own events and
+rows now decide whether that date is its origin, and a 00:00 within a year of 2000-01-01 is an offset:
+`test_isolated_subjects_may_have_relative_times`.

@@ -11,3 +11,6 @@ mortality that was fitted to the old features scores .8757 on them and .8761 on 
 to .143.
 
 **Test.** `test_a_sentinel_is_an_event_without_a_value`.
+
+**An independent check of the fix** found that a mapping factor hid a sentinel. Each conversion's image of the sentinels now
+counts too: `test_a_converted_sentinel_is_an_event_without_a_value`.

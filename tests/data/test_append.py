@@ -403,3 +403,21 @@ def test_a_second_result_of_one_time_in_a_later_export_is_kept(append_rows, dire
     for value in (4, 5):
         append_rows(f"1,2024-01-01 08:00,K,{value}")
     assert read_values(directory) == [(1, 4), (1, 5)]
+
+
+def test_a_repeated_export_does_not_undo_a_file_of_corrections(append_rows, directory):
+    export = "1,2024-01-01 08:00,K,50\n2,2024-01-01 23:00,K,4"
+    append_rows(export)
+    append_rows("1,2024-01-01 08:00,K,5")
+    with pytest.raises(DataError, match="is older than an export"):
+        append_rows(export)
+    assert read_values(directory) == [(1, 5), (2, 4)]
+
+
+def test_milliliters_are_not_appended_to_stored_liters(append_rows, directory, tmp_path):
+    append_rows("1,,URINE,1.5 L")
+    with pytest.raises(DataError, match=r"'mL' .* '1.5 L'.* an empty unit"):
+        append_rows("2,,URINE,500 mL")
+    (tmp_path / "mapping.csv").write_text("local_code,unit,code,factor\nURINE,,URINE,1000\nURINE,mL,URINE,1")
+    append_rows("2,,URINE,500 mL", mapping_path=tmp_path / "mapping.csv")
+    assert MedsReader(directory).read_events()["numeric_value"].to_list() == [1500, 500]

@@ -385,3 +385,15 @@ def test_a_sentinel_is_an_event_without_a_value(tmp_path, mean, std, value, is_m
     expected = load_value(None)
     assert (load_value(value) == expected).all() == is_missing
     assert (load_value(value, "local_code,code,verified\nX,X,yes") != expected).any()
+
+
+@pytest.mark.parametrize("sentinel", [-1, 999, 9999])
+def test_a_converted_sentinel_is_an_event_without_a_value(tmp_path, sentinel):
+    def load_value(value):
+        events = [(subject, NOW, "X", 9 + subject % 19) for subject in range(SUBJECT_COUNT)]
+        write_site(
+            tmp_path, [*events, (0, subtract_hours(1), "X", value)], "local_code,code,factor\nX,X,0.111"
+        )
+        return load_rows(tmp_path, [FeatureSpec(code="X", mean=2, std=1.5)])
+
+    np.testing.assert_array_equal(load_value(sentinel), load_value(None))

@@ -351,3 +351,17 @@ def test_timestamps_from_spark_are_not_local_times(tmp_path):
     labels = create_labels([(1, NOW.replace(tzinfo=UTC), True)])
     write_parquet(tmp_path / "labels/death/0.parquet", labels)
     assert load_features(tmp_path)[0, 0, LOG_COUNT] > 0
+
+
+def test_offsets_of_whole_days_are_no_dates(tmp_path):
+    events = ["subject_id,time,code", *(f"{s},{hours},X" for s in range(9) for hours in (0, 24, 48))]
+    labels = ["subject_id,prediction_time,label", *(f"{subject},48,1" for subject in range(9))]
+    import_texts(tmp_path, events, labels, time_unit="hours")
+    counts = load_features(tmp_path / "meds", [FeatureSpec(code="X")])[:, 0, LOG_COUNT]
+    assert counts == pytest.approx([np.log1p(3) / 2] * 9)
+
+
+def test_an_event_that_often_precedes_the_outcome_of_its_name_is_a_feature(tmp_path):
+    events = [(subject, subtract_hours(2), "SHOCK", None) for subject in range(10)]
+    write_meds(tmp_path, events, {"shock": create_labels([(s, NOW, s < 8) for s in range(10)])})
+    assert [spec.code for spec in derive_features(tmp_path)] == ["SHOCK"]

@@ -1,10 +1,13 @@
 """A site's policy decides which labels are read, and whether one subject may affect how others are."""
 
+from datetime import datetime
+
 import numpy as np
 import polars as pl
 import pytest
 
 from mtfed.data.dataset import compute_fingerprint, load_site_dataset
+from mtfed.data.features import LOG_COUNT
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
 from tests.data.samples import (
@@ -82,3 +85,15 @@ def test_one_subject_does_not_change_how_the_others_are_read(
     np.testing.assert_array_equal(
         load_common_rows("with", other_events, {99: split}), load_common_rows("without", [], None)
     )
+
+
+@pytest.mark.parametrize("year", [1900, 1970, 2000])
+def test_isolated_subjects_may_have_relative_times(tmp_path, year):
+    times = [datetime(year, 1, 1, 5), datetime(year, 1, 2)]
+    labels = {"death": LABELS.with_columns(prediction_time=datetime(year, 1, 2, 0, 30))}
+    write_meds(
+        tmp_path, [(s, time, "HR", 90) for s in SUBJECTS for time in times[: 1 + (year == 2000)]], labels
+    )
+    dataset = load_site(tmp_path, ReadPolicy(isolates_subjects=True), FeatureSpec(code="X"))
+    counts = dataset.training.features[:][:, 1, LOG_COUNT]
+    assert counts == pytest.approx([np.log1p(1 + (year == 2000)) / 2] * len(SUBJECTS))

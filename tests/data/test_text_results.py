@@ -155,3 +155,8 @@ def test_one_patient_does_not_make_the_sex_a_number(tmp_path, letter):
     assert [row[1:] for row in results] == [("X", None)] * 3 + [
         (f"X//{name}", None) for name in f"FM{letter}"
     ]
+
+
+@pytest.mark.parametrize("cells", ["YND", "YNM", "TFTM"])
+def test_one_other_letter_leaves_yes_and_no_as_numbers(tmp_path, cells):
+    assert read_results(import_results(tmp_path, cells))[:2] == [(0, "X", 1), (1, "X", 0)]

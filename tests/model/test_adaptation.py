@@ -79,3 +79,12 @@ def test_identical_rows_of_a_subject_are_no_further_evidence(task_type, subject_
         for count in (1, 50)
     )
     assert (once - repeated).abs().max() < 0.02
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="10 labels cannot tell a shift from noise")
+def test_ten_subjects_do_not_worsen_a_correct_regression_head():
+    errors = []
+    for seed in range(50):
+        _, adapted, true = simulate_site(REGRESSION, subject_count=10, seed=seed)
+        errors.append(float((adapted - true).square().mean()))
+    assert np.mean(errors) < 0.001 * 0.7**2

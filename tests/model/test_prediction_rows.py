@@ -4,6 +4,7 @@ import stat
 
 import polars as pl
 import pytest
+import torch
 from msgspec.structs import replace
 
 import mtfed
@@ -96,3 +97,15 @@ def test_a_stored_encoder_that_mixes_rows_is_not_trained(configuration):
     policy = Policy(minimum_subject_count=0, permitted_encoder=definition.encoder)
     federation = InProcessFederation(definition, model, settings=settings, datasets=datasets, policy=policy)
     assert not federation.run_round().updates
+
+
+@pytest.mark.parametrize("default_type", [torch.float32, torch.float64])
+def test_the_callers_precision_settings_change_no_prediction(export_directory, tmp_path, default_type):
+    expected = mtfed.load_model(export_directory).predict(write_meds(tmp_path, EVENTS, LABELS))
+    torch.set_default_dtype(default_type)
+    try:
+        with torch.autocast("cpu", enabled=default_type == torch.float32):
+            assert mtfed.load_model(export_directory).predict(tmp_path).equals(expected)
+        assert torch.get_default_dtype() == default_type
+    finally:
+        torch.set_default_dtype(torch.float32)

@@ -98,7 +98,7 @@ def _read_rows(reader: MedsReader, paths: Sequence[Path]) -> pl.DataFrame:
 def _find_last_events(reader: MedsReader) -> pl.DataFrame:
     """Return a row for each subject, at its last event with a real time."""
     time, last_time = pl.col("time"), pl.col("prediction_time")
-    is_real = ~reader.find_placeholders(ROW_SCHEMA.to_frame()["prediction_time"]).match_times(time)
+    is_real = ~reader.find_placeholders(ROW_SCHEMA.to_frame()).match_times(time)
 
     def read_rows(is_selected: pl.Expr) -> pl.DataFrame:
         tables = (
@@ -189,7 +189,7 @@ def _extract_events(
         read_directory_mapping(reader.directory),
         rows,
         spans=reader.subject_spans.build_table(),
-        placeholders=reader.find_placeholders(rows["prediction_time"]),
+        placeholders=reader.find_placeholders(rows),
     )
     subject_ids = rows["subject_id"].unique()
     with (

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
-from datetime import timedelta
+from datetime import datetime, timedelta
 
 import polars as pl
 
@@ -18,6 +18,7 @@ _STANDARD_ERROR_LIMIT = 4
 _MINIMUM_DATE_COUNT = 5
 """Fewer distinct pairs of a subject and a time may be at 00:00 by chance in hourly data."""
 _HOURLY_FRACTION = 0.25
+_STRAY_TIME_FRACTION = 0.01
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,7 @@ class TimeSurvey:
     codes: list[str]
     date_codes: list[str]
     """The codes whose 00:00 stands for a date, as databases and most MEDS tools write it."""
+    has_only_whole_days: bool = False
 
 
 def is_birth(column: str) -> pl.Expr:
@@ -48,6 +50,11 @@ def is_date(local_time: pl.Expr) -> pl.Expr:
 def is_origin(local_time: pl.Expr) -> pl.Expr:
     """Select the first day of a decade, such as 2000-01-01, on which relative times start."""
     return (local_time.dt.ordinal_day() == 1) & (local_time.dt.year() % 10 == 0)
+
+
+def is_relative(time: pl.Expr) -> pl.Expr:
+    """Select the times within a year of 2000-01-01, at which `--time-unit` and most tools put offset 0."""
+    return time.is_between(datetime(1999, 1, 1), datetime(2001, 1, 1), closed="left")
 
 
 def _has_midnight_peak(column: str) -> pl.Expr:
@@ -90,4 +97,7 @@ def survey_times(batches: Iterable[pl.DataFrame], time_column: str = "local_time
     return TimeSurvey(
         codes=counts["code"].drop_nulls().unique().to_list(),
         date_codes=dated["code"].drop_nulls().unique().to_list() if is_systematic else [],
+        has_only_whole_days=counts.select(
+            count.sum() <= _STRAY_TIME_FRACTION * pl.sum("midnight_count")
+        ).item(),
     )

@@ -39,7 +39,7 @@ class ExportRecord(Struct, frozen=True, kw_only=True):
     """By the hash of a file's content, its modification time when it was first imported."""
     codes: dict[str, ExportAge]
     tasks: dict[str, ExportAge]
-    """By name, the newest file that had rows of the code or task."""
+    """By name, the maximum of each field over the files that had rows of the code or task."""
 
 
 def read_record(path: Path, record_type: type[T]) -> T | None:

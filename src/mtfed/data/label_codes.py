@@ -14,8 +14,8 @@ from mtfed.data.vocabulary import normalize_code
 
 _MINIMUM_AGREEMENT = 0.95
 """Below 1, because a later export may correct some labels."""
-_MINIMUM_CONSTANT_AGREEMENT = 0.5
-"""For a code whose value is constant within each subject, as no repeated measurement is."""
+_MINIMUM_CONSTANT_AGREEMENT = 0.75
+"""For a code whose value differs between subjects but not within one, as no repeated measurement does."""
 
 
 def list_label_candidates(
@@ -43,7 +43,8 @@ def repeats_labels(events: pl.DataFrame, labels: pl.DataFrame) -> bool:
     is_constant = events.select("subject_id", "numeric_value", "text_value").n_unique() == events.n_unique(
         "subject_id"
     )
-    limit = _MINIMUM_CONSTANT_AGREEMENT if is_constant else _MINIMUM_AGREEMENT
+    has_classes = events.n_unique(["numeric_value", "text_value"]) > 1
+    limit = _MINIMUM_CONSTANT_AGREEMENT if is_constant and has_classes else _MINIMUM_AGREEMENT
     alignments = (events, events.with_columns(time=pl.coalesce(day_start, time)))
     return any(_has_agreement(table, labels, limit) for table in alignments)
 

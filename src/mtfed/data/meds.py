@@ -16,6 +16,7 @@ from mtfed.data.dates import (
     is_birth,
     is_midnight,
     is_origin,
+    is_relative,
     select_event_date_time,
     survey_times,
 )
@@ -106,7 +107,7 @@ class MedsReader:
             delay = (pl.col(column) - pl.col("site_time")).clip(lower_bound=pl.duration())
             has_only_date = code.is_in(codes) & is_midnight(pl.col(column))
             if self.policy.isolates_subjects:
-                has_only_date &= ~is_origin(pl.col(column)) & ~is_birth("code")
+                has_only_date &= ~is_origin(pl.col(column)) & ~is_relative(pl.col(column)) & ~is_birth("code")
             time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
         label_codes = [*self.label_codes, *self._list_untested_label_codes(rules, matcher)]
         for events in self._iterate_stored_events(has_values=True):
@@ -151,17 +152,18 @@ class MedsReader:
     def subject_spans(self) -> SubjectSpans:
         return self._first_pass[1]
 
-    def find_placeholders(self, prediction_times: pl.Series) -> Placeholders:
+    def find_placeholders(self, rows: pl.DataFrame) -> Placeholders:
+        """`rows` has `ROW_KEY`."""
         if self.policy.isolates_subjects:
-            return Placeholders()
-        return self.subject_spans.find_placeholders(prediction_times)
+            return self.subject_spans.find_placeholders_by_subject(rows)
+        return self.subject_spans.find_placeholders(rows["prediction_time"])
 
     def remove_placeholder_rows(self, rows: pl.DataFrame, description: str) -> pl.DataFrame:
         """Remove the `rows` whose prediction time is unknown, and record a warning."""
         time = pl.col("prediction_time")
         if not rows.filter(Placeholders().match_times(time)).height:
             return rows
-        is_placeholder = self.find_placeholders(rows["prediction_time"]).match_times(time)
+        is_placeholder = self.find_placeholders(rows).match_times(time)
         if (skipped := rows.filter(is_placeholder)).height:
             message = (
                 f"{skipped.height} {description} are skipped: their prediction_time is a placeholder date"
@@ -276,6 +278,9 @@ class MedsReader:
         """For `local_time` and `site_time`, the codes whose 00:00 in that column stands for a date."""
         if self.policy.isolates_subjects:
             return dict.fromkeys(("local_time", "site_time"), self._survey.codes)
+        has_offsets = self.subject_spans.build_table().select(is_relative(pl.median("first_time"))).item()
+        if has_offsets and self._survey.has_only_whole_days:  # Hours 0, 24 and 48 are no dates.
+            return {}
         codes = {"local_time": self._survey.date_codes}
         has_offset = bool(read_utc_offset(self.directory))
         files = map(ParquetReader, layout.list_event_files(self.directory))

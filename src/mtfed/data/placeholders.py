@@ -8,6 +8,7 @@ import polars as pl
 from mtfed.data.dates import is_birth
 
 EPOCH_YEARS = (1960, 1970)
+_EPOCH_LIMIT_YEAR = 1990
 _FUTURE_TIME = datetime(2900, 1, 1)
 """An open stay ends at a date such as 2999-12-31 or 9999-12-31."""
 _PLACEHOLDER_ONLY_RATIO = 10
@@ -35,9 +36,13 @@ class Placeholders:
 
     has_minimum_date: bool = True
     has_epoch: bool = True
+    relative_subject_ids: pl.Series | None = None
+    """The subjects for whom such a past date is the origin."""
 
     def match_times(self, time: pl.Expr) -> pl.Expr:
         is_past = (is_minimum_date(time) & self.has_minimum_date) | (is_epoch(time) & self.has_epoch)
+        if self.relative_subject_ids is not None:
+            is_past &= ~pl.col("subject_id").is_in(self.relative_subject_ids.implode())
         return (is_past | is_maximum_date(time)).fill_null(False)
 
 
@@ -60,6 +65,13 @@ class SubjectSpans:
     def build_table(self) -> pl.DataFrame:
         return pl.concat(self._tables).group_by("subject_id").agg(pl.min("first_time"), pl.max("last_time"))
 
+    def find_placeholders_by_subject(self, rows: pl.DataFrame) -> Placeholders:
+        """A subject has relative times if it has events, and neither one of them nor a row is recent."""
+        time, limit = pl.col("prediction_time"), datetime(_EPOCH_LIMIT_YEAR + 1, 1, 1)
+        early = self.build_table().filter(pl.col("last_time") < limit)
+        early = early.join(rows.filter(time >= limit, ~is_maximum_date(time)), "subject_id", "anti")
+        return Placeholders(relative_subject_ids=early["subject_id"])
+
     def find_placeholders(self, prediction_times: pl.Series) -> Placeholders:
         """A date is a placeholder if most subjects' events or most rows are decades later."""
         time, last_times = pl.col("last_time"), self.build_table()
@@ -74,4 +86,4 @@ class SubjectSpans:
             has_late_rows = 2 * rows.filter(is_late).height > rows.height
             return has_late_rows or bool(late_count > early_count + candidate_count / _PLACEHOLDER_ONLY_RATIO)
 
-        return Placeholders(has_minimum_date=is_distant(1920), has_epoch=is_distant(1990))
+        return Placeholders(has_minimum_date=is_distant(1920), has_epoch=is_distant(_EPOCH_LIMIT_YEAR))

@@ -86,13 +86,18 @@ class EventProfiler:
             frozenset(index for index in map(matcher.find_index, codes) if index is not None)
             for codes in (mapping.list_verified_codes(has_times=has_times) for has_times in (False, True))
         )
-        sentinels = [
-            list_sentinels(spec.mean, spec.std)
-            if spec.mean is not None and spec.std and index not in self._verified_indexes
-            else []
-            for index, spec in enumerate(features)
-        ]
-        self._sentinels = pl.Series(sentinels, dtype=pl.List(pl.Float32))
+        sentinels: list[list[float]] = [[] for _ in features]
+        conversions = {(index, 1.0, 0.0) for index in range(len(features))} | {
+            (index, rule.factor, rule.offset) for rule, index in indexes.items() if index is not None
+        }
+        for index, factor, offset in conversions:
+            if (
+                (spec := features[index]).mean is not None
+                and spec.std
+                and index not in self._verified_indexes
+            ):
+                sentinels[index] += list_sentinels(spec.mean, spec.std, factor, offset)
+        self._sentinels = pl.Series(sentinels, dtype=pl.List(pl.Float64)).cast(pl.List(pl.Float32))
         self._times = TimeProfiler(features, rows, spans)
         code_index = pl.col("code_index")
         self._mean = pl.lit(pl.Series([spec.mean for spec in features], dtype=pl.Float64)).gather(code_index)
@@ -120,7 +125,7 @@ class EventProfiler:
         A sentinel, such as -1 for a height, becomes an event without a value.
         """
         value, time = pl.col("numeric_value"), pl.col("time")
-        events = _mark_events_at_birth(events)
+        events = _mark_events_at_birth(self._remove_sentinels(events))
         unmatched = events.filter(pl.col("code_index").is_null())
         for code, event_count, value_count in (
             unmatched.group_by("code").agg(pl.len(), value.is_finite().sum()).iter_rows()
@@ -149,14 +154,7 @@ class EventProfiler:
         self._subjects += [_summarize_subjects(matched), _summarize_unmatched_events(unmatched)]
         if sum(table.height for table in (*self._series[1:], *self._subjects[1:])) > _MERGE_ROW_COUNT:
             self._merge_tables()
-        indexes = matched.select(value.is_in(_SENTINELS).arg_true()).to_series()
-        candidates = matched[indexes]
-        is_missing = self._sentinels.gather(candidates["code_index"]).list.contains(
-            candidates["numeric_value"]
-        )
-        return matched.with_columns(
-            matched["numeric_value"].clone().scatter(indexes.filter(is_missing), None)
-        )
+        return matched
 
     def build_profile(self) -> Profile:
         self._merge_tables()
@@ -173,6 +171,12 @@ class EventProfiler:
             unmatched_value_counts=+self._unmatched_value_counts,
             matched_value_count=self._matched_value_count,
         )
+
+    def _remove_sentinels(self, events: pl.DataFrame) -> pl.DataFrame:
+        values, all_sentinels = events["numeric_value"], self._sentinels.list.explode().drop_nulls().unique()
+        indexes = (values.is_in(all_sentinels.implode()) & events["code_index"].is_not_null()).arg_true()
+        is_missing = self._sentinels.gather(events["code_index"][indexes]).list.contains(values[indexes])
+        return events.with_columns(values.clone().scatter(indexes.filter(is_missing), None))
 
     def _merge_tables(self) -> None:
         """Merge the batches' statistics. The sample is the subjects with the lowest hashes."""

@@ -1,6 +1,6 @@
 """Results such as `yes` and `negative`, which stand for 1 and 0."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import polars as pl
 
@@ -21,8 +21,6 @@ _RESULT_WORDS = BOOLEAN_WORDS | {
     **dict.fromkeys(["absent", "none", "无"], 0.0),
 }
 _AMBIGUOUS_WORDS = {"t", "f", "none"}
-_UNKNOWN_LETTERS = {"u", "x"}
-"""Any other letter beside Y, N, T or F makes them categories, as in a sex of M, F or T."""
 
 
 def is_quantity(number: pl.Expr) -> pl.Expr:
@@ -42,7 +40,7 @@ class ResultWords:
     """The words of each code. Beside measurements, "positive" is not the quantity 1."""
 
     def __init__(self) -> None:
-        self._words: defaultdict[str, set[str]] = defaultdict(set)
+        self._words: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self._quantitative_codes: set[str] = set()
 
     def observe_results(self, batch: pl.DataFrame, code: str, number: pl.Expr, text: pl.Expr) -> None:
@@ -50,22 +48,21 @@ class ResultWords:
         # `select` broadcasts a literal. `filter` evaluates it once for each thread's slice of the rows.
         results = batch.select(code, is_quantity=is_quantity(number), word=_normalize_word(text))
         self._quantitative_codes.update(results.filter("is_quantity")[code].unique())
-        word = pl.col("word")
-        words = results.filter(word.is_in(list(_RESULT_WORDS)) | word.str.contains("^[a-z]$")).select(
-            code, word
-        )
-        for name, word in words.unique().iter_rows():
-            self._words[name].add(word)
+        words = results.filter(pl.col("word").is_in([*_RESULT_WORDS, "m"])).group_by(code, "word").len()
+        for name, word, count in words.iter_rows():
+            self._words[name][word] += count
 
     def list_numbers(self) -> dict[str, dict[str, float]]:
         """Return the number for each code and word that has one."""
         numbers = {}
         for code in self._words.keys() - self._quantitative_codes:
-            has_categories = bool(self._words[code] - _RESULT_WORDS.keys() - _UNKNOWN_LETTERS)
+            counts = self._words[code]
+            # A sex may have a few T or N. In yes and no, it is the other letters that are rare.
+            is_sex = counts["f"] > 0 and counts["m"] >= max(counts["t"] + counts["y"], 1)
             words = numbers[code] = {
                 word: _RESULT_WORDS[word]
-                for word in self._words[code] & _RESULT_WORDS.keys()
-                if not (has_categories and word.isascii() and len(word) == 1)
+                for word in counts.keys() & _RESULT_WORDS.keys()
+                if not (is_sex and word.isascii() and len(word) == 1)
             }
             # Otherwise "F" may be a sex, and "None" a missing value.
             if "t" not in words:

@@ -28,13 +28,13 @@ def clip_outliers(values: NDArray[np.floating]) -> NDArray[np.float64]:
     return np.clip(result, lowest, highest) if highest > lowest else result
 
 
-def list_sentinels(mean: float, std: float) -> list[int]:
-    """List the codes for "missing" that a quantity with this scaling cannot have as a value."""
-    is_positive = mean >= std
+def list_sentinels(mean: float, std: float, factor: float, offset: float) -> list[float]:
+    """List the codes for "missing", after their conversion, that a quantity with this scaling cannot have."""
+    values = (sentinel * factor + offset for sentinel in SENTINELS)
     return [
         value
-        for value in SENTINELS
-        if (value < 0 and is_positive) or abs(value - mean) > _SENTINEL_DISTANCE * std
+        for value in values
+        if (value < 0 and mean >= std) or abs(value - mean) > _SENTINEL_DISTANCE * std
     ]
 
 

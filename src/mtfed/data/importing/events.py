@@ -14,6 +14,7 @@ from mtfed.data.importing.layouts import open_export, read_event_rows
 from mtfed.data.importing.parsing import FileParser, format_path, is_missing, is_placeholder, record_remark
 from mtfed.data.importing.records import FileSummary, ImportOptions
 from mtfed.data.importing.shards import ShardSet, convert_stored_rows
+from mtfed.data.importing.units import LITER_PATTERN
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.local_times import OFFSET_COLUMN, localize_times, select_local_time
 from mtfed.data.meds import TIME_TYPE
@@ -27,7 +28,7 @@ from mtfed.storage.files import translate_write_errors
 
 _COLUMNS = ["subject_id", "time", "code", "numeric_value", "text_value", "unit"]
 _ROW_GROUP_SIZE = 8192
-_MAY_BE_LITERS = pl.col("is_flagged") & pl.col("unit").is_null() & pl.col("value").str.contains(r"\d\s*[lL]$")
+_MAY_BE_LITERS = pl.col("is_flagged") & pl.col("unit").is_null() & pl.col("value").str.contains(LITER_PATTERN)
 
 
 class EventImporter:

@@ -42,7 +42,11 @@ class ExportHistory:
         age = ExportAge(modification_time_ns=modification_time, latest_time_us=latest_time_us)
         stored, ages = (record.tasks if is_label else record.codes for record in (self._stored, self._record))
         outdated_names = [name for name in names if _is_older(age, stored.get(name, age))]
-        ages.update({name: age for name in names if not _is_older(age, ages.get(name, age))})
+        for name in names:  # A newer file of corrections may have only early rows.
+            ages[name] = ExportAge(
+                modification_time_ns=max(modification_time, ages.get(name, age).modification_time_ns),
+                latest_time_us=max(latest_time_us, ages.get(name, age).latest_time_us),
+            )
         return outdated_names
 
     def check_corrections(self, rows: pl.DataFrame) -> None:

@@ -15,7 +15,7 @@ from mtfed.data.importing.labels import LabelImporter
 from mtfed.data.importing.records import ImportOptions, ImportSummary, LabelSource
 from mtfed.data.importing.shards import ShardSet
 from mtfed.data.importing.subjects import assign_subject_ids
-from mtfed.data.importing.units import check_units, list_stored_units
+from mtfed.data.importing.units import check_stored_liters, check_units, list_stored_units
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.label_codes import list_label_candidates
 from mtfed.data.mapping import CodeMapping, read_directory_mapping, read_mapping
@@ -60,6 +60,7 @@ def import_csv(
         stored_units = list_stored_units(shards)
         event_importer.resolve_liters(stored_units)
         check_units(stored_units, event_importer.unit_locations, mapping)
+        check_stored_liters(shards, event_importer.unit_locations, mapping)
         subjects = _resolve_subjects(output_directory, shards, event_importer, label_importer, options)
         tasks = label_importer.write_tasks(
             staging, subjects, zone=shards.zone, measure_spans=lambda: event_importer.measure_spans(shards)

@@ -9,9 +9,11 @@ import polars as pl
 from mtfed.data.directory import LABEL_UNIT_FILE, LABELS_DIRECTORY, read_label_unit
 from mtfed.data.importing.shards import ShardSet
 from mtfed.data.mapping import CodeMapping
-from mtfed.data.unit_names import is_known_unit, normalize_unit
+from mtfed.data.unit_names import is_known_unit, is_volume_unit, normalize_unit
 from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.errors import DataError
+
+LITER_PATTERN = r"\d\s*[lL]$"
 
 
 def list_stored_units(shards: ShardSet) -> set[tuple[str, str]]:
@@ -21,6 +23,34 @@ def list_stored_units(shards: ShardSet) -> set[tuple[str, str]]:
         for batch in shards.iterate_batches(["code", "unit", "numeric_value"])
         for code, unit in batch.drop_nulls(["code", "numeric_value"]).select("code", "unit").unique().rows()
     }
+
+
+def list_stored_liter_codes(shards: ShardSet) -> set[str]:
+    """List the codes that have a result such as `1.5 L`, which was stored as flagged and without a unit."""
+    codes: set[str] = set()
+    for file in (file for file in shards.files if "text_value" in file.column_types):
+        for batch in file.iterate_batches(["code", "text_value"], ["unit"]):
+            results = batch.filter(pl.col("text_value").cast(pl.String).str.contains(LITER_PATTERN))
+            codes.update((results.filter(pl.col("unit").is_null()) if "unit" in batch else results)["code"])
+    return codes
+
+
+def check_stored_liters(
+    shards: ShardSet, locations: Mapping[tuple[str, str], str], mapping: CodeMapping
+) -> None:
+    """Refuse the first other volume of a code whose stored results may be in liters."""
+    volumes = {
+        normalize_code(code): (unit, location)
+        for (code, unit), location in locations.items()
+        if is_volume_unit(unit) and normalize_unit(unit) != normalize_unit("L")
+    }
+    for code in sorted(list_stored_liter_codes(shards)) if volumes else ():
+        unit, location = volumes.get(normalize_code(code), (None, None))
+        if unit and mapping.find_rule(code, unit) is mapping.find_rule(code):
+            raise DataError(
+                f"code {code!r} has results in {unit!r} ({location}), and stored ones such as '1.5 L'. Pass "
+                f"--mapping with a line for {unit!r}, and one with an empty unit for the stored results"
+            )
 
 
 def check_units(

@@ -1,12 +1,14 @@
 """Scoring MEDS datasets with an exported version. `mtfed.load_model` is the entry point."""
 
+import contextlib
 import io
 import warnings
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 import numpy as np
 import polars as pl
+import torch
 from numpy.typing import NDArray
 
 from mtfed.codec import Vector, get_head
@@ -175,11 +177,12 @@ class Predictor:
         """Return each task's logits or standardized values, or raise if the encoder is invalid."""
         definition, model = self.export.definition, self.export.model
         self._warn_of_stale_heads(task_names)
-        check_trained_encoder(definition, model.encoder)
-        encoder = load_encoder(definition, device=self._device)
-        outputs = compute_outputs(
-            encoder, model, task_names, dataset.features, report_progress=self._report_progress
-        )
+        with _use_float32():
+            check_trained_encoder(definition, model.encoder)
+            encoder = load_encoder(definition, device=self._device)
+            outputs = compute_outputs(
+                encoder, model, task_names, dataset.features, report_progress=self._report_progress
+            )
         invalid_ids = dataset.subject_ids[~np.isfinite(outputs).all(axis=1)]
         if len(invalid_ids):
             raise ConfigurationError(
@@ -253,6 +256,18 @@ class Predictor:
                     f"and the encoder is at version {self.version}"
                 )
                 warnings.warn(message, StaleHeadWarning, stacklevel=4)
+
+
+@contextlib.contextmanager
+def _use_float32() -> Iterator[None]:
+    """Suspend the calling program's default dtype and autocast, with which the model was not trained."""
+    default_type = torch.get_default_dtype()
+    torch.set_default_dtype(torch.float32)
+    try:
+        with torch.autocast("cpu", enabled=False), torch.autocast("cuda", enabled=False):
+            yield
+    finally:
+        torch.set_default_dtype(default_type)
 
 
 def _find_test_rows(directory: Path, dataset: Dataset) -> NDArray[np.bool_]:
