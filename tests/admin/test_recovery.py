@@ -9,7 +9,13 @@ from msgspec.structs import replace
 
 from mtfed.admin.backup import open_backup
 from mtfed.admin.directory import AdminDirectory
-from mtfed.admin.revocations import Revocation, reapply_revocations, record_revocation
+from mtfed.admin.revocations import (
+    Revocation,
+    list_valid_invitations,
+    reapply_revocations,
+    record_invitation,
+    record_revocation,
+)
 from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import BlobKind, ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import format_toml, read_toml
@@ -97,10 +103,13 @@ def test_restoring_one_backup_twice_never_reuses_an_epoch(backup, tmp_path):
 
 @pytest.mark.parametrize(("round_offset", "is_revoked"), [(-1, False), (0, True), (1, True)])
 def test_restore_reapplies_only_revocations_that_may_be_newer(backup, round_offset, is_revoked):
-    """A site that is enrolled in a backup newer than its revocation has enrolled again."""
+    """Alpha's invitation is of the round before the backup, and follows a revocation of that round."""
     admin = AdminDirectory(backup.admin_directory)
+    (invitation,) = (item for item in list_valid_invitations(admin) if item.site_id == "alpha")
+    shutil.rmtree(admin.invitation_directory)
     for site_id in ("alpha", "invited-later"):
         record_revocation(admin, Revocation(site_id=site_id, round_number=BACKUP_VERSION + round_offset))
+    record_invitation(admin, replace(invitation, round_number=BACKUP_VERSION - 1))
     dump = open_backup(backup.directory).dump
     entries = reapply_revocations(admin, dump).entries
     assert entries.keys() == dump.entries.keys() | {f"{SITE_PREFIX}invited-later"}

@@ -29,6 +29,7 @@ from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.storage.files import lock_directory, replace_durably, write_atomically
 from mtfed.storage.seed import get_sites
 
+_CALL_TIMEOUT_SECONDS = 15.0
 _RESTART_TIMEOUT_SECONDS = 600.0
 _POLL_SECONDS = 0.25
 
@@ -201,10 +202,10 @@ class _Rotation:
         self._chain = chain
         self._find_authority(current)
 
-    async def require_all_replicas(self) -> None:
+    async def require_all_replicas(self, *, timeout_seconds: float = _CALL_TIMEOUT_SECONDS) -> None:
         for address in self.addresses:
             try:
-                await self._call_replica(address, trust.GET_TRUST, Empty())
+                await self._call_replica(address, trust.GET_TRUST, Empty(), timeout_seconds=timeout_seconds)
             except UnavailableError as error:
                 raise UnavailableError(
                     f"{address.name} must receive a new key; start or replace it, then try again: {error}"
@@ -237,13 +238,20 @@ class _Rotation:
             replica_name=address.name, generation=self._chain.generation, file=file, contents=contents
         )
         signature = self._find_authority(self.current).sign_statement(request.create_statement())
-        await self._call_replica(address, trust.INSTALL_FILE, replace(request, signature=signature))
+        # The replica may still be restarting for the ca.pem that an interrupted rotation has installed.
+        await self._call_replica(
+            address,
+            trust.INSTALL_FILE,
+            replace(request, signature=signature),
+            timeout_seconds=_RESTART_TIMEOUT_SECONDS,
+        )
 
     async def install_ca_file(self, contents: bytes, description: str) -> None:
         """Replace each replica's ca.pem, and wait until it has restarted before going on to the next."""
         for index, address in enumerate(self.addresses):
             self.client.report_progress(description, index, len(self.addresses))
-            await self.require_all_replicas()  # Otherwise a restart could cost the quorum.
+            # Otherwise a restart could cost the quorum.
+            await self.require_all_replicas(timeout_seconds=_RESTART_TIMEOUT_SECONDS)
             await self.install_file(address, "ca_certificate", contents)
             await self._wait_for_restart(address, hash_bytes(contents))
 
@@ -273,7 +281,7 @@ class _Rotation:
         endpoint: Endpoint[RequestT, ResponseT],
         request: RequestT,
         *,
-        timeout_seconds: float = 15.0,
+        timeout_seconds: float = _CALL_TIMEOUT_SECONDS,
     ) -> ResponseT:
         urls = [address.get_url(Service.API)]
         async with AdminClient(self.admin.root, urls=urls, timeout_seconds=timeout_seconds) as client:
