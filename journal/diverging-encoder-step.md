@@ -33,8 +33,10 @@ rate cost .015 of AUROC in a small federation, where the growing noise took it u
 After 8 rounds at 25 or 100 times the local rate, `admin retrain` now ends within .005 of an undisturbed run in five of six cases, and .02 below it in one.
 
 **A model that has diverged.** With the fixes above, the 0.3.1 federation on PhysioNet went from R² -78 to .72 in the cycle after the upgrade. Those that a high rate had ruined did not recover:
-their weights were 10 to 50 times too large for any bounded step, and their heads 10⁷ times. So an upgrade or `admin retrain` now starts a `divergence` cycle if most heads validate far worse
+their weights were 10 to 50 times too large for any bounded step, and their heads 10⁷ times. So an upgrade or `admin retrain` now starts a `divergence` cycle if a third of the heads validate far worse
 than a constant. It scales the encoder back to its initial size, clears the heads and trains at the full rate. Four such federations ended at .747, .753, .754 and .807, where new ones reach .76 and .81.
+
+The first rule needed most heads, and a test of the fix found that divergence often ruins only the regression heads. Any cycle now also starts a single head that is worse than a constant again from its training head.
 
 The size of the weights was rejected as the evidence, because a tensor without decay grows over many cycles, and a healthy model would then be erased. A federation without metrics, or with `initial_weights`, is therefore never restarted.
 
@@ -49,6 +51,9 @@ cohorts; the natural sites' test set is the one used in tuning.
 | 120 natural sites | .756, .751, .752 | .752, .751, .750 |
 | The same: largest fall of a task from its best earlier version | .144 | .100 |
 | 180 sites of 10 stays | .576, .556, .561 | .567, .563, .568 |
+
+A custom MLP with LayerNorm overfits more, now that no oscillation slows it. On PhysioNet 2012 at 12 sites, this fix took its mean AUROC from .811 to .800 in one run. With the release's later
+changes to the features of that data set, it has .782, and a small transformer .805 for .810. With six regression tasks at 20 sites, the whole release took the two from .708 to .690 and from .732 to .724.
 
 **Not fixed.** At those 180 sites, the hours until a stay ends have R² -.07 (before: -.05), and a mean that is 19% low. Replaying that head on two runs' embeddings gave -.044 on average. It was -.052
 without noise, -.036 with a third of the clipping's target, -.042 with a prior 39 times as narrow, -.025 with both, and -.067 with ten times the damping. None beats a constant: its outputs explain 1 to 2% of the variance, so

@@ -34,6 +34,15 @@ def create_sites(directory, site_count, subject_count):
     )
 
 
+def create_validating_sites(directory):
+    federation = create_sites(directory, 0, 0)
+    for index in range(3):
+        federation.set_dataset(
+            f"site-{index}", SiteDataset.split_at(create_rows(1200, LABELS, seed=index), 1000)
+        )
+    return federation
+
+
 def compute_lowest_r2(federation):
     return min(compute_skill(federation, task, HOLDOUT) for task in TASKS)
 
@@ -79,11 +88,7 @@ def test_an_early_upgrade_from_a_release_without_head_states_lowers_no_score(tmp
 
 @pytest.mark.parametrize("cause", ["upgrade", "request"])
 def test_a_model_whose_weights_have_exploded_is_trained_anew(tmp_path, cause):
-    federation = create_sites(tmp_path, 0, 0)
-    for index in range(3):
-        federation.set_dataset(
-            f"site-{index}", SiteDataset.split_at(create_rows(1200, LABELS, seed=index), 1000)
-        )
+    federation = create_validating_sites(tmp_path)
     for _ in range(4):
         federation.run_round()
     noise = np.random.default_rng(0).normal(0, 3, len(federation.model.encoder)).astype(np.float32)
@@ -97,6 +102,24 @@ def test_a_model_whose_weights_have_exploded_is_trained_anew(tmp_path, cause):
     federation.retraining_count += cause == "request"
     finish_cycle(federation)
     assert federation.manifest.learning_state.cycle.reason is CycleReason.DIVERGENCE
+    assert compute_lowest_r2(federation) > 0.75
+
+
+@pytest.mark.parametrize(("task_count", "reason"), [(1, CycleReason.REQUEST), (3, CycleReason.DIVERGENCE)])
+def test_some_heads_that_are_far_worse_than_a_constant_recover_in_the_next_cycle(
+    tmp_path, task_count, reason
+):
+    federation, generator = create_validating_sites(tmp_path), np.random.default_rng(0)
+    for _ in range(10):
+        federation.run_round()
+    heads = dict(federation.model.heads)
+    for task in list(TASKS)[:task_count]:
+        heads[task] = generator.normal(0, 1e4, len(heads[task])).astype(np.float32)
+    federation.model = dataclasses.replace(federation.model, heads=heads)
+    finish_cycle(federation)
+    federation.retraining_count += 1
+    finish_cycle(federation)
+    assert federation.manifest.learning_state.cycle.reason is reason
     assert compute_lowest_r2(federation) > 0.75
 
 

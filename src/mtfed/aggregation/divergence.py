@@ -25,12 +25,20 @@ _LOG_LOSS_NOISE_SCALE = 10
 
 
 def has_diverged(manifest: Manifest) -> bool:
-    """Return whether the validation shows most trained heads to be far worse than a constant."""
-    heads = [head for head in manifest.heads.values() if head.changed_version]
-    return 2 * sum(_is_far_worse_than_constant(head.parent_validation) for head in heads) > len(heads)
+    """Return whether the validation shows a third of the trained heads to be far worse than a constant."""
+    head_count = sum(bool(head.changed_version) for head in manifest.heads.values())
+    return 3 * len(_list_failed_tasks(manifest, _DIVERGED_R2)) >= max(head_count, 1)
 
 
-def _is_far_worse_than_constant(summary: ValidationSummary | None) -> bool:
+def _list_failed_tasks(manifest: Manifest, r2_limit: float) -> list[str]:
+    return [
+        task
+        for task, head in manifest.heads.items()
+        if head.changed_version and _is_worse_than_constant(head.parent_validation, r2_limit)
+    ]
+
+
+def _is_worse_than_constant(summary: ValidationSummary | None, r2_limit: float) -> bool:
     if summary is None or not summary.subject_count:
         return False
     if summary.log_loss is not None:
@@ -42,7 +50,7 @@ def _is_far_worse_than_constant(summary: ValidationSummary | None) -> bool:
         return predicts_no_risk or summary.log_loss - _STANDARD_ERROR_COUNT * error > _DIVERGED_LOG_LOSS
     if summary.r2 is None or summary.score_standard_error is None:
         return False
-    return summary.r2 + _STANDARD_ERROR_COUNT * summary.score_standard_error < _DIVERGED_R2
+    return summary.r2 + _STANDARD_ERROR_COUNT * summary.score_standard_error < r2_limit
 
 
 def is_reset_round(plan: RoundPlan) -> bool:
@@ -50,13 +58,17 @@ def is_reset_round(plan: RoundPlan) -> bool:
 
 
 def select_learning_state(base: Manifest, cycle: Cycle, *, warmup_round_count: int) -> LearningState:
-    """Return the state for the round on `base`, without what was measured on a diverged model."""
-    if _get_restart_age(cycle, base.version) not in (0, 1):
-        return base.learning_state
-    tasks = dict.fromkeys(base.learning_state.tasks or (), TaskState(warmup_round_count=warmup_round_count))
-    return replace(
-        base.learning_state, squared_errors={}, tasks=tasks, embedding_norm=UNSET, expected_rms=UNSET
-    )
+    """Return the state for the round on `base`, without what was measured on a diverged model.
+
+    At the start of any other cycle, a head that is worse than a constant returns to its training head.
+    """
+    state, new_task = base.learning_state, TaskState(warmup_round_count=warmup_round_count)
+    if _get_restart_age(cycle, base.version) in (0, 1):
+        tasks = dict.fromkeys(state.tasks or (), new_task)
+        return replace(state, squared_errors={}, tasks=tasks, embedding_norm=UNSET, expected_rms=UNSET)
+    if cycle.base_version == base.version and (failed_tasks := _list_failed_tasks(base, 0.0)):
+        return replace(state, tasks=(state.tasks or {}) | dict.fromkeys(failed_tasks, new_task))
+    return state
 
 
 def _get_restart_age(cycle: Cycle | None, base_version: int) -> int | None:
