@@ -35,8 +35,11 @@ found that one absence withheld every round while five budgets ran out.
 
 **Cause.** Each noise was divided among all sites of a task.
 
-**Fix.** A site registers which noise it adds (`aggregation/protection.py`). The shares are sized so that any two thirds of a task's sites add all of it, and the encoder's noise is divided among the sites that train it with noise.
+**Fix.** A site registers which noise it adds (`aggregation/protection.py`). The shares are sized so that any sites that meet a task's quorum add all of it, and the encoder's noise is divided among the sites that train it with noise.
 
-**Cost.** More noise in mixed federations. A sum of fewer than two thirds of a task's sites still has less, as documented. That needs a quorum below the default, or more than 45 sites.
+**Cost.** More noise in mixed federations, and for a task whose quorum is under two thirds of its sites. That is the default above 45 sites: at 150, a head's noise with all of them is 4.9, not 2.7 (calculated).
+Before, such a sum could be released with 30% of the variance.
+
+**Not fixed.** The encoder's noise follows `training.encoder_noise`, so the administrator can turn it off. A site cannot derive its share without the coordinator's totals, and a floor would void that documented setting.
 
 **Tests** of the last two: `tests/masking/test_shared_protection.py`, and `test_only_updates_that_train_the_encoder_count_toward_its_release`.

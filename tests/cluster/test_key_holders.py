@@ -3,6 +3,8 @@
 import asyncio
 import shutil
 
+import pytest
+
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import Service
 from mtfed.protocol.errors import RefusalReason
@@ -21,7 +23,12 @@ from mtfed.simulation.scenario import Scenario
 from mtfed.storage.records import get_refusal_key
 from tests.admin.commands import accept_epoch, run_command, run_replicas, train_until
 from tests.cluster import pooling_every_task
-from tests.cluster.broken_builds import answering_wrongly, sending_garbage, sending_invalid_envelopes
+from tests.cluster.broken_builds import (
+    answering_wrongly,
+    sending_garbage,
+    sending_invalid_envelopes,
+    sending_one_invalid_envelope,
+)
 from tests.cluster.scenarios import read_scenario, run_without_violation
 from tests.coordinator.clusters import apply_settings
 
@@ -172,12 +179,13 @@ async def test_a_new_leader_avoids_the_key_holder_of_a_wrong_answer(start_cluste
     await cluster.add_sites({path.name: path for path in paths[:3]})
     await cluster.wait_for_version(1)
     await cluster.add_sites({path.name: path for path in paths[3:]})
+    await cluster.sites[answering_wrongly.SITE_ID].kill()  # So only the stored record can name it.
     await cluster.replicas["replica-1"].kill()
     await cluster.replicas["replica-1"].start()
     await cluster.wait_until_ready()
     await train_until(cluster, 2)
     (replica,) = (await cluster.admin.get_status()).replicas
-    assert f"{answering_wrongly.SITE_ID} in round 1" in replica.alerts[0]
+    assert any(f"are avoided: {answering_wrongly.SITE_ID} in round 1" in alert for alert in replica.alerts)
 
 
 async def test_a_site_whose_envelope_is_invalid_for_two_key_holders_stops_one_round(start_cluster):
@@ -187,6 +195,17 @@ async def test_a_site_whose_envelope_is_invalid_for_two_key_holders_stops_one_ro
     assert (await cluster.admin.get_manifest(1)).round_number == 2
     suspended = [site.site_id for site in (await cluster.admin.get_status()).sites if site.is_suspended]
     assert suspended == [sending_invalid_envelopes.SITE_ID]
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a key holder cannot prove that an envelope is invalid"
+)
+async def test_a_key_holder_is_not_avoided_for_a_sites_invalid_envelope(start_cluster):
+    options = ClusterOptions(site_modules=[sending_one_invalid_envelope.__name__])
+    cluster = await start_cluster(site_count=5, options=options, minimum_site_count=5, last_version=1)
+    await cluster.wait_for_version(1)
+    (replica,) = (await cluster.admin.get_status()).replicas
+    assert not any("are avoided" in alert for alert in replica.alerts)
 
 
 async def test_a_site_that_sends_masked_garbage_is_suspended_until_it_enrolls_again(start_cluster):

@@ -7,6 +7,7 @@ from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.masking import MaskingTerms
 from mtfed.protocol.site_api import Caller, Phase, PollRequest
+from mtfed.storage.records import WrongAnswer
 
 
 def create_context(now):
@@ -79,3 +80,11 @@ def test_a_key_holder_that_gives_wrong_answers_is_soon_avoided():
         names.append("".join(terms.holder_ids))
         history.record_outcome(round_number, RefusalReason.IMPLAUSIBLE_SUM if "a" in names[-1] else None)
     assert names == ["abc", "dea", "bcd", "bcd", "bcd"]
+
+
+def test_a_stored_wrong_answer_keeps_its_key_holder_out_of_the_next_1000_rounds():
+    sites, history = Sites(dict.fromkeys("abcd")), KeyHolderHistory()
+    history.adopt_wrong_answers({"a": WrongAnswer(round_number=7, description="")})
+    for round_number, expected in ((8, "bcd"), (1007, "bcd"), (1008, "abc")):
+        holders = sites.select_holders(refusal_counts=history.count_refusals(round_number))
+        assert "".join(holder.site_id for holder in holders) == expected

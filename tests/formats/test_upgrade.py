@@ -97,8 +97,13 @@ async def test_sites_of_the_released_build_are_told_to_upgrade_and_then_continue
         async def is_outdated():
             return (await get_site_status(admin, "beta")).outcome == "outdated"
 
+        async def has_open_round():
+            """A replica answers sites before it is elected, and so before it has refused round 2."""
+            return (await admin.get_status()).current_round is not None
+
         with released.run_service("site", "run", "--state-directory", "beta"):
             await wait_until(is_outdated)
+            await wait_until(has_open_round)
             status = await admin.get_status()
             assert (status.refusal_reason, status.last_round_number) == (RefusalReason.OUTDATED_PLAN, 3)
             assert "beta" not in status.current_round.awaited_sites

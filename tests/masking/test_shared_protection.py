@@ -2,13 +2,17 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mtfed.aggregation import aggregate
 from mtfed.aggregation.planning import create_assignment
 from mtfed.aggregation.terms import NOISE_SCALE
 from mtfed.coordinator.api.site_status import list_encoder_alerts
+from mtfed.protocol.learning import TrainingSettings
+from mtfed.protocol.settings import Settings
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
+from tests.aggregation.federation import Federation
 from tests.learning.cohort import TASKS, Cohort, create_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -71,6 +75,31 @@ def test_sites_with_a_budget_keep_training_while_one_of_two_others_is_absent(tmp
     assert [manifest.updates[0].weight > 0 for manifest in manifests] == [False, True, True, True]
     assert all(update.weight for update in federation.run_round().updates)
     assert not federation.open_round().trains_only_inputs
+
+
+@pytest.mark.parametrize(("site_count", "quorum"), [(150, None), (12, 2)])
+def test_a_sum_that_just_meets_its_quorum_has_all_of_the_noise(site_count, quorum):
+    settings = Settings(tasks={"common": replace(TASKS["common"], quorum=quorum)})
+    label_counts = {f"site-{index}": {"common": 100} for index in range(site_count)}
+    plan = Federation(settings, label_counts).plan_round()
+    divisor = create_assignment(plan, "site-0", seconds_remaining=0).directive.noise_site_counts["common"]
+    assert divisor == plan.quorums.heads["common"] < 2 * site_count / 3
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a site has no floor on the encoder's noise")
+def test_a_default_site_adds_encoder_noise_whatever_the_coordinator_asks(tmp_path):
+    deltas = []
+    for encoder_noise in (0, 1e-6):
+        federation = create_mixed_federation(tmp_path, Policy())
+        federation.apply_settings(
+            Settings(tasks=COMMON_TASK, training=TrainingSettings(encoder_noise=encoder_noise))
+        )
+        federation.create_payload(
+            federation.open_round(),
+            "site-0",
+            transform_result=lambda _, result: deltas.append(result.coefficients) or result,
+        )
+    assert np.array_equal(*deltas)  # Both are below any floor.
 
 
 def test_a_head_has_all_of_its_noise_if_other_sites_add_none(tmp_path, released_sums):

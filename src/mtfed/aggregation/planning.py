@@ -233,8 +233,10 @@ def plan_round(
         },
         code=code,
         downlink_bits=32 if code is None else select_downlink_bits(definition, settings, code),
-        noise_site_counts=count_noise_sites(capped_counts, policies, ("all", "training", "budget")),
-        reporting_site_counts=count_noise_sites(capped_counts, policies, ("all",)),
+        noise_site_counts=count_noise_sites(
+            capped_counts, policies, quorums.heads, ("all", "training", "budget")
+        ),
+        reporting_site_counts=count_noise_sites(capped_counts, policies, quorums.heads, ("all",)),
         trains_only_inputs=masking is not None
         and definition.encoder in BUILTIN_ENCODERS
         and has_lone_site(encoder_counts, policies, base),

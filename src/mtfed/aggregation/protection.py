@@ -23,9 +23,12 @@ class SitePolicy:
 
 
 def count_noise_sites(
-    label_counts: LabelCounts, policies: Mapping[str, SitePolicy], scopes: tuple[NoiseScope, ...]
+    label_counts: LabelCounts,
+    policies: Mapping[str, SitePolicy],
+    quorums: Mapping[str, int],
+    scopes: tuple[NoiseScope, ...],
 ) -> dict[str, int]:
-    """Return how many of any two thirds of each task's sites have one of `scopes`, but at least 1."""
+    """Return how many sites with one of `scopes` a task's sum has at its quorum, but at least 1."""
     site_counts = Counter(task for counts in label_counts.values() for task in counts)
     other_counts = Counter(
         task
@@ -34,7 +37,8 @@ def count_noise_sites(
         for task in counts
     )
     return {
-        task: max(math.ceil(2 * count / 3) - other_counts[task], 1) for task, count in site_counts.items()
+        task: max(min(quorums[task], math.ceil(2 * count / 3)) - other_counts[task], 1)
+        for task, count in site_counts.items()
     }
 
 
