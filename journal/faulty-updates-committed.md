@@ -16,4 +16,6 @@ residue with its bound, after it has computed the checksum, and states a bound a
 **Cost.** That of the proof. A suspended site's tasks still lose its data.
 
 **Tests.** `test_scaled_residues_of_a_site_of_any_weight_are_never_committed` in `tests/masking/test_faulty_sites.py` requires the original sequence again: refused, refused and named, committed. No test
-in that file seeds the masks, and those of residues have the default policy and its noise.
+in that file seeds the masks, and all have the default policy and its noise.
+
+With the noise, the test of a scaled result first failed by .016 on the rare task, although the repair was exact to three digits. The model's hash keys the noise, so one different bit gave the two federations independent noise. The test now pairs it.

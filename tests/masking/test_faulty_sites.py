@@ -1,5 +1,6 @@
 """One faulty site is named, stops at most two rounds and leaves the model intact, with and without masks."""
 
+import dataclasses
 import functools
 import math
 from unittest import mock
@@ -11,20 +12,18 @@ from msgspec.structs import replace
 from mtfed.aggregation.segments import get_segment_formats
 from mtfed.masking.shares import create_share
 from mtfed.model.training.optimizer import LocalOptimizer
-from mtfed.protocol.base import decode, encode
+from mtfed.model.training.trainer import LocalTrainer
+from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.settings import CodecSettings, Settings
-from mtfed.site.configuration import Policy
-from tests.learning import cohort
-from tests.learning.cohort import TASKS, Cohort
+from tests.learning.cohort import TASKS, Cohort, create_federation
 from tests.masking.faults import FACTOR, corrupt_residues, run_faulty_round, scale_result
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 FAULTY_ID = "site-0"
 """The largest site."""
-create_federation = functools.partial(cohort.create_federation, policy=Policy())
 
 
 @pytest.fixture(params=["masked", "unmasked"])
@@ -37,12 +36,18 @@ def federation(request, tmp_path):
 
 
 @pytest.mark.parametrize("part", ["encoder", "gradient", "deltas", "all"])
-def test_a_scaled_result_is_scaled_down_and_keeps_the_sites_data(part, tmp_path):
-    sites, test_cohort = Cohort(3000, seed=1).split_sites(5), Cohort(4000, seed=2)
-    # Two runs have different noise, which moves the rare task's score by more than the limit.
-    faulty, correct = (
-        cohort.create_federation(tmp_path, sites, policy=cohort.UNPROTECTED_POLICY) for _ in range(2)
+def test_a_scaled_result_is_scaled_down_and_keeps_the_sites_data(part, tmp_path, monkeypatch):
+    """The model's hash keys a site's rows and noise. Without it both federations draw the same ones."""
+    train_round = LocalTrainer.train_round
+    monkeypatch.setattr(
+        LocalTrainer,
+        "train_round",
+        lambda trainer, inputs: train_round(
+            trainer, dataclasses.replace(inputs, base_model_hash=hash_bytes(b""))
+        ),
     )
+    sites, test_cohort = Cohort(3000, seed=1).split_sites(5), Cohort(4000, seed=2)
+    faulty, correct = create_federation(tmp_path, sites), create_federation(tmp_path, sites)
     for _ in range(12):
         assert not any(receipt.summary.is_scaled_down for receipt in correct.run_round().receipts)
         outcome = run_faulty_round(faulty, FAULTY_ID, transform_result=functools.partial(scale_result, part))
