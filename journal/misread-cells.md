@@ -8,7 +8,7 @@
 
 | Input | Cause | Now |
 |---|---|---|
-| `500 mL` had the unit `m` | The L was taken for a flag | A flag cannot continue a unit's letters |
+| `500 mL` had the unit `m` | The L was taken for a flag | An L that completes a volume is no flag |
 | `1.5 L` beside mL | The same | Liters if the code has other volumes, which needs a mapping line. Otherwise a flag |
 | One sex `T` made every `F` 0 | T and F are Booleans | Not if M is at least as common as T and Y |
 | `ng/mL{FEU}` equalled `{DDU}` | Annotations were dropped | One that follows a unit counts, except `{calc}` |
@@ -24,3 +24,6 @@
 **An independent check of the fix** found that the first rule for letters, any other letter, let one `D` turn every `N` into
 a positive event: AUROC 1.00 became .5. It also found that `1.5 L` passed if it was imported before `500 mL`, which is now
 refused. Tests: `test_one_other_letter_leaves_yes_and_no_as_numbers`, `test_milliliters_are_not_appended_to_stored_liters`.
+
+The same check found that `29%L` had lost its number. Only an L that completes a volume is now part of the unit:
+`test_a_flag_may_follow_a_unit_without_a_space`.

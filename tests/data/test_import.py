@@ -495,3 +495,14 @@ def test_one_code_does_not_settle_the_numbers_of_a_tab_separated_file(run_import
 def test_a_text_value_keeps_a_leading_zero_and_a_second_pressure(run_import, tmp_path):
     run_import(HEADER.replace("\n", ",text_value\n") + "1,,DIAGNOSIS,,0389\n1,,BP,120,120/80")
     assert [row[3:] for row in read_rows(tmp_path)] == [(None, "0389"), (120, "120/80")]
+
+
+def test_a_flag_may_follow_a_unit_without_a_space(run_import, tmp_path):
+    cells = {"A": "29%L", "B": "150 mmHgH", "C": "70 fLL", "D": "45 secH"}
+    run_import(HEADER + "".join(f"1,,{code},{cell}\n" for code, cell in cells.items()))
+    assert [(row[3], row[-1]) for row in read_rows(tmp_path)] == [
+        (29, "%"),
+        (150, "mmHg"),
+        (70, "fL"),
+        (45, "sec"),
+    ]

@@ -365,3 +365,13 @@ def test_an_event_that_often_precedes_the_outcome_of_its_name_is_a_feature(tmp_p
     events = [(subject, subtract_hours(2), "SHOCK", None) for subject in range(10)]
     write_meds(tmp_path, events, {"shock": create_labels([(s, NOW, s < 8) for s in range(10)])})
     assert [spec.code for spec in derive_features(tmp_path)] == ["SHOCK"]
+
+
+def test_a_directory_from_spark_may_have_a_date_column(tmp_path):
+    events, labels = create_events([(1, subtract_hours(6), "HR", 80)]), create_labels([(1, NOW, True)])
+    dates = create_events([(1, NOW, "VENT", None)]).cast({"time": pl.Date})
+    write_meds(tmp_path, events)
+    for name, table in (("data/0", events), ("data/1", dates), ("labels/death/0", labels)):
+        content = table.to_arrow().replace_schema_metadata({"org.apache.spark.version": "3.5.3"})
+        parquet.write_table(content, tmp_path / f"{name}.parquet", use_deprecated_int96_timestamps=True)
+    assert load_features(tmp_path)[0].any(axis=1).tolist() == [True, False, False]

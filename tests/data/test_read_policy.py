@@ -97,3 +97,11 @@ def test_isolated_subjects_may_have_relative_times(tmp_path, year):
     dataset = load_site(tmp_path, ReadPolicy(isolates_subjects=True), FeatureSpec(code="X"))
     counts = dataset.training.features[:][:, 1, LOG_COUNT]
     assert counts == pytest.approx([np.log1p(1 + (year == 2000)) / 2] * len(SUBJECTS))
+
+
+def test_isolated_subjects_have_t_and_f_as_numbers_under_a_boolean_schema(tmp_path):
+    events = create_events([(subject, NOW, "X", None) for subject in SUBJECTS])
+    write_meds(tmp_path, events.with_columns(text_value=pl.Series(["F", "T"] * 15)), {"death": LABELS})
+    spec = FeatureSpec(code="X", mean=0.5, std=0.5, unit="yes/no")
+    training = load_site(tmp_path, ReadPolicy(isolates_subjects=True), spec).training
+    assert training.features[:][:, 0, 0].tolist() == [-1, 1] * 15

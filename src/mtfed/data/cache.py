@@ -23,7 +23,7 @@ from mtfed.data.channels import EventArrays
 from mtfed.data.event_table import BLOCK_SIZE, EventFeatures, EventTable
 from mtfed.protocol.base import Buffer, Count, Digest, Struct, decode, encode
 from mtfed.protocol.errors import FormatError
-from mtfed.storage.files import write_atomically
+from mtfed.storage.files import create_directory, write_atomically
 
 _FILE_NAME = "features.cache"
 _LENGTH_SIZE = 8
@@ -68,6 +68,7 @@ def write_cache(cache_directory: Path, key: Digest, dataset: SiteDataset) -> Non
             yield from table.iterate_bytes(array)
             yield bytes(-array.nbytes % _ALIGNMENT)
 
+    create_directory(cache_directory)
     with _lock_cache(cache_directory):
         for path in cache_directory.glob(".*.tmp"):  # A killed writer leaves its patient data there.
             path.unlink()

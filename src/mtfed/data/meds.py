@@ -243,7 +243,11 @@ class MedsReader:
         if not (codes := events.filter(value.is_null(), is_result_word(text))["code"].unique().to_list()):
             return events
         mapping = read_directory_mapping(self.directory)
-        words = list_unconditional_numbers(events) if self.policy.isolates_subjects else self._word_numbers
+        words = (
+            list_unconditional_numbers(events, mapping, matcher)
+            if self.policy.isolates_subjects
+            else self._word_numbers
+        )
         numbers = {
             code: words[code]
             for code in sorted(words.keys() & codes)
@@ -333,7 +337,8 @@ class MedsReader:
                 f"{file.path}: column {times.name} has type {times.dtype}, but MEDS requires a timestamp"
             )
         has_zone = file.get_zone(times.name) is not None
-        self._zone_check.observe_column(f"column {times.name} of {file.path}", has_zone=has_zone)
+        if not (times.dtype == pl.Date and file.has_instants):  # Spark has no date with a zone.
+            self._zone_check.observe_column(f"column {times.name} of {file.path}", has_zone=has_zone)
         return (times if times.dtype == pl.Datetime("ns") else times.clip(*_TIME_RANGE)).cast(TIME_TYPE)
 
 

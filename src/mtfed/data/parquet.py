@@ -73,9 +73,8 @@ def _has_corrupt_footer(file: BinaryIO) -> bool:
 
 
 def _has_instants(metadata: parquet.FileMetaData) -> bool:
-    """Tell the writers whose INT96 is in UTC from those, such as Impala, whose INT96 is a local time."""
-    is_spark = any(key.startswith(b"org.apache.spark.") for key in metadata.metadata or {})
-    return is_spark or (metadata.created_by or "").startswith("parquet-mr")
+    """Tell Spark and Hive, whose INT96 is in UTC, from Impala and Trino, whose INT96 is a local time."""
+    return any(key.startswith((b"org.apache.spark.", b"writer.time.zone")) for key in metadata.metadata or {})
 
 
 def _find_footer_offset(file: BinaryIO) -> int:
@@ -88,7 +87,8 @@ class ParquetReader:
         with self._open_file() as file:
             self.row_count: int = file.metadata.num_rows
             types = {field.name: field.type for field in file.schema_arrow}
-            if _has_instants(file.metadata):  # Spark and Hive store UTC as INT96, which has no zone.
+            self.has_instants = _has_instants(file.metadata)
+            if self.has_instants:  # Spark and Hive store UTC as INT96, which has no zone.
                 paths = {column.path for column in file.schema if column.physical_type == "INT96"}
                 types |= dict.fromkeys(paths & types.keys(), pa.timestamp("us", "UTC"))
         snapshot = find_snapshot(path)

@@ -72,14 +72,16 @@ class ResultWords:
         return numbers
 
 
-def list_unconditional_numbers(events: pl.DataFrame) -> dict[str, dict[str, float]]:
-    """Like `ResultWords.list_numbers`, but no other result decides whether a `text_value` is a number."""
+def list_unconditional_numbers(
+    events: pl.DataFrame, mapping: CodeMapping, matcher: CodeMatcher | None
+) -> dict[str, dict[str, float]]:
+    """Like `ResultWords.list_numbers`, but the schema decides about T, F and `none`, not other results."""
     words = events.select("code", word=_normalize_word(pl.col("text_value"))).unique()
     numbers: defaultdict[str, dict[str, float]] = defaultdict(dict)
-    for code, word in words.filter(
-        pl.col("word").is_in(list(_RESULT_WORDS.keys() - _AMBIGUOUS_WORDS))
-    ).rows():
-        numbers[code][word] = _RESULT_WORDS[word]
+    for code, word in words.filter(pl.col("word").is_in(list(_RESULT_WORDS))).rows():
+        # Without a number that could be misread, the result is only whether the schema or mapping opts in.
+        if word not in _AMBIGUOUS_WORDS or is_read_as_number(code, {}, mapping, matcher):
+            numbers[code][word] = _RESULT_WORDS[word]
     return numbers
 
 

@@ -19,7 +19,7 @@ _UNIT = r"""
     | % | (?:°|deg(?:rees?)?\.?)\ ?[cf] | mm\ ?hg | cm\ ?h2o | kpa | bpm | [mμu]?mol | meq | i?u | unit
     | m?s | sec | second | min | minute | hr | hour | day | week | month | yr | year | 岁 | 天
     | (?(temperature)[cf]|(?!))
-    | [kmμunp]?g | mcg | lb | oz | 公斤 | 千克 | [cm]?m | in | inch | ft | 厘米 | [mdf]l
+    | [kmμunp]?g | mcg | lb | oz | 公斤 | 千克 | [cm]?m | in | inch | ft | 厘米 | [mdfu\u03bc]l
 """
 _ACCOUNTING_NEGATIVE = re.compile(r"\((.+)\)|(.+)-")
 _FLAG = r"[(\[]?(?:[↑↓▲▼*!]|hh?|ll?|hi|lo|high|low|critical|abnormal|normal|偏?[高低]|危急值?){1,3}[)\]]?"
@@ -30,7 +30,8 @@ _RESULT = re.compile(
     (?P<bound><=?|>=?|=<|=>|[≤≥≦≧])? \s*+
     (?P<temperature>(?=\d+[.,]\d|[34]\d\ ?c|(?:9|10)\d\ ?f))?  # 4C and 12 F may be beds.
     (?P<number>[-+\u2212]?[.,]?\d(?:[\d.,'\u2019]|\ (?=\d))*+(?:e[-+]?\d+)?) \s*+
-    (?:(?P<inner_flag>{_FLAG}\s)? (?P<unit>{_UNIT}) (?:e?s)? (?![a-z]))? \s*+  # The L of mL is no flag.
+    # The L of mL is no flag.
+    (?:(?P<inner_flag>{_FLAG}\s)? (?P<unit>{_UNIT}) (?:e?s)? (?!(?<=[mdfu\u03bc])l))? \s*+
     (?P<flag>{_FLAG}|\([an]\)|(?<=\s)[an])?
     """,
     re.VERBOSE | re.IGNORECASE,
