@@ -16,3 +16,6 @@ columns. A DATE column that 0.3.1 turned into 00:00 is covered by
 
 **Test.** `test_an_append_changes_no_stored_date`, `test_a_dated_label_is_corrected_among_millisecond_times`,
 `test_nanoseconds_and_an_early_value_column_survive_an_append`.
+
+An independent check also saw copies of MIMIC rows whose stored code ends in a space. Stored codes are now compared stripped,
+as imported ones are: `test_a_stored_code_with_a_trailing_space_is_corrected`.

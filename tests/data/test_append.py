@@ -421,3 +421,16 @@ def test_milliliters_are_not_appended_to_stored_liters(append_rows, directory, t
     (tmp_path / "mapping.csv").write_text("local_code,unit,code,factor\nURINE,,URINE,1000\nURINE,mL,URINE,1")
     append_rows("2,,URINE,500 mL", mapping_path=tmp_path / "mapping.csv")
     assert MedsReader(directory).read_events()["numeric_value"].to_list() == [1500, 500]
+
+
+def test_a_stored_code_with_a_trailing_space_is_corrected(append_rows, directory):
+    columns = {"subject_id": [1], "time": [datetime(2024, 1, 1, 8)], "code": ["K "], "numeric_value": [50.0]}
+    write_stored_table(directory / "data/0.parquet", pa.timestamp("us"), **columns)
+    append_rows("1,2024-01-01 08:00,K ,5")
+    assert read_values(directory) == [(1, 5)]
+
+
+def test_added_results_of_one_date_do_not_replace_each_other(append_rows, directory):
+    for value in (4, 5, 5):
+        append_rows(f"1,2024-01-01,K,{value}", dated_results="add")
+    assert read_values(directory) == [(1, 4), (1, 5)]

@@ -84,6 +84,7 @@ def test_different_results_give_different_features(tmp_path, cells):
             "",
             [(0, "X", None), (1, "X", None)],
         ),
+        (["a" * 128, "a" * 129], "", [(0, "X", None), (1, "X", None), (0, "X//" + "A" * 128, None)]),
         (["yes", "no", "None"], "", [(0, "X", 1), (1, "X", 0), (2, "X", None)]),
         (["97.5 F", "104F", "99 deg F"], "", [(0, "X", 97.5), (1, "X", 104), (2, "X", 99)]),
         (["4C", "12F"], "X,\nX//4C,BED", [(0, "BED", None)]),

@@ -182,4 +182,6 @@ def convert_stored_rows(stored: pl.DataFrame, schema: pl.Schema) -> pl.DataFrame
     """Give the columns of `schema` the types of imported rows."""
     if names := [name for name in VALUE_COLUMNS if name in stored]:
         stored = stored.with_columns(numeric_value=pl.coalesce(pl.col(names).cast(pl.Float32)))
-    return stored.cast(schema)
+    stored = stored.cast(schema)
+    # The import strips its cells, and another tool may not have.
+    return stored.with_columns(pl.col(name).str.strip_chars() for name in schema if name == "code")
