@@ -12,6 +12,7 @@ from mtfed.admin import client as client_module
 from mtfed.admin import rotation
 from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import AdminDirectory
+from mtfed.admin.invitations import write_invitations
 from mtfed.protocol import admin_api, listings
 from mtfed.protocol.base import encode
 from mtfed.protocol.endpoint import PROTOCOL_HEADER, Empty
@@ -164,3 +165,18 @@ async def test_a_request_that_began_before_a_rotation_of_the_token_is_refused(st
         ) as response,
     ):
         assert response.status == 401
+
+
+async def test_an_invitation_that_cannot_be_saved_is_reported_as_made(start_cluster, tmp_path):
+    cluster = await start_cluster()
+    path = tmp_path / "output" / "a.invitation.json"
+    invite_site = cluster.admin.invite_site
+
+    async def invite_and_remove_directory(site_id):
+        path.parent.rmdir()
+        path.parent.touch()
+        return await invite_site(site_id)
+
+    cluster.admin.invite_site = invite_and_remove_directory
+    with pytest.raises(UnavailableError, match="a is invited, and an earlier invitation of it is void"):
+        await write_invitations(cluster.admin, {"a": path})

@@ -7,13 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import select_members
-from mtfed.coordinator.api.site_status import list_site_statuses
+from mtfed.coordinator.api.site_status import describe_missing_key_holders, describe_stall, list_site_statuses
 from mtfed.coordinator.api.task_status import describe_task
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
-from mtfed.protocol.settings import SiteSettings
-from mtfed.protocol.site_api import Caller, Phase
+from mtfed.protocol.settings import Settings, SiteSettings
+from mtfed.protocol.site_api import Caller, DeclineReason, Phase
 from mtfed.storage.records import SiteRecord
-from tests.aggregation.federation import Federation
+from tests.aggregation.federation import TASKS, Federation
 
 NOW = 1000.0
 SITE = SiteRecord(public_key=bytes(32), label_counts={"rare": 50}, masked_only_tasks=("rare",))
@@ -87,3 +87,23 @@ def test_an_excluded_site_is_absent_since_it_stopped():
 def test_no_site_is_called_absent_just_after_a_restart_of_every_replica():
     sites, task = describe_federation(SITES, outage_ended_at=NOW - 5)
     assert {site.outcome for site in sites} == {"unknown"} and task.advice is None
+
+
+def test_the_advice_to_add_a_site_includes_recomputing_the_quorum():
+    _, task = describe_federation(SITES | dict.fromkeys("abc", replace(SITE, is_revoked=True)))
+    assert "allows the task and then apply federation.toml" in task.advice
+
+
+def test_a_stall_under_a_fixed_quorum_does_not_advise_exclude_absent():
+    sites, _ = describe_federation(SITES, absent_sites="a")
+    plan = Federation(
+        Settings(tasks=TASKS, encoder_quorum=6), dict.fromkeys(SITES, SITE.label_counts)
+    ).plan_round()
+    alert = describe_stall(sites, plan, 0, None)
+    assert "lower `encoder_quorum`" in alert and "exclude-absent" not in alert
+
+
+def test_a_stall_says_that_running_sites_decline():
+    sites, _ = describe_federation(SITES)
+    sites = [replace(site, outcome="declined", decline_reason=DeclineReason.TRAINING_ERROR) for site in sites]
+    assert "Running sites decline (training_error)" in describe_missing_key_holders(sites)

@@ -98,8 +98,8 @@ def test_links_training_times_and_site_names_apply(small_cohort, tmp_path):
     assert report["sync_seconds"]["sample_count"] == 4
 
 
-def test_sites_with_too_few_subjects_do_not_stop_the_others(tmp_path):
-    for index, subject_count in enumerate([300, 300, 10, 10, 10]):
+def simulate_with_three_small_sites(tmp_path, *, large_site_count):
+    for index, subject_count in enumerate([300] * large_site_count + [10, 10, 10]):
         tasks = ["mortality"] if subject_count > 10 else ["mortality", "sepsis"]
         write_dataset(tmp_path / "sites" / f"site-{index}", tasks=tasks, subject_count=subject_count)
     write_dataset(tmp_path / "test")
@@ -107,16 +107,20 @@ def test_sites_with_too_few_subjects_do_not_stop_the_others(tmp_path):
     # The round outlasts the interval at which the simulator looks for failing sites.
     text = "replica_count = 1\nround_count = 1\nsites = [{ training_seconds = 6 }]"
     text += "\npolicy.class_minimum_scope = 'site'"  # Otherwise the small sites train under masks.
-    result = run_command(
-        COMMAND,
-        "simulate",
-        write_scenario(tmp_path, tmp_path, text),
-        "--output-directory",
-        tmp_path / "output",
-    )
+    path = write_scenario(tmp_path, tmp_path, text)
+    return run_command(COMMAND, "simulate", path, "--output-directory", tmp_path / "output")
+
+
+def test_a_masked_run_with_two_members_ends_with_its_cause(tmp_path):
+    result = simulate_with_three_small_sites(tmp_path, large_site_count=2)
+    assert (result.returncode, "key holders of a masked round is 3" in result.stderr) == (1, True)
+
+
+def test_sites_with_too_few_subjects_do_not_stop_the_others(tmp_path):
+    result = simulate_with_three_small_sites(tmp_path, large_site_count=3)
     assert result.returncode == 0, result.stderr
     report = read_report(tmp_path / "output")
-    assert report["acknowledged_update_count"] == 2
+    assert report["acknowledged_update_count"] == 3
     advice = report["tasks"]["sepsis"]["advice"]
     assert advice in result.stderr and "minimum_subject_count" in advice and "quorum" not in advice
 

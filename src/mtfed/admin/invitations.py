@@ -7,7 +7,7 @@ import msgspec
 
 from mtfed.admin.client import AdminClient, validate_new_name
 from mtfed.protocol.base import format_json
-from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.errors import ConfigurationError, StorageError
 from mtfed.protocol.site_api import Invitation
 from mtfed.storage.files import create_directory, write_atomically
 from mtfed.storage.seed import get_sites
@@ -57,7 +57,13 @@ async def write_invitations(client: AdminClient, paths: Mapping[str, Path]) -> N
             )
         create_directory(path.parent)
     for index, (site_id, path) in enumerate(paths.items()):
-        write_atomically(path, format_json(await client.invite_site(site_id)))
+        try:
+            write_atomically(path, format_json(await client.invite_site(site_id)))
+        except StorageError as error:  # Every write follows the cluster's change.
+            raise StorageError(
+                f"{site_id} is invited, and an earlier invitation of it is void, but the new one was not "
+                f"saved; invite it again. Cause: {error}"
+            ) from error
         client.report_progress("Inviting", index + 1, len(paths))
 
 

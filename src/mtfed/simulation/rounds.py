@@ -29,12 +29,17 @@ _PERMANENT_DECLINE_REASONS = (
 
 async def check_membership(cluster: LocalCluster, settings: Settings) -> None:
     """Raise `SimulationError` if too few sites are enrolled for any round to commit."""
-    member_count = sum(bool(site.label_counts) for site in (await cluster.admin.get_status()).sites)
-    for name in ("minimum_site_count", "encoder_quorum"):
-        if member_count < (getattr(settings, name) or 0):
+    status = await cluster.admin.get_status()
+    member_count = sum(bool(site.label_counts) for site in status.sites)
+    for name, minimum in (
+        ("minimum_site_count", settings.minimum_site_count),
+        ("encoder_quorum", settings.encoder_quorum or 0),
+        ("the number of key holders of a masked round", status.required_site_count),
+    ):
+        if member_count < minimum:
             raise SimulationError(
                 f"{member_count} sites have enough labels for a task of the federation "
-                f"({', '.join(settings.tasks)}), but {name} is {getattr(settings, name)}"
+                f"({', '.join(settings.tasks)}), but {name} is {minimum}"
             )
 
 

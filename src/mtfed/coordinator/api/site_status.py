@@ -111,12 +111,16 @@ def describe_stall(
 ) -> str | None:
     """Return an alert if the round of `plan`, or another one with the same members, cannot be committed."""
     if plan is not None:
-        missing = [site.site_id for site in sites if site.site_id in plan.members and not site.is_available]
+        missing = [site for site in sites if site.site_id in plan.members and not site.is_available]
         if (count := len(plan.members) - len(missing)) < plan.quorums.encoder:
+            remedy = "To continue without them, run `mtfed admin exclude-absent`"
+            if plan.settings.encoder_quorum is not None:
+                remedy = (
+                    "To continue with fewer, lower `encoder_quorum` in federation.toml and apply the file"
+                )
             return (
                 f"training is stalled: {count} of {len(plan.members)} sites take part, but the encoder "
-                f"quorum is {plan.quorums.encoder}. Missing: {format_names(missing)}. "
-                "To continue without them, run `mtfed admin exclude-absent`"
+                f"quorum is {plan.quorums.encoder}. {_describe_missing_sites(missing)}{remedy}"
             )
     if refused_round_count >= _STALLING_REFUSAL_COUNT:
         return f"training is stalled: the last {refused_round_count} rounds were refused ({refusal_reason})"
@@ -124,16 +128,23 @@ def describe_stall(
 
 
 def describe_missing_key_holders(sites: Sequence[SiteStatus]) -> str | None:
-    """Return an alert if too few members are running for a masked round to open. No command helps then."""
-    missing = [site.site_id for site in sites if site.label_counts and not site.is_available]
+    """Return an alert if too few members take part for a masked round to open."""
+    missing = [site for site in sites if site.label_counts and not site.is_available]
     count = sum(bool(site.label_counts) for site in sites) - len(missing)
     if count >= KEY_HOLDER_COUNT:
         return None
     return (
         f"training is stalled: {count} sites take part, but a masked round needs {KEY_HOLDER_COUNT} key "
-        f"holders. {f'Missing: {format_names(missing)}. ' if missing else ''}"
-        f"Training continues once {KEY_HOLDER_COUNT} sites that have a task are running"
+        f"holders. {_describe_missing_sites(missing)}"
+        f"Training continues once {KEY_HOLDER_COUNT} sites that have a task take part"
     )
+
+
+def _describe_missing_sites(sites: Sequence[SiteStatus]) -> str:
+    text = f"Missing: {format_names([site.site_id for site in sites])}. " if sites else ""
+    if reasons := sorted({str(site.decline_reason) for site in sites if site.outcome == "declined"}):
+        text += f"Running sites decline ({', '.join(reasons)}); check their logs and the settings. "
+    return text
 
 
 def list_encoder_alerts(manifest: Manifest) -> list[str]:

@@ -118,7 +118,10 @@ def _describe_remedies(
     task: str, settings: Settings, missing_sites: Sequence[MissingSite], *, member_count: int, quorum: int
 ) -> str:
     """Return advice for a task with fewer members than its quorum. Without any, no quorum can be met."""
-    remedies = [f"add a site that has `labels/{task}` and whose policy allows the task"]
+    addition = f"add a site that has `labels/{task}` and whose policy allows the task"
+    if settings.tasks[task].quorum is None and member_count >= MINIMUM_HEAD_QUORUM:
+        addition += " and then apply federation.toml"  # Until then the lost sites count beside it.
+    remedies = [addition]
     remedies += sorted({_REMEDIES[site.reason] for site in missing_sites if site.reason in _REMEDIES})
     if any(site.reason.endswith(_EXCLUDED) for site in missing_sites):
         remedies.insert(0, "contact the excluded sites, each of which rejoins by itself")
