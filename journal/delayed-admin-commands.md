@@ -17,7 +17,7 @@ index. After any error the client fills the index itself, which also tells it wh
 | Request IDs without an index | Not built. They stop a second execution, but not a first one after the command has failed |
 | An expiry time | Not built. Safety must not rest on a clock |
 
-**What remains.** If no majority answers, or the command is killed, it cannot learn its outcome or cancel itself. The error says so, and the next change of any kind cancels it.
+**What remains.** If no majority answers, or the command is killed, it cannot learn its outcome or cancel itself. The error says so, and the next change of any kind cancels it. `invite` saves its file after the change, and says so if that fails.
 
 **Cost.** One more request for a client's first change, and one small key per change. Changes are sequential, so inviting a site takes a round trip and a commit. The administration tools of 0.3.1 cannot change a newer cluster.
 

@@ -21,4 +21,14 @@ A timeout on each local write was not built. It would cover only the calls that 
 
 **What remains.** A hung disk halts the rounds, or costs them that replica's sites, for its first 30 s.
 
+**Not reproduced**, with real processes on a machine at a load of about 100:
+
+| Earlier observation | Attempt |
+|---|---|
+| Replicas serve only 7 to 16 s after a partition heals | All three links cut for 15 s, three times: 1.1 to 1.5 s |
+| A rejoin waits for a peer that froze | One of five replicas paused 0.5 s after an emptied one started: it rejoined in 22 s, with the peer still paused. Pauses after 1.5 and 3 s came too late to matter. None aimed at the moment after a handshake |
+| Sites miss a round while the leader's disk is full | 12 sites, two such faults of 20 s: all 10 rounds had all 12. The observation had 40 sites |
+
+The overload of replicas at 2,000 running sites was not tried again.
+
 **Cost.** An idle replica sends each peer a report every 3 s. **Tests.** `tests/coordinator/test_faulty_leader.py`.

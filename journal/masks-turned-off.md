@@ -18,4 +18,4 @@ A stored flag "has been masked" was not built. It misses a federation that has i
 with three revoked invitations. `mtfed status` says so, and no longer advises `exclude-absent` then.
 
 **Tests.** `tests/cluster/test_masking_continuity.py`, whose five cases fail on 0.3.1. `test_one_command_continues_after_most_sites_have_left` had relied on two of five sites
-training without masks, and now has three of seven.
+training without masks, and now has three of seven. So had `test_sites_with_too_few_subjects_do_not_stop_the_others`, which then hung: `mtfed simulate` now ends such a run with its cause, and the test has a third member.

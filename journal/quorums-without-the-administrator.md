@@ -19,4 +19,7 @@ Losses that 0.3.1 stored have no generation, so they can keep the stored quorum 
 
 **What remains.** With losses that 0.3.1 stored, a withdrawal that is later undone can leave the quorum one step lower. No site is known to have a task that was never in the federation, so its first quorum follows the sites that have registered it. A site of 0.3.1 gives no reason for `allowed_tasks`, and counts until the next `apply`.
 
+A new site raises the quorum while lost sites still count, as it does while they are only absent: 4 of 7 and one more need 6, where 0.3.1 kept 5. Bounding the quorum by its highest value would avoid that, but lets a
+withdrawal before the first round after an `apply` lower it for good (by reasoning). The status therefore advises `apply` after adding a site.
+
 **Cost.** One optional field in a site's record, and one exclusion reason. **Tests.** `tests/cluster/test_quorums.py`; its four tests without a restore were run on 0.3.1, and fail there.

@@ -12,6 +12,9 @@
 | After a restart of all replicas, running sites were "absent" | The tables were empty | The outcome `unknown`, for 13 s |
 | A validation round showed "4 updates to the head" | The page did not tell the two kinds of round apart | It says so, and links the version that trained the head |
 | The curve marked the wrong stale versions, and drew .50 at .83 | It marked only versions that have a metric, which stale ones lack, and clamped early values | It marks every sampled version, and omits values outside its range |
+| A stall advised `exclude-absent` under a fixed `encoder_quorum`, and took declining sites for stopped ones (found by a second test) | The alerts read neither | They name the setting, or the reason for the declines |
+
+**What remains.** A request does not say when it was sent, so a proxy that repeats one of a stopped process can raise the alert about two processes. That has an expected failure.
 
 **Cost.** `status --json` has two more values of `outcome`. **Tests.** `tests/coordinator/test_status_advice.py`, and
 `test_the_page_tells_validation_from_training_and_marks_an_outage_that_lasts`.
