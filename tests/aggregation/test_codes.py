@@ -4,6 +4,7 @@ import dataclasses
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mtfed.aggregation.codes import UPDATE_SIZE
 from mtfed.aggregation.segments import get_segment_formats
@@ -118,13 +119,14 @@ def test_an_overflow_refuses_the_round_and_the_next_one_commits(training):
 @pytest.mark.parametrize("factor", [1, 1000])
 def test_the_range_widens_until_the_sum_fits(factor):
     federation = create_large_federation()
+    federation.settings = replace(federation.settings, aggregation=AggregationSettings(clip_factor=100))
     for _ in range(6):
         commit_delta(federation, 0.1 / factor)
     retry_rms, errors = (), []
     while not errors:
         assert max(retry_rms, default=0) < 100
         try:
-            errors.append(commit_delta(federation, 1, retry_rms=retry_rms))
+            errors.append(commit_delta(federation, 10, retry_rms=retry_rms))
         except RoundRefusedError as error:
             assert error.retry_rms[0] > max(retry_rms[:1], default=0)
             retry_rms = error.retry_rms
