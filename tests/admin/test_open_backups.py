@@ -1,0 +1,72 @@
+"""Open bugs in auditing and restoring a backup."""
+
+import contextlib
+
+import pytest
+
+from mtfed.admin.directory import AdminDirectory, get_pending_path
+from mtfed.protocol.errors import ConfigurationError, RequestError
+from tests.admin.commands import run_command
+from tests.admin.test_site_keys import restore_backup
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a new invitation invalidates the site's enrollment proof"
+)
+async def test_a_repeated_list_of_invitations_after_a_restore_costs_no_key(
+    start_cluster, small_cohort, tmp_path, monkeypatch
+):
+    cluster = await start_cluster()
+    monkeypatch.setenv("MTFED_ADMIN_DIRECTORY", str(cluster.admin_directory))
+    (tmp_path / "sites.txt").write_text("alpha\n")
+    invite_command = (
+        "admin",
+        "invite",
+        "--sites-file",
+        tmp_path / "sites.txt",
+        "--output-directory",
+        tmp_path,
+    )
+    state_option = ("--state-directory", tmp_path / "alpha")
+    data_option = ("--data-directory", small_cohort / "sites/site-000")
+    await run_command(*invite_command)
+    await run_command("coordinator", "backup", "--output-directory", tmp_path / "backup")
+    await run_command("site", "enroll", tmp_path / "alpha.invitation.json", *data_option, *state_option)
+    output = ""
+    async with restore_backup(cluster, tmp_path):
+        await run_command(*invite_command)
+        with contextlib.suppress(RequestError):
+            output = await run_command("site", "accept-epoch", 2, *state_option)
+    assert "Accepted epoch 2" in output
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="an explicit --admin-directory without admin.toml is ignored"
+)
+async def test_the_audit_of_a_backup_refuses_a_missing_admin_directory(backup, tmp_path):
+    output = ""
+    with contextlib.suppress(ConfigurationError):
+        output = await run_command(
+            "audit", "--backup", backup.directory, "--admin-directory", tmp_path / "missing"
+        )
+    assert "The audit passed" not in output
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a stale ca.key.new is taken for a pending rotation"
+)
+async def test_a_restore_from_a_copy_that_keeps_deleted_files_trusts_no_retired_authority(
+    start_cluster, tmp_path, monkeypatch
+):
+    cluster = await start_cluster()
+    admin = AdminDirectory(cluster.admin_directory)
+    monkeypatch.setenv("MTFED_ADMIN_DIRECTORY", str(admin.root))
+    await run_command("coordinator", "rotate-authority")
+    retired_key, retired_certificate = admin.ca_key.read_bytes(), admin.ca_certificate.read_bytes()
+    await run_command("coordinator", "rotate-authority")
+    await run_command("coordinator", "backup", "--output-directory", tmp_path / "backup")
+    # `cp -a` leaves this file in a copy that was refreshed during the first rotation.
+    get_pending_path(admin.ca_key).write_bytes(retired_key)
+    async with restore_backup(cluster, tmp_path):
+        trusted_certificates = (tmp_path / "new/replica-1/tls/ca.pem").read_bytes()
+    assert retired_certificate not in trusted_certificates

@@ -1,0 +1,99 @@
+"""Open bugs of the privacy budget after a site's files were lost, outdated or corrupt."""
+
+import contextlib
+import shutil
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from mtfed.protocol import site_api
+from mtfed.protocol.errors import RequestError
+from mtfed.site.activity import read_activity
+from mtfed.site.commands.enrollment import enroll_site
+from mtfed.site.configuration import Policy
+from tests.site.federation import wait_until
+from tests.site.test_privacy import set_policy
+from tests.site.test_privacy_budget import BUDGET, get_budget_status, run_until_version
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
+
+
+async def fail_enrollment(federation, site):
+    """Enroll with an invalid token, which the coordinator refuses."""
+    invitation = replace(await federation.admin.invite_site("alpha"), token=bytes(32))
+    with pytest.raises(RequestError):
+        await enroll_site(
+            invitation,
+            state_directory=site.directory,
+            data_directory=federation.directory / "alpha-data",
+            network=federation.network,
+        )
+
+
+@mark_open_bug("only `site enroll` compares the spent total with the policy")
+async def test_an_outdated_state_directory_does_not_end_a_budget(start_federation, tmp_path):
+    federation = await start_federation()
+    site = await federation.enroll_site()
+    outdated_directory = shutil.copytree(site.directory, tmp_path / "outdated")
+    set_policy(site, privacy_budget=BUDGET)
+    await run_until_version(federation, site, 1)
+    shutil.rmtree(site.directory)
+    shutil.copytree(outdated_directory, site.directory)
+    federation.proxy.exchanges.clear()
+    federation.start_site(site)
+
+    def list_registrations():
+        return federation.proxy.select_exchanges(site_api.REGISTER_TASKS.path)
+
+    await wait_until(lambda: read_activity(site).blocking_error or list_registrations())
+    assert not list_registrations()
+
+
+@mark_open_bug("a refused enrollment leaves a site.toml without a budget, which a running site reads")
+async def test_a_refused_enrollment_does_not_end_a_budget(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
+    await run_until_version(federation, site, 1)
+    site.configuration_path.unlink()
+    shutil.rmtree(site.identity_path.parent)
+    await fail_enrollment(federation, site)
+    assert not site.configuration_path.exists() or site.read_configuration().policy.requires_privacy_budget
+
+
+@mark_open_bug("a repeated enrollment keeps the requires_privacy_budget of the failed one")
+async def test_a_failed_enrollment_requires_no_budget_of_a_site_that_had_none(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site()
+    site.configuration_path.unlink()
+    await fail_enrollment(federation, site)
+    await federation.enroll_site()
+    assert not site.read_configuration().policy.requires_privacy_budget
+
+
+@mark_open_bug("the totals in the egress log have no checksum")
+@pytest.mark.parametrize("corrupt_text", [b'"rpent_cost":0', b'"spent_cost":1'], ids=["name", "value"])
+async def test_a_flipped_bit_in_the_egress_log_does_not_change_the_total(start_federation, corrupt_text):
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
+    await run_until_version(federation, site, 1)
+    expected, actual = await get_budget_status(site), None
+    path = site.directory / "egress.jsonl"
+    path.write_bytes(path.read_bytes().replace(b'"spent_cost":0', corrupt_text, 1))
+    with contextlib.suppress(msgspec.ValidationError):
+        actual = await get_budget_status(site)
+    assert actual == expected
+
+
+@mark_open_bug("the ledger of the enrollment overrides the coordinator's record of exact counts")
+async def test_an_outdated_state_directory_does_not_deny_exact_releases(start_federation, tmp_path):
+    federation = await start_federation()
+    site = await federation.enroll_site()
+    outdated_directory = shutil.copytree(site.directory, tmp_path / "outdated")
+    await run_until_version(federation, site, 1)
+    shutil.rmtree(site.directory)
+    shutil.copytree(outdated_directory, site.directory)
+    set_policy(site, privacy_budget=BUDGET)
+    assert (await get_budget_status(site)).has_uncovered_releases
