@@ -58,6 +58,13 @@ def test_lenders_are_related_with_either_sign_and_have_many_more_labels():
     assert select_lending_tasks("scarce", affinity, counts) == ("negative", "related")
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a lender needs twice the borrower's events")
+def test_two_related_tasks_of_one_size_lend_each_other_strength():
+    affinity = {"a": {"a": 1, "b": 0.9}, "b": {"a": 0.9, "b": 1}}
+    lenders = [select_lending_tasks(task, affinity, {"a": 300, "b": 300}) for task in affinity]
+    assert lenders == [("b",), ("a",)]
+
+
 def test_a_declared_relation_is_the_first_affinity_and_lends_once_the_lender_is_fitted():
     federation = Federation(declare_relation(-0.8))
     assert federation.plan_round().learning_state.affinity == {
