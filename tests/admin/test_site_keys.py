@@ -1,7 +1,9 @@
 """Inviting sites, and what a restore does to their keys."""
 
+import asyncio
 import contextlib
 import shutil
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -117,6 +119,16 @@ async def test_a_restore_keeps_a_replaced_key_invalid_and_readmits_its_successor
         states = {site.site_id: site.state for site in (await cluster.admin.get_status()).sites}
         assert states.pop("dismissed") == "revoked"
         assert states == dict.fromkeys((*site_ids, "unchanged", "added"), "enrolled")
+
+
+async def test_an_invitation_that_cannot_be_written_voids_no_earlier_one(cluster, enroll_site, tmp_path):
+    await run_command("admin", "invite", "alpha", "--output-directory", tmp_path)
+    command = (sys.executable, "-m", "mtfed", "admin", "invite", "alpha", "--output-directory", tmp_path)
+    process = await asyncio.create_subprocess_exec(
+        "sh", "-c", 'ulimit -f 0; exec "$@"', "sh", *command, stderr=asyncio.subprocess.PIPE
+    )
+    assert b"cannot write" in (await process.communicate())[1]
+    await enroll_site(tmp_path / "alpha.invitation.json", "alpha")
 
 
 @contextlib.asynccontextmanager

@@ -170,13 +170,12 @@ async def test_a_request_that_began_before_a_rotation_of_the_token_is_refused(st
 async def test_an_invitation_that_cannot_be_saved_is_reported_as_made(start_cluster, tmp_path):
     cluster = await start_cluster()
     path = tmp_path / "output" / "a.invitation.json"
-    invite_site = cluster.admin.invite_site
+    register_invitation = cluster.admin.register_invitation
 
-    async def invite_and_remove_directory(site_id):
-        path.parent.rmdir()
-        path.parent.touch()
-        return await invite_site(site_id)
+    async def register_and_block_path(invitation):
+        await register_invitation(invitation)
+        path.mkdir()
 
-    cluster.admin.invite_site = invite_and_remove_directory
+    cluster.admin.register_invitation = register_and_block_path
     with pytest.raises(UnavailableError, match="a is invited, and an earlier invitation of it is void"):
         await write_invitations(cluster.admin, {"a": path})

@@ -73,24 +73,29 @@ class AdminClient(Archive):
         return await self.call_endpoint(admin_api.GET_STATUS, Empty())
 
     async def invite_site(self, site_id: str) -> Invitation:
-        """Register a one-time token for `site_id`. Only the token's hash reaches the cluster."""
-        token = secrets.token_bytes(32)
-        token_hash = hash_bytes(token)
-        request = admin_api.InviteRequest(
-            site_id=validate_new_name("site ID", site_id), token_hash=token_hash
+        invitation = self.create_invitation(site_id)
+        await self.register_invitation(invitation)
+        return invitation
+
+    def create_invitation(self, site_id: str) -> Invitation:
+        """Return an invitation with a new one-time token, which is not valid until it is registered."""
+        return Invitation(
+            federation_id=self.configuration.federation_id,
+            definition_hash=self.definition_hash,
+            site_id=validate_new_name("site ID", site_id),
+            token=secrets.token_bytes(32),
+            urls=self._advertised_urls,
+            ca_certificate=self._directory.ca_certificate.read_text(encoding="ascii"),
         )
+
+    async def register_invitation(self, invitation: Invitation) -> None:
+        """Replace the site's unused invitation. Only the token's hash reaches the cluster."""
+        site_id, token_hash = invitation.site_id, hash_bytes(invitation.token)
+        request = admin_api.InviteRequest(site_id=site_id, token_hash=token_hash)
         round_number = (await self.execute_command(admin_api.INVITE, request)).last_round_number
         record_invitation(
             self._directory,
             IssuedInvitation(site_id=site_id, round_number=round_number, token_hash=token_hash),
-        )
-        return Invitation(
-            federation_id=self.configuration.federation_id,
-            definition_hash=self.definition_hash,
-            site_id=site_id,
-            token=token,
-            urls=self._advertised_urls,
-            ca_certificate=self._directory.ca_certificate.read_text(encoding="ascii"),
         )
 
     async def void_invitation(self, site_id: str) -> None:

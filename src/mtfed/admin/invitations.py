@@ -1,5 +1,6 @@
 """Writing the invitation files of one or many sites."""
 
+import secrets
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from mtfed.admin.client import AdminClient, validate_new_name
 from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import ConfigurationError, StorageError
 from mtfed.protocol.site_api import Invitation
-from mtfed.storage.files import create_directory, write_atomically
+from mtfed.storage.files import create_directory, replace_durably, write_atomically
 from mtfed.storage.seed import get_sites
 
 _COLUMN_SEPARATORS = frozenset(',;\t"')
@@ -57,13 +58,22 @@ async def write_invitations(client: AdminClient, paths: Mapping[str, Path]) -> N
             )
         create_directory(path.parent)
     for index, (site_id, path) in enumerate(paths.items()):
+        # The file is written first, so that a full disk voids no earlier invitation.
+        invitation, staged_path = (
+            client.create_invitation(site_id),
+            path.with_name(f".{secrets.token_hex(8)}.tmp"),
+        )
+        write_atomically(staged_path, format_json(invitation))
         try:
-            write_atomically(path, format_json(await client.invite_site(site_id)))
-        except StorageError as error:  # Every write follows the cluster's change.
+            await client.register_invitation(invitation)
+            replace_durably(staged_path, path)
+        except StorageError as error:  # These writes follow the cluster's change.
             raise StorageError(
                 f"{site_id} is invited, and an earlier invitation of it is void, but the new one was not "
                 f"saved; invite it again. Cause: {error}"
             ) from error
+        finally:
+            staged_path.unlink(missing_ok=True)
         client.report_progress("Inviting", index + 1, len(paths))
 
 
