@@ -10,3 +10,6 @@ rotation, because the definition does not name the authority, so only the defini
 **Cost.** Reading a backup needs `admin/` once the signing key has been rotated.
 
 **Test.** `test_a_backup_cannot_vouch_for_its_own_signing_key`.
+
+**An independent test** mistyped `--admin-directory`, and the audit passed without it. Only the default may now be absent
+(`test_the_audit_of_a_backup_refuses_a_missing_admin_directory`).

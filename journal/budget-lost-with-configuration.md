@@ -1,12 +1,19 @@
 # A privacy budget ended without notice when site.toml was lost
 
-**Found by** an independent test of the fix for [the restarted budget](budget-restart.md). After the manual's steps, the
+**Found by** independent tests of the fix for [the restarted budget](budget-restart.md). After the manual's steps, the
 site sent exact counts and updates.
 
-**Cause.** `enroll` writes a new site.toml, which has no budget. The first fix inferred that from a new ledger, and so
-missed a lost site.toml beside an intact ledger, a copied ledger, and a site that had once run without a budget.
+**Cause.** A site.toml without a budget meant consent to send without one, although `enroll` writes such a file, and an
+old copy of the state directory can have one.
 
-**Fix.** Enrollment knows that it is writing a new file. If any copy of the total is above zero, it sets
-`requires_privacy_budget`, and the site sends nothing until its operator sets a budget or removes that key.
+**Fix.** A site with a total above zero, in any copy, needs a budget or `allows_updates_without_budget`. Two narrower
+attempts each failed an independent test:
 
-**Test.** `test_a_budget_that_is_lost_with_site_toml_does_not_end_silently`.
+| Attempt | Missed |
+|---|---|
+| Infer the loss from a new ledger | A lost site.toml beside an intact ledger, a copied ledger, and a site that had once run without a budget |
+| `enroll` writes a key that requires a budget | An old copy of the directory, and a refused enrollment. A failed one also blocked a site that never had a budget |
+
+**Cost.** A site that has ended its budget on purpose needs the key after the upgrade.
+
+**Test.** `test_a_budget_that_is_lost_with_site_toml_does_not_end_silently`, and `tests/site/test_budget_recovery.py`.

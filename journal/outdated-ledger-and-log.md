@@ -16,3 +16,7 @@ records whether it ran in the lost interval, so the status now says that its rec
 
 **Test.** `test_the_log_shows_the_exact_releases_that_an_outdated_ledger_lacks` and
 `test_the_log_repairs_an_outdated_ledger_after_a_restore`.
+
+**A second independent test** flipped one bit of a logged total, which crashed the site or spent its budget for good. A total now
+counts only if two lines have it. The test also put back a whole state directory, after which the status denied exact counts.
+Label counts at the coordinator without any total now show them. `tests/site/test_budget_recovery.py` has both.

@@ -14,3 +14,7 @@ meanwhile.
 **Cost.** Replacing many keys needs the sites as arguments.
 
 **Test.** `test_a_longer_list_of_sites_costs_no_enrolled_site_its_key`.
+
+**An independent test** repeated the list after a restore, which invalidated the proof of a site that had enrolled since the
+backup. The proof is now checked against the invitation that the restore took for used
+(`test_a_repeated_list_of_invitations_after_a_restore_costs_no_key`).

@@ -201,8 +201,7 @@ async def test_a_backup_cannot_vouch_for_its_own_signing_key(backup, tmp_path, h
     source = (
         "--backup",
         backup.directory,
-        "--admin-directory",
-        backup.admin_directory if has_admin_directory else tmp_path,
+        *("--admin-directory", backup.admin_directory) * has_admin_directory,
     )
     for command in (("audit",), ("export", "--snapshot", tmp_path / "snapshot")):
         with pytest.raises(MtfedError, match="certificate authority"):

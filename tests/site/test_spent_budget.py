@@ -107,7 +107,7 @@ async def test_a_budget_that_is_lost_with_site_toml_does_not_end_silently(start_
     )
     assert not federation.proxy.select_exchanges(site_api.REGISTER_TASKS.path)
     assert "had a privacy budget" in (await get_site_status(site.directory)).blocking_error
-    set_policy(site, requires_privacy_budget=False)
+    set_policy(site, allows_updates_without_budget=True)
     await wait_until(lambda: federation.proxy.select_exchanges(site_api.REGISTER_TASKS.path))
 
 

@@ -103,13 +103,7 @@ def finish_published_rotation(admin: AdminDirectory, chain: TrustChain, *, is_dr
     """Put the secrets of `chain` in force in `admin`, for a cluster that was lost during their rotation."""
     if (record := chain.latest) is None:
         return
-    tests: dict[Path, Callable[[bytes], bool]] = {
-        admin.token: lambda secret: record.admin_token_hash in (None, _hash_token(secret)),
-        admin.signing_key: lambda secret: record.public_key == _derive_public_key(secret),
-        admin.ca_key: lambda secret: (
-            record.ca_certificate.encode() == CertificateAuthority.parse_pem(secret).serialize_certificate()
-        ),
-    }
+    tests = _create_secret_tests(admin, record)
     outdated_paths = [path for path, is_in_force in tests.items() if not is_in_force(path.read_bytes())]
     for path in outdated_paths:
         if not (get_pending_path(path).exists() and tests[path](get_pending_path(path).read_bytes())):
@@ -126,6 +120,24 @@ def finish_published_rotation(admin: AdminDirectory, chain: TrustChain, *, is_dr
             _install_pending_authority(admin, record.ca_certificate.encode())
         else:
             replace_durably(get_pending_path(path), path)
+    # A copy that was refreshed during an earlier rotation keeps its pending file, with a retired secret.
+    for earlier in () if is_drill else chain.records:
+        for path, is_in_force in _create_secret_tests(admin, earlier).items():
+            pending_path = get_pending_path(path)
+            is_named = path != admin.token or earlier.admin_token_hash is not None
+            if is_named and pending_path.exists() and is_in_force(pending_path.read_bytes()):
+                pending_path.unlink()
+
+
+def _create_secret_tests(admin: AdminDirectory, record: TrustRecord) -> dict[Path, Callable[[bytes], bool]]:
+    """Return, for the file of each secret, whether given contents are in force under `record`."""
+    return {
+        admin.token: lambda secret: record.admin_token_hash in (None, _hash_token(secret)),
+        admin.signing_key: lambda secret: record.public_key == _derive_public_key(secret),
+        admin.ca_key: lambda secret: (
+            record.ca_certificate.encode() == CertificateAuthority.parse_pem(secret).serialize_certificate()
+        ),
+    }
 
 
 def _install_pending_authority(admin: AdminDirectory, certificate: bytes) -> None:

@@ -61,9 +61,12 @@ async def open_archive(admin_directory: Path, backup_directory: Path | None) -> 
     from mtfed.admin.authentication import authenticate_backup
     from mtfed.admin.backup import open_backup
     from mtfed.admin.client import AdminClient
+    from mtfed.admin.directory import AdminDirectory
 
     if backup_directory is not None:
         archive = open_backup(backup_directory)
+        if admin_directory != DEFAULT_ADMIN_DIRECTORY:
+            AdminDirectory(admin_directory).read_configuration()  # Only the default may be absent.
         await authenticate_backup(archive, admin_directory)
         yield archive
     else:

@@ -195,7 +195,7 @@ async def _start_epoch(
     print_line(f"Epoch {configuration.epoch} continues from version {version}.", style="bold")
     print_line("Stop every replica of the earlier epochs, and never start one again.\n")
     print_start_commands(output_directory, configuration.replicas)
-    print_line(f"\nRepeat each `admin apply`, and each unused invitation, that came after version {version}.")
+    print_line(f"\nRepeat each `admin apply` that came after version {version}, and every unused invitation.")
     print_line(f"The keys that were revoked or replaced with {admin_directory} stay invalid.")
     print_line(
         f"Each site's operator then runs: mtfed site accept-epoch {configuration.epoch} --state-directory DIR"

@@ -27,8 +27,8 @@ class Policy(Struct, frozen=True, kw_only=True):
     privacy_budget: PrivacyBudget | None = None
     """It gives a provable bound on what leaves the site. It is off by default, because it costs accuracy and
     ends the site's training (journal/differential-privacy.md). Set it if the coordinator is not trusted."""
-    requires_privacy_budget: bool = False
-    """Without `privacy_budget` the site then sends nothing. Enrollment sets it after a lost site.toml."""
+    allows_updates_without_budget: bool = False
+    """Whether a site that has spent any privacy budget still takes part once it has none."""
     allows_unmasked_updates: bool = False
     """Whether a site that has been assigned a masked round still answers one without masks."""
 

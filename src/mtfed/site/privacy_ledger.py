@@ -1,6 +1,8 @@
 """The durable record of what a site has spent of its privacy budget, and the only source of its noise."""
 
 import contextlib
+import functools
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
@@ -15,7 +17,7 @@ from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.protocol.site_api import BudgetSpending, FederationResponse
 from mtfed.site.egress_log import read_records
 from mtfed.site.privacy_budget import PrivacyBudget, compute_epsilon
-from mtfed.site.records import RequestRecord, UpdateRecord
+from mtfed.site.records import RequestRecord, ResponseRecord, UpdateRecord
 from mtfed.site.state import SiteState, StateFile, encode_file, read_file, read_recomputable_file
 from mtfed.storage.files import lock_directory, write_atomically
 
@@ -190,11 +192,6 @@ def open_ledger(state: SiteState, budget: PrivacyBudget | None, file: LedgerFile
     return None
 
 
-def has_spent_budget(state: SiteState, federation: FederationResponse) -> bool:
-    record = LedgerFile(state.ledger_path, is_preview=True).record.add_copy(federation.budget_spending)
-    return bool(record.spent_cost or _read_logged_spending(state).spent_cost)
-
-
 def get_budget_status(
     state: SiteState, budget: PrivacyBudget, federation: FederationResponse | None
 ) -> BudgetStatus:
@@ -234,7 +231,11 @@ def _repair_record(
     is_unknown = record.has_uncovered_releases is None and (is_lost or record.is_incomplete)
     record = record.add_copy(logged).add_copy(federation.budget_spending if federation else None)
     # If a site has registered label counts and has spent nothing, it did so without a budget.
-    if is_unknown and federation is not None and federation.has_registered and not record.spent_cost:
+    if (
+        federation
+        and not record.spent_cost
+        and (federation.label_counts or (is_unknown and federation.has_registered))
+    ):
         return replace(record, has_uncovered_releases=True)
     return record
 
@@ -242,20 +243,25 @@ def _repair_record(
 def _read_logged_spending(state: SiteState) -> BudgetSpending:
     """Counts or a piece of an update have left without a budget if their request has an empty total.
 
-    Releases up to 0.3.1 sent no flag, but sent reports before any total only without a budget.
+    A line has no checksum, so a total counts only if two have it: its request, and a retry or the next poll's
+    response. Releases up to 0.3.1 sent no flag, but sent reports before any total only without a budget.
     """
-    spending = BudgetSpending(spent_cost=0.0, has_uncovered_releases=False)
-    has_flag = has_early_reports = has_exact_release = False
+    counts = Counter[BudgetSpending]()
+    has_early_reports = has_exact_release = False
     for entry in read_records(state.directory):
-        if isinstance(entry, RequestRecord) and (message := entry.message) and "budget_spending" in message:
-            if message["budget_spending"] is None:
-                has_exact_release |= entry.path == site_api.UPLOAD.path or bool(message.get("label_counts"))
-                continue
-            logged = msgspec.convert(message["budget_spending"], BudgetSpending)
-            spending = spending.merge_copy(logged)
-            has_flag |= logged.has_uncovered_releases is not None
-        elif isinstance(entry, UpdateRecord) and not spending.spent_cost:
+        if isinstance(entry, UpdateRecord) and not counts:
             reports = entry.reports.values()
             has_early_reports |= any(isinstance(report, dict) and any(report.values()) for report in reports)
+        elif isinstance(entry, RequestRecord | ResponseRecord) and (message := entry.message):
+            if fields := message.get("budget_spending"):
+                with contextlib.suppress(msgspec.ValidationError):
+                    counts[msgspec.convert(fields, BudgetSpending)] += 1
+            elif isinstance(entry, RequestRecord) and "budget_spending" in message:
+                has_exact_release |= entry.path == site_api.UPLOAD.path or bool(message.get("label_counts"))
+    has_flag = any(logged.has_uncovered_releases is not None for logged in counts)
     is_uncovered = has_exact_release or (has_early_reports and not has_flag)
-    return replace(spending, has_uncovered_releases=True) if is_uncovered else spending
+    return functools.reduce(
+        BudgetSpending.merge_copy,
+        (logged for logged, count in counts.items() if count > 1),
+        BudgetSpending(spent_cost=0.0, has_uncovered_releases=is_uncovered),
+    )

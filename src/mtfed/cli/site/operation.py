@@ -64,9 +64,6 @@ def enroll_site(
         print_table(["Task", "Training subjects"], sorted(data.label_counts.items()))
     else:
         print_warning("the policy and the data admit no task; `mtfed site check` says why")
-    policy = state.read_configuration().policy
-    if policy.requires_privacy_budget and policy.privacy_budget is None:
-        print_warning("the site has had a privacy budget, and sends nothing until site.toml has it again")
     for task, explanation in data.admission.explanations.items():
         print_line(f"Task {task} is left out: {explanation}.")
     for task, explanation in data.admission.masked_only_tasks.items():

@@ -54,7 +54,8 @@ async def reinstate_site(
             raise RequestError(ErrorCode.UNAUTHORIZED, f"the key of site {site_id} was replaced or revoked")
         if site.public_key is not None:
             return site
-        token_hash = site.unused_token_hash or site.used_token_hash
+        # An invitation since the restore replaces the key only once it is used, as at any other time.
+        token_hash = site.used_token_hash or site.unused_token_hash
         verify_signature(
             (view.trust.latest or definition).public_key,
             signature=request.enrollment_proof,
@@ -66,8 +67,9 @@ async def reinstate_site(
             ),
             subject=f"the enrollment of site {site_id}, which therefore needs a new invitation,",
         )
+        unused_hash = site.unused_token_hash if site.used_token_hash else None
         return replace(
-            site, public_key=request.public_key, unused_token_hash=None, used_token_hash=token_hash
+            site, public_key=request.public_key, unused_token_hash=unused_hash, used_token_hash=token_hash
         )
 
     await _update_site(view, site_id, register_key)

@@ -20,7 +20,7 @@ from mtfed.protocol.site_api import (
 )
 from mtfed.site.client import connect_site
 from mtfed.site.configuration import NetworkSettings, Policy, ResourceSettings, SiteConfiguration
-from mtfed.site.privacy_ledger import create_ledger, has_spent_budget
+from mtfed.site.privacy_ledger import create_ledger
 from mtfed.site.rounds.training import PermittedData, load_permitted_data
 from mtfed.site.state import (
     AcceptedEpoch,
@@ -67,20 +67,8 @@ async def enroll_site(
     with lock_directory(state.identity_path.parent):
         identity = _create_identity(state, invitation)
         sections = {"policy": policy, "network": network, "resources": resources}
-        is_enrolled = state.definition_path.exists()
-        may_lack_budget = not (is_enrolled and state.configuration_path.exists())
-        if is_enrolled and may_lack_budget:  # A running site reads the new file at once.
-            sections["policy"] = replace(policy or Policy(), requires_privacy_budget=True)
         configuration = _write_configuration(state, data_directory, sections)
         federation = await _register_key(state, invitation, identity)
-        if may_lack_budget:
-            is_required = configuration.policy.privacy_budget is None and has_spent_budget(state, federation)
-            if is_required != configuration.policy.requires_privacy_budget and (is_required or is_enrolled):
-                policy = replace(configuration.policy, requires_privacy_budget=is_required)
-                _save_configuration(state, configuration := replace(configuration, policy=policy))
-        write_atomically(
-            state.definition_path, encode(federation.definition)
-        )  # It marks the site as enrolled.
     definition = federation.get_latest_definition()
     configuration.policy.check_encoder(definition)
     return await asyncio.to_thread(
@@ -136,12 +124,8 @@ def _write_configuration(
     except msgspec.ValidationError as error:
         raise ConfigurationError(f"invalid option: {error}") from error
     if configuration != current:
-        _save_configuration(state, configuration)
+        write_atomically(state.configuration_path, _CONFIGURATION_HEADER + format_toml(configuration))
     return configuration
-
-
-def _save_configuration(state: SiteState, configuration: SiteConfiguration) -> None:
-    write_atomically(state.configuration_path, _CONFIGURATION_HEADER + format_toml(configuration))
 
 
 def _create_identity(state: SiteState, invitation: Invitation) -> Identity:
@@ -184,4 +168,5 @@ async def _register_key(state: SiteState, invitation: Invitation, identity: Iden
         create_ledger(state, federation)
     if read_recomputable_file(state.epoch_path, AcceptedEpoch) is None:
         write_atomically(state.epoch_path, encode_file(AcceptedEpoch(epoch=federation.epoch)))
+    write_atomically(state.definition_path, encode(federation.definition))
     return federation

@@ -299,11 +299,12 @@ class TrainerCache:
         with translate_errors(DeclineReason.POLICY):
             configuration = self._state.read_configuration()
             budget, file = configuration.policy.privacy_budget, self._ledger_file
-            if budget is None and configuration.policy.requires_privacy_budget:
+            is_budget_lost = budget is None and file.read_record().spent_cost
+            if is_budget_lost and not configuration.policy.allows_updates_without_budget:
                 raise DeclineError(
                     DeclineReason.POLICY,
                     "the site has had a privacy budget, but site.toml has none; set privacy_budget again, "
-                    "or remove requires_privacy_budget to continue without one",
+                    "or set allows_updates_without_budget = true under [policy]",
                 )
             has_budget = (
                 not budget or PrivacyLedger(budget, secret_seed=b"", file=file).count_remaining_rounds() > 0

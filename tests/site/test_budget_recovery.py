@@ -1,4 +1,4 @@
-"""Open bugs of the privacy budget after a site's files were lost, outdated or corrupt."""
+"""The privacy budget after a site's files were lost, outdated or corrupt."""
 
 import contextlib
 import shutil
@@ -17,10 +17,6 @@ from tests.site.test_privacy import set_policy
 from tests.site.test_privacy_budget import BUDGET, get_budget_status, run_until_version
 
 
-def mark_open_bug(reason):
-    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
-
-
 async def fail_enrollment(federation, site):
     """Enroll with an invalid token, which the coordinator refuses."""
     invitation = replace(await federation.admin.invite_site("alpha"), token=bytes(32))
@@ -33,7 +29,6 @@ async def fail_enrollment(federation, site):
         )
 
 
-@mark_open_bug("only `site enroll` compares the spent total with the policy")
 async def test_an_outdated_state_directory_does_not_end_a_budget(start_federation, tmp_path):
     federation = await start_federation()
     site = await federation.enroll_site()
@@ -52,7 +47,6 @@ async def test_an_outdated_state_directory_does_not_end_a_budget(start_federatio
     assert not list_registrations()
 
 
-@mark_open_bug("a refused enrollment leaves a site.toml without a budget, which a running site reads")
 async def test_a_refused_enrollment_does_not_end_a_budget(start_federation):
     federation = await start_federation()
     site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
@@ -60,20 +54,21 @@ async def test_a_refused_enrollment_does_not_end_a_budget(start_federation):
     site.configuration_path.unlink()
     shutil.rmtree(site.identity_path.parent)
     await fail_enrollment(federation, site)
-    assert not site.configuration_path.exists() or site.read_configuration().policy.requires_privacy_budget
+    await federation.enroll_site()
+    federation.start_site(site)
+    assert "had a privacy budget" in await wait_until(lambda: read_activity(site).blocking_error)
 
 
-@mark_open_bug("a repeated enrollment keeps the requires_privacy_budget of the failed one")
 async def test_a_failed_enrollment_requires_no_budget_of_a_site_that_had_none(start_federation):
     federation = await start_federation()
     site = await federation.enroll_site()
     site.configuration_path.unlink()
     await fail_enrollment(federation, site)
     await federation.enroll_site()
-    assert not site.read_configuration().policy.requires_privacy_budget
+    await run_until_version(federation, site, 1)
+    assert await federation.list_contributors(1) == ["alpha"]
 
 
-@mark_open_bug("the totals in the egress log have no checksum")
 @pytest.mark.parametrize("corrupt_text", [b'"rpent_cost":0', b'"spent_cost":1'], ids=["name", "value"])
 async def test_a_flipped_bit_in_the_egress_log_does_not_change_the_total(start_federation, corrupt_text):
     federation = await start_federation()
@@ -87,7 +82,6 @@ async def test_a_flipped_bit_in_the_egress_log_does_not_change_the_total(start_f
     assert actual == expected
 
 
-@mark_open_bug("the ledger of the enrollment overrides the coordinator's record of exact counts")
 async def test_an_outdated_state_directory_does_not_deny_exact_releases(start_federation, tmp_path):
     federation = await start_federation()
     site = await federation.enroll_site()

@@ -1,8 +1,6 @@
-"""Open bugs in auditing and restoring a backup."""
+"""The credentials with which a backup is audited and restored."""
 
 import contextlib
-
-import pytest
 
 from mtfed.admin.directory import AdminDirectory, get_pending_path
 from mtfed.protocol.errors import ConfigurationError, RequestError
@@ -10,9 +8,6 @@ from tests.admin.commands import run_command
 from tests.admin.test_site_keys import restore_backup
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a new invitation invalidates the site's enrollment proof"
-)
 async def test_a_repeated_list_of_invitations_after_a_restore_costs_no_key(
     start_cluster, small_cohort, tmp_path, monkeypatch
 ):
@@ -40,9 +35,6 @@ async def test_a_repeated_list_of_invitations_after_a_restore_costs_no_key(
     assert "Accepted epoch 2" in output
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="an explicit --admin-directory without admin.toml is ignored"
-)
 async def test_the_audit_of_a_backup_refuses_a_missing_admin_directory(backup, tmp_path):
     output = ""
     with contextlib.suppress(ConfigurationError):
@@ -52,9 +44,6 @@ async def test_the_audit_of_a_backup_refuses_a_missing_admin_directory(backup, t
     assert "The audit passed" not in output
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a stale ca.key.new is taken for a pending rotation"
-)
 async def test_a_restore_from_a_copy_that_keeps_deleted_files_trusts_no_retired_authority(
     start_cluster, tmp_path, monkeypatch
 ):
