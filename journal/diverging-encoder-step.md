@@ -38,7 +38,9 @@ than a constant. It scales the encoder back to its initial size, clears the head
 
 The first rule needed most heads, and a test of the fix found that divergence often ruins only the regression heads. Any cycle now also starts a single head that is worse than a constant again from its training head.
 
-The size of the weights was rejected as the evidence, because a tensor without decay grows over many cycles, and a healthy model would then be erased. A federation without metrics, or with `initial_weights`, is therefore never restarted.
+The size of the weights was rejected as the evidence, because a tensor without decay grows over many cycles, and a healthy model would then be erased. Tasks without metrics then kept a ruined model, as a further test found. So the upgrade alone also
+restarts a built-in encoder whose stored embedding norm is outside 0.1 to 40: healthy ones measured 0.9 to 15, and diverged ones over 60 or below 0.01. A custom encoder needs metrics, and a federation with
+`initial_weights` is never restarted.
 
 **Gain and cost.** The optimizer state doubles. These runs compare 974f262 with 3ce46de, which also has the fixes of the sample, the bound and the masks. No fix was tuned on their seeds or their synthetic
 cohorts; the natural sites' test set is the one used in tuning.

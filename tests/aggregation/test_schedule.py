@@ -265,6 +265,27 @@ def test_the_last_cycle_of_an_earlier_release_is_followed_by_one_that_trains_eve
     assert federation.finish_cycle() == [CycleReason.RETURN]
 
 
+@pytest.mark.parametrize(
+    ("encoder", "embedding_norm", "reason"),
+    [
+        ("small", 90.0, CycleReason.DIVERGENCE),
+        ("small", 5e-5, CycleReason.DIVERGENCE),
+        ("small", 15.0, CycleReason.START),
+        ("custom:Encoder", 90.0, CycleReason.START),
+    ],
+)
+def test_an_upgrade_finds_a_diverged_builtin_encoder_without_metrics(
+    federation, encoder, embedding_norm, reason
+):
+    state = federation.manifest.learning_state
+    state = replace(state, embedding_norm=embedding_norm, cycle=replace(state.cycle, head_lags=UNSET))
+    base, definition = (
+        replace(federation.manifest, learning_state=state),
+        replace(DEFINITION, encoder=encoder),
+    )
+    assert plan_cycle(definition, base, {}, event_count=10**4, retraining_count=0).reason is reason
+
+
 def test_the_growth_of_a_site_above_the_count_cap_starts_a_cycle():
     label_counts = {site_id: {"common": 100} for site_id in SITE_IDS} | {SITE_IDS[0]: {"common": 1500}}
     federation = ValidatingFederation(label_counts=label_counts)

@@ -9,11 +9,14 @@ import math
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.learning import Cycle, CycleReason, LearningState, TaskState
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.validation import ValidationSummary
 
+_EMBEDDING_NORM_RANGE = (0.1, 40)
+"""Healthy built-in encoders measured 0.9 to 15. Release 0.3.1 measured very long embeddings as short."""
 _DIVERGED_R2 = -1.0
 _DIVERGED_LOG_LOSS = math.log(2)
 """No constant that a head could have learned has a higher one."""
@@ -24,8 +27,18 @@ _LOG_LOSS_NOISE_SCALE = 10
 """A bound on the standard deviation of the noise in a summed log loss, per root of its site count."""
 
 
-def has_diverged(manifest: Manifest) -> bool:
-    """Return whether the validation shows a third of the trained heads to be far worse than a constant."""
+def has_diverged(definition: Definition, manifest: Manifest, reason: CycleReason) -> bool:
+    """Return whether a cycle that starts for `reason` must train the model anew.
+
+    A third of the heads must validate far worse than a constant. After an upgrade, whose reason is `START`,
+    the embeddings' norm of a built-in encoder is also evidence, because a task can lack metrics.
+    """
+    if reason not in (CycleReason.START, CycleReason.REQUEST) or definition.is_pretrained:
+        return False
+    norm, (smallest, largest) = manifest.learning_state.embedding_norm, _EMBEDDING_NORM_RANGE
+    has_known_scale = reason is CycleReason.START and definition.encoder in BUILTIN_ENCODERS
+    if has_known_scale and norm and not smallest < norm < largest:
+        return True
     head_count = sum(bool(head.changed_version) for head in manifest.heads.values())
     return 3 * len(_list_failed_tasks(manifest, _DIVERGED_R2)) >= max(head_count, 1)
 

@@ -90,11 +90,7 @@ def plan_cycle(
             label_counts={task: count for task, count in cycle.label_counts.items() if task in label_counts},
             has_ended=cycle.has_ended or _compute_annealing(age + 1, event_count) < FINAL_ANNEALING,
         )
-    if (
-        reason in (CycleReason.START, CycleReason.REQUEST)
-        and has_diverged(base)
-        and not definition.is_pretrained
-    ):
+    if has_diverged(definition, base, reason):
         reason, peak_rate = CycleReason.DIVERGENCE, 1.0
     return Cycle(
         base_version=base.version,
