@@ -4,12 +4,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from mtfed import codec
+from mtfed.aggregation.limits import compute_delta_limit
 from mtfed.aggregation.planning import create_assignment
 from mtfed.aggregation.ranges import RangeOverflowError
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features import BIN_MASKS, BIN_VALUES, CHANNEL_COUNT, MEAN
 from mtfed.data.schema import write_features
 from mtfed.model.definition import create_definition
+from mtfed.model.training.optimizer import compute_largest_step_sum
 from mtfed.model.training.trainer import LocalRound, LocalTrainer
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import FeatureSpec, Subspace
@@ -109,7 +111,16 @@ def train_rounds(definition, trainer, model, round_count, *, names=tuple(TASKS),
             subspace=plan.code.subspace,
             anchors=anchors or {},
         )
-        result = clip_deltas(definition.layout, assignment, trainer.train_round(inputs), label_counts["site"])
+        largest_rms = compute_delta_limit(assignment) + compute_largest_step_sum(
+            assignment.directive.training
+        )
+        result = clip_deltas(
+            definition.layout,
+            assignment,
+            trainer.train_round(inputs),
+            label_counts["site"],
+            largest_rms=largest_rms,
+        )
         try:
             federation.commit_results(plan, {"site": result})
             retry_rms = ()
