@@ -52,6 +52,7 @@ async def test_a_refused_enrollment_does_not_end_a_budget(start_federation):
     site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
     await run_until_version(federation, site, 1)
     site.configuration_path.unlink()
+    site.policy_copy_path.unlink()
     shutil.rmtree(site.identity_path.parent)
     await fail_enrollment(federation, site)
     await federation.enroll_site()

@@ -9,6 +9,7 @@ import pytest
 from mtfed.protocol.base import encode
 from mtfed.protocol.errors import FormatError, StorageError
 from mtfed.site.commands.enrollment import enroll_site
+from mtfed.site.configuration import Policy
 from mtfed.site.state import AcceptedEpoch, Identity, SiteTrust, read_file
 from mtfed.site.versions.retained import RetainedVersion
 from mtfed.site.versions.store import InstalledVersion, read_installed_version
@@ -16,6 +17,8 @@ from mtfed.storage.blobs import BlobStore
 from mtfed.storage.files import lock_directory
 from tests.site.federation import wait_for_installation, wait_until
 from tests.site.test_export import check_export, wait_for_retention
+from tests.site.test_privacy import set_policy
+from tests.site.test_privacy_budget import run_until_version
 
 
 def flip_bit(path, pattern):
@@ -173,3 +176,19 @@ async def test_a_site_starts_while_its_status_is_read(start_federation):
     federation.start_site(site)
     await federation.wait_for_version(1)
     assert await federation.list_contributors(1) == ["alpha"]
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+async def test_an_enrollment_after_the_loss_of_site_toml_keeps_the_policy(start_federation, is_edited):
+    federation = await start_federation()
+    settings = {"allowed_tasks": ("sepsis",), "reports_metrics": False, "class_minimum_scope": "site"}
+    site = await federation.enroll_site(policy=Policy() if is_edited else Policy(**settings))
+    if is_edited:
+        set_policy(site, **settings)
+        await run_until_version(federation, site, 1)
+    site.configuration_path.unlink()
+    shutil.rmtree(site.identity_path.parent)
+    await federation.enroll_site()
+    assert site.read_configuration().policy == Policy(**settings)
+    await run_until_version(federation, site, 2)
+    assert list((await federation.admin.get_manifest(2)).list_applied_tasks("alpha")) == ["sepsis"]

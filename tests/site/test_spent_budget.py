@@ -95,6 +95,7 @@ async def test_a_budget_that_is_lost_with_site_toml_does_not_end_silently(start_
     set_policy(site, privacy_budget=BUDGET)
     await run_until_version(federation, site, 2)
     shutil.rmtree(site.directory) if lost_part == "directory" else site.configuration_path.unlink()
+    site.policy_copy_path.unlink(missing_ok=True)
     await federation.enroll_site()
     write_labels(federation.directory / "alpha-data", "sepsis", 250)
     federation.proxy.exchanges.clear()

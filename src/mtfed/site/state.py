@@ -15,7 +15,7 @@ from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError, FormatError, VerificationError
 from mtfed.protocol.site_api import Invitation
 from mtfed.protocol.trust import TrustRecord
-from mtfed.site.configuration import SiteConfiguration
+from mtfed.site.configuration import Policy, SiteConfiguration
 from mtfed.storage.files import create_directory, lock_directory, write_atomically
 
 
@@ -92,6 +92,12 @@ class AnnouncedUrls(StateFile, frozen=True, kw_only=True):
     urls: tuple[str, ...]
 
 
+class PolicyCopy(StateFile, frozen=True, kw_only=True):
+    """The policy that was last in force. An enrollment starts from it if site.toml is lost."""
+
+    policy: Policy
+
+
 def encode_file(value: StateFile) -> bytes:
     fields = decode(encode(replace(value, format_version=2)), dict)
     return encode(fields | {"checksum": hash_bytes(encode(fields))})
@@ -124,6 +130,7 @@ class SiteState:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.configuration_path = directory / "site.toml"
+        self.policy_copy_path = directory / "policy.msgpack"
         self.identity_path = directory / "identity" / "identity.msgpack"
         self.definition_path = directory / "identity" / "definition.msgpack"
         self.epoch_path = directory / "identity" / "epoch.msgpack"
@@ -162,6 +169,14 @@ class SiteState:
 
     def read_configuration(self) -> SiteConfiguration:
         return read_toml(self.configuration_path, SiteConfiguration)
+
+    def read_policy_copy(self) -> Policy:
+        copy = read_recomputable_file(self.policy_copy_path, PolicyCopy)
+        return copy.policy if copy else Policy()
+
+    def write_policy_copy(self, policy: Policy) -> None:
+        if policy != self.read_policy_copy():
+            write_atomically(self.policy_copy_path, encode_file(PolicyCopy(policy=policy)))
 
     def read_identity(self) -> Identity:
         return self._read_enrollment_file(self.identity_path, Identity)

@@ -58,7 +58,8 @@ async def enroll_site(
     """Register a new key and fill the feature cache. It can be repeated.
 
     With a new invitation for an enrolled site, it rotates the key. An existing site.toml keeps each
-    setting that is at its default here. The label counts leave when the site first runs.
+    setting that is at its default here, and a lost one its policy. The label counts leave when the site
+    first runs.
     """
     state = SiteState(state_directory)
     if not state_directory.exists():
@@ -112,7 +113,7 @@ def _write_configuration(
         changes["data_directory"] = data_directory
     elif current is None:
         raise ConfigurationError("the first enrollment needs --data-directory")
-    base = current or SiteConfiguration(data_directory=Path())
+    base = current or SiteConfiguration(data_directory=Path(), policy=state.read_policy_copy())
     for name, section in sections.items():
         if section is not None:
             defaults = asdict(type(section)())
@@ -125,6 +126,7 @@ def _write_configuration(
         raise ConfigurationError(f"invalid option: {error}") from error
     if configuration != current:
         write_atomically(state.configuration_path, _CONFIGURATION_HEADER + format_toml(configuration))
+    state.write_policy_copy(configuration.policy)
     return configuration
 
 

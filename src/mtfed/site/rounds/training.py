@@ -298,6 +298,8 @@ class TrainerCache:
         """Return the current trainer, or raise `DeclineError`. Blocks."""
         with translate_errors(DeclineReason.POLICY):
             configuration = self._state.read_configuration()
+            with contextlib.suppress(StorageError):  # The next call tries again.
+                self._state.write_policy_copy(configuration.policy)
             budget, file = configuration.policy.privacy_budget, self._ledger_file
             is_budget_lost = budget is None and file.read_record().spent_cost
             if is_budget_lost and not configuration.policy.allows_updates_without_budget:
