@@ -16,6 +16,8 @@ readings, so no rule is right for both. Where a refusal would hit ordinary valid
 | A few calciums of 1.2 among 8.5 | Entry errors, clipped | Ionized calcium | Two codes |
 | Labels of 3 times the task's mean | Longer stays | Another unit | `unit.txt` |
 | Half of the schema is absent, and there are other codes | Other tests | Opaque local names | The mapping |
+| A file ends in `13`, in its last column and without a line break | 13 | 139, truncated | A `.gz` file |
+| A code's only result is `None` | An event without a value, as Python writes it | 0 | `no`, `none` or a positive result |
 | A changed value in a file without checksums | The value | Corruption | Page checksums |
 | Labels with a prevalence of 50% | The hospital's | A case-control sample | `site export --shared` |
 

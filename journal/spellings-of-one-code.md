@@ -7,7 +7,6 @@ shared none of 18 features. Adding such a line moved risks by 0.85 under "Predic
 
 **Fix.** `normalize_spelling` is the rule for the matcher, the summary, the schema and features.csv. Derivation pools equal
 spellings under the most common one. A new schema or a migration refuses a second spelling. A stored schema that has two
-keeps both, because its weights depend on them. Mapping lines still ignore only letter case: a line for `lab:crea` that also
-converted `LAB//CREA` would change stored results silently.
+keeps both, because its weights depend on them. [Mapping lines and corrections](spellings-in-mappings-and-corrections.md) followed later.
 
 **Test.** `tests/data/test_spellings.py`, `test_a_second_spelling_of_a_code_is_refused`.

@@ -434,3 +434,35 @@ def test_added_results_of_one_date_do_not_replace_each_other(append_rows, direct
     for value in (4, 5, 5):
         append_rows(f"1,2024-01-01,K,{value}", dated_results="add")
     assert read_values(directory) == [(1, 4), (1, 5)]
+
+
+def test_a_stored_text_that_ends_in_liters_refuses_no_append(append_rows, directory):
+    append_rows("1,2024-01-01 08:10,URINE,300,mL\n2,2024-01-01 09:20,URINE,about 2 L,")
+    append_rows("3,2024-01-02 08:10,URINE,400,mL")
+    assert read_values(directory) == [(1, 300), (2, None), (3, 400)]
+
+
+def test_a_correction_may_have_another_spelling_of_the_code(append_rows, directory):
+    append_rows("1,2024-01-01 08:10,LAB//POTASSIUM,8,mmol/L")
+    append_rows("1,2024-01-01 08:10,LAB/Potassium,4,mmol/L")
+    assert read_values(directory) == [(1, 4)]
+
+
+@pytest.mark.parametrize(
+    ("stored", "new", "expected"), [(["A_G,8,mmol/L"], "A/G,4,%", [4, 8]), (["Co,8", "CO,5"], "CO,4", [4, 8])]
+)
+def test_spellings_that_are_two_measurements_do_not_correct_each_other(
+    append_rows, directory, stored, new, expected
+):
+    append_rows("\n".join(f"1,2024-01-01 08:10,{cells}" for cells in stored))
+    append_rows(f"1,2024-01-01 08:10,{new}")
+    assert read_values(directory) == [(1, value) for value in expected]
+
+
+def test_an_export_that_ends_within_a_row_replaces_nothing(append_rows, directory):
+    export = "\n".join(f"{subject},2024-01-01 08:10,SODIUM,139,mmol/L" for subject in range(20))
+    append_rows(export + "\n(20 rows)")
+    with pytest.raises(DataError, match=r"line 21 .* truncated"):
+        append_rows(export.removesuffix("9,mmol/L"))
+    append_rows(export.removesuffix(",mmol/L") + "\n")
+    assert read_values(directory) == [(subject, 139) for subject in range(20)]

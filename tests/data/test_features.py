@@ -12,7 +12,15 @@ from hypothesis import strategies as st
 from mtfed.data.codes import CodeMatcher
 from mtfed.data.event_table import EventFeatures
 from mtfed.data.extraction import EventTableBuilder
-from mtfed.data.features import BIN_EDGE_HOURS, BIN_MASKS, BIN_VALUES, CHANNEL_COUNT, LAST, VALUE_LIMIT
+from mtfed.data.features import (
+    BIN_EDGE_HOURS,
+    BIN_MASKS,
+    BIN_VALUES,
+    CHANNEL_COUNT,
+    LAST,
+    LOG_COUNT,
+    VALUE_LIMIT,
+)
 from mtfed.protocol.definition import FeatureSpec
 from tests.data.samples import (
     FEATURES,
@@ -147,3 +155,12 @@ def test_long_series_in_many_batches_and_temporary_files_match_their_definition(
     write_meds(tmp_path, events, {"death": create_labels([(*row, True) for row in rows])})
     expected = [[compute_expected_channels(events, *row, spec) for spec in FEATURES] for row in rows]
     np.testing.assert_allclose(load_features(tmp_path), expected, atol=1e-6)
+
+
+@pytest.mark.parametrize("other_values", [[], [1], [61.5], [None, 1, 80]])
+def test_only_the_zeros_of_a_code_without_a_mean_are_dropped(other_values):
+    values = enumerate([0, 1, 1e-30, -2, 61.5, None, math.nan, math.inf])
+    events = [(1, subtract_hours(hours), code, value) for hours, value in values for code in ("HR", "VENT")]
+    events += [(2, NOW, "VENT", 0), *((3, NOW, "VENT", value) for value in other_values)]
+    counts = np.expm1(2 * compute_features(events, [(1, NOW), (2, NOW)])[:, :, LOG_COUNT])
+    np.testing.assert_allclose(counts, [[8, 0, 7], [0, 0, 0]], atol=1e-4)

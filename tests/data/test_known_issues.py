@@ -1,12 +1,8 @@
 """Inputs that are still misread. journal/ambiguous-inputs.md gives the other valid reading of each."""
 
-from datetime import UTC, datetime, timedelta
-from zoneinfo import ZoneInfo
-
 import numpy as np
 import pytest
 
-from mtfed.data.features import LOG_COUNT
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
 from tests.data.samples import NOW, create_labels, load_features, subtract_hours, write_meds
@@ -31,17 +27,6 @@ def test_one_date_among_hourly_results_is_unknown_until_it_ends(tmp_path):
     events = [(s, subtract_hours(hours), "X", None) for s in SUBJECTS[1:] for hours in range(24)]
     events += [(0, subtract_hours(12), "X", None), (0, NOW, "Y", None)]
     assert not load_features(write_meds(tmp_path, events, LABELS), FEATURES)[0, 0].any()
-
-
-@mark_known_issue("import.json states one offset, so a summer date in UTC is not at its midnight")
-def test_a_summer_date_in_utc_is_unknown_until_it_ends(tmp_path):
-    midnight = datetime(2024, 6, 1, tzinfo=ZoneInfo("America/New_York")).astimezone(UTC).replace(tzinfo=None)
-    events = [
-        (s, midnight + timedelta(minutes=m), code, None) for s in SUBJECTS for m, code in ((0, "X"), (9, "Y"))
-    ]
-    (write_meds(tmp_path, events, LABELS) / "metadata").mkdir()
-    (tmp_path / "metadata/import.json").write_text('{"utc_offset_seconds": -18000}')
-    assert not load_features(tmp_path, FEATURES)[:, 0, LOG_COUNT].any()
 
 
 @mark_known_issue("haemoglobin in mmol/L without a unit equals anaemic patients in g/dL")

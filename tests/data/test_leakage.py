@@ -15,6 +15,7 @@ from mtfed.data.features import LOG_COUNT
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.meds import MedsReader
+from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataMismatchError, DataWarning
 from tests.data.samples import (
@@ -85,6 +86,8 @@ def import_texts(directory, events=None, labels=None, **options):
         ("2024-06-01 00:00+08:00", "2024-06-01 09:00+08:00", "start", False),
         ("2024-06-01 08:00+08:00", "2024-06-01 09:00+08:00", "start", True),
         ("2024-06-01 00:00", "2024-06-01 00:00", "start", False),
+        ("2024-06-01 00:00", "2024-06-02 00:00", "start", True),
+        ("2024-06-01 00:00", "2024-06-01", "end", True),
         ("2024-01-01 00:00", "2024-01-01 06:00", "start", False),
         ("2000-01-01 00:00", "2000-01-01 06:00", "start", True),
     ],
@@ -375,3 +378,69 @@ def test_a_directory_from_spark_may_have_a_date_column(tmp_path):
         content = table.to_arrow().replace_schema_metadata({"org.apache.spark.version": "3.5.3"})
         parquet.write_table(content, tmp_path / f"{name}.parquet", use_deprecated_int96_timestamps=True)
     assert load_features(tmp_path)[0].any(axis=1).tolist() == [True, False, False]
+
+
+@pytest.mark.parametrize("isolates_subjects", [False, True])
+@pytest.mark.parametrize(("interval_days", "year"), [(5, 2024), (5, 2000), (0, 2024)])
+def test_a_date_ends_with_its_day_in_records_that_start_in_2000(
+    tmp_path, interval_days, year, isolates_subjects
+):
+    events = [(s, datetime(2000, 1, 1) + timedelta(interval_days * (s + 1)), "HR", 80) for s in SUBJECTS]
+    write_meds(tmp_path, events + [(s, datetime(year, 12, 5), "SHOCK", None) for s in SUBJECTS])
+    events = MedsReader(tmp_path, ReadPolicy(isolates_subjects=isolates_subjects)).read_events()
+    assert set(events.filter(code="SHOCK")["time"]) == {datetime(year, 12, 5, 23, 59, 59, 999_999)}
+
+
+def test_a_verified_midnight_is_known_at_that_midnight(tmp_path):
+    events = ["subject_id,time,code", *(f"{s},2024-06-01 00:00,X\n{s},2023-01-05,Y" for s in range(9))]
+    labels = ["subject_id,prediction_time,label", *(f"{s},2024-06-01 00:00,1" for s in range(9))]
+    import_texts(tmp_path, events, labels)
+    write_mapping(tmp_path / "meds", "X,X,times")
+    features = load_features(tmp_path / "meds", [FeatureSpec(code=code) for code in "XY"])
+    assert (features[:, 0, LOG_COUNT] > 0).tolist() == [True] * 9
+
+
+def test_an_untimed_baseline_is_kept_only_if_its_times_are_verified(tmp_path):
+    events = [(subject, time, "X", 5) for subject in range(24) for time in (None, subtract_hours(-3))]
+    with pytest.warns(DataWarning, match="'X' .* 24 of 24 .* ignored"):
+        assert list_known_subjects(tmp_path, events, 5) == []
+    write_mapping(tmp_path, "X,X,times")
+    assert list_known_subjects(tmp_path, events, 5) == list(range(24))
+
+
+def read_utc_delays(directory, zone_name, months, hours):
+    """Store X in UTC at local `hours`. Return the distinct delays with which the reader makes it known."""
+    times = [
+        datetime(2024, month, 15, hour, tzinfo=ZoneInfo(zone_name)) for month in months for hour in hours
+    ]
+    events = create_events(
+        [
+            (subject, time.astimezone(UTC).replace(tzinfo=None) + timedelta(minutes=minutes), code, None)
+            for subject, time in itertools.product(SUBJECTS, times)
+            for minutes, code in ((0, "X"), (9, "Y"))
+        ]
+    )
+    (write_meds(directory, events) / "metadata").mkdir()
+    standard_offset = int((times[0].utcoffset() - times[0].dst()).total_seconds())
+    (directory / "metadata/import.json").write_text(f'{{"utc_offset_seconds": {standard_offset}}}')
+    return set(MedsReader(directory).read_events().filter(code="X")["time"] - events.filter(code="X")["time"])
+
+
+@pytest.mark.parametrize("months", [[6], [1], range(1, 13)])
+@pytest.mark.parametrize(
+    "zone_name", ["America/New_York", "Europe/London", "Europe/Rome", "Australia/Sydney"]
+)
+def test_a_summer_date_in_utc_is_unknown_until_it_ends(tmp_path, zone_name, months):
+    assert read_utc_delays(tmp_path, zone_name, months, [0]) == {timedelta(days=1, microseconds=-1)}
+
+
+@pytest.mark.parametrize(
+    ("zone_name", "months", "hours"),
+    [
+        ("Asia/Shanghai", [6], [23]),
+        ("America/Phoenix", range(1, 13), [23]),
+        ("America/Phoenix", [6], [11, 23]),
+    ],
+)
+def test_a_daily_event_at_23_is_no_summer_date(tmp_path, zone_name, months, hours):
+    assert read_utc_delays(tmp_path, zone_name, months, hours) == {timedelta()}

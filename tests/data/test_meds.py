@@ -250,3 +250,30 @@ def test_a_delta_lake_table_has_its_mapped_and_partition_columns(tmp_path, is_pr
     else:
         write_delta_commit(table_directory, 0, *first_actions)
     np.testing.assert_array_equal(load_features(tmp_path), expected)
+
+
+@pytest.mark.parametrize("wards", [["MICU"], ["A", "C", "D"], ["MICU", "Med/Surg", "CCU", "ED", "CC"]])
+def test_a_partition_by_ward_states_no_unit(tmp_path, wards):
+    features = [FeatureSpec(code="HR", mean=80, std=10, unit="bpm")]
+    expected = load_features(write_meds(tmp_path, EVENTS), features)
+    (tmp_path / "data/0.parquet").unlink()
+    table = EVENTS.with_columns(year=2024, unit=np.resize(wards, EVENTS.height)).to_arrow()
+    parquet.write_to_dataset(table, tmp_path / "data", partition_cols=["year", "unit"])
+    np.testing.assert_array_equal(load_features(tmp_path, features), expected)
+
+
+def test_a_link_to_a_delta_lake_partition_has_only_its_current_files(tmp_path):
+    expected, table = load_features(write_meds(tmp_path / "meds", EVENTS)), tmp_path / "lake"
+    names = ["site=a/current.parquet", "site=a/removed.parquet", "site=b/current.parquet"]
+    for index, name in enumerate(names):
+        write_parquet(table / name, EVENTS.drop("code").with_columns(pl.col("numeric_value") + index))
+    commits = [
+        [{"add": {"path": name, "partitionValues": {"code": "HR"}}} for name in names],
+        [{"remove": {"path": names[1]}}],
+    ]
+    (table / "_delta_log").mkdir()
+    for version, actions in enumerate(commits):
+        (table / f"_delta_log/{version:020}.json").write_text("\n".join(map(json.dumps, actions)))
+    (tmp_path / "meds/data").rename(tmp_path / "unused")
+    (tmp_path / "meds/data").symlink_to(table / "site=a")
+    np.testing.assert_array_equal(load_features(tmp_path / "meds"), expected)

@@ -8,6 +8,7 @@ import pytest
 
 from mtfed.data.dataset import compute_fingerprint, load_site_dataset
 from mtfed.data.features import LOG_COUNT
+from mtfed.data.importing.importer import import_csv
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
 from tests.data.samples import (
@@ -105,3 +106,62 @@ def test_isolated_subjects_have_t_and_f_as_numbers_under_a_boolean_schema(tmp_pa
     spec = FeatureSpec(code="X", mean=0.5, std=0.5, unit="yes/no")
     training = load_site(tmp_path, ReadPolicy(isolates_subjects=True), spec).training
     assert training.features[:][:, 0, 0].tolist() == [-1, 1] * 15
+
+
+def load_static_features(directory, subject_count, other_events):
+    """Return the features of `subject_count` subjects with the static code `HISTORY//A`."""
+    subjects = range(subject_count)
+    events = [(s, None, "HISTORY//A", None) for s in subjects]
+    events += [(s, subtract_hours(2), "HR", 80) for s in (*subjects, 998, 999)]
+    labels = create_labels([(subject, NOW, subject % 2 == 1) for subject in subjects])
+    write_meds(directory, events + other_events, {"death": labels})
+    features = [FeatureSpec(code=code) for code in ("HISTORY//A", "HISTORY//B", "HR")]
+    policy = ReadPolicy(isolates_subjects=True)
+    return load_site_dataset(directory, features=features, tasks=TASKS, policy=policy).training.features[:]
+
+
+@pytest.mark.parametrize(("subject_count", "other_ids"), [(30, [999]), (300, [998, 999])])
+def test_a_stray_time_does_not_remove_a_family_of_static_codes(tmp_path, subject_count, other_ids):
+    events = [(subject, time, "HISTORY//B", None) for subject in other_ids for time in (None, NOW)]
+    assert load_static_features(tmp_path, subject_count, events)[:, 0, LOG_COUNT].all()
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="only the other subjects show that a code is not static"
+)
+def test_one_subject_does_not_decide_whether_a_code_is_static(tmp_path):
+    events = [(subject, NOW, "HISTORY//A", None) for subject in (998, 999)]
+    np.testing.assert_array_equal(*(load_static_features(tmp_path, 30, events[:count]) for count in (1, 2)))
+
+
+@pytest.mark.parametrize(
+    ("mean", "common_cell", "other_cell"),
+    [
+        (0.1, "F", "T"),
+        (2, "negative", "7"),
+        (0.1, "none", "present"),
+        pytest.param(
+            0.1,
+            "None",
+            "present",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="only other results show that `None` is 0"
+            ),
+        ),
+    ],
+)
+def test_one_subject_does_not_change_the_imported_words_of_the_others(
+    tmp_path, mean, common_cell, other_cell
+):
+    def load_common_rows(name, cells):
+        rows = (f"{subject},2024-06-01 08:10,X,{cell}" for subject, cell in enumerate(cells))
+        (path := tmp_path / "events.csv").write_text("\n".join(["subject_id,time,code,numeric_value", *rows]))
+        import_csv([path], tmp_path / name)
+        write_parquet(tmp_path / name / "labels/death/0.parquet", LABELS)
+        spec = FeatureSpec(code="X", mean=mean, std=2 * mean)
+        return load_site(tmp_path / name, ReadPolicy(isolates_subjects=True), spec).training.features[:]
+
+    cells = ["1"] + [common_cell] * (len(SUBJECTS) - 1)
+    np.testing.assert_array_equal(
+        load_common_rows("with", [*cells, other_cell]), load_common_rows("without", cells)
+    )

@@ -2,9 +2,12 @@
 
 import pytest
 
+from mtfed.data.codes import CodeMatcher
 from mtfed.data.derivation import combine_summaries, derive_features
+from mtfed.data.meds import MedsReader
 from mtfed.data.schema import read_features, read_new_features
 from mtfed.data.summary import summarize_site
+from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError
 from tests.data.samples import NOW, write_meds
 
@@ -41,3 +44,42 @@ def test_only_a_stored_schema_may_have_two_spellings(tmp_path):
     with pytest.raises(DataError, match="'LAB//K' and 'lab:k' match the same events"):
         read_new_features(path)
     assert read_new_features(path, read_features(path)) == read_features(path)
+
+
+@pytest.mark.parametrize(
+    ("code", "schema_code", "is_match"),
+    [
+        ("ICD9//96.04", "ICD9//960.4", False),
+        ("ICD9CM/40.19", "ICD9CM/4019", False),
+        ("ICD9CM/401.9", "ICD9CM/4019", True),
+        ("ICD9//V58.61", "ICD9//V5861", True),
+        ("ICD9//E878.1", "ICD9//E8781", True),
+        ("ICD11//5A11.0", "ICD11//5A110", True),
+        ("icd9:96.04", "ICD9//96.04", True),
+        ("PROCEDURE//ICD//9//96.04", "PROCEDURE//ICD//9//9604", True),
+        ("ICD9Proc/96.04", "ICD9Proc/9604", True),
+    ],
+)
+def test_a_procedure_does_not_match_the_diagnosis_with_its_digits(code, schema_code, is_match):
+    assert (CodeMatcher([FeatureSpec(code=schema_code)]).find_index(code) == 0) == is_match
+
+
+def test_a_procedure_and_a_diagnosis_give_two_codes(tmp_path):
+    codes = ["ICD9//96.04", "ICD9//960.4"]
+    write_meds(tmp_path, [(subject, NOW, codes[subject % 2], None) for subject in range(60)])
+    assert sorted(spec.code for spec in derive_features(tmp_path)) == codes
+
+
+@pytest.mark.parametrize(
+    ("lines", "code", "expected"),
+    [
+        ("LAB//HB,LAB//HB,2", "LAB/HB", [("LAB//HB", 14)]),
+        ("ICD10//A41.9,,", "ICD10//A419", []),
+        ("LAB//HB,LAB//HB,2\nLAB/HB,LAB//HB,3", "LAB/HB", [("LAB//HB", 21)]),
+        ("lab:hb,LAB//HB,2", "LAB//HB", [("LAB//HB", 7)]),
+    ],
+)
+def test_a_mapping_line_covers_the_other_spellings_except_its_target(tmp_path, lines, code, expected):
+    (write_meds(tmp_path, [(1, NOW, code, 7)]) / "metadata").mkdir()
+    (tmp_path / "metadata/code_mapping.csv").write_text("local_code,code,factor\n" + lines)
+    assert MedsReader(tmp_path).read_events().select("code", "numeric_value").rows() == expected

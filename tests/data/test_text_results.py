@@ -161,3 +161,33 @@ def test_one_patient_does_not_make_the_sex_a_number(tmp_path, letter):
 @pytest.mark.parametrize("cells", ["YND", "YNM", "TFTM"])
 def test_one_other_letter_leaves_yes_and_no_as_numbers(tmp_path, cells):
     assert read_results(import_results(tmp_path, cells))[:2] == [(0, "X", 1), (1, "X", 0)]
+
+
+@pytest.mark.parametrize(("code", "zero_count"), [("SCREEN", 290), ("Patient_Sex", 0)])
+def test_a_rare_flag_keeps_its_numbers_beside_the_letter_for_missing(tmp_path, code, zero_count):
+    rows = (f"{index},,{code},{letter}" for index, letter in enumerate("T" * 10 + "M" * 12 + "F" * 290))
+    (path := tmp_path / "events.csv").write_text("\n".join(["subject_id,time,code,numeric_value", *rows]))
+    import_csv([path], tmp_path / "meds")
+    assert sum(value == 0 for _, _, value in read_results(tmp_path / "meds")) == zero_count
+
+
+def test_a_flag_is_zero_although_no_result_is_true(tmp_path):
+    features = [FeatureSpec(code="X", mean=0.5, std=0.5)]
+    assert load_features(import_results(tmp_path, ["F", "F"]), features)[0, 0, 0] == -1
+
+
+@pytest.mark.parametrize(("negative", "positive"), [("f", "t"), ("none", "present")])
+def test_a_negative_flag_is_no_occurrence_before_or_after_the_first_positive(tmp_path, negative, positive):
+    directory, features = import_results(tmp_path, [negative] * 2), [FeatureSpec(code="X")]
+    assert not load_features(directory, features).any()
+    (path := tmp_path / "events.csv").write_text(
+        f"subject_id,time,code,numeric_value\n1,2024-06-01 07:00,X,{positive}"
+    )
+    import_csv([path], directory, options=ImportOptions(is_append=True))
+    assert (load_features(directory, features)[:, 0, LOG_COUNT] > 0).tolist() == [False, True]
+
+
+@pytest.mark.parametrize(("cell", "codes"), [("None", ["X"]), ("F", ["X", "X//F"]), ("F", ["GENDER"])])
+def test_a_missing_value_or_a_category_is_an_occurrence(tmp_path, cell, codes):
+    directory = import_results(tmp_path, [cell] * 2, f"X,{codes[0]}")
+    assert load_features(directory, [FeatureSpec(code=code) for code in codes])[:, :, LOG_COUNT].all()

@@ -57,7 +57,7 @@ def _select_rule(mapping: CodeMapping, code: str, unit: str | None, has_value: b
             "wrong_unit",
             f"{MAPPING_FILE} maps {code!r}, but not in unit {unit or ''!r}; add a line for that unit",
         )
-    return MappingRule(code=mapping.renamed_codes.get(normalize_code(code), code))
+    return MappingRule(code=mapping.renamed_codes.get(mapping.get_key(code), code))
 
 
 def get_stated_unit(unit: str | None) -> str | None:
@@ -76,6 +76,8 @@ class CodeMatcher:
 
     def __init__(self, features: Sequence[FeatureSpec]) -> None:
         self.features = features
+        self.categorical_codes = {spec.code.rpartition("//")[0] for spec in features}
+        """The codes whose text results are in the schema, as `SEX` for `SEX//F`."""
         self._indexes: dict[Callable[[str], str], dict[str, int]] = {}
         for normalize in (str.strip, normalize_code, normalize_spelling):
             keys = [normalize(spec.code) for spec in features]

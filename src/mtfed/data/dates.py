@@ -19,6 +19,7 @@ _MINIMUM_DATE_COUNT = 5
 """Fewer distinct pairs of a subject and a time may be at 00:00 by chance in hourly data."""
 _HOURLY_FRACTION = 0.25
 _STRAY_TIME_FRACTION = 0.01
+_MIDNIGHT_FRACTION = 0.9
 
 
 @dataclass(frozen=True)
@@ -55,6 +56,11 @@ def is_origin(local_time: pl.Expr) -> pl.Expr:
 def is_relative(time: pl.Expr) -> pl.Expr:
     """Select the times within a year of 2000-01-01, at which `--time-unit` and most tools put offset 0."""
     return time.is_between(datetime(1999, 1, 1), datetime(2001, 1, 1), closed="left")
+
+
+def is_near_offset_zero(time: pl.Expr) -> pl.Expr:
+    """Select the times within three days of 2000-01-01."""
+    return time.is_between(datetime(1999, 12, 29), datetime(2000, 1, 4))
 
 
 def _has_midnight_peak(column: str) -> pl.Expr:
@@ -101,3 +107,17 @@ def survey_times(batches: Iterable[pl.DataFrame], time_column: str = "local_time
             count.sum() <= _STRAY_TIME_FRACTION * pl.sum("midnight_count")
         ).item(),
     )
+
+
+def list_midnight_codes(batches: Iterable[pl.DataFrame], time_column: str) -> list[str]:
+    """List the codes that have nearly all of their times in `time_column` at 00:00."""
+    time, midnight_count = pl.col(time_column), pl.col("midnight_count")
+    tables = [
+        batch.group_by("code").agg(count=time.count(), midnight_count=is_midnight(time).sum())
+        for batch in batches
+    ]
+    if not tables:
+        return []
+    counts = pl.concat(tables).group_by("code").sum().remove(is_birth("code"))
+    minimum_count = pl.max_horizontal(_MIDNIGHT_FRACTION * pl.col("count"), _MINIMUM_DATE_COUNT)
+    return counts.filter(midnight_count >= minimum_count)["code"].to_list()

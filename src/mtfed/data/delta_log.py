@@ -4,7 +4,7 @@ import functools
 import itertools
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -12,12 +12,14 @@ from urllib.parse import unquote
 
 import msgspec
 
+from mtfed.data.unit_names import is_known_unit
 from mtfed.protocol.errors import DataError
 
 LOG_DIRECTORY = "_delta_log"
 
 _ADVICE = "export the current version of the Delta Lake table as plain Parquet files"
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+_MINIMUM_UNIT_FRACTION = 0.25
 _COMMIT_NAME = re.compile(r"(\d{20})\.json")
 _CHECKPOINT_NAME = re.compile(r"(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10}))?\.parquet")
 _READER_FEATURES = {
@@ -65,12 +67,51 @@ class Snapshot:
     column_names: dict[str, str] | None = None
     """The current name of each stored column. A column that is not listed was dropped."""
 
+    @functools.cached_property
+    def has_ward_partitions(self) -> bool:
+        names = self.column_names or {}
+        pairs = (pair for values in self.partition_values.values() for pair in values.items())
+        return _are_wards(value for name, value in pairs if names.get(name, name) == "unit")
+
 
 def read_partition_values(path: Path) -> dict[str, str | None]:
     """Read the directories such as `unit=mg%2FdL` in which Hive, Spark and Arrow store a column."""
     names = itertools.takewhile(lambda name: "=" in name, reversed(path.parent.parts))
     pairs = (name.split("=", 1) for name in names)
     return {key: None if value == _NULL_PARTITION else unquote(value) for key, value in pairs}
+
+
+def has_ward_directories(path: Path) -> bool:
+    """Decide whether the directories `unit=...` of the table with the file at `path` name wards."""
+    root = next(parent for parent in path.parents if "=" not in parent.name)
+    depth = [name.partition("=")[0] for name in path.relative_to(root).parts].index("unit")
+    return _search_ward_directories(root, "*=*/" * depth + "unit=*", root.stat().st_mtime_ns)
+
+
+@functools.lru_cache(maxsize=16)
+def _search_ward_directories(root: Path, pattern: str, _modification_time_ns: int) -> bool:
+    names = {path.name.removeprefix("unit=") for path in root.glob(pattern)}
+    return _are_wards(map(unquote, names - {_NULL_PARTITION}))
+
+
+def _are_wards(names: Iterable[str | None]) -> bool:
+    """A few wards, such as CC or A, are spelled like a unit of measurement."""
+    distinct = set(filter(None, names))
+    unit_count = sum(is_known_unit(name) for name in distinct if name[1:] or name == "%")
+    return unit_count < _MINIMUM_UNIT_FRACTION * len(distinct)
+
+
+def list_current_files(directory: Path) -> list[Path] | None:
+    """List the files of a Delta Lake table or of its partition. Return None for any other `directory`."""
+    table = target = directory.resolve()
+    while not (table / LOG_DIRECTORY).is_dir():
+        if "=" not in table.name:
+            return None
+        table = table.parent
+    paths = read_snapshot(table).partition_values
+    if table == target:  # A shallow clone has files outside of its table.
+        return [directory / path.relative_to(table) if path.is_relative_to(table) else path for path in paths]
+    return [directory / path.relative_to(target) for path in paths if path.is_relative_to(target)]
 
 
 def find_snapshot(path: Path) -> Snapshot | None:

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
 
-from mtfed.data.delta_log import LOG_DIRECTORY, read_snapshot
+from mtfed.data.delta_log import list_current_files
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import DataError
@@ -47,8 +47,8 @@ def list_parquet_files(directory: Path) -> list[Path]:
     for parent, directory_names, file_names in os.walk(
         directory, onerror=_raise_if_present, followlinks=True
     ):
-        if LOG_DIRECTORY in directory_names:
-            paths += read_snapshot(Path(parent)).partition_values
+        if (current_paths := list_current_files(Path(parent))) is not None:
+            paths += current_paths
             directory_names.clear()
             continue
         directory_names[:] = [name for name in directory_names if not _is_hidden(name)]

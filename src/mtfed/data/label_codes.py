@@ -10,7 +10,6 @@ from mtfed.data.dates import is_date
 from mtfed.data.directory import LABEL_COLUMNS_FILE
 from mtfed.data.import_records import LabelColumnRecord, read_record
 from mtfed.data.mapping import read_directory_mapping
-from mtfed.data.vocabulary import normalize_code
 
 _MINIMUM_AGREEMENT = 0.95
 """Below 1, because a later export may correct some labels."""
@@ -23,9 +22,9 @@ def list_label_candidates(
 ) -> list[tuple[str, str]]:
     """Pair each of `codes` with those of `tasks` whose label column may have had that name."""
     record = read_record(directory / LABEL_COLUMNS_FILE, LabelColumnRecord)
-    columns, mapped_codes = record.columns if record else {}, read_directory_mapping(directory).renamed_codes
+    columns, mapping = record.columns if record else {}, read_directory_mapping(directory)
     keys = {
-        code: set(map(normalize_column_name, [code, mapped_codes.get(normalize_code(code), code)]))
+        code: set(map(normalize_column_name, [code, mapping.renamed_codes.get(mapping.get_key(code), code)]))
         for code in codes
     }
     names = {task: set(map(normalize_column_name, [task, "label", *columns.get(task, [])])) for task in tasks}

@@ -12,11 +12,35 @@ from mtfed.data.import_records import ZoneRecord, read_record
 
 OFFSET_COLUMN = "utc_offset_seconds"
 """Not part of MEDS: the offset with which an event was imported, where it is not the directory's."""
+_DAYLIGHT_ZONES = {
+    -9: "America/Anchorage",
+    -8: "America/Los_Angeles",
+    -7: "America/Denver",
+    -6: "America/Chicago",
+    -5: "America/New_York",
+    -4: "America/Halifax",
+    -3.5: "America/St_Johns",
+    0: "Europe/London",
+    1: "Europe/Berlin",
+    2: "Europe/Athens",
+    9.5: "Australia/Adelaide",
+    10: "Australia/Sydney",
+    12: "Pacific/Auckland",
+}
+"""By standard offset in hours, a zone with the most common rule of daylight saving time."""
 
 
 def read_utc_offset(directory: Path) -> timedelta:
     record = read_record(directory / IMPORT_FILE, ZoneRecord)
     return timedelta(seconds=(record and record.utc_offset_seconds) or 0)
+
+
+def read_daylight_zone(directory: Path) -> str | None:
+    """Return the zone that a hospital with the offset of `directory` has if it changes its clocks."""
+    record = read_record(directory / IMPORT_FILE, ZoneRecord)
+    if record is None or record.utc_offset_seconds is None:
+        return None
+    return _DAYLIGHT_ZONES.get(record.utc_offset_seconds / 3600)
 
 
 def localize_times(times: pl.Series, zone: str | None, utc_offset: timedelta) -> pl.Series:

@@ -10,7 +10,7 @@ from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, open_table
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.schema import NumberColumns, read_rows, unescape_code
 from mtfed.data.unit_names import normalize_unit
-from mtfed.data.vocabulary import normalize_code
+from mtfed.data.vocabulary import normalize_code, normalize_spelling
 from mtfed.protocol.errors import DataError
 
 _REQUIRED_COLUMNS = ("local_code", "code")
@@ -54,12 +54,33 @@ class CodeMapping:
         Letter case is ignored, unless two rules differ only in it.
         """
         for unit_key in (normalize_unit(unit), ""):
-            spellings = self.rules.get((normalize_code(local_code), unit_key), {})
+            spellings = self.rules.get((self.get_key(local_code), unit_key), {})
             if len(spellings) == 1:
                 return next(iter(spellings.values()))
             if rule := spellings.get(local_code.strip()):
                 return rule
         return None
+
+    def get_key(self, local_code: str) -> str:
+        """Return the normalized local code whose rules apply to `local_code`.
+
+        A code without a rule takes those of its other spelling, unless they map that spelling to it.
+        """
+        key = normalize_code(local_code)
+        targets = self._targets_by_spelling.get(normalize_spelling(local_code), {})
+        if len(targets) != 1:
+            return key
+        ((other_key, codes),) = targets.items()
+        return key if key in codes else other_key
+
+    @functools.cached_property
+    def _targets_by_spelling(self) -> dict[str, dict[str, set[str]]]:
+        """By `normalize_spelling` and then by normalized local code, the normalized codes of its rules."""
+        targets: dict[str, dict[str, set[str]]] = {}
+        for (key, _), spellings in self.rules.items():
+            codes = targets.setdefault(normalize_spelling(key), {}).setdefault(key, set())
+            codes.update(normalize_code(rule.code or "") for rule in spellings.values())
+        return targets
 
     def list_verified_codes(self, *, has_times: bool) -> list[str]:
         """List the schema's codes whose values, or else whose times, the hospital confirms."""
@@ -70,7 +91,7 @@ class CodeMapping:
 
     def needs_rule(self, local_code: str, unit: str | None) -> bool:
         """Whether a result of `local_code` that has no rule for its `unit` is an error."""
-        key = normalize_code(local_code)
+        key = self.get_key(local_code)
         return key in self.renamed_codes or (key in self.converted_codes and not normalize_unit(unit))
 
     @functools.cached_property

@@ -17,12 +17,19 @@ from mtfed.data.dates import (
     is_midnight,
     is_origin,
     is_relative,
+    list_midnight_codes,
     select_event_date_time,
     survey_times,
 )
 from mtfed.data.findings import format_codes
 from mtfed.data.label_codes import list_label_candidates, repeats_labels
-from mtfed.data.local_times import OFFSET_COLUMN, localize_times, read_utc_offset, select_local_time
+from mtfed.data.local_times import (
+    OFFSET_COLUMN,
+    localize_times,
+    read_daylight_zone,
+    read_utc_offset,
+    select_local_time,
+)
 from mtfed.data.mapping import MappingRule, read_directory_mapping
 from mtfed.data.parquet import ParquetReader, read_table, translate_errors
 from mtfed.data.placeholders import Placeholders, SubjectSpans
@@ -30,11 +37,13 @@ from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.result_words import (
     BOOLEAN_UNIT,
     ResultWords,
+    apply_schema_to_words,
     is_read_as_number,
     is_result_word,
     list_unconditional_numbers,
     select_word_number,
 )
+from mtfed.data.spark_appends import has_naive_appends, list_clock_warnings
 from mtfed.data.text_results import derive_text_events
 from mtfed.protocol.errors import DataError
 
@@ -101,17 +110,24 @@ class MedsReader:
         mapping, code = read_directory_mapping(self.directory), pl.col("code")
         rules = {name: mapping.find_rule(name) or MappingRule(code=name) for name in self._survey.codes}
         time = pl.col("time")
+        offset_subject_ids = self.subject_spans.build_table().filter("has_offsets")["subject_id"].implode()
+        is_offset = is_relative(time) & pl.col("subject_id").is_in(offset_subject_ids)
         for column, names in self._date_codes.items():
             codes = [name for name in names if not rules[name].has_verified_times]
             # A date that a database wrote as 00:00 UTC ends later at a hospital west of Greenwich.
             delay = (pl.col(column) - pl.col("site_time")).clip(lower_bound=pl.duration())
+            delay = delay if column == "local_time" else pl.duration()
             has_only_date = code.is_in(codes) & is_midnight(pl.col(column))
             if self.policy.isolates_subjects:
-                has_only_date &= ~is_origin(pl.col(column)) & ~is_relative(pl.col(column)) & ~is_birth("code")
+                has_only_date &= ~is_origin(pl.col(column)) & ~is_offset & ~is_birth("code")
             time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
         label_codes = [*self.label_codes, *self._list_untested_label_codes(rules, matcher)]
         for events in self._iterate_stored_events(has_values=True):
             events = events.remove(code.is_in(label_codes)).with_columns(time=time)
+            if matcher and events["text_value"].count():
+                events = apply_schema_to_words(
+                    events, mapping, matcher, isolates_subjects=self.policy.isolates_subjects
+                )
             events = self._convert_words(events, matcher)
             yield apply_mapping(events.select(EVENT_SCHEMA.names()), mapping)
             if events["text_value"].count():
@@ -177,7 +193,7 @@ class MedsReader:
     def read_label_rows(self, paths: Sequence[Path]) -> pl.DataFrame:
         """Read `ROW_KEY` and the numeric and Boolean value columns of the label files at `paths`."""
         tables = [ROW_SCHEMA.to_frame()]
-        for file in map(ParquetReader, paths):
+        for file in map(self._open_file, paths):
             for batch in file.iterate_batches(ROW_KEY, LABEL_COLUMNS["binary"]):
                 for column in ROW_KEY:
                     if null_count := batch[column].null_count():
@@ -237,6 +253,18 @@ class MedsReader:
         )
         return pl.concat([splits, *unlisted]).unique("subject_id", keep="first", maintain_order=True)
 
+    def _open_file(self, path: Path) -> ParquetReader:
+        file = ParquetReader(path)
+        return (
+            ParquetReader(path, is_int96_naive=True) if file.has_instants and self._is_int96_naive else file
+        )
+
+    @functools.cached_property
+    def _is_int96_naive(self) -> bool:
+        if is_naive := has_naive_appends(self.directory, self.policy):
+            self.warnings += list_clock_warnings(self.directory)
+        return is_naive
+
     def _convert_words(self, events: pl.DataFrame, matcher: CodeMatcher | None) -> pl.DataFrame:
         """Give a number to the results such as "yes" that another tool stored only as `text_value`."""
         value, text = pl.col("numeric_value"), pl.col("text_value")
@@ -279,29 +307,35 @@ class MedsReader:
 
     @functools.cached_property
     def _date_codes(self) -> dict[str, list[str]]:
-        """For `local_time` and `site_time`, the codes whose 00:00 in that column stands for a date."""
+        """For each column of local times, the codes whose 00:00 in that column stands for a date."""
         if self.policy.isolates_subjects:
-            return dict.fromkeys(("local_time", "site_time"), self._survey.codes)
-        has_offsets = self.subject_spans.build_table().select(is_relative(pl.median("first_time"))).item()
+            return dict.fromkeys(("local_time", "site_time", "daylight_time"), self._survey.codes)
+        has_offsets = self.subject_spans.build_table().select(pl.mean("has_offsets") > 0.5).item()
         if has_offsets and self._survey.has_only_whole_days:  # Hours 0, 24 and 48 are no dates.
             return {}
         codes = {"local_time": self._survey.date_codes}
         has_offset = bool(read_utc_offset(self.directory))
-        files = map(ParquetReader, layout.list_event_files(self.directory))
+        files = map(self._open_file, layout.list_event_files(self.directory))
         if any(
             OFFSET_COLUMN in file.column_types or (has_offset and file.get_zone("time")) for file in files
         ):
             batches = self._iterate_stored_events(has_values=False)
             codes["site_time"] = survey_times(batches, "site_time").date_codes
+        if read_daylight_zone(self.directory):
+            batches = self._iterate_stored_events(has_values=False)
+            standard_codes = codes.get("site_time", codes["local_time"])
+            codes["daylight_time"] = standard_codes + list_midnight_codes(batches, "daylight_time")
         return codes
 
     def _iterate_stored_events(self, *, has_values: bool) -> Iterator[pl.DataFrame]:
         """Yield the columns of `EVENT_SCHEMA`, with the local codes, and `text_value`.
 
         `local_time` is the time as its source wrote it. Where that is UTC, `site_time` is the hospital's.
+        Where only the directory's offset gives that, `daylight_time` adds daylight saving time.
         """
+        daylight_zone = read_daylight_zone(self.directory)
         utc_offset, time = read_utc_offset(self.directory), pl.col("time")
-        for file in map(ParquetReader, layout.list_event_files(self.directory)):
+        for file in map(self._open_file, layout.list_event_files(self.directory)):
             value_columns = _list_value_columns(file) if has_values else []
             text_columns = ["unit", "text_value"] if has_values else []
             optional_columns, zone = [*value_columns, *text_columns, OFFSET_COLUMN], file.get_zone("time")
@@ -326,7 +360,14 @@ class MedsReader:
                         time + utc_offset,
                     )
                     columns = ["subject_id", "time", "code", *text_columns, "numeric_value", "local_time"]
-                    events = events.select(*columns, site_time=site_time)
+                    daylight_time = site_time
+                    if daylight_zone:
+                        daylight_time = (
+                            pl.when(site_time == time + utc_offset, (zone_time == time) | (zone is None))
+                            .then(localize_times(events["time"], daylight_zone, utc_offset))
+                            .otherwise(site_time)
+                        )
+                    events = events.select(*columns, site_time=site_time, daylight_time=daylight_time)
                 yield events
 
     def _convert_times(self, file: ParquetReader, times: pl.Series) -> pl.Series:

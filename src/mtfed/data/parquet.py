@@ -14,7 +14,7 @@ import pyarrow as pa
 from blake3 import blake3
 from pyarrow import parquet
 
-from mtfed.data.delta_log import find_snapshot, read_partition_values
+from mtfed.data.delta_log import find_snapshot, has_ward_directories, read_partition_values
 from mtfed.protocol.errors import DataError
 
 BATCH_ROW_COUNT = 500_000
@@ -82,17 +82,18 @@ def _find_footer_offset(file: BinaryIO) -> int:
 
 
 class ParquetReader:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, *, is_int96_naive: bool = False) -> None:
         self.path = path
         with self._open_file() as file:
             self.row_count: int = file.metadata.num_rows
             types = {field.name: field.type for field in file.schema_arrow}
             self.has_instants = _has_instants(file.metadata)
-            if self.has_instants:  # Spark and Hive store UTC as INT96, which has no zone.
+            if self.has_instants and not is_int96_naive:  # Spark and Hive store UTC in zoneless INT96.
                 paths = {column.path for column in file.schema if column.physical_type == "INT96"}
                 types |= dict.fromkeys(paths & types.keys(), pa.timestamp("us", "UTC"))
-        snapshot = find_snapshot(path)
-        values = snapshot.partition_values[path] if snapshot else read_partition_values(path)
+        snapshot = find_snapshot(resolved_path := path.parent.resolve() / path.name)
+        self.is_in_delta_table = snapshot is not None
+        values = snapshot.partition_values[resolved_path] if snapshot else read_partition_values(path)
         names = (snapshot and snapshot.column_names) or {name: name for name in (*types, *values)}
         self._stored_names = {names[name]: name for name in types if name in names}
         self.partition_values = {
@@ -101,6 +102,10 @@ class ParquetReader:
             if names.get(name) in _PARTITION_TYPES and name not in types
         }
         """The columns that a partitioned table keeps outside of its files."""
+        if "unit" in self.partition_values and (
+            snapshot.has_ward_partitions if snapshot else has_ward_directories(path)
+        ):
+            del self.partition_values["unit"]
         self.column_types: dict[str, pa.DataType] = {
             **{name: types[stored_name] for name, stored_name in self._stored_names.items()},
             **{name: _PARTITION_TYPES[name] for name in self.partition_values},

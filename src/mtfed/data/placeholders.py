@@ -5,12 +5,14 @@ from datetime import datetime
 
 import polars as pl
 
-from mtfed.data.dates import is_birth
+from mtfed.data.dates import is_birth, is_near_offset_zero
 
 EPOCH_YEARS = (1960, 1970)
 _EPOCH_LIMIT_YEAR = 1990
 _FUTURE_TIME = datetime(2900, 1, 1)
 """An open stay ends at a date such as 2999-12-31 or 9999-12-31."""
+_OFFSET_LIMIT = datetime(2010, 1, 1)
+"""A record that lasts from 2000-01-01 to this time has calendar dates, not offsets."""
 _PLACEHOLDER_ONLY_RATIO = 10
 """If this many subjects have only placeholder dates for each one with a later time, those are relative."""
 
@@ -51,19 +53,25 @@ class SubjectSpans:
 
     def __init__(self) -> None:
         time_type = pl.Datetime("us")
-        self._tables = [
-            pl.DataFrame(schema={"subject_id": pl.Int64, "first_time": time_type, "last_time": time_type})
-        ]
+        times = {"first_time": time_type, "last_time": time_type}
+        self._tables = [pl.DataFrame(schema={"subject_id": pl.Int64, **times, "has_offset_zero": pl.Boolean})]
 
     def observe_events(self, events: pl.DataFrame) -> pl.DataFrame:
         """Record and return `events`, which have `subject_id`, `time` and `code`."""
         time = pl.col("time")
         timed = events.filter(~is_maximum_date(time), ~is_birth("code"))
-        self._tables.append(timed.group_by("subject_id").agg(first_time=time.min(), last_time=time.max()))
+        self._tables.append(
+            timed.group_by("subject_id").agg(
+                first_time=time.min(), last_time=time.max(), has_offset_zero=is_near_offset_zero(time).any()
+            )
+        )
         return events
 
     def build_table(self) -> pl.DataFrame:
-        return pl.concat(self._tables).group_by("subject_id").agg(pl.min("first_time"), pl.max("last_time"))
+        """`has_offsets` marks a subject whose times count from 2000-01-01, as those of `--time-unit` do."""
+        has_offsets = pl.col("has_offset_zero").any() & (pl.max("last_time") < _OFFSET_LIMIT)
+        subjects = pl.concat(self._tables).group_by("subject_id")
+        return subjects.agg(pl.min("first_time"), pl.max("last_time"), has_offsets=has_offsets)
 
     def find_placeholders_by_subject(self, rows: pl.DataFrame) -> Placeholders:
         """A subject has relative times if it has events, and neither one of them nor a row is recent."""

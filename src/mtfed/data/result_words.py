@@ -1,5 +1,6 @@
 """Results such as `yes` and `negative`, which stand for 1 and 0."""
 
+import re
 from collections import Counter, defaultdict
 
 import polars as pl
@@ -21,6 +22,9 @@ _RESULT_WORDS = BOOLEAN_WORDS | {
     **dict.fromkeys(["absent", "none", "无"], 0.0),
 }
 _AMBIGUOUS_WORDS = {"t", "f", "none"}
+_SEX_CODE = re.compile(r"sex|gender|性别", re.IGNORECASE)
+_MAXIMUM_SEX_RATIO = 4
+"""Of F to M, for a code that `_SEX_CODE` does not match. A rarer M is the letter for a missing result."""
 
 
 def is_quantity(number: pl.Expr) -> pl.Expr:
@@ -59,6 +63,7 @@ class ResultWords:
             counts = self._words[code]
             # A sex may have a few T or N. In yes and no, it is the other letters that are rare.
             is_sex = counts["f"] > 0 and counts["m"] >= max(counts["t"] + counts["y"], 1)
+            is_sex &= bool(_SEX_CODE.search(code or "")) or counts["f"] <= _MAXIMUM_SEX_RATIO * counts["m"]
             words = numbers[code] = {
                 word: _RESULT_WORDS[word]
                 for word in counts.keys() & _RESULT_WORDS.keys()
@@ -117,3 +122,36 @@ def is_read_as_number(
             "events without a number, as a model of release 0.2.0 or earlier did, mark it as verified there",
         )
     return False
+
+
+def apply_schema_to_words(
+    events: pl.DataFrame, mapping: CodeMapping, matcher: CodeMatcher, *, isolates_subjects: bool
+) -> pl.DataFrame:
+    """Let the schema settle the numbers of the words that the import judges by a code's other results.
+
+    T, F and `none` are 1 and 0 for a flag. With `isolates_subjects`, no word is a value of a quantity.
+    """
+    value, text = pl.col("numeric_value"), pl.col("text_value")
+    numbers, quantity_codes = {}, []
+    for code in events.filter(is_result_word(text))["code"].unique():
+        rule = mapping.find_rule(code) or MappingRule(code=code)
+        index = matcher.find_index(rule.code or "")
+        if index is None or rule.is_verified or (rule.factor, rule.offset) != (1, 0):
+            continue
+        spec = matcher.features[index]
+        if spec.mean is not None and not (
+            0 <= spec.mean <= 1 and (spec.unit or BOOLEAN_UNIT) == BOOLEAN_UNIT
+        ):
+            quantity_codes += [code] if isolates_subjects else []
+        elif not (
+            _SEX_CODE.search(f"{code} {spec.code}")
+            or mapping.find_rule(f"{code}//F")
+            or (spec.mean is None and spec.code in matcher.categorical_codes)
+        ):
+            numbers[code] = {word: _RESULT_WORDS[word] for word in _AMBIGUOUS_WORDS}
+    # Python writes `None` for an event without a value.
+    number = pl.when(text != "None").then(select_word_number(numbers, "code", text))
+    is_category = pl.col("code").is_in(quantity_codes) & is_result_word(text) & ~is_quantity(value)
+    return events.with_columns(
+        numeric_value=pl.when(is_category).then(None).otherwise(pl.coalesce(value, number))
+    )

@@ -74,7 +74,6 @@ class TimeProfiler:
         show a defect of the export, but is a date that software writes for an unknown time.
         """
         untimed, timed, late = map(pl.col, ("untimed", "timed", "late"))
-        has_stay_times = (late > 1) & (late >= _LATE_FRACTION * untimed)
         repeated = (
             pl.concat(self._untimed_values)
             .group_by("code_index", "subject_id")
@@ -91,7 +90,7 @@ class TimeProfiler:
             .join(self._find_outliers(), "code_index", "left")
             .with_columns(
                 pl.col("repeated", "outlier").fill_null(0),
-                has_lost_times=(untimed > 0) & ((timed >= untimed) | has_stay_times),
+                has_lost_times=(untimed > 0) & ((timed >= untimed) | _has_stay_times(late, untimed)),
             )
         )
         # A rare diagnosis may have lost all of its times. The other codes of its family show that.
@@ -99,7 +98,8 @@ class TimeProfiler:
             (get_family_prefix(spec.code) or None) if spec.mean is None else None for spec in self._features
         ]
         family = pl.lit(pl.Series(families, dtype=pl.String)).gather(pl.col("code_index"))
-        is_in_lossy_family = family.is_not_null() & (pl.col("has_lost_times") & (late > 0)).any().over(family)
+        family_late = (pl.col("has_lost_times") * late).max().over(family)
+        is_in_lossy_family = family.is_not_null() & _has_stay_times(family_late, untimed)
         return counts.with_columns(
             has_lost_times=pl.col("has_lost_times") | ((untimed > 0) & is_in_lossy_family),
             ignores_outlier=pl.col("outlier").is_between(1, MINIMUM_DEFECT_COUNT - 1),
@@ -124,3 +124,8 @@ class TimeProfiler:
             .unique("code_index", keep="last")
             .select("code_index", "outlier", outlier_time=time)
         )
+
+
+def _has_stay_times(late_count: pl.Expr, untimed_count: pl.Expr) -> pl.Expr:
+    """Both count subjects. One subject's stray time shows nothing about the others' events."""
+    return (late_count > 1) & (late_count >= _LATE_FRACTION * untimed_count)

@@ -66,6 +66,11 @@ _PREFIX_EXPONENTS = {
     for prefix in prefixes.split()
 }
 _PREFIXED_SYMBOLS = ("g", "l", "mol", "eq", "u", "m", "s")
+_POLYVALENT_ION = re.compile(r"calci|magnes|phos|sul(?:f|ph)at|[钙镁磷]|(?<![a-z])(?:i?ca|mg|po4)(?![a-z])")
+_MONOVALENT_ION = re.compile(
+    r"sodium|natrium|potassium|kalium|chlorid|bicarb|lactate|lithium|anion.?gap|base.?excess|[钠钾氯]"
+    r"|(?<![a-z])(?:na|k|cl|hco3|t?co2)(?![a-z\d])"
+)
 
 
 @functools.lru_cache(maxsize=4096)
@@ -90,11 +95,17 @@ def is_volume_unit(unit: str) -> bool:
     return normalize_unit(unit) in map(normalize_unit, ("L", "dL", "mL"))
 
 
-def is_equal_by_valence(unit: str, other_unit: str, mean: float, other_mean: float) -> bool:
-    """Decide from two means whether `mEq/L` is `mmol/L`, as for sodium. Calcium has a factor of 2."""
+def is_equal_by_valence(code: str, unit: str, other_unit: str, means: tuple[float, float] | None) -> bool:
+    """Decide whether `mEq/L` is `mmol/L` for `code`, as for sodium. Calcium has a factor of 2.
+
+    If `code` names no known ion, the `means` of two cohorts decide.
+    """
     keys = {normalize_unit(name).replace(" eq", " mol") for name in (unit, other_unit)}
-    low, high = sorted([abs(mean), abs(other_mean)])
-    return len(keys) == 1 and (high < 1.4 * low or min(mean, other_mean) < 0)
+    if len(keys) > 1 or _POLYVALENT_ION.search(code.casefold()):
+        return False
+    if _MONOVALENT_ION.search(code.casefold()):
+        return True
+    return means is not None and (max(means) < 1.4 * min(means) or min(means) < 0)
 
 
 def _parse_term(term: str) -> tuple[int, str]:

@@ -61,7 +61,8 @@ def _compare_stated_units(spec: FeatureSpec, unit: str, series: pl.DataFrame) ->
     values, stated_unit = series["value_sum"] / series["value_count"], get_stated_unit(unit)
     if not (spec.unit and stated_unit) or _has_schema_unit(spec, unit):
         return None
-    if is_equal_by_valence(stated_unit, spec.unit, values.to_numpy().mean(), spec.mean):
+    means = (values.to_numpy().mean(), spec.mean) if len(values) >= COHORT_SUBJECT_COUNT else None
+    if is_equal_by_valence(spec.code, stated_unit, spec.unit, means):
         return None
     return Finding(
         f"code {spec.code!r} has results in {stated_unit!r}, but the schema has {spec.unit!r}; add a "

@@ -8,6 +8,10 @@ from itertools import chain
 
 _ICD_DOT = re.compile(r"(?:(?<=[a-z]\d\w)|(?<=\d\d))\.(?=\w)")
 _ICD_CODE = re.compile(r"icd|(?<![^\W_])[a-z]\d\w\.\w{1,4}$")
+_ICD9_PROCEDURE = re.compile(r"(?<![^\W_])\d\d\.\d\d?(?!\d)")
+_PROCEDURE_PREFIX = re.compile(
+    r"proc|pcs|surg|oper|手术|操作|(?:cm|vol|v)\W?3|(?<![a-z])(?:p[rx]?|op|sg)(?![a-z])"
+)
 
 
 def normalize_code(code: str) -> str:
@@ -17,7 +21,11 @@ def normalize_code(code: str) -> str:
 def normalize_spelling(code: str) -> str:
     """Return a key that is equal for the codes of one feature. It ignores case, separators and an ICD dot."""
     key = normalize_code(code)
-    return re.sub(r"[\s_/:]+", " ", _ICD_DOT.sub("", key) if _ICD_CODE.search(key) else key)
+    # Unless the prefix does, only the dot tells the ICD-9 procedure 96.04 from the diagnosis 960.4.
+    procedure = _ICD9_PROCEDURE.search(key)
+    if _ICD_CODE.search(key) and (not procedure or _PROCEDURE_PREFIX.search(key[: procedure.start()])):
+        key = _ICD_DOT.sub("", key)
+    return re.sub(r"[\s_/:]+", " ", key)
 
 
 def select_spellings(counts: Mapping[str, int]) -> dict[str, str]:

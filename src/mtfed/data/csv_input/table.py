@@ -24,6 +24,8 @@ MISSING_MARKERS = frozenset(
 Readings = tuple[T | None, T | None]
 """A cell's value under each of two conventions, or None where the convention does not fit."""
 
+_MINIMUM_REGULAR_ROW_COUNT = 10
+"""A file with fewer complete rows before a short one may have been typed."""
 _QUOTE_ADVICE = "check the quotation marks"
 
 
@@ -59,8 +61,9 @@ class CsvTable:
         self._renames = {normalize_column_name(old): new for old, new in renames.items()}
         self._header_line, self.separator, self.header = self._find_header(lines, required_columns)
         self.column_names = self._rename_columns(self.header)
+        self._last_line = ""
         self._reader = csv.reader(
-            lines,
+            self._record_lines(lines),
             delimiter=self.separator,
             skipinitialspace=True,
             strict=True,
@@ -112,6 +115,25 @@ class CsvTable:
                 line_number = next_line_number
         except csv.Error as error:
             raise QuotingError(f"{self.path}, line {line_number}: {error}; {_QUOTE_ADVICE}") from error
+
+    def check_complete_row(self, line_number: int) -> None:
+        """Refuse the row at `line_number` if it is the only short one, and no line terminator follows it."""
+        first_lines, line_count = self._first_lines_by_cell_count, self._reader.line_num
+        if (
+            len(first_lines) == 2
+            and first_lines[min(first_lines)] == line_number == self._header_line + line_count
+            and line_count > _MINIMUM_REGULAR_ROW_COUNT
+            and not self._last_line.endswith(("\n", "\r"))
+        ):
+            raise DataError(
+                f"{self.path}, line {line_number} ends after {min(first_lines)} of {max(first_lines)} cells, "
+                "so the file looks truncated; export it again, or end that line with a line break"
+            )
+
+    def _record_lines(self, lines: Iterator[str]) -> Iterator[str]:
+        for line in lines:
+            self._last_line = line
+            yield line
 
     def _check_quoted_lines(self, line_number: int, row: list[str], indexes: Sequence[int]) -> None:
         """Refuse a cell whose lines look like `row` itself, because two stray quotes enclose whole rows."""

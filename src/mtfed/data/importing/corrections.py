@@ -1,14 +1,21 @@
 """Deciding which stored event an imported one corrects."""
 
+from collections import defaultdict
+
 import polars as pl
 
 from mtfed.data.dates import is_date, is_midnight, survey_times
+from mtfed.data.mapping import CodeMapping, MappingRule
+from mtfed.data.unit_names import normalize_unit
+from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.errors import DataError
 
 _RESULT = pl.coalesce("text_value", pl.col("numeric_value").cast(pl.String))
 
 
-def create_event_key(stored: pl.DataFrame, rows: pl.DataFrame, dated_results: str | None) -> list[pl.Expr]:
+def create_event_key(
+    stored: pl.DataFrame, rows: pl.DataFrame, mapping: CodeMapping, dated_results: str | None
+) -> list[pl.Expr]:
     """Return the key by which `rows` replace `stored` events. Both have `local_time`.
 
     A time identifies a result, but one date can have several. Raise `DataError` if a result may correct a
@@ -25,16 +32,19 @@ def create_event_key(stored: pl.DataFrame, rows: pl.DataFrame, dated_results: st
     )
     date_codes = [*kinds.filter("is_dated")["code"], *survey_times([events]).date_codes]
     is_dated = is_date(time) & code.is_in(date_codes)
+    common_code = code.replace(_select_common_spellings(stored, rows, mapping))
     key = [
         pl.col("subject_id"),
-        code,
+        common_code,
         pl.when(is_dated).then(time.dt.date()),
         pl.when(~is_dated).then("time"),
     ]
     if dated_results is None:
         day_key = ["subject_id", "code", "date"]
         old, new = (
-            table.filter(is_dated).with_columns(date=time.dt.date(), result=_RESULT).drop_nulls("result")
+            table.filter(is_dated)
+            .with_columns(common_code, date=time.dt.date(), result=_RESULT)
+            .drop_nulls("result")
             for table in (stored, rows)
         )
         absent = old.join(new, [*day_key, "result"], "anti")
@@ -47,3 +57,35 @@ def create_event_key(stored: pl.DataFrame, rows: pl.DataFrame, dated_results: st
                 "date's results of a code, or --dated-results add if it has only new ones"
             )
     return key if dated_results == "replace" else [*key, pl.when(is_dated).then(_RESULT)]
+
+
+def _select_common_spellings(
+    stored: pl.DataFrame, rows: pl.DataFrame, mapping: CodeMapping
+) -> dict[str, str]:
+    """Map the spellings of one measurement to one of them.
+
+    Spellings such as `Co` and `CO` are two measurements if their rules or units differ, or if `stored` or
+    `rows` has both for one subject and time.
+    """
+    groups: defaultdict[tuple[str, MappingRule | None], list[str]] = defaultdict(list)
+    for code in pl.concat([stored["code"], rows["code"]]).drop_nulls().unique() if stored.height else ():
+        groups[normalize_spelling(code), mapping.find_rule(code)].append(code)
+    spellings = {code: min(codes) for codes in groups.values() if len(codes) > 1 for code in codes}
+    if not spellings:
+        return {}
+    events = pl.concat(
+        table.filter(pl.col("code").is_in(list(spellings))).select(
+            "subject_id",
+            "time",
+            "code",
+            "unit",
+            is_stored=table is stored,
+            common=pl.col("code").replace(spellings),
+        )
+        for table in (stored, rows)
+    )
+    units = {unit: normalize_unit(unit) or None for unit in events["unit"].drop_nulls().unique()}
+    has_two_units = pl.col("unit").replace(units).drop_nulls().n_unique().over("common") > 1
+    has_both_spellings = pl.n_unique("code").over("common", "is_stored", "subject_id", "time") > 1
+    distinct = set(events.filter(has_two_units | has_both_spellings)["common"].unique())
+    return {code: common for code, common in spellings.items() if common not in distinct}

@@ -17,6 +17,7 @@ from mtfed.data.importing.shards import ShardSet, convert_stored_rows
 from mtfed.data.importing.units import LITER_PATTERN
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.local_times import OFFSET_COLUMN, localize_times, select_local_time
+from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import TIME_TYPE
 from mtfed.data.placeholders import SubjectSpans
 from mtfed.data.result_words import ResultWords, select_word_number
@@ -75,7 +76,7 @@ class EventImporter:
         for code, location in self._liter_locations.items():
             self.unit_locations.setdefault((code, "L" if code in self._liter_codes else ""), location)
 
-    def write_shards(self, shards: ShardSet, subjects: pl.DataFrame) -> None:
+    def write_shards(self, shards: ShardSet, subjects: pl.DataFrame, mapping: CodeMapping) -> None:
         """Merge the staged events into `shards`. `subjects` has the `subject_id` of each `identifier`."""
         row_counts = self.subjects.drop("subject_id").join(subjects, on="identifier")
         assignments = shards.assign_shards(row_counts.group_by("subject_id").agg(pl.sum("row_count")))
@@ -87,7 +88,7 @@ class EventImporter:
         indexes = assignments["shard_index"].unique()
         for completed_count, index in enumerate(indexes, 1):
             rows = self._scan_batches().filter(shard_index=index).collect()
-            self._merge_shard(shards, index, rows)
+            self._merge_shard(shards, index, rows, mapping)
             self._report_progress("Writing shards", completed_count, len(indexes))
 
     def measure_spans(self, shards: ShardSet) -> SubjectSpans:
@@ -101,7 +102,7 @@ class EventImporter:
             spans.observe_events(batch.select("subject_id", time=time, code="name"))
         return spans
 
-    def _merge_shard(self, shards: ShardSet, index: int, rows: pl.DataFrame) -> None:
+    def _merge_shard(self, shards: ShardSet, index: int, rows: pl.DataFrame, mapping: CodeMapping) -> None:
         schema, zone, utc_offset = (
             rows.select(_COLUMNS).schema,
             shards.get_zone(index),
@@ -115,7 +116,7 @@ class EventImporter:
         rows = rows.with_columns(pl.when(has_other_offset).then(offset).alias(OFFSET_COLUMN))
         rows = _complete_units(self._correct_births(rows, comparable), comparable)
         rows = rows.with_columns(local_time=select_local_time(rows, zone, utc_offset))
-        key = create_event_key(comparable, rows, self._options.dated_results)
+        key = create_event_key(comparable, rows, mapping, self._options.dated_results)
         self._history.check_corrections(shards.merge_rows(index, stored, comparable, rows, _COLUMNS, key))
 
     def _scan_batches(self) -> pl.LazyFrame:
@@ -179,7 +180,11 @@ class EventImporter:
             pl.coalesce("number_0", "number_1").is_null(),
             is_text,
         ) & ~is_missing("value")
-        boolean = select_word_number(self._words.list_numbers(), "name", pl.col("value"))
+        numbers = self._words.list_numbers()
+        has_text |= (pl.col("value") == "none") & pl.col("name").is_in(
+            list(numbers)
+        )  # A schema may make it 0.
+        boolean = select_word_number(numbers, "name", pl.col("value"))
         for batch_index, (parser, path) in enumerate(self._batches):
             number = pl.coalesce(parser.select_number(), boolean)
             batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=number)

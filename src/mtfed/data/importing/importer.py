@@ -23,6 +23,7 @@ from mtfed.data.meds import MedsReader
 from mtfed.data.meds_writer import write_metadata, write_table
 from mtfed.data.output import check_empty, stage_update
 from mtfed.data.parquet import ParquetReader, translate_errors
+from mtfed.data.spark_appends import has_naive_appends
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
@@ -45,7 +46,12 @@ def import_csv(
             check_empty(output_directory, "choose a new one, or pass --append")
         (staging / layout.METADATA_FILE).parent.mkdir()
         mapping = _stage_mapping(output_directory, staging, options.mapping_path)
-        shards = ShardSet(events_directory, staging / layout.EVENTS_DIRECTORY, "time")
+        shards = ShardSet(
+            events_directory,
+            staging / layout.EVENTS_DIRECTORY,
+            "time",
+            is_int96_naive=has_naive_appends(output_directory),
+        )
         zones, history = ZoneTracker(output_directory, shards), ExportHistory(output_directory)
 
         label_importer = LabelImporter(output_directory, options, zones, history)
@@ -63,9 +69,9 @@ def import_csv(
         check_stored_liters(shards, event_importer.unit_locations, mapping)
         subjects = _resolve_subjects(output_directory, shards, event_importer, label_importer, options)
         tasks = label_importer.write_tasks(
-            staging, subjects, zone=shards.zone, measure_spans=lambda: event_importer.measure_spans(shards)
+            staging, subjects, event_shards=shards, measure_spans=lambda: event_importer.measure_spans(shards)
         )
-        event_importer.write_shards(shards, subjects.select("identifier", "subject_id"))
+        event_importer.write_shards(shards, subjects.select("identifier", "subject_id"), mapping)
 
         codes = event_importer.codes.union(
             *(batch["code"].drop_nulls().unique() for batch in shards.iterate_batches(["code"]))

@@ -77,7 +77,7 @@ class LabelImporter:
         staging_directory: Path,
         subjects: pl.DataFrame,
         *,
-        zone: str | None,
+        event_shards: ShardSet,
         measure_spans: Callable[[], SubjectSpans],
     ) -> dict[str, TaskSummary]:
         """`subjects` has `subject_id` and `has_events` for each `identifier`."""
@@ -104,9 +104,12 @@ class LabelImporter:
         summaries = {}
         for (task,), rows in labels.group_by("task", maintain_order=True):
             shards = ShardSet(
-                self._directory / task, staging_directory / LABELS_DIRECTORY / task, "prediction_time"
+                self._directory / task,
+                staging_directory / LABELS_DIRECTORY / task,
+                "prediction_time",
+                is_int96_naive=event_shards.is_int96_naive,
             )
-            shards.zone = shards.zone or zone
+            shards.zone = shards.zone or event_shards.zone
             if not (shards.files or rows["has_events"].any()):
                 raise DataError(
                     f"no subject with a {task} label has events: {_locate_row(rows, 0)} has subject_id "

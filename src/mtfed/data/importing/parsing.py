@@ -87,6 +87,7 @@ class FileParser:
 
     def iterate_batches(self, source: RowSource) -> Iterator[pl.DataFrame]:
         """Yield batches that have the same columns for every layout of a file."""
+        last_line_number = 0
         while True:
             lines: list[int] = []
             cells: list[str] = []
@@ -95,10 +96,12 @@ class FileParser:
                 cells += row
             self.summary.empty_row_count = self._table.empty_row_count
             if not lines:
+                self._table.check_complete_row(last_line_number)
                 return
             columns = {name: cells[index :: len(source.fields)] for index, name in enumerate(source.fields)}
             defaults = {name: pl.lit("") for name in _FIELDS if name not in columns}
             batch = self._parse_batch(pl.DataFrame({"line": lines, **columns}).with_columns(**defaults))
+            last_line_number = batch.select(pl.max("line")).item() or last_line_number
             yield batch.select("line", *_FIELDS, "subject_id", *_TIME_SCHEMA, *_VALUE_SCHEMA)
 
     def add_times(self, batch: pl.DataFrame, is_end_of_day: pl.Expr) -> pl.DataFrame:

@@ -27,17 +27,19 @@ _NANOSECOND_RANGE = (datetime(1678, 1, 1), datetime(2262, 1, 1))
 class ShardSet:
     """The Parquet files under `directory`. A changed one is written under `staging_directory`."""
 
-    def __init__(self, directory: Path, staging_directory: Path, time_column: str) -> None:
+    def __init__(
+        self, directory: Path, staging_directory: Path, time_column: str, *, is_int96_naive: bool
+    ) -> None:
         self._directory, self._staging_directory, self._time_column = (
             directory,
             staging_directory,
             time_column,
         )
-        if log_directory := next(directory.rglob(LOG_DIRECTORY), None):
-            raise DataError(
-                f"{log_directory.parent} is a Delta Lake table; add the rows with a Delta Lake tool"
-            )
-        self.files = [file for file in map(ParquetReader, list_parquet_files(directory)) if file.row_count]
+        self.is_int96_naive = is_int96_naive
+        files = (ParquetReader(path, is_int96_naive=is_int96_naive) for path in list_parquet_files(directory))
+        self.files = [file for file in files if file.row_count]
+        if any(directory.rglob(LOG_DIRECTORY)) or any(file.is_in_delta_table for file in self.files):
+            raise DataError(f"{directory} is a Delta Lake table; add the rows with a Delta Lake tool")
         if file := next((file for file in self.files if file.partition_values), None):
             raise DataError(
                 f"{directory} is partitioned by {', '.join(file.partition_values)}; add the rows with the "
@@ -53,6 +55,11 @@ class ShardSet:
         # Releases up to 0.3.1 replaced the zone of each shard that they changed with UTC.
         self.zone = min(filter(None, self._zones.values()), key=lambda zone: zone == "UTC", default=None)
         """The time zone of the stored times, and so of a new file."""
+        self._zones |= {
+            file.path: self.zone
+            for file in self.files
+            if file.has_instants and file.column_types.get(time_column) == pa.date32()
+        }
         self.changes = ChangeCounts()
         tables = (
             batch.unique().with_columns(shard_index=pl.lit(index, pl.Int64))
@@ -170,7 +177,7 @@ class ShardSet:
             if column in shard and column not in types and not shard[column].count()
         )
         data_type = types.pop(name, pa.null())
-        if pa.types.is_date(data_type):
+        if pa.types.is_date(data_type) and not self.get_zone(index):  # DATE cannot hold the zone.
             dates = shard.with_columns(pl.col(name).dt.date())
             shard = dates if dates.select(self._select_date_time())[name].equals(shard[name]) else shard
         if shard[name].dtype != pl.Date:

@@ -28,9 +28,11 @@ def list_stored_units(shards: ShardSet) -> set[tuple[str, str]]:
 def list_stored_liter_codes(shards: ShardSet) -> set[str]:
     """List the codes that have a result such as `1.5 L`, which was stored as flagged and without a unit."""
     codes: set[str] = set()
-    for file in (file for file in shards.files if "text_value" in file.column_types):
-        for batch in file.iterate_batches(["code", "text_value"], ["unit"]):
-            results = batch.filter(pl.col("text_value").cast(pl.String).str.contains(LITER_PATTERN))
+    columns = ["code", "numeric_value", "text_value"]
+    for file in (file for file in shards.files if file.column_types.keys() >= set(columns)):
+        for batch in file.iterate_batches(columns, ["unit"]):
+            results = batch.drop_nulls(columns).drop_nans()
+            results = results.filter(pl.col("text_value").cast(pl.String).str.contains(LITER_PATTERN))
             codes.update((results.filter(pl.col("unit").is_null()) if "unit" in batch else results)["code"])
     return codes
 
@@ -60,8 +62,8 @@ def check_units(
     stored = dict.fromkeys(sorted(stored_units), "stored already")
     units_by_code: defaultdict[str, dict[tuple[str, str], str]] = defaultdict(dict)
     for (code, unit), location in (stored | dict(locations)).items():
-        units_by_code[normalize_code(code)][code, unit] = location
-    imported_codes = {normalize_code(code) for code, _ in locations}
+        units_by_code[mapping.get_key(code)][code, unit] = location
+    imported_codes = {mapping.get_key(code) for code, _ in locations}
     conflicts = [
         conflict
         for key, units in sorted(units_by_code.items())

@@ -1,0 +1,10 @@
+# Dates were taken for offsets if records started in 2000
+
+**Found by** an independent check of the data fixes. An outcome of 2024 was known from the start of its day.
+
+**Cause.** A median first event in 1999 or 2000 meant offsets. Under a budget, every time in those years did.
+
+**Fix.** A subject has offsets if it has an event within three days of 2000-01-01, and none from 2010 on. Most subjects
+decide, or under a budget each for itself. The cost: whole-day offsets that start later are known a day late.
+
+**Test.** `test_a_date_ends_with_its_day_in_records_that_start_in_2000`.

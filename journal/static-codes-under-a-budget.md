@@ -1,0 +1,16 @@
+# One subject changed the others' static events and words
+
+**Found by** reading the reader and the import against the privacy bound. One stray time removed every static code of its
+family. One quantity or one `T` changed the others' imported words.
+
+**Cause.** A family followed any code with one late event. The import stores a word's number by the code's other results.
+
+**Fix.** A family needs the same evidence as a code: two subjects, and 1% of the static ones. Under a budget the schema
+decides whether a word is a number, except for `None`. Whether one code is static still depends on all subjects. A subject
+with an untimed age and one with a lactate that lost its time have equal records, and the schema does not tell them apart, so
+a rule per subject drops every age or leaks every such result. A refusal would show the coordinator the same bit without
+noise. `verified` = `times` fixes a code's reading.
+
+**Test.** `test_a_stray_time_does_not_remove_a_family_of_static_codes`,
+`test_one_subject_does_not_change_the_imported_words_of_the_others`, and the expected failure
+`test_one_subject_does_not_decide_whether_a_code_is_static`.
