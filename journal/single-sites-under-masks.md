@@ -40,6 +40,6 @@ found that one absence withheld every round while five budgets ran out.
 **Cost.** More noise in mixed federations, and for a task whose quorum is under two thirds of its sites. That is the default above 45 sites: at 150, a head's noise with all of them is 4.9, not 2.7 (calculated).
 Before, such a sum could be released with 30% of the variance.
 
-**Not fixed.** The encoder's noise follows `training.encoder_noise`, so the administrator can turn it off. A site cannot derive its share without the coordinator's totals, and a floor would void that documented setting.
+Lowering the encoder's noise [needs the site's consent](encoder-noise-consent.md).
 
 **Tests** of the last two: `tests/masking/test_shared_protection.py`, and `test_only_updates_that_train_the_encoder_count_toward_its_release`.

@@ -23,3 +23,5 @@ federation of fewer than 32 sites gets up to 1.4 times the range. A factor of 2 
 **Cost.** At 8 bits the largest block is about 1.3 times the median one, so the rounding error at 240 sites rises from about .3 to .4 of the sum's RMS (calculated). Nothing changes at 16 bits.
 
 **Tests.** `test_the_range_widens_until_the_sum_fits` and `test_one_wrapped_block_refuses_the_round_and_later_ranges_fit_it` in `tests/aggregation/test_codes.py`.
+
+**A lead that did not reproduce.** One coefficient might give its block equal values, which would all wrap to a small one. The rotation has two rounds of signs, so they are unequal. `test_one_coefficient_cannot_wrap_its_block_unnoticed` tries 245 sizes at each bit count, and all are refused.

@@ -111,7 +111,9 @@ if __name__ == "__main__":
     if options.trace_file and options.trace_file.exists():
         rounds = pickle.loads(options.trace_file.read_bytes())
     else:
-        policy = Policy(minimum_subject_count=options.minimum_subject_count)
+        policy = Policy(
+            minimum_subject_count=options.minimum_subject_count, allows_reduced_encoder_noise=True
+        )
         training = replace(cohort.settings.training, encoder_noise=options.encoder_noise)
         federation = InProcessFederation(
             cohort.definition,

@@ -7,11 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.aggregation.codes import UPDATE_SIZE
+from mtfed.aggregation.ranges import RangeOverflowError, check_range
 from mtfed.aggregation.segments import get_segment_formats
 from mtfed.aggregation.sums import UpdateSum
 from mtfed.aggregation.terms import flatten_terms
 from mtfed.codec import compute_training_encoder
-from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum
+from mtfed.codec.residues import CHECKSUM_LENGTH, append_checksum, encode_rotated
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TrainingSettings
@@ -188,3 +189,18 @@ def test_a_task_update_that_is_out_of_range_refuses_the_round():
     with pytest.raises(RoundRefusedError, match=f"of {SITE_IDS[0]} are out of range") as error:
         federation.commit_results(plan, results)
     assert error.value.reason == RefusalReason.SUSPECT_UPDATE
+
+
+@pytest.mark.parametrize("bits", [8, 16])
+def test_one_coefficient_cannot_wrap_its_block_unnoticed(bits):
+    """The second round of signs spreads it over unequal values, so they do not all wrap alike."""
+    federation, generator = Federation(), np.random.default_rng(0)
+    code = replace(federation.plan_round().code, bits=bits)
+    values, seed = np.zeros(federation.layout.parameter_count, np.float32), code.subspace.seed
+    for magnitude in range(20, 1000, 4):
+        values[-1] = magnitude
+        residues = encode_rotated(
+            values, sign_seed=seed, dtype=np.dtype(f"<u{bits // 8}"), generator=generator
+        )
+        with pytest.raises(RangeOverflowError):
+            check_range(federation.layout, code, TrainingSettings(), residues)

@@ -1,13 +1,20 @@
+import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from mtfed.coordinator.rounds.key_holders import KeyHolderHistory, can_answer, select_key_holders
+from mtfed.coordinator.rounds.key_holders import (
+    KeyHolderHistory,
+    can_answer,
+    compute_answer_timeout,
+    select_key_holders,
+)
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
 from mtfed.masking.holder import KeyRing
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.errors import RefusalReason
-from mtfed.protocol.masking import MaskingTerms
+from mtfed.protocol.masking import MaskingTerms, SegmentTerms
 from mtfed.protocol.site_api import Caller, Phase, PollRequest
 from mtfed.storage.records import WrongAnswer
+from tests.aggregation.federation import Federation
 
 
 def create_context(now):
@@ -88,3 +95,33 @@ def test_a_stored_wrong_answer_keeps_its_key_holder_out_of_the_next_1000_rounds(
     for round_number, expected in ((8, "bcd"), (1007, "bcd"), (1008, "abc")):
         holders = sites.select_holders(refusal_counts=history.count_refusals(round_number))
         assert "".join(holder.site_id for holder in holders) == expected
+
+
+def test_the_key_holders_that_were_lost_stay_avoided_and_those_that_answered_do_not():
+    sites, history, names = Sites(dict.fromkeys("abcdefg")), KeyHolderHistory(), []
+    for round_number in range(1, 9):
+        holders = sites.select_holders(refusal_counts=history.count_refusals(round_number))
+        history.last_terms = terms = MaskingTerms(
+            round_number=round_number, base_model_hash=hash_bytes(b""), key_holders=holders, segments={}
+        )
+        names.append("".join(terms.holder_ids))
+        history.answered_sites = set(terms.holder_ids) - set("abde")
+        is_refused = len(history.answered_sites) < 2
+        history.record_outcome(round_number, RefusalReason.KEY_HOLDERS_LOST if is_refused else None)
+    assert names == ["abc", "cde"] + ["cfg"] * 6
+
+
+def test_the_answer_timeout_covers_the_key_holders_own_links():
+    federation = Federation(label_counts={site_id: {"common": 100} for site_id in "abc"})
+    plan = federation.plan_round()
+    receipts = [
+        msgspec.structs.replace(receipt, uplink_kilobits_per_second=32)
+        for receipt in federation.create_receipts(plan, federation.create_payloads(plan))
+    ]
+    terms = MaskingTerms(
+        round_number=1,
+        base_model_hash=plan.base_model_hash,
+        key_holders=Sites(dict.fromkeys("abc")).select_holders(refusal_counts={}),
+        segments={"": SegmentTerms(bits=8, length=400_000, quorum=2)},
+    )
+    assert compute_answer_timeout(terms, receipts, 510) > 400_000 * 8 / 32_000

@@ -239,3 +239,17 @@ def test_a_wrong_share_gets_its_round_refused(fault, tmp_path, monkeypatch):
     monkeypatch.setattr("mtfed.masking.holder.create_share", create_wrong_share)
     with pytest.raises(RoundRefusedError, match="do not remove the masks"):
         federation.run_round()
+
+
+def test_local_steps_that_are_50_times_too_large_are_flagged(tmp_path):
+    federation = create_federation(tmp_path, Cohort(3000, seed=1).split_sites(6))
+    federation.run_round()
+    get_coefficients = LocalOptimizer.get_coefficients
+
+    def scale_coefficients():
+        return mock.patch.object(
+            LocalOptimizer, "get_coefficients", lambda optimizer: 50 * get_coefficients(optimizer)
+        )
+
+    outcomes = [run_faulty_round(federation, "site-0", context=scale_coefficients) for _ in range(3)]
+    assert outcomes == [(True, {"site-0"})] * 3

@@ -60,6 +60,7 @@ class Round:
             site_id=site_id,
             classes=ClassCounts(minimum=minimum, counts=counts),
             encoder_part=encoder_part,
+            encoder_weight=0.1,
             bound_exponents=dict.fromkeys(SEGMENTS, 10),
         )
         self.masked[site_id] = {name: values + masks[name] for name, values in self.residues[site_id].items()}

@@ -1,5 +1,8 @@
 """No released sum is one site's, and no site's policy or idleness lowers another's noise."""
 
+import dataclasses
+import functools
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -14,6 +17,7 @@ from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from tests.aggregation.federation import Federation
 from tests.learning.cohort import TASKS, Cohort, create_federation
+from tests.masking.faults import corrupt_residues, run_faulty_round
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 COMMON_TASK = {"common": TASKS["common"]}
@@ -86,10 +90,9 @@ def test_a_sum_that_just_meets_its_quorum_has_all_of_the_noise(site_count, quoru
     assert divisor == plan.quorums.heads["common"] < 2 * site_count / 3
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a site has no floor on the encoder's noise")
 def test_a_default_site_adds_encoder_noise_whatever_the_coordinator_asks(tmp_path):
     deltas = []
-    for encoder_noise in (0, 1e-6):
+    for encoder_noise in (0, 1e-6, 1):
         federation = create_mixed_federation(tmp_path, Policy())
         federation.apply_settings(
             Settings(tasks=COMMON_TASK, training=TrainingSettings(encoder_noise=encoder_noise))
@@ -99,7 +102,7 @@ def test_a_default_site_adds_encoder_noise_whatever_the_coordinator_asks(tmp_pat
             "site-0",
             transform_result=lambda _, result: deltas.append(result.coefficients) or result,
         )
-    assert np.array_equal(*deltas)  # Both are below any floor.
+    assert all(np.array_equal(delta, deltas[-1]) for delta in deltas)
 
 
 def test_a_head_has_all_of_its_noise_if_other_sites_add_none(tmp_path, released_sums):
@@ -132,3 +135,51 @@ def test_the_default_sites_add_all_of_the_noise_that_others_omit(other_policy, t
     uniform_plan = create_mixed_federation(tmp_path, Policy()).open_round()
     expected = uniform_plan.encoder_noise_variances["common"] * plan.total_label_counts["common"]
     assert variance >= 0.999 * min(expected, 600)
+
+
+def test_the_return_of_the_second_site_without_a_budget_refuses_no_round(tmp_path):
+    federation = create_mixed_federation(tmp_path, BUDGET_POLICY, default_count=2)
+    for absent_sites in [set()] * 2 + [{"site-1"}] * 6 + [set()] * 2:
+        manifest = federation.run_round(absent_sites=absent_sites)  # It repeats a round that overflows.
+    assert manifest.round_number == manifest.version
+
+
+@pytest.mark.parametrize("encoder_noise", [0, 0.25, 4])
+def test_a_site_that_consents_follows_any_encoder_noise(encoder_noise):
+    def get_variance(training):
+        plan = Federation(Settings(tasks=COMMON_TASK, training=training)).plan_round()
+        directive = create_assignment(plan, "site-00", seconds_remaining=0).directive
+        return Policy(allows_reduced_encoder_noise=True).select_noise_variances(directive)["common"]
+
+    expected = encoder_noise * get_variance(TrainingSettings())
+    assert get_variance(TrainingSettings(encoder_noise=encoder_noise)) == pytest.approx(expected)
+
+
+def test_sites_of_negligible_weight_do_not_release_the_delta_of_a_large_one(tmp_path, released_sums):
+    """The small sites label only a task with few events, whose weight in the encoder is nearly zero."""
+
+    def select_task(site, task):
+        training, validation = (
+            dataclasses.replace(part, labels={task: part.labels[task]})
+            for part in (site.training, site.validation)
+        )
+        return dataclasses.replace(site, training=training, validation=validation)
+
+    sites = {name: select_task(site, "days") for name, site in Cohort(120, seed=1).split_sites(4).items()}
+    sites["large"] = select_task(Cohort(5000, seed=2).split_sites(1)["site-0"], "common")
+    federation = create_federation(tmp_path, sites)
+    plan = federation.open_round()
+    assert len(plan.members) == 5 and plan.task_weights["common"] > 0.96
+    manifest = federation.run_round()
+    assert not released_sums[-1].mean_delta.any()
+    assert manifest.heads["days"].state == "fresh"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a repeated round is a new release")
+def test_the_repeat_of_a_refused_round_spends_no_more_budget(tmp_path):
+    federation = create_mixed_federation(tmp_path, BUDGET_POLICY, default_count=3)
+    context = functools.partial(corrupt_residues, "garbage", "encoder", has_valid_checksum=True)
+    run_faulty_round(federation, "site-0", context=context)
+    version = federation.run_round().version
+    remaining_count = federation._trainers["site-5"].data.ledger.count_remaining_rounds()
+    assert remaining_count == BUDGET_POLICY.privacy_budget.round_count - version

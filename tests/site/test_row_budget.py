@@ -42,7 +42,8 @@ def run_rounds(
     settings = Settings(tasks=TASKS, pace=pace, training=training)
     plan = InProcessFederation(definition, model, settings=settings, datasets=sites).open_round()
     data = apply_policy(Policy(), sites["site-0"], TASKS, secret_seed=bytes(32))
-    trainer = SiteTrainer(SiteConfiguration(data_directory=directory), definition, data)
+    policy = Policy(allows_reduced_encoder_noise=True)
+    trainer = SiteTrainer(SiteConfiguration(data_directory=directory, policy=policy), definition, data)
     assignment, rounds = replace(create_assignment(plan, "site-0", seconds_remaining=100), **changes), []
 
     def count_rows(_, inputs):

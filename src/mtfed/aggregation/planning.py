@@ -4,7 +4,6 @@ import math
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import plan_affinity
@@ -184,7 +183,7 @@ def plan_round(
             round_number=round_number,
             retry_rms=retry_rms,
         )
-    noise_strength = 1 if settings.training.encoder_noise is UNSET else settings.training.encoder_noise
+    noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
     noise_strength *= compute_noise_factor(cycle, base.version, event_count)
     quorums = compute_quorums(settings, capped_counts, previous_quorums)
     site_counts = Counter(task for counts in capped_counts.values() for task in counts)
@@ -199,6 +198,10 @@ def plan_round(
     encoder_counts = select_encoder_counts(
         capped_counts, policies, pooled_tasks=pooled_tasks, untrained_tasks=idle_tasks
     )
+    encoder_weights = {
+        site_id: math.fsum(compute_task_shares(capped_counts[site_id], task_weights, totals).values())
+        for site_id in encoder_counts
+    }
     masking = None
     if key_holders is not None:
         masking = MaskingTerms(
@@ -239,7 +242,7 @@ def plan_round(
         reporting_site_counts=count_noise_sites(capped_counts, policies, quorums.heads, ("all",)),
         trains_only_inputs=masking is not None
         and definition.encoder in BUILTIN_ENCODERS
-        and has_lone_site(encoder_counts, policies, base),
+        and has_lone_site(encoder_weights, policies, base),
         quorums=quorums,
         task_weights=task_weights,
         total_label_counts=totals,

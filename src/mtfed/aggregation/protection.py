@@ -9,7 +9,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
 from mtfed.protocol.manifest import Manifest
-from mtfed.protocol.masking import NoiseScope
+from mtfed.protocol.masking import NoiseScope, has_dominant_site
 
 LabelCounts = Mapping[str, Mapping[str, int]]
 
@@ -79,11 +79,13 @@ def scale_noise_variances(
     }
 
 
-def has_lone_site(encoder_counts: LabelCounts, policies: Mapping[str, SitePolicy], base: Manifest) -> bool:
-    """Return whether at most one site would train the tensors that sites with a privacy budget do not.
+def has_lone_site(weights: Mapping[str, float], policies: Mapping[str, SitePolicy], base: Manifest) -> bool:
+    """Return whether in effect at most one site would train the tensors that sites with a budget do not.
 
+    `weights` has the sites that train the encoder.
     A site that has missed the round of `base` is expected to miss this one.
     """
-    other_sites = {site_id for site_id in encoder_counts if policies[site_id].noise_scope != "budget"}
+    other_sites = {site_id for site_id in weights if policies[site_id].noise_scope != "budget"}
     present_sites = {receipt.site_id for receipt in base.receipts} or other_sites
-    return len(other_sites) < len(encoder_counts) and len(other_sites & present_sites) <= 1
+    present_weights = [weights[site_id] for site_id in other_sites & present_sites]
+    return len(other_sites) < len(weights) and (not present_weights or has_dominant_site(present_weights))

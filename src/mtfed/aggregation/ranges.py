@@ -18,6 +18,7 @@ from mtfed.codec.residues import Residues
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import TrainingSettings
+from mtfed.protocol.masking import INPUT_TENSOR
 from mtfed.protocol.rounds import UplinkCode
 
 _OVERFLOW_RMS = 0.27
@@ -88,6 +89,14 @@ def compute_next_rms(
         for rms, ratio, largest_rms in zip(
             code.expected_rms, ratios, _list_tensor_maxima(reduced_layout, block_rms), strict=True
         )
+    )
+
+
+def keep_untrained_rms(layout: Layout, code: UplinkCode, next_rms: Sequence[float]) -> tuple[float, ...]:
+    """Return `next_rms` for `INPUT_TENSOR` only. The other tensors' sum was just rounding error."""
+    return tuple(
+        rms if tensor.name == INPUT_TENSOR else previous
+        for tensor, rms, previous in zip(layout.tensors, next_rms, code.expected_rms, strict=True)
     )
 
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from mtfed.aggregation.limits import RANGE_FACTOR, compute_exponent_limit
 from mtfed.aggregation.planning import create_assignment
-from mtfed.aggregation.ranges import check_range, compute_next_rms
+from mtfed.aggregation.ranges import check_range, compute_next_rms, keep_untrained_rms
 from mtfed.aggregation.segments import Segments, get_segment_formats
 from mtfed.aggregation.terms import Terms, parse_terms
 from mtfed.aggregation.updates import compute_ranges, parse_segments
@@ -116,6 +116,9 @@ class UpdateSum:
         weight = math.fsum(compute_site_weight(self.plan, receipt) for receipt in self._receipts.values())
         step_scales = tuple(median_low(scales) for scales in zip(*self._step_scales, strict=True))
         error = RANGE_FACTOR[code.bits] * math.sqrt(len(self._receipts)) / 2**code.bits / weight
+        next_rms = compute_next_rms(reduced, code, values, weight=weight, site_count=len(self._receipts))
+        if self.plan.trains_only_inputs:
+            next_rms = keep_untrained_rms(layout, code, next_rms)
         return RoundSums(
             rounding_errors=tuple(
                 error * rms * scale for rms, scale in zip(code.expected_rms, step_scales, strict=True)
@@ -123,9 +126,7 @@ class UpdateSum:
             tasks=task_sums,
             mean_delta=values * compute_ranges(layout, code, step_scales) / np.float32(weight),
             step_scales=step_scales,
-            expected_rms=compute_next_rms(
-                reduced, code, values, weight=weight, site_count=len(self._receipts)
-            ),
+            expected_rms=next_rms,
         )
 
     def _remove_checksum(self, name: str, residues: Residues) -> Residues:

@@ -55,6 +55,8 @@ class TrainingResult:
     """The encoder's delta in the round's subspace."""
     step_scales: tuple[float, ...]
     """The magnitude of each tensor's local step. It depends only on the encoder's code."""
+    largest_step_sum: float = math.inf
+    """A bound on the RMS of `coefficients` without their noise, in step scales. It stays at the site."""
     is_scaled_down: bool = False
 
 
@@ -182,6 +184,7 @@ def pack_update(
             classes=classes,
             bound_exponents=exponents,
             encoder_part=encoder_part,
+            encoder_weight=math.fsum(assignment.task_shares[task] for task in filter(None, segments)),
         )
         segments = {name: residues + masks[name] for name, residues in segments.items()}
         mask_checksums = {name: compute_checksum(mask).tobytes() for name, mask in masks.items()}

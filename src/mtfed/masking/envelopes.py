@@ -63,6 +63,7 @@ def create_masks(
     classes: ClassCounts,
     bound_exponents: Mapping[str, int],
     encoder_part: EncoderPart,
+    encoder_weight: float,
 ) -> tuple[dict[str, Residues], tuple[bytes, ...], dict[str, RangeProof]]:
     """Return a new mask for each of `segments`, each key holder's ciphertext, and each segment's proof."""
     seeds = [secrets.token_bytes(32) for _ in range(KEY_HOLDER_COUNT)]
@@ -89,6 +90,7 @@ def create_masks(
                 seeds=(first_seed, second_seed),
                 classes=classes,
                 encoder_part=encoder_part,
+                encoder_weight=encoder_weight,
                 bounds={name: parts[index] for name, parts in bounds.items()},
             )
         )

@@ -1,7 +1,7 @@
 """A key holder's side of the protocol. Nothing here may be stored, so that no copy of a site can answer."""
 
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
@@ -20,6 +20,7 @@ from mtfed.protocol.masking import (
     EnvelopeContents,
     KeyOffer,
     MaskingTerms,
+    has_dominant_site,
 )
 from mtfed.protocol.signing import create_offer_statement
 
@@ -40,7 +41,7 @@ class HeldRound:
         self._out_of_range_sites: set[str] = set()
         self._classes: defaultdict[str, list[ClassCounts]] = defaultdict(list)
         """By segment, an entry for each site that has it."""
-        self._encoder_parts: Counter[EncoderPart] = Counter()
+        self._encoder_weights: defaultdict[EncoderPart, list[float]] = defaultdict(list)
         self._sums: tuple[dict[str, Residues], dict[str, Residues]] = ({}, {})
         self._answer: Answer | None = None
 
@@ -56,7 +57,7 @@ class HeldRound:
             self._digests[envelope.site_id] = envelope.update_digest
             try:
                 contents = open_envelope(self.terms, envelope, self._private_key)
-                self._encoder_parts[contents.encoder_part] += 1
+                self._encoder_weights[contents.encoder_part].append(contents.encoder_weight)
                 for name in {ENCODER_SEGMENT, *envelope.tasks}:
                     self._classes[name].append(contents.classes)
                     self._add_streams(envelope, name, contents)
@@ -108,7 +109,7 @@ class HeldRound:
         if ENCODER_SEGMENT not in released or has_exposed_labels or has_faulty_site:
             released.clear()
         quorum = self.terms.segments[ENCODER_SEGMENT].quorum
-        is_encoder_withheld = bool(released) and not _has_enough_trainers(self._encoder_parts, quorum)
+        is_encoder_withheld = bool(released) and not _has_enough_trainers(self._encoder_weights, quorum)
         if is_encoder_withheld:
             released.remove(ENCODER_SEGMENT)
         first_sums, second_sums = self._sums
@@ -128,16 +129,17 @@ class HeldRound:
         )
 
 
-def _has_enough_trainers(parts: Counter[EncoderPart], quorum: int) -> bool:
+def _has_enough_trainers(weights: Mapping[EncoderPart, list[float]], quorum: int) -> bool:
     """Return whether the encoder's sum is zero, or meets `quorum` with the updates that train it.
 
     The quorum is half of the sites, so it falls by a half for each one that trains nothing. No tensor's
-    sum may be that of one site, unless the quorum is 1.
+    sum may be in effect that of one site, unless the quorum is 1.
     """
-    count = parts["all"] + parts["inputs"]
-    if not count or quorum == 1:
+    input_weights = weights["all"] + weights["inputs"]
+    if not input_weights or quorum == 1:
         return True
-    return count >= max(quorum - parts["none"] / 2, 2) and parts["all"] != 1
+    has_quorum = len(input_weights) >= quorum - len(weights["none"]) / 2
+    return has_quorum and not has_dominant_site(input_weights) and not has_dominant_site(weights["all"])
 
 
 def _meets_minimum(task: str, sites: Sequence[ClassCounts]) -> bool:

@@ -46,7 +46,7 @@ class TrainingSettings(Struct, frozen=True, kw_only=True):
     encoder_noise: NonNegative | UnsetType = UNSET
     """It scales the noise in the encoder's delta. Unset means 1, and keeps earlier records' encoding.
     0 gains a small federation about 0.002 in the mean score, and exposes a rare task's positives. See
-    journal/white-noise.md."""
+    journal/white-noise.md. A value below 1 needs each site's `allows_reduced_encoder_noise`."""
 
 
 class AggregationSettings(Struct, frozen=True, kw_only=True):

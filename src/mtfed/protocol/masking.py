@@ -1,10 +1,12 @@
 """The messages of secure aggregation. `mtfed.masking` has the protocol."""
 
+import math
+from collections.abc import Collection
 from typing import Annotated, Final, Literal
 
 from msgspec import Meta
 
-from mtfed.protocol.base import Count, Digest, Name, PositiveCount, PublicKey, Signature, Struct
+from mtfed.protocol.base import Count, Digest, Name, NonNegative, PositiveCount, PublicKey, Signature, Struct
 
 MINIMUM_MASKED_SITE_COUNT: Final = 5
 """A federation that has ever invited this many sites masks its rounds. See `planning.select_members`."""
@@ -27,6 +29,14 @@ MAXIMUM_BOUND_EXPONENT: Final = 1024
 BoundExponent = Annotated[int, Meta(ge=0, le=MAXIMUM_BOUND_EXPONENT)]
 """Before the masks and the modulus, a segment's residues are within plus or minus 2 to this power."""
 Seed = Annotated[bytes, Meta(min_length=32, max_length=32)]
+_MINIMUM_WEIGHT_RATIO: Final = 1 / 20
+"""Of the other sites together to the largest. The default count cap gives a median site 1 / 10."""
+
+
+def has_dominant_site(weights: Collection[float]) -> bool:
+    """Return whether a sum of deltas with `weights` is in effect the delta of one site."""
+    largest = max(weights, default=0.0)
+    return len(weights) == 1 or math.fsum(weights) - largest < _MINIMUM_WEIGHT_RATIO * largest
 
 
 class KeyOffer(Struct, frozen=True, kw_only=True):
@@ -98,6 +108,8 @@ class EnvelopeContents(Struct, frozen=True, kw_only=True):
     """Those of the two indexes after the key holder's own, cyclically."""
     classes: ClassCounts
     encoder_part: EncoderPart
+    encoder_weight: NonNegative
+    """The factor of the site's delta in the encoder's sum."""
     bounds: dict[SegmentName, SecretBound]
 
 

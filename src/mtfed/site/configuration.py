@@ -4,12 +4,12 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Literal
 
-from msgspec import Meta
+from msgspec import UNSET, Meta
 
 from mtfed.protocol.base import Count, Name, PositiveCount, Struct
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.learning import TaskSettings, TrainingDirective
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
 from mtfed.site.privacy_budget import PrivacyBudget
 
@@ -31,6 +31,8 @@ class Policy(Struct, frozen=True, kw_only=True):
     """Whether a site that has spent any privacy budget still takes part once it has none."""
     allows_unmasked_updates: bool = False
     """Whether a site that has been assigned a masked round still answers one without masks."""
+    allows_reduced_encoder_noise: bool = False
+    """Whether the site follows a `training.encoder_noise` below 1."""
 
     @property
     def shares_class_minimum(self) -> bool:
@@ -42,6 +44,12 @@ class Policy(Struct, frozen=True, kw_only=True):
 
     def select_tasks(self, tasks: Mapping[str, TaskSettings]) -> dict[str, TaskSettings]:
         return {name: task for name, task in tasks.items() if self.allows_task(name)}
+
+    def select_noise_variances(self, directive: TrainingDirective) -> dict[str, float]:
+        """Return `encoder_noise_variances`, scaled by an `encoder_noise` below 1 if the site consents."""
+        setting = directive.training.encoder_noise
+        factor = min(setting, 1) if self.allows_reduced_encoder_noise and setting is not UNSET else 1
+        return {task: factor * variance for task, variance in directive.encoder_noise_variances.items()}
 
     def check_encoder(self, definition: Definition) -> None:
         permitted = self.permitted_encoder or ()

@@ -211,10 +211,12 @@ class RoundDriver:
         expects_answer = False
         if (plan := await self._history.find_plan(record)) is not None:
             self._holder_history.last_terms = terms = plan.masking
+            self._holder_history.answered_sites = answered_sites = [answer.site_id for answer in answers]
             context = self._monitor.get_context()
             waited_seconds = context.now - max(view.round_changed_at, context.outage_ended_at)
-            if terms is not None and waited_seconds < compute_answer_timeout(terms):
-                answered_sites = [answer.site_id for answer in answers]
+            if terms is not None and waited_seconds < compute_answer_timeout(
+                terms, receipts, plan.settings.deadline_seconds
+            ):
                 expects_answer = can_answer(terms.key_holders, answered_sites, self._monitor.table, context)
             is_short = needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers))
             if expects_answer and (is_short or answers == self._refused_answers):

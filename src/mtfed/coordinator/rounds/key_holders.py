@@ -16,14 +16,14 @@ from mtfed.protocol.masking import (
     KeyHolders,
     MaskingTerms,
 )
-from mtfed.protocol.rounds import RoundPlan
+from mtfed.protocol.rounds import Receipt, RoundPlan
 from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND, Phase
 from mtfed.storage.records import WrongAnswer
 
 _FAST_KILOBITS_PER_SECOND = 20_000
 """An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
 _FAILOVER_SECONDS = 30.0
-_AVOIDED_ROUND_COUNTS = {RefusalReason.KEY_HOLDERS_LOST: 1, RefusalReason.IMPLAUSIBLE_SUM: 1000}
+_AVOIDED_ROUND_COUNTS = {RefusalReason.KEY_HOLDERS_LOST: 1000, RefusalReason.IMPLAUSIBLE_SUM: 1000}
 """A wrong answer makes the sum implausible, and only a third answer shows which of the two it was."""
 ANSWER_REFUSAL_REASONS = tuple(_AVOIDED_ROUND_COUNTS)
 """One wrong answer can cause these, so another pair may succeed. Any other needs two that agree."""
@@ -34,6 +34,8 @@ class KeyHolderHistory:
 
     def __init__(self) -> None:
         self.last_terms: MaskingTerms | None = None
+        self.answered_sites: Collection[str] = ()
+        """The key holders of `last_terms` whose answer has arrived."""
         self._suspects: list[tuple[int, str]] = []
         """The last round that avoids a site, and the site."""
         self._wrong_answers: dict[str, WrongAnswer] = {}
@@ -69,7 +71,12 @@ class KeyHolderHistory:
         terms, self.last_terms = self.last_terms, None
         if terms is not None and terms.round_number == round_number and reason in _AVOIDED_ROUND_COUNTS:
             last_round = round_number + _AVOIDED_ROUND_COUNTS[reason]
-            self._suspects += [(last_round, site_id) for site_id in terms.holder_ids]
+            cleared_sites = self.answered_sites if reason is RefusalReason.KEY_HOLDERS_LOST else ()
+            if len(cleared_sites) >= REQUIRED_ANSWER_COUNT:  # They have disagreed on an envelope.
+                cleared_sites = ()
+            self._suspects += [
+                (last_round, site_id) for site_id in terms.holder_ids if site_id not in cleared_sites
+            ]
 
     def count_refusals(self, round_number: int) -> Counter[str]:
         self._suspects = [suspect for suspect in self._suspects if suspect[0] >= round_number]
@@ -125,9 +132,20 @@ def needs_answers(plan: RoundPlan, *, receipt_count: int, answer_count: int) -> 
     return plan.masking is not None and has_quorum and answer_count < REQUIRED_ANSWER_COUNT
 
 
-def compute_answer_timeout(terms: MaskingTerms) -> float:
-    """Return how long a sealed round waits for key holders that run: for a failover, and a very slow link."""
-    return _FAILOVER_SECONDS + sum(map(get_share_size, terms.segments.values())) / SLOWEST_BYTES_PER_SECOND
+def compute_answer_timeout(
+    terms: MaskingTerms, receipts: Collection[Receipt], deadline_seconds: float
+) -> float:
+    """Return how long a sealed round waits for key holders that run: for a failover, and a very slow link.
+
+    A key holder whose receipt states a still slower link gets twice its time, up to `deadline_seconds`.
+    """
+    size = sum(map(get_share_size, terms.segments.values()))
+    transfer_seconds = [
+        min(2 * size / (125 * receipt.uplink_kilobits_per_second), deadline_seconds)
+        for receipt in receipts
+        if receipt.site_id in terms.holder_ids and receipt.uplink_kilobits_per_second
+    ]
+    return _FAILOVER_SECONDS + max([size / SLOWEST_BYTES_PER_SECOND, *transfer_seconds])
 
 
 def can_answer(

@@ -109,6 +109,12 @@ class LocalOptimizer:
         for tensor, noise in zip(self._tensors, noises, strict=True):
             tensor.coefficients += noise * (limit / rms) if rms > limit else noise
 
+    def compute_step_sum_bound(self) -> float:
+        """Return `compute_largest_step_sum` for the past steps, with their error ratios and input scales."""
+        bounds = np.divide([tensor.step_sum_bound for tensor in self._tensors], self._step_scales)
+        sizes = [tensor.coefficients.numel() for tensor in self._tensors]
+        return math.sqrt(np.average(np.square(bounds), weights=sizes))
+
     def get_coefficients(self) -> Vector:
         """Return the sum of the steps so far, in the layout of the subspace."""
         return torch.cat([tensor.coefficients.flatten() for tensor in self._tensors]).cpu().numpy()
@@ -126,6 +132,7 @@ class _TensorOptimizer:
         )
         self.coefficients = tensor.parameter.new_zeros(tensor.shape)
         self._squared_norm_sum, self._value_count, self._rate = 0.0, 0, 0.0
+        self.step_sum_bound = 0.0
 
     def apply_gradient(self, error_ratio: float) -> None:
         step = self._tensor.take_gradient()
@@ -133,6 +140,8 @@ class _TensorOptimizer:
         self._preconditioner.whiten_inputs(step)
         self._squared_norm_sum += float(step.flatten() @ step.flatten())
         self._value_count += step.numel()
+        largest_rms = self._preconditioner.largest_scale * math.sqrt(self._value_count / step.numel())
+        self.step_sum_bound += self._step_size * error_ratio * largest_rms
         if self._squared_norm_sum:
             self._rate = self._step_size * error_ratio / (self._squared_norm_sum / self._value_count) ** 0.5
             self._preconditioner.scale_inputs(step)
@@ -153,6 +162,9 @@ class _TensorOptimizer:
 class _Preconditioner:
     """Transforms one tensor's gradient in place. This one is for a tensor whose inputs are unknown."""
 
+    largest_scale = 1.0
+    """The largest factor of `scale_inputs`."""
+
     def scale_inputs(self, gradient: Tensor) -> None:
         """Raise the rate of an input that is seldom nonzero, such as a rare code. A step needs it twice."""
 
@@ -169,7 +181,7 @@ class _InputPreconditioner(_Preconditioner):
         scales = ((1 + _FREQUENCY_FLOOR) / (frequencies + _FREQUENCY_FLOOR)) ** _FREQUENCY_EXPONENT
         self._scales = scales[:, None] if frequencies.min() < 1 / 2 else None
         if self._scales is not None:
-            inputs = inputs * scales
+            inputs, self.largest_scale = inputs * scales, float(scales.max())
         inputs = inputs[torch.randperm(len(inputs))[:PRECONDITIONER_ROW_COUNT]]
         gram = inputs @ inputs.T
         gram.diagonal().add_(damping * gram.trace() + 1e-12)

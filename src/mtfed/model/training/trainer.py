@@ -172,7 +172,7 @@ class LocalTrainer:
                 embedding_norm=inputs.directive.embedding_norm,
                 local_fraction=scale.local_fraction,
             )
-            coefficients = self._train_encoder(
+            coefficients, largest_step_sum = self._train_encoder(
                 inputs, subspace, scale, heads, generator, cache, limits.batch_size
             )
         for index, (name, rows) in enumerate(samples.items()):
@@ -191,7 +191,10 @@ class LocalTrainer:
         if cache.row_count >= _LARGE_SAMPLE_SIZE:
             release_free_memory()
         return TrainingResult(
-            tasks=tasks, coefficients=coefficients, step_scales=encoder.get_step_scales(subspace)
+            tasks=tasks,
+            coefficients=coefficients,
+            step_scales=encoder.get_step_scales(subspace),
+            largest_step_sum=largest_step_sum,
         )
 
     def _get_class_minimum(self, inputs: LocalRound) -> int:
@@ -306,12 +309,12 @@ class LocalTrainer:
         generator: np.random.Generator,
         cache: _EmbeddingCache,
         batch_size_limit: float,
-    ) -> Vector:
-        """Train a copy of the encoder together with `heads`. Return its coefficients."""
+    ) -> tuple[Vector, float]:
+        """Train a copy of the encoder with `heads`. Return its coefficients and `largest_step_sum`."""
         encoder, base, directive = self._encoder, inputs.base, inputs.directive
         settings, features, minimum = directive.training, self._features, self._get_class_minimum(inputs)
         if not settings.step_count:
-            return np.zeros(reduce_layout(encoder.layout, subspace).parameter_count, np.float32)
+            return np.zeros(reduce_layout(encoder.layout, subspace).parameter_count, np.float32), 0.0
         batches = self._sampler.draw_batches(
             directive.loss_weights,
             generator,
@@ -353,7 +356,8 @@ class LocalTrainer:
                 outputs = self._embed_batch(rows[:_NOISE_ROW_COUNT])
                 _propagate_gradient(outputs, heads.draw_noise_gradient(len(outputs)))
                 optimizer.add_noise(generator.bytes(32), limit=inputs.noise_limit / scale.gain)
-        return np.float32(scale.gain) * optimizer.get_coefficients()
+        coefficients = np.float32(scale.gain) * optimizer.get_coefficients()
+        return coefficients, scale.gain * optimizer.compute_step_sum_bound()
 
     def _embed_batch(self, rows: Rows) -> Tensor:
         with self._features.freeze_rare_codes(rows):

@@ -235,7 +235,13 @@ class SiteTrainer:
             subspace=assignment.code.subspace if assignment.code else None,
             is_masked=loss_weights.keys() <= protected_tasks,
             baselines={} if baselines is None else baselines,
-            directive=msgspec.structs.replace(assignment.directive, loss_weights=loss_weights),
+            directive=msgspec.structs.replace(
+                assignment.directive,
+                loss_weights=loss_weights,
+                encoder_noise_variances=self.configuration.policy.select_noise_variances(
+                    assignment.directive
+                ),
+            ),
             anchors=anchors,
             noise_limit=compute_delta_limit(assignment),
             target_time=time.monotonic() + target_seconds,
@@ -245,7 +251,8 @@ class SiteTrainer:
         torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
         with translate_errors(DeclineReason.TRAINING_ERROR):
             result = self._trainer.train_round(inputs)
-            largest_rms = inputs.noise_limit + compute_largest_step_sum(assignment.directive.training)
+            step_sum = min(compute_largest_step_sum(assignment.directive.training), result.largest_step_sum)
+            largest_rms = inputs.noise_limit + step_sum
             return clip_deltas(
                 self.definition.layout, assignment, result, self._subject_counts, largest_rms=largest_rms
             )
