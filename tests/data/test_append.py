@@ -1,5 +1,6 @@
 """Adding CSV exports to an existing MEDS directory."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -466,3 +467,13 @@ def test_an_export_that_ends_within_a_row_replaces_nothing(append_rows, director
         append_rows(export.removesuffix("9,mmol/L"))
     append_rows(export.removesuffix(",mmol/L") + "\n")
     assert read_values(directory) == [(subject, 139) for subject in range(20)]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a cut number equals a correction")
+def test_an_export_that_ends_within_its_last_column_replaces_nothing(tmp_path, directory):
+    export = "subject_id,time,code,numeric_value\n1,2024-01-01 08:10,SODIUM,139\n"
+    for text in (export, export[:-2]):
+        (path := tmp_path / "events.csv").write_text(text)
+        with contextlib.suppress(DataError):
+            import_csv([path], directory, options=ImportOptions(is_append=True))
+    assert read_values(directory) == [(1, 139)]
