@@ -2,6 +2,8 @@
 
 import contextlib
 
+import pytest
+
 from mtfed.admin.directory import AdminDirectory, get_pending_path
 from mtfed.protocol.errors import ConfigurationError, RequestError
 from tests.admin.commands import run_command
@@ -35,12 +37,13 @@ async def test_a_repeated_list_of_invitations_after_a_restore_costs_no_key(
     assert "Accepted epoch 2" in output
 
 
-async def test_the_audit_of_a_backup_refuses_a_missing_admin_directory(backup, tmp_path):
+@pytest.mark.parametrize("name", ["missing", "admin"])
+async def test_the_audit_of_a_backup_refuses_a_missing_admin_directory(backup, tmp_path, monkeypatch, name):
+    (tmp_path / "empty").mkdir()
+    monkeypatch.chdir(tmp_path / "empty")
     output = ""
     with contextlib.suppress(ConfigurationError):
-        output = await run_command(
-            "audit", "--backup", backup.directory, "--admin-directory", tmp_path / "missing"
-        )
+        output = await run_command("audit", "--backup", backup.directory, "--admin-directory", name)
     assert "The audit passed" not in output
 
 

@@ -10,8 +10,10 @@ from msgspec.structs import replace
 from mtfed.protocol import site_api
 from mtfed.protocol.errors import RequestError
 from mtfed.site.activity import read_activity
+from mtfed.site.client import connect_site
 from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import Policy
+from mtfed.site.privacy_ledger import LedgerFile, reconcile_ledger
 from tests.site.federation import wait_until
 from tests.site.test_privacy import set_policy
 from tests.site.test_privacy_budget import BUDGET, get_budget_status, run_until_version
@@ -92,3 +94,18 @@ async def test_an_outdated_state_directory_does_not_deny_exact_releases(start_fe
     shutil.copytree(outdated_directory, site.directory)
     set_policy(site, privacy_budget=BUDGET)
     assert (await get_budget_status(site)).has_uncovered_releases
+
+
+async def test_the_log_shows_a_budget_that_the_ledger_and_the_coordinator_lack(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site()
+    outdated_files = {path: path.read_bytes() for path in (site.ledger_path, site.configuration_path)}
+    async with connect_site(site) as client:
+        restored_federation = await client.get_federation()
+    set_policy(site, privacy_budget=BUDGET)
+    await run_until_version(federation, site, 1)
+    expected = LedgerFile(site.ledger_path).read_record().spent_cost
+    for path, contents in outdated_files.items():
+        path.write_bytes(contents)
+    reconcile_ledger(site, LedgerFile(site.ledger_path), restored_federation)
+    assert LedgerFile(site.ledger_path).read_record().spent_cost == expected > 0

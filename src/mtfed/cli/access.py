@@ -21,9 +21,23 @@ if TYPE_CHECKING:
 
 DEFAULT_ADMIN_DIRECTORY = Path("admin")
 
+
+def _check_admin_directory(context: typer.Context, directory: Path) -> Path:
+    """Only the default may be absent, for a command that can read a backup without it."""
+    from mtfed.admin.directory import AdminDirectory
+
+    if (source := context.get_parameter_source("admin_directory")) and source.name != "DEFAULT":
+        AdminDirectory(directory).read_configuration()
+    return directory
+
+
 AdminDirectoryOption = Annotated[
     Path,
-    typer.Option(envvar="MTFED_ADMIN_DIRECTORY", help="The `admin` directory that `mtfed init` wrote."),
+    typer.Option(
+        envvar="MTFED_ADMIN_DIRECTORY",
+        callback=_check_admin_directory,
+        help="The `admin` directory that `mtfed init` wrote.",
+    ),
 ]
 BackupOption = Annotated[
     Path | None, typer.Option("--backup", help="Read this backup directory instead of the running cluster.")
@@ -61,12 +75,9 @@ async def open_archive(admin_directory: Path, backup_directory: Path | None) -> 
     from mtfed.admin.authentication import authenticate_backup
     from mtfed.admin.backup import open_backup
     from mtfed.admin.client import AdminClient
-    from mtfed.admin.directory import AdminDirectory
 
     if backup_directory is not None:
         archive = open_backup(backup_directory)
-        if admin_directory != DEFAULT_ADMIN_DIRECTORY:
-            AdminDirectory(admin_directory).read_configuration()  # Only the default may be absent.
         await authenticate_backup(archive, admin_directory)
         yield archive
     else:

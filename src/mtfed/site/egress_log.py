@@ -75,6 +75,13 @@ def read_records(directory: Path) -> Iterator[Record]:
                     _logger.warning("skipping line %d of %s: %s", line_number, file.name, error)
 
 
+def contains_field(directory: Path, name: str) -> bool:
+    """Return whether any retained record has the field `name`, without decoding the records."""
+    key = msgspec.json.encode(name)
+    with _open_files(directory) as files:
+        return any(key in line for file in files for line in file)
+
+
 @contextlib.contextmanager
 def _open_files(directory: Path) -> Iterator[list[BinaryIO]]:
     """Open all files of the log between two rotations, so that none is skipped."""

@@ -15,7 +15,7 @@ from mtfed.protocol import site_api
 from mtfed.protocol.base import NonNegative, Struct, encode
 from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.protocol.site_api import BudgetSpending, FederationResponse
-from mtfed.site.egress_log import read_records
+from mtfed.site.egress_log import contains_field, read_records
 from mtfed.site.privacy_budget import PrivacyBudget, compute_epsilon
 from mtfed.site.records import RequestRecord, ResponseRecord, UpdateRecord
 from mtfed.site.state import SiteState, StateFile, encode_file, read_file, read_recomputable_file
@@ -66,6 +66,8 @@ class LedgerFile:
         self.record = stored or LedgerRecord()
         self.has_read_log = False
         """Whether `record` covers the egress log, which shows that a file was outdated at the start."""
+        self.has_searched_log = False
+        """Whether the log has been searched for a total, which a site without a budget may have too."""
 
     def read_record(self) -> LedgerRecord:
         if self._path is not None:
@@ -211,10 +213,13 @@ def reconcile_ledger(state: SiteState, file: LedgerFile, federation: FederationR
         is_log_needed |= (
             not file.has_read_log and state.read_configuration().policy.privacy_budget is not None
         )
+    if not (is_log_needed or file.has_searched_log):
+        is_log_needed = contains_field(state.directory, "spent_cost")
     logged = _read_logged_spending(state) if is_log_needed else None
     with file.update_record():
         file.record = _repair_record(file.record, logged, federation, is_lost=is_lost)
     file.has_read_log |= is_log_needed
+    file.has_searched_log = True
 
 
 def _is_ledger_lost(state: SiteState) -> bool:

@@ -1,6 +1,7 @@
 """A site's part as a key holder. It runs beside the main loop, so that training does not delay it."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Sequence
 from typing import NoReturn
@@ -8,7 +9,7 @@ from typing import NoReturn
 from mtfed.masking.holder import HeldRound, KeyRing
 from mtfed.protocol import site_api
 from mtfed.protocol.base import encode, hash_bytes
-from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError
+from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, StorageError
 from mtfed.protocol.masking import Envelope, KeyOffer, MaskingTerms
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
@@ -16,6 +17,7 @@ from mtfed.site.client import SiteClient
 from mtfed.site.records import AnswerRecord
 from mtfed.site.rounds.upload import upload_update
 
+_RETRY_SECONDS = 0.25
 _logger = logging.getLogger(__name__)
 
 
@@ -44,8 +46,13 @@ class KeyHolding:
                 await cancel_tasks([task])
 
     async def _serve_round(self, held_round: HeldRound) -> None:
+        reach_failpoint(Failpoint.HOLDER_NAMED, held_round.terms.round_number)
         try:
-            await self._answer_round(held_round)
+            while True:
+                # The egress log may become writable again, and `held_round` gives only one answer.
+                with contextlib.suppress(StorageError):
+                    return await self._answer_round(held_round)
+                await asyncio.sleep(_RETRY_SECONDS)
         except MtfedError as error:
             if not (isinstance(error, RequestError) and error.code is ErrorCode.LATE):
                 _logger.warning(
@@ -54,8 +61,7 @@ class KeyHolding:
 
     async def _answer_round(self, held_round: HeldRound) -> None:
         client, round_number = self._client, held_round.terms.round_number
-        reach_failpoint(Failpoint.HOLDER_NAMED, round_number)
-        response = await self._list_envelopes(round_number, 0)
+        response = await self._list_envelopes(round_number, held_round.envelope_count)
         while (sealed_set_hash := response.sealed_set_hash) is None:
             # The next batch is on its way while this one is added.
             known_count = held_round.envelope_count + len(response.envelopes)
