@@ -122,8 +122,9 @@ class SqliteStore:
         create_directory(self._path.parent)
         self._connection = sqlite3.connect(self._path)
         try:
+            # In WAL mode, SQLite silently drops every committed transaction from a corrupt frame on.
             self._connection.executescript(
-                "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
+                "PRAGMA journal_mode = PERSIST; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
             )
             (version,) = self._connection.execute("PRAGMA user_version").fetchone()
             if version == 0:
