@@ -11,7 +11,4 @@
 | No site could enroll with a task name of 64 four-byte characters | A file name has at most 255 bytes | `init` and `apply` refuse a name over 200 bytes |
 | A client kept its connection by sending a byte a minute, or by not reading | Each byte restarted the timeout, and a response had none | A body must average 1 kB/s after its first minute |
 
-**What remains.** The history stays in etcd, at about 1.7 kB a round, so its quota of 2 GiB lasts about 1.3 million rounds (calculated from runs at 1.5 and 3 MiB): 24 years at the default pace, and days at the fastest. A fix
-has to move old rounds into blobs, for every reader, backup and recovery, and was not attempted.
-
-**Cost.** The two new limits. **Tests.** `tests/coordinator/test_limits.py`, with an expected failure for the quota.
+**Cost.** The two new limits. **Tests.** `tests/coordinator/test_limits.py`.

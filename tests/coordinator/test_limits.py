@@ -1,7 +1,6 @@
 """Within the documented limits a cluster works, and beyond them a command is refused at once."""
 
 import asyncio
-import shlex
 
 import pytest
 from aiohttp import web
@@ -14,9 +13,9 @@ from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import SiteSettings
 from mtfed.storage import records, sqlite
-from mtfed.storage.etcd.binary import find_etcd
 from tests.coordinator.clusters import apply_settings
 from tests.site.federation import wait_until
+from tests.storage.test_quota import QUOTA_OPTION, write_etcd_wrapper
 
 TASKS = {f"住院期间急性肾损伤{index:02}": TaskSettings(type="binary") for index in range(14)}
 
@@ -102,15 +101,9 @@ async def test_a_client_that_reads_no_response_loses_its_connection(monkeypatch)
             writer.transport.abort()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the history of all rounds stays in etcd")
 async def test_the_history_can_outgrow_the_quota_of_etcd(start_cluster, tmp_path, monkeypatch):
-    """A quota of 2 MiB stands for 2 GiB, and the names of the stale tasks add 80 kB to each round."""
-    wrapper = tmp_path / "etcd"
-    wrapper.write_text(
-        f'#!/bin/sh\nexec {shlex.quote(str(find_etcd()))} "$@" --quota-backend-bytes={2**21}\n'
-    )
-    wrapper.chmod(0o755)
-    monkeypatch.setenv("MTFED_ETCD", str(wrapper))
+    """A default of 2 MiB stands for 2 GiB, and the names of the stale tasks add 80 kB to each round."""
+    monkeypatch.setenv("MTFED_ETCD", str(write_etcd_wrapper(tmp_path, f'{QUOTA_OPTION} "$@"')))
     cluster = await start_cluster(replica_count=3, site_count=2, last_version=1)
     await cluster.wait_for_version(1)
     stale_tasks = {f"{index:03}{'肾' * 60}": TaskSettings(type="binary") for index in range(220)}

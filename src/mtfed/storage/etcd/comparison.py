@@ -9,10 +9,12 @@ from mtfed.protocol.cluster import get_majority
 from mtfed.protocol.errors import UnavailableError
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.storage.etcd.gateway import Gateway, Message
+from mtfed.storage.etcd.maintenance import fetch_status
 from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.metadata import verify_entries
 
 _HASH_TIMEOUT_SECONDS = 30.0
+_MINIMUM_HASHED_BYTES_PER_SECOND = 10 * 1024**2
 
 
 class _Hash(Message, frozen=True, kw_only=True):
@@ -84,6 +86,8 @@ async def _read_revision(gateway: Gateway) -> int:
 
 
 async def _fetch_hash(gateway: Gateway, revision: int) -> _Hash:
+    database_size = (await fetch_status(gateway)).db_size
+    timeout_seconds = _HASH_TIMEOUT_SECONDS + database_size / _MINIMUM_HASHED_BYTES_PER_SECOND
     return await gateway.call_endpoint(
-        "/v3/maintenance/hashkv", {"revision": revision}, _Hash, timeout_seconds=_HASH_TIMEOUT_SECONDS
+        "/v3/maintenance/hashkv", {"revision": revision}, _Hash, timeout_seconds=timeout_seconds
     )

@@ -13,6 +13,7 @@ class Status(Message, frozen=True, kw_only=True, rename="camel"):
     header: Header
     leader: int = 0
     raft_applied_index: int = 0
+    db_size: int = 0
     is_learner: bool = False
     errors: list[str] = []
 
@@ -64,7 +65,7 @@ async def fetch_leader_state(gateway: Gateway) -> LeaderState:
 async def reclaim_space(gateway: Gateway, revision: int) -> None:
     """Discard all history, shrink this member's database and disarm every NOSPACE alarm.
 
-    A member that is still over its quota raises the alarm again, and its supervisor does the same.
+    Members have no quota, but an alarm that release 0.3.1 or earlier raised is stored in the database.
     """
     await EtcdStore(gateway).compact_history(revision)
     path = "/v3/maintenance/"

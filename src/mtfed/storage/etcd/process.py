@@ -134,7 +134,8 @@ async def run_etcd(
 
     Leaving the block raises `ConfigurationError` if etcd exited because it is older than its data.
     """
-    options = {"log-level": "warn", "log-outputs": "stderr", **options}
+    # A negative quota disables it. The history grows with each round, and at the default 2 GiB writes fail.
+    options = {"log-level": "warn", "log-outputs": "stderr", "quota-backend-bytes": -1, **options}
     arguments = [f"--{name}={value}" for name, value in options.items()]
     shell = await asyncio.create_subprocess_exec(
         *("/bin/sh", "-c", _WATCHDOG_SCRIPT, "etcd-watchdog", str(executable), *arguments),
