@@ -7,6 +7,7 @@ it has verified the hash and flushed the file. journal/replication-traffic.md ha
 import asyncio
 import contextlib
 import functools
+import time
 import uuid
 from collections import defaultdict
 from collections.abc import Sequence
@@ -21,6 +22,7 @@ from mtfed.coordinator.cluster.peer_api import (
     StorePiecesRequest,
 )
 from mtfed.coordinator.cluster.peers import TIMEOUT_SECONDS, Peers
+from mtfed.coordinator.cluster.view import Signal
 from mtfed.protocol.base import Digest, hash_bytes, hash_file
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import StorageError, UnavailableError, VerificationError
@@ -35,6 +37,7 @@ _MINIMUM_COUNTED_SIZE = 64 * 1024
 _REQUESTS_IN_FLIGHT = 6
 """For each peer. It bounds memory."""
 _REQUEST_TIMEOUT_SECONDS = 4 * TIMEOUT_SECONDS
+_FORWARDING_TIMEOUT_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
@@ -164,6 +167,7 @@ class Receiver:
     def __init__(self, blobs: BlobStore) -> None:
         self._blobs = blobs
         self._transfers: dict[str, _IncomingTransfer] = {}
+        self._piece_written = Signal()
 
     async def receive_pieces(
         self, pieces: Sequence[StoreBlobRequest], acknowledgement: Acknowledgement
@@ -193,7 +197,24 @@ class Receiver:
                 responses[index] = StoreBlobResponse(offset=transfer.offset)
             if self._transfers.get(piece.slot) is not transfer:  # It has failed, or was discarded meanwhile.
                 transfer.path.unlink(missing_ok=True)
+        self._piece_written.notify_waiters()
         return [responses[index] for index in range(len(pieces))]
+
+    async def read_forwarded_bytes(self, key: BlobKey, *, owner: str, offset: int, end_offset: int) -> bytes:
+        """Wait until a peer has forwarded `owner`'s blob up to `end_offset`, and return a part from `offset`.
+
+        The bytes are unverified. They are empty after a timeout or a failed read.
+        """
+        deadline = time.monotonic() + _FORWARDING_TIMEOUT_SECONDS
+        while (remaining_seconds := deadline - time.monotonic()) > 0:
+            for slot, transfer in self._transfers.items():
+                if transfer.key == key and slot.endswith(f"/{owner}") and transfer.offset >= end_offset:
+                    size = min(end_offset - offset, _MAXIMUM_REQUEST_SIZE)
+                    with contextlib.suppress(OSError):  # The transfer may just have ended.
+                        return await asyncio.to_thread(read_range, transfer.path, offset, size)
+                    return b""
+            await self._piece_written.wait(remaining_seconds)
+        return b""
 
     def discard_transfers(self, last_round_number: int) -> None:
         """Delete the partial blobs of the rounds up to `last_round_number`."""

@@ -111,8 +111,12 @@ class Ingest:
         await self._check_size(site_id, plan, request)
         async with self._locks.setdefault(site_id, asyncio.Lock()):
             upload = self._get_upload(site_id, request)
+            if request.data:
+                await self._append_forwarded_bytes(site_id, upload, request.offset)
             if request.data and request.offset == upload.offset:
                 await self._append_piece(site_id, upload, request.data)
+                self._metrics.uploaded_bytes.inc(len(request.data))
+                reach_failpoint(Failpoint.INGEST_PIECE_RECEIVED, request.round_number)
             if upload.offset < request.size:
                 return upload.offset, None
             if upload.completion is None:
@@ -199,6 +203,15 @@ class Ingest:
             if not upload.is_stored:
                 upload.transfer.path.unlink(missing_ok=True)
 
+    async def _append_forwarded_bytes(self, site_id: str, upload: _Upload, end_offset: int) -> None:
+        """Fill the gap up to `end_offset` with the pieces that a gateway has sent to other replicas."""
+        while upload.offset < end_offset and (
+            data := await self._replicator.receiver.read_forwarded_bytes(
+                upload.transfer.key, owner=upload.transfer.owner, offset=upload.offset, end_offset=end_offset
+            )
+        ):
+            await self._append_piece(site_id, upload, data)
+
     async def _append_piece(self, site_id: str, upload: _Upload, data: bytes) -> None:
         try:
             await asyncio.to_thread(write_range, upload.transfer.path, upload.offset, data)
@@ -208,8 +221,6 @@ class Ingest:
         upload.offset += len(data)
         if upload.offset < upload.transfer.size:
             upload.transfer.forward_prefix(upload.offset)
-        self._metrics.uploaded_bytes.inc(len(data))
-        reach_failpoint(Failpoint.INGEST_PIECE_RECEIVED, upload.transfer.key.round_number)
 
     async def _complete_upload(
         self, site_id: str, public_key: bytes, request: UploadRequest, plan: RoundPlan, upload: _Upload
