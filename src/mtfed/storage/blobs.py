@@ -3,13 +3,11 @@
 import contextlib
 import errno
 import logging
-import os
 import re
 import threading
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import BinaryIO
 
 import blake3
 
@@ -46,12 +44,17 @@ def list_blob_keys(directory: Path, kind: BlobKind) -> list[BlobKey]:
 
 
 class BlobStore:
-    """Stores each blob as `directory/<kind>/<round number>-<digest>`. Synchronous and thread-safe."""
+    """Stores each blob as `directory/<kind>/<round number>-<digest>`. Synchronous and thread-safe.
+
+    A blob is damaged if its last read failed or had another hash. It counts as missing, but its file stays
+    until a verified copy replaces it: the failure may be transient, and the file the last copy.
+    """
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._write_start_times: dict[int, float] = {}
         """By thread."""
+        self._damaged_keys: set[BlobKey] = set()
         self.temporary_directory = directory / "temporary"
         """For files that `adopt_files` will move into the store. Emptied at construction."""
         with contextlib.suppress(OSError):  # The directory stays, because a full disk cannot create one.
@@ -68,8 +71,17 @@ class BlobStore:
         return get_blob_path(self._directory, key)
 
     def contains_blob(self, key: BlobKey) -> bool:
-        """Whether the blob has a file. Use `verify_blob` before acknowledging it as durable."""
-        return self.get_path(key).exists()
+        """Whether the blob has a file and is not damaged. Use `verify_blob` before acknowledging it."""
+        if self.is_damaged(key):
+            return False
+        try:
+            return self.get_path(key).exists()
+        except OSError as error:
+            self._handle_read_error(key, error)
+            return False
+
+    def is_damaged(self, key: BlobKey) -> bool:
+        return key in self._damaged_keys
 
     def put_blob(self, key: BlobKey, data: Buffer | Iterable[Buffer]) -> None:
         """Store `data` durably, or raise `VerificationError` or `StorageError` and store nothing."""
@@ -79,6 +91,7 @@ class BlobStore:
                 _verify_parts(key, iterate_parts(data)),
                 temporary_directory=self.temporary_directory,
             )
+        self._damaged_keys.discard(key)
 
     def get_longest_write_seconds(self) -> float:
         """Return for how long the oldest unfinished write has run."""
@@ -102,12 +115,15 @@ class BlobStore:
             with self._time_write(), translate_write_errors(path):
                 synchronize_path(path)
                 path.replace(self.get_path(key))
+            self._damaged_keys.discard(key)
         for kind in {key.kind for key in paths.values()}:
             with self._time_write(), translate_write_errors(self._directory / kind):
                 synchronize_path(self._directory / kind)
 
     def link_blob(self, key: BlobKey) -> bool:
-        """Store `key` as a hard link to a blob of the same kind and digest. Return whether there was one."""
+        """Store `key` as a hard link to a blob of the same kind and digest. Return whether it did."""
+        if self.is_damaged(key):
+            return False
         source = next((other for other in self.list_keys(key.kind) if other.digest == key.digest), None)
         if source is not None:
             path = self.get_path(key)
@@ -117,50 +133,52 @@ class BlobStore:
         return source is not None
 
     def get_blob(self, key: BlobKey) -> bytes | None:
-        """Return the verified blob, or None if it is missing. A corrupt file is removed."""
+        """Return the verified blob, or None if it is missing, unreadable or corrupt."""
         try:
             with self.get_path(key).open("rb", buffering=0) as file:
                 data = file.read()
-                return data if self._keep_if_intact(key, file, hash_bytes(data)) else None
         except OSError as error:
             self._handle_read_error(key, error)
             return None
+        return data if self._record_digest(key, hash_bytes(data)) else None
 
     def verify_blob(self, key: BlobKey) -> bool:
-        """Whether the blob is intact and durable, in constant memory. A corrupt file is removed."""
+        """Whether the blob is intact and durable, in constant memory."""
         path = self.get_path(key)
         try:
             with path.open("rb") as file:
-                is_intact = self._keep_if_intact(key, file, hash_file(file))
-            # A concurrent or crashed writer may have renamed the file but not flushed the directory.
-            synchronize_path(path.parent)
+                is_intact = self._record_digest(key, hash_file(file))
         except OSError as error:
             self._handle_read_error(key, error)
             return False
+        # A concurrent or crashed writer may have renamed the file but not flushed the directory.
+        with translate_write_errors(path.parent):
+            synchronize_path(path.parent)
         return is_intact
 
     def delete_blob(self, key: BlobKey) -> None:
         path = self.get_path(key)
         with translate_write_errors(path):
             path.unlink(missing_ok=True)
+        self._damaged_keys.discard(key)
 
     def list_keys(self, kind: BlobKind) -> list[BlobKey]:
         """List the stored blobs of `kind`, sorted by round number."""
         return list_blob_keys(self._directory, kind)
 
-    def _keep_if_intact(self, key: BlobKey, file: BinaryIO, digest: Digest) -> bool:
+    def _record_digest(self, key: BlobKey, digest: Digest) -> bool:
+        """Record that a read of the blob had the hash `digest`, and return whether it is intact."""
         if digest == key.digest:
+            self._damaged_keys.discard(key)
             return True
-        # Another thread may have repaired the blob since `file` was opened.
-        if os.path.samestat(os.fstat(file.fileno()), self.get_path(key).stat()):
-            _logger.warning("removing corrupt blob %s: its hash is %s", key, digest)
-            self.delete_blob(key)
+        _logger.warning("ignoring corrupt blob %s: its hash is %s", key, digest)
+        self._damaged_keys.add(key)
         return False
 
     def _handle_read_error(self, key: BlobKey, error: OSError) -> None:
         if is_corruption_error(error):
-            _logger.warning("removing unreadable blob %s: %s", key, error)
-            self.delete_blob(key)
+            _logger.warning("ignoring unreadable blob %s: %s", key, error)
+            self._damaged_keys.add(key)
         elif error.errno != errno.ENOENT:
             raise StorageError(f"cannot read blob {key}: {error}") from error
 

@@ -1,5 +1,7 @@
 """The handlers of `mtfed.coordinator.cluster.peer_api`."""
 
+import asyncio
+
 from aiohttp import web
 
 from mtfed.coordinator.api import serving
@@ -21,7 +23,11 @@ def create_peer_routes(
     async def download_blob(request: web.Request) -> web.StreamResponse:
         # Also served while catching up: the receiver verifies the hash, and a cold start depends on it.
         key = serving.parse_blob_key(request)
-        if replicator.incarnation is None and not replicator.blobs.contains_blob(key):
+        if replicator.blobs.is_damaged(key):
+            await asyncio.to_thread(replicator.blobs.verify_blob, key)
+        if not replicator.blobs.contains_blob(key):
+            if replicator.incarnation is not None:
+                raise RequestError(ErrorCode.NOT_FOUND, f"this replica has no blob {key}")
             raise RequestError(ErrorCode.NOT_CAUGHT_UP, f"this replica has no blob {key}, but is catching up")
         return await serving.send_file(request, replicator.blobs.get_path(key))
 

@@ -37,7 +37,7 @@ class Replicator:
         self.receiver = Receiver(blobs)
         self._sender = Sender(peers)
         self._pushes: set[asyncio.Task[Acknowledgement | UnavailableError]] = set()
-        self._repairs: dict[tuple[BlobKey, bool], asyncio.Task[bool]] = {}
+        self._repairs: dict[BlobKey, asyncio.Task[bool]] = {}
 
     async def receive_pieces(self, request: StorePiecesRequest) -> StorePiecesResponse:
         results = await self.receiver.receive_pieces(request.pieces, self._create_acknowledgement())
@@ -109,7 +109,7 @@ class Replicator:
         async def repair_remaining_keys() -> None:
             for key in remaining_keys:
                 try:
-                    if not await self._join_repair(key, verifies_hash):
+                    if not await self._join_repair(key):
                         lost_keys.append(key)
                 except UnavailableError as error:
                     errors.append(error)
@@ -120,26 +120,22 @@ class Replicator:
             raise errors[0]
         return lost_keys
 
-    async def _join_repair(self, key: BlobKey, verifies_hash: bool) -> bool:
+    async def _join_repair(self, key: BlobKey) -> bool:
         """Share one repair among concurrent callers: at a commit, every site asks for the same step."""
-        task = self._repairs.get((key, verifies_hash))
+        task = self._repairs.get(key)
         if task is None:
-            task = self._repairs[key, verifies_hash] = create_shared_task(
-                self._repair_blob(key, verifies_hash)
-            )
+            task = self._repairs[key] = create_shared_task(self._repair_blob(key))
         return await asyncio.shield(task)
 
-    async def _repair_blob(self, key: BlobKey, verifies_hash: bool) -> bool:
+    async def _repair_blob(self, key: BlobKey) -> bool:
         try:
-            if await asyncio.to_thread(
-                self.blobs.verify_blob if verifies_hash else self.blobs.contains_blob, key
-            ):
+            if await asyncio.to_thread(self.blobs.verify_blob, key):
                 return True
             if (data := await self._fetch_blob(key)) is not None:
                 await asyncio.to_thread(self.blobs.put_blob, key, data)
             return data is not None
         finally:
-            del self._repairs[key, verifies_hash]
+            del self._repairs[key]
 
     def _create_acknowledgement(self) -> Acknowledgement:
         if self.incarnation is None:
