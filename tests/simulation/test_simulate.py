@@ -98,7 +98,7 @@ def test_links_training_times_and_site_names_apply(small_cohort, tmp_path):
     assert report["sync_seconds"]["sample_count"] == 4
 
 
-def simulate_with_three_small_sites(tmp_path, *, large_site_count):
+def simulate_with_three_small_sites(tmp_path, *, large_site_count, has_default_policy=False):
     for index, subject_count in enumerate([300] * large_site_count + [10, 10, 10]):
         tasks = ["mortality"] if subject_count > 10 else ["mortality", "sepsis"]
         write_dataset(tmp_path / "sites" / f"site-{index}", tasks=tasks, subject_count=subject_count)
@@ -106,7 +106,8 @@ def simulate_with_three_small_sites(tmp_path, *, large_site_count):
     write_federation(tmp_path)
     # The round outlasts the interval at which the simulator looks for failing sites.
     text = "replica_count = 1\nround_count = 1\nsites = [{ training_seconds = 6 }]"
-    text += "\npolicy.class_minimum_scope = 'site'"  # Otherwise the small sites train under masks.
+    if not has_default_policy:
+        text += "\npolicy.class_minimum_scope = 'site'"  # Otherwise the small sites train under masks.
     path = write_scenario(tmp_path, tmp_path, text)
     return run_command(COMMAND, "simulate", path, "--output-directory", tmp_path / "output")
 
@@ -114,6 +115,12 @@ def simulate_with_three_small_sites(tmp_path, *, large_site_count):
 def test_a_masked_run_with_two_members_ends_with_its_cause(tmp_path):
     result = simulate_with_three_small_sites(tmp_path, large_site_count=2)
     assert (result.returncode, "key holders of a masked round is 3" in result.stderr) == (1, True)
+
+
+def test_sites_with_few_subjects_train_under_the_default_policy(tmp_path):
+    result = simulate_with_three_small_sites(tmp_path, large_site_count=2, has_default_policy=True)
+    assert result.returncode == 0, result.stderr
+    assert read_report(tmp_path / "output")["acknowledged_update_count"] == 5
 
 
 def test_sites_with_too_few_subjects_do_not_stop_the_others(tmp_path):

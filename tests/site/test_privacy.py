@@ -251,6 +251,10 @@ async def test_the_log_has_every_request_and_the_audit_finds_an_unlogged_update(
     answered_ids = {record.request_id for record in responses if record.outcome != "unavailable"}
     answered = [(record.path, record.body_size) for record in requests if record.request_id in answered_ids]
     assert answered and Counter(answered) <= Counter(sent) <= Counter(logged)
+    # The main loop sends these one at a time, so their order is exact.
+    paths = {item.path for item in (site_api.ENROLL, site_api.REGISTER_TASKS, site_api.POLL, site_api.UPLOAD)}
+    sequential = [item for item in sent if item[0] in paths]
+    assert [item for item in logged if item[0] in paths][: len(sequential)] == sequential
     token = decode(federation.proxy.exchanges[0].body, site_api.EnrollRequest).token
     assert requests[0].message["token"] == {"digest": hash_bytes(token), "size": 32}
     report = await audit_site(site.directory)

@@ -258,6 +258,8 @@ async def test_an_imported_snapshot_replaces_the_download(start_federation, tmp_
 
     downloads = [exchange.path for exchange in federation.proxy.exchanges if "/versions/" in exchange.path]
     assert [path for path in downloads if not path.endswith("/manifest")] == ["/v1/site/versions/3/step"]
+    assert len(downloads) == len(set(downloads))
+    assert all(path.startswith(("/v1/site/versions/2/", "/v1/site/versions/3/")) for path in downloads)
 
 
 async def test_an_update_that_cannot_be_stored_is_not_sent(start_federation, install_hook):
