@@ -20,6 +20,8 @@ async def flush_databases(*replicas):
         await retry_until_available(
             lambda gateway=replica.gateway: gateway.call_endpoint("/v3/maintenance/hash", {}, Message)
         )
+        # Otherwise the next write can give the emptied buffer the version of its cached copy.
+        await retry_until_available(lambda store=replica.store: store.get_range(KEY))
     # etcd reads from a copy of its write buffer until the next write.
     await retry_until_available(lambda: replica.store.commit_transaction(conditions={}, puts={"flush": b""}))
 

@@ -1,8 +1,12 @@
 """A disk without space for the repair of a torn log is not a corrupt disk."""
 
+import asyncio
 import signal
 
+import pytest
+
 from tests.storage.corruption import tear_log
+from tests.storage.test_corrupt_database import stop_leader_last
 
 FILE_SIZE_LIMIT = 1 << 20
 """etcd copies the 64 MB segment before it repairs it."""
@@ -40,6 +44,26 @@ async def test_the_cluster_resumes_once_its_disks_have_space(cluster):
         replica.process.send_signal(signal.SIGUSR1)
     await cluster.verify_writes()
     assert not any("coordinator recover" in replica.read_log() for replica in cluster.replicas)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="a copy of an unconfirmed database could outvote the intact one",
+)
+async def test_a_slightly_lagging_member_replaces_a_full_disk_in_a_cold_start(cluster):
+    first, second, behind = cluster.replicas
+    await asyncio.gather(*(cluster.write_keys(first, 64) for _ in range(30)))
+    behind.kill()
+    await cluster.write_keys(first, 100)
+    await cluster.wait_until(lambda: first.disk.find_snapshot_index() and second.disk.find_snapshot_index())
+    leader, follower = await stop_leader_last(cluster, [first, second])
+    tear_log(follower.disk.etcd_directory)
+    follower.start("--file-size-limit", FILE_SIZE_LIMIT)
+    leader.start()
+    behind.start()
+    await cluster.wait_until(lambda: follower.read_log().count("cold start of") >= 8 or behind.is_ready)
+    assert behind.is_ready
 
 
 async def test_a_halt_ends_when_the_disks_are_readable_again(cluster):
