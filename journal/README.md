@@ -81,3 +81,136 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 | | [new-user-check](new-user-check.md) | Setting up a federation from the manual alone |
 | | [design-review](design-review.md) | Layout, names, duplicated logic and stored formats |
 | | [source-size](source-size.md) | What could be removed from the source, and what could not |
+
+## Bugs
+
+Each entry says who found a bug, how it showed, its cause, the fix or the failed attempts, the cost and the test.
+
+- [Adaptation on ten subjects worsens a correct head (open)](adaptation-on-ten-subjects.md)
+- [Inputs with two valid readings](ambiguous-inputs.md)
+- [An append changed the zone and the types of stored times](append-changed-column-types.md)
+- [A correction at 00:00, or of a dated result, left both values](append-corrections-of-dates.md)
+- [An append crashed from 16,384 stored events on](append-crash-on-large-shards.md)
+- [An older export undid corrections](append-of-an-older-export.md)
+- [A directory from Spark was refused after an append](appended-spark-directories.md)
+- [The audit passed versions that it had not recomputed](audit-recomputation.md)
+- [`backup` exited 0 on a corrupt history](backup-of-corrupt-history.md)
+- [`audit` and `export` accepted a backup with a foreign signature](backup-trust.md)
+- [After a shift, the best version was the obsolete one](best-version-across-a-shift.md)
+- [A spent budget ended without consent although the egress log had it](budget-known-only-to-the-log.md)
+- [A privacy budget ended without notice when site.toml was lost](budget-lost-with-configuration.md)
+- [A spent privacy budget started again](budget-restart.md)
+- [A killed site left patient data in `cache/`](cache-file-of-a-killed-writer.md)
+- [`predict` failed under the caller's PyTorch settings](callers-precision-settings.md)
+- [`admin apply` ignored other `initial_weights`](changed-initial-weights-ignored.md)
+- [The bound on a subject's term biased a head's mean](clipping-biased-the-mean.md)
+- [A change of the codes altered a custom encoder's predictions](code-changes-of-custom-encoders.md)
+- [Correct sites were flagged and suspended](correct-sites-named-as-faulty.md)
+- [One corrupt etcd database spread to every replica](corrupt-database-spread.md)
+- [A crash just after a commit reset the optimizer](crash-reset-optimizer.md)
+- [Dates were taken for offsets if records started in 2000](dates-in-2000.md)
+- [A same-day outcome was a feature if every time was 00:00](dates-without-any-time-of-day.md)
+- [A day ended at another file's UTC offset](day-ends-at-another-offset.md)
+- [A delayed administrative request undid a later command](delayed-admin-commands.md)
+- [The stated ranges of the dependencies were not tested ones](dependency-ranges.md)
+- [A disk that was exchanged under a running replica](disk-exchanged-while-running.md)
+- [Training diverged at small sites, and ended as `converged`](diverging-encoder-step.md)
+- [A divided audit skipped the refused rounds between its ranges](divided-audit.md)
+- [The backup from before an upgrade could not be restored with 0.3.1](downgrade-needs-the-admin-directory.md)
+- [`admin apply` printed "Applied", and dropped its settings](dropped-apply.md)
+- [The administrator could turn off a site's encoder noise](encoder-noise-consent.md)
+- [Two bugs of etcd before 3.5.36](etcd-before-3.5.36.md)
+- [Labels outside `allowed_tasks` were read](excluded-labels-were-read.md)
+- [Loading an export ran any installed function that it named](export-encoder-consent.md)
+- [A version of 0.1.0 was exported with a wrong `manifest_hash`](export-manifest-hash.md)
+- [An `admin invite` that failed had voided the earlier invitation](failed-invitation.md)
+- [Failures within the documented limits](failures-within-the-limits.md)
+- [`site status` reported releases outside a budget that had none](false-uncovered-releases.md)
+- [A faulty site's updates were sometimes committed](faulty-updates-committed.md)
+- [A flag's F depended on the other patients](flags-judged-by-other-results.md)
+- [A nearly full disk was taken for a corrupt one](full-disk-taken-for-corrupt.md)
+- [Under a privacy budget, an hourly task was fitted per subject](hourly-task-under-a-budget.md)
+- [ICD-9 procedure 96.04 was diagnosis 960.4](icd9-procedures.md)
+- [A full disk gave the import a traceback](import-on-a-full-disk.md)
+- [A prediction depended on who else was scored](indicator-depended-on-other-subjects.md)
+- [An export's weights were loaded onto other codes](initial-weights-on-other-codes.md)
+- [An interrupted rotation blocked `restore` and `recover`](interrupted-rotation-restore.md)
+- [A key holder never answered after its disk had been full](key-holder-with-a-full-disk.md)
+- [A killed first import could not be completed](killed-first-import.md)
+- [A daily table's label column was a feature](label-column-of-a-daily-table.md)
+- [Label files that differ after a dot were one task](label-file-names-with-a-dot.md)
+- [Local steps that were 50 times too large were not flagged](large-steps-without-a-flag.md)
+- [A leader that could not work kept its role](leader-that-cannot-work.md)
+- [Lending seemed to gain nothing, and to harm an unrelated task](lending-measured-with-paired-noise.md)
+- [A link to a Delta Lake partition had its removed files](linked-delta-partition.md)
+- [Masks that turned off silently](masks-turned-off.md)
+- [Wrong metrics and recalibration for labels far from `mean` and `std`](metrics-under-default-scaling.md)
+- [Held-out subjects were trained on](misassigned-splits.md)
+- [Cells that the import misread](misread-cells.md)
+- [Sites of negligible weight released one site's delta](negligible-second-site.md)
+- [A site with one class sent a huge first delta](one-class-site-delta.md)
+- [One old or empty disk blocked a start](one-disk-blocked-start.md)
+- [Under a privacy budget, one subject changed how all others were read](one-subject-changed-the-reading.md)
+- [Current inpatients were scored in the year 9999](open-stays-scored-in-9999.md)
+- [A head from an earlier encoder was called `converged`](outdated-head-called-converged.md)
+- [An outdated ledger was not repaired from the egress log](outdated-ledger-and-log.md)
+- [A flipped bit in a Parquet footer was read silently](parquet-footer-checksum.md)
+- [A partition by ward was taken for the unit](partition-by-ward.md)
+- [Partition columns and mapped columns were not read](partitioned-and-delta-tables.md)
+- [A pending migration was discarded while a replica had it](pending-migration-discarded.md)
+- [One label on a placeholder date turned off the placeholder filter](placeholder-labels.md)
+- [An update left after its task was forbidden](policy-at-upload.md)
+- [A site trained forbidden tasks after site.toml was lost](policy-lost-with-configuration.md)
+- [Every user could read an adapted export](private-exports.md)
+- [A rare head's quorum fell without the administrator](quorums-without-the-administrator.md)
+- [A site's return among sites with a budget got rounds refused](range-of-untrained-tensors.md)
+- [A replica was ready without all of its blobs](ready-without-all-blobs.md)
+- [`recover` dropped intact versions](recover-dropped-intact-versions.md)
+- [`recover` preferred a stale survivor](recover-preferred-stale-data.md)
+- [`recover` stopped a running majority, or never ended](recover-stopped-running-majority.md)
+- [`site status` ended in a `KeyError` after a refused masked round](refusal-explanations.md)
+- [A replica trusted its seed and its address file](replica-files-without-checksums.md)
+- [Four restarting sites stopped all versions](restarting-key-holders.md)
+- [A restore undid a revocation](restore-revocations.md)
+- [A used invitation worked again after a restore](restore-used-invitation.md)
+- [A restore dropped valid site keys](restore-valid-keys.md)
+- [A site that returned missed about 100 rounds](returning-site-stays-late.md)
+- [A reused address evicted a healthy replica](reused-address-evicted-replica.md)
+- [A rotation installed a secret that copies of `admin/` had](rotation-copied-secret.md)
+- [`predict` left out the rows whose outcome is unknown](rows-without-an-outcome-not-scored.md)
+- [`exclude-absent` excluded running sites](running-sites-excluded.md)
+- [A sample of 4,096 subjects was taken for the whole site](sample-taken-for-the-site.md)
+- [A sentinel was a real, clipped value](sentinels-as-values.md)
+- [Rows without events were unmarked, and `recalibrate` fitted another unit](silent-scores-of-faulty-data.md)
+- [The coordinator saw single sites under masks](single-sites-under-masks.md)
+- [`site audit` reported genuine updates, and passed versions that it had skipped](site-audit-coverage.md)
+- [An error text that was not UTF-8, or a panic of Polars, ended `site run`](site-error-text.md)
+- [`site export` went back to an older version, or stayed at one](site-export-order.md)
+- [One flipped bit in a site's file stopped it for good](site-file-checksums.md)
+- [A running site never recovered from a deleted `models/` or `retained/`](site-lost-directories.md)
+- [`site status` showed no problem for a site that could not take part](site-status-problems.md)
+- [Key holders on very slow links counted as lost](slow-key-holders.md)
+- [A new site downloaded 159 MB for a model of 0.8 MB](snapshot-size-after-migration.md)
+- [Spark's timestamps were read as local time](spark-timestamps.md)
+- [Another spelling escaped its mapping line and its correction](spellings-in-mappings-and-corrections.md)
+- [Equal spellings became separate features](spellings-of-one-code.md)
+- [A single replica served an altered record](sqlite-without-checksums.md)
+- [One subject changed the others' static events and words](static-codes-under-a-budget.md)
+- [A thief's invitation survived every rotation](stolen-invitations.md)
+- [A stored text refused every append](stored-text-in-liters.md)
+- [A summer date in UTC was known from its start](summer-dates-in-utc.md)
+- [A task's new `unit` never reached a running site](task-settings-at-running-sites.md)
+- [Task `pe` trained on the labels of `PE`](tasks-that-differ-in-case.md)
+- [A truncated export overwrote a result](truncated-export.md)
+- [One accepted setting ended every replica, at every start](undecodable-plan.md)
+- [Results of unknown time were features at a large site](unknown-times-at-large-sites.md)
+- [A site answered a plain round after masked ones](unmasked-round-consent.md)
+- [An unreadable or full disk kept the others from a cold start](unreadable-disk-blocked-cold-start.md)
+- [A replacement that never started evicted a healthy replica](unstarted-replacement-evicted-replica.md)
+- [An early upgrade from 0.2.0 lowered the scores](upgrade-lowered-a-score.md)
+- [One patient's value decided whether mEq/L is mmol/L](valence-from-one-patient.md)
+- [A large site always validated on the same prediction time](validation-stride.md)
+- [`verified` turned off the protection against leaks](verified-turned-off-leak-checks.md)
+- [Wrapped sums were committed, and others refused for ever](wrapped-sums.md)
+- [Wrong answers of one key holder](wrong-answers.md)
+- [The status and the dashboard gave wrong states and advice](wrong-status-advice.md)

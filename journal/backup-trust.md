@@ -11,5 +11,5 @@ rotation, because the definition does not name the authority, so only the defini
 
 **Test.** `test_a_backup_cannot_vouch_for_its_own_signing_key`.
 
-**An independent test** mistyped `--admin-directory`, and the audit passed without it. Only the default may now be absent
+**An independent test** mistyped `--admin-directory`, and the audit passed without it. A second one gave `./admin`, which was taken for the default. The directory may now be absent only if none is given
 (`test_the_audit_of_a_backup_refuses_a_missing_admin_directory`).

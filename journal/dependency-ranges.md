@@ -19,3 +19,6 @@ minor release.
 
 **Test.** `test_a_dependency_whose_internals_are_used_admits_no_untested_release`. `tests/model/test_wide_encoder.py`
 shows the padding with PyTorch 2.5.
+
+**The GPU.** `device = "auto"` selects a working GPU. A run of `benchmarks.quality.devices` and `tests/model` on one was prepared, but no
+machine with a GPU could be obtained in five attempts. Training on CUDA is still untested.

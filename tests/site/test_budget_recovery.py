@@ -11,6 +11,7 @@ from mtfed.protocol import site_api
 from mtfed.protocol.errors import RequestError
 from mtfed.site.activity import read_activity
 from mtfed.site.client import connect_site
+from mtfed.site.commands.data_check import check_data
 from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import LedgerFile, reconcile_ledger
@@ -109,3 +110,14 @@ async def test_the_log_shows_a_budget_that_the_ledger_and_the_coordinator_lack(s
         path.write_bytes(contents)
     reconcile_ledger(site, LedgerFile(site.ledger_path), restored_federation)
     assert LedgerFile(site.ledger_path).read_record().spent_cost == expected > 0
+
+
+async def test_site_check_fails_while_a_lost_budget_blocks_the_site(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
+    await run_until_version(federation, site, 1)
+    async with connect_site(site) as client:
+        response = await client.get_federation()
+    for has_consent in (False, True):
+        set_policy(site, privacy_budget=None, allows_updates_without_budget=has_consent)
+        assert any(result.status == "failed" for result in check_data(site, response)) is not has_consent

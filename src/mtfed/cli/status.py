@@ -18,7 +18,7 @@ from mtfed.protocol.site_api import ExclusionReason
 
 _MAXIMUM_DEFAULT_SITE_COUNT = 20
 _CYCLE_REASONS = {
-    CycleReason.START: "it is the first one",
+    CycleReason.START: "the federation is new or was upgraded",
     CycleReason.REQUEST: "`mtfed admin retrain` asked for it",
     CycleReason.MIGRATION: "the model was changed",
     CycleReason.DIVERGENCE: "the model had diverged",

@@ -51,6 +51,13 @@ class Policy(Struct, frozen=True, kw_only=True):
         factor = min(setting, 1) if self.allows_reduced_encoder_noise and setting is not UNSET else 1
         return {task: factor * variance for task, variance in directive.encoder_noise_variances.items()}
 
+    def check_budget(self, spent_cost: float) -> None:
+        if spent_cost and self.privacy_budget is None and not self.allows_updates_without_budget:
+            raise ConfigurationError(
+                "the site has had a privacy budget, but site.toml has none; set privacy_budget again, "
+                "or set allows_updates_without_budget = true under [policy]"
+            )
+
     def check_encoder(self, definition: Definition) -> None:
         permitted = self.permitted_encoder or ()
         names = (permitted,) if isinstance(permitted, str) else permitted

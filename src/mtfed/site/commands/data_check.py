@@ -3,15 +3,21 @@
 from collections.abc import Iterator
 
 from mtfed.data.directory import list_task_directories
-from mtfed.protocol.errors import MtfedError
+from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.protocol.site_api import ExclusionReason, FederationResponse
 from mtfed.site.commands.check_result import CheckResult
+from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.rounds.training import DeclineError, SiteTrainer, load_permitted_data
 from mtfed.site.state import SiteState
 
 
 def check_data(state: SiteState, federation: FederationResponse) -> Iterator[CheckResult]:
     configuration, definition = state.read_configuration(), federation.get_latest_definition()
+    ledger = LedgerFile(state.ledger_path, is_preview=True).record.add_copy(federation.budget_spending)
+    try:
+        configuration.policy.check_budget(ledger.spent_cost)
+    except ConfigurationError as error:
+        yield CheckResult("policy", "failed", str(error), "edit site.toml")
     try:
         data = load_permitted_data(state, configuration, definition, federation.tasks)
     except (MtfedError, OSError) as error:

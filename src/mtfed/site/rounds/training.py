@@ -308,13 +308,7 @@ class TrainerCache:
             with contextlib.suppress(StorageError):  # The next call tries again.
                 self._state.write_policy_copy(configuration.policy)
             budget, file = configuration.policy.privacy_budget, self._ledger_file
-            is_budget_lost = budget is None and file.read_record().spent_cost
-            if is_budget_lost and not configuration.policy.allows_updates_without_budget:
-                raise DeclineError(
-                    DeclineReason.POLICY,
-                    "the site has had a privacy budget, but site.toml has none; set privacy_budget again, "
-                    "or set allows_updates_without_budget = true under [policy]",
-                )
+            configuration.policy.check_budget(file.read_record().spent_cost)
             has_budget = (
                 not budget or PrivacyLedger(budget, secret_seed=b"", file=file).count_remaining_rounds() > 0
             )
