@@ -1,14 +1,11 @@
 """A site that `exclude-absent` has excluded counts toward the quorums only after its next update."""
 
-import pytest
-
 from mtfed.simulation.cluster import ClusterOptions
 from tests.cluster.declining_sites import get_marker_path
 from tests.coordinator.clusters import apply_settings, train_until
 from tests.site.federation import wait_until
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a registration raises the quorums")
 async def test_sites_that_decline_every_round_do_not_undo_their_exclusion(start_cluster):
     options = ClusterOptions(site_modules=["tests.cluster.declining_sites"])
     cluster = await start_cluster(
