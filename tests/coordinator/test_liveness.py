@@ -4,6 +4,7 @@ import itertools
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
 from mtfed.protocol.site_api import Caller, DeclineReason, Phase, PollRequest
@@ -202,14 +203,22 @@ def test_a_declining_copy_does_not_exclude_the_original_and_is_detected():
     assert (table.list_duplicated_sites(since=108), table.list_duplicated_sites(since=109)) == (["a"], [])
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a request does not say when it was sent")
-def test_a_repeated_request_of_a_stopped_process_is_no_duplicate():
-    table = create_table()
+@pytest.mark.parametrize(
+    ("uptimes", "expected"),
+    [((50, 50), []), ((51, 52), []), ((70, 80), ["a"])],
+    ids=["repeated", "delayed", "running"],
+)
+def test_a_repeated_request_of_a_stopped_process_is_no_duplicate(uptimes, expected):
+    table = LivenessTable(1)
+    table.record_request(replace(SITE, uptime_seconds=50), Phase.TRAINING, create_context(101))
     table.start_timeout("a", 1, 102, is_disconnected=True)
     for now in (110, 120):
-        table.record_request(SECOND_PROCESS, Phase.IDLE, create_context(now))
-    table.record_request(SITE, Phase.TRAINING, create_context(121))  # A proxy repeats it.
-    assert table.list_duplicated_sites(since=0) == []
+        caller = replace(SECOND_PROCESS, uptime_seconds=now - 110)
+        table.record_request(caller, Phase.IDLE, create_context(now))
+    for now, uptime_seconds in zip((121, 131), uptimes, strict=True):
+        caller = replace(SITE, uptime_seconds=uptime_seconds)
+        table.record_request(caller, Phase.TRAINING, create_context(now))
+        assert table.list_duplicated_sites(since=0) == expected
 
 
 def test_reports_give_the_same_result_in_any_order():

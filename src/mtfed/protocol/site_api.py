@@ -114,6 +114,8 @@ class Caller(Struct, frozen=True, kw_only=True):
     """Drawn at random by each `mtfed site run`, and 0 in other commands."""
     failure_reason: DeclineReason | None = None
     """Set while a condition keeps the site out of every round."""
+    uptime_seconds: Count | None = None
+    """The age of the process when it sent the request, which shows a delayed or repeated one."""
 
 
 class EnrollRequest(Struct, frozen=True, kw_only=True):

@@ -63,6 +63,7 @@ class Egress:
         self.credential = identity.credentials[0]
         self.known_version: KnownVersion | None = None
         self.instance_id = 0
+        self._start_time = time.monotonic()
         self.response_times: dict[str, float] = {}
         """By URL, the monotonic time of the last successful response."""
         self.failure_reason: DeclineReason | None = None
@@ -214,6 +215,7 @@ class Egress:
             capabilities=SUPPORTED_CAPABILITIES,
             instance_id=self.instance_id,
             failure_reason=self.failure_reason,
+            uptime_seconds=int(time.monotonic() - self._start_time),
         )
         caller_header = base64.urlsafe_b64encode(encode(caller)).decode()
         statement = create_request_statement(

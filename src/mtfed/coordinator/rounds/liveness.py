@@ -41,6 +41,8 @@ _UNQUEUED_KILOBITS_PER_SECOND = 4000
 _MAXIMUM_INSTANCE_COUNT = 3
 _DUPLICATE_OVERLAP_SECONDS = 5.0
 """The last request of a process that has exited can arrive this long after its successor's first."""
+_MAXIMUM_CLOCK_RATIO = 2
+"""A replica's clock may run this many times as fast as a site's, which also stops during a suspension."""
 
 
 class Backoff(Struct, frozen=True, kw_only=True, array_like=True):
@@ -82,6 +84,15 @@ class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
     decline_reason: DeclineReason | None = None
     backoff: Backoff = Backoff()
     """It belongs to the site, so each new process inherits it."""
+
+    uptime_seconds: int = 0
+    """The highest `Caller.uptime_seconds`."""
+    delay_seconds: float = 0.0
+    """The newest request was sent at least this long before `seen_at`."""
+
+    @property
+    def sent_at(self) -> float:
+        return self.seen_at - self.delay_seconds
 
     @property
     def expires_at(self) -> float:
@@ -159,6 +170,8 @@ class LivenessTable:
         self._change_process(
             previous,
             seen_at=now,
+            uptime_seconds=max(previous.uptime_seconds, caller.uptime_seconds or 0),
+            delay_seconds=_compute_delay_seconds(previous, caller, now),
             timeout_started_at=now + (poll.wait_seconds if poll else 0.0),
             ready_at=ready_at,
             handled_round=poll.handled_round if poll else previous.handled_round,
@@ -273,7 +286,7 @@ class LivenessTable:
         """Return the sites of which two processes were running at the same time, at `since` or later."""
 
         def is_overlapping(first: ProcessRecord, second: ProcessRecord) -> bool:
-            start, end = max(first.first_seen_at, second.first_seen_at), min(first.seen_at, second.seen_at)
+            start, end = max(first.first_seen_at, second.first_seen_at), min(first.sent_at, second.sent_at)
             are_sites = first.instance_id != 0 and second.instance_id != 0
             return are_sites and end >= since and end - start > _DUPLICATE_OVERLAP_SECONDS
 
@@ -347,6 +360,13 @@ def is_running(process: ProcessRecord, context: RoundContext) -> bool:
         and process.expires_at > context.outage_started_at
     )
     return (context.now < process.expires_at or may_be_reconnecting) and not process.failure_reason
+
+
+def _compute_delay_seconds(previous: ProcessRecord, caller: Caller, now: float) -> float:
+    if caller.uptime_seconds is None:
+        return 0.0
+    elapsed_seconds = _MAXIMUM_CLOCK_RATIO * max(0, caller.uptime_seconds - previous.uptime_seconds)
+    return max(0.0, now - previous.sent_at - elapsed_seconds)
 
 
 def _has_answered(process: ProcessRecord, round_number: int) -> bool:
