@@ -31,7 +31,7 @@ async def test_sites_that_decline_every_round_do_not_undo_their_exclusion(start_
     await replica.kill()
     await replica.start()
     await train_until(cluster, 4)
-    assert (await cluster.admin.get_manifest(4)).quorums.encoder < full_quorum
+    assert (await cluster.admin.get_manifest(4)).encoder_quorum < full_quorum
 
     for path in markers:
         path.unlink()
@@ -39,6 +39,6 @@ async def test_sites_that_decline_every_round_do_not_undo_their_exclusion(start_
 
     async def has_full_quorum():
         manifest = await cluster.admin.get_manifest(cluster.latest_version)
-        return (len(manifest.receipts), manifest.quorums.encoder) == (7, full_quorum)
+        return (len(manifest.receipts), manifest.encoder_quorum) == (7, full_quorum)
 
     await wait_until(has_full_quorum)
