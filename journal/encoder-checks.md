@@ -15,4 +15,4 @@ It accepted all 36 valid cases tried: a masked 6-layer transformer, a bidirectio
 and a 9-layer bfloat16 MLP, at 1, 37 and 200 codes with 3 seeds.
 
 No probe proves that outputs are finite, so `evaluate` and `predict` also check every real output. They repeat the dependence check for
-exports that predate it. Sites do not, so that an existing federation continues training.
+exports that predate it. [So do sites](stored-encoder-that-mixes-rows.md).

@@ -14,6 +14,7 @@ from mtfed.protocol.errors import ConfigurationError, DataWarning
 from mtfed.protocol.learning import TaskSettings
 from mtfed.simulation.in_process import InProcessFederation, define_federation, load_sites
 from mtfed.site.configuration import Policy
+from mtfed.site.rounds.training import DeclineError
 from tests.data.samples import NOW, create_labels, subtract_hours, write_meds
 
 SUBJECTS = range(100)
@@ -83,9 +84,6 @@ def test_an_exports_weights_are_refused_for_reordered_codes(configuration, expor
         define_federation(replace(configuration, model=model, features=tmp_path / "features.csv"))
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="only init, apply and inference check an encoder"
-)
 def test_a_stored_encoder_that_mixes_rows_is_not_trained(configuration):
     plain = ModelConfiguration(encoder="tests.model.encoders:Plain")
     definition, model = define_federation(replace(configuration, model=plain))
@@ -96,7 +94,8 @@ def test_a_stored_encoder_that_mixes_rows_is_not_trained(configuration):
     datasets = load_sites(configuration.features.parent / "sites", definition, settings)
     policy = Policy(minimum_subject_count=0, permitted_encoder=definition.encoder)
     federation = InProcessFederation(definition, model, settings=settings, datasets=datasets, policy=policy)
-    assert not federation.run_round().updates
+    with pytest.raises(DeclineError, match="depends on the other rows"):
+        federation.run_round()
 
 
 @pytest.mark.parametrize("default_type", [torch.float32, torch.float64])

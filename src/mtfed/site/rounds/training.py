@@ -162,6 +162,7 @@ class SiteTrainer:
         self.configuration = configuration
         self.definition = definition
         self.data = data
+        self._is_encoder_checked = False
         self._label_counts = data.label_counts
         self._subject_counts = data.label_counts | data.admission.noisy_counts
         with translate_errors(DeclineReason.POLICY):
@@ -209,6 +210,7 @@ class SiteTrainer:
         """
         import torch
 
+        from mtfed.model.encoders.encoder_checks import check_trained_encoder
         from mtfed.model.training.optimizer import compute_largest_step_sum
         from mtfed.model.training.trainer import LocalRound
 
@@ -250,6 +252,9 @@ class SiteTrainer:
         )
         torch.set_num_threads(self.configuration.resources.thread_count)  # A setting of the calling thread.
         with translate_errors(DeclineReason.TRAINING_ERROR):
+            if not self._is_encoder_checked:  # A stored federation can predate the check of `init`.
+                check_trained_encoder(self.definition, base.encoder)
+                self._is_encoder_checked = True
             result = self._trainer.train_round(inputs)
             step_sum = min(compute_largest_step_sum(assignment.directive.training), result.largest_step_sum)
             largest_rms = inputs.noise_limit + step_sum
