@@ -83,8 +83,8 @@ class Cohort:
         )
 
 
-def create_federation(directory, sites, *, tasks=TASKS, policy=None):
-    definition, model = define_federation(directory)
+def create_federation(directory, sites, *, tasks=TASKS, policy=None, seed=0):
+    definition, model = define_federation(directory, seed=seed)
     return InProcessFederation(
         definition, model, settings=Settings(tasks=tasks), datasets=sites, policy=policy
     )

@@ -50,11 +50,11 @@ def create_rows(subject_count, label_functions, *, seed, rows_per_subject=1):
     )
 
 
-def create_federation(directory, tasks, datasets, policy=None):
+def create_federation(directory, tasks, datasets, policy=None, *, seed=0):
     """Return a federation with the default settings, whose sites train on all of `datasets`."""
     path = directory / "features.csv"
     write_features(path, [FeatureSpec(code=f"code-{index}", mean=0, std=1) for index in range(CODE_COUNT)])
-    configuration = FederationConfiguration(name="test", features=path, tasks=tasks)
+    configuration = FederationConfiguration(name="test", features=path, tasks=tasks, seed=seed)
     definition, model = create_definition(configuration, federation_id="test", public_key=bytes(32))
     sites = {
         f"site-{index:02}": SiteDataset.split_at(dataset, dataset.row_count)

@@ -79,12 +79,12 @@ def test_a_small_federation_predicts_the_mean_of_a_label_with_a_long_tail(tmp_pa
             0.3 * values[:, 0] + 1.3 * generator.normal(size=len(values))
         )
     }
-    datasets = [create_rows(50, labels, seed=seed) for seed in range(10)]
-    federation = create_federation(
-        tmp_path, {"cost": TaskSettings(type="regression", mean=2.4, std=5.4)}, datasets
-    )
-    finish_cycle(federation)
-    assert compute_mean_ratio(federation, "cost", datasets) == pytest.approx(1, abs=0.05)
+    tasks = {"cost": TaskSettings(type="regression", mean=2.4, std=5.4)}
+    for seed in range(6):  # A single draw of the noise can pass.
+        datasets = [create_rows(50, labels, seed=10 * seed + index) for index in range(10)]
+        federation = create_federation(tmp_path, tasks, datasets, seed=seed)
+        finish_cycle(federation)
+        assert compute_mean_ratio(federation, "cost", datasets) == pytest.approx(1, abs=0.05), seed
 
 
 def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):

@@ -28,10 +28,9 @@ EARLY_DIP = pytest.mark.xfail(
 )
 
 
-def create_sites(directory, site_count, subject_count):
-    return create_federation(
-        directory, TASKS, [create_rows(subject_count, LABELS, seed=seed) for seed in range(site_count)]
-    )
+def create_sites(directory, site_count, subject_count, *, seed=0):
+    datasets = [create_rows(subject_count, LABELS, seed=index) for index in range(site_count)]
+    return create_federation(directory, TASKS, datasets, seed=seed)
 
 
 def create_validating_sites(directory):
@@ -69,9 +68,9 @@ def test_a_federation_recovers_from_a_cycle_at_a_hundred_times_the_rate(tmp_path
     assert compute_lowest_r2(federation) > 0.75
 
 
-@pytest.mark.parametrize(("version", "limit"), [(2, 0.1), (6, 0.1), pytest.param(6, 0.02, marks=EARLY_DIP)])
-def test_an_early_upgrade_from_a_release_without_head_states_lowers_no_score(tmp_path, version, limit):
-    federation = create_sites(tmp_path, 2, 2000)
+def measure_upgrade_drop(directory, version, *, seed=0):
+    """Return the largest fall of the lowest R² after an upgrade from release 0.2.0 at `version`."""
+    federation = create_sites(directory, 2, 2000, seed=seed)
     for _ in range(version):
         state = federation.run_round().learning_state
     state = replace(state, tasks=UNSET, embedding_norm=UNSET, cycle=replace(state.cycle, head_lags=UNSET))
@@ -83,7 +82,19 @@ def test_an_early_upgrade_from_a_release_without_head_states_lowers_no_score(tmp
     for _ in range(4):
         federation.run_round()
         scores.append(compute_lowest_r2(federation))
-    assert min(scores) > scores[0] - limit
+    return scores[0] - min(scores)
+
+
+@pytest.mark.parametrize("version", [2, 6])
+def test_an_early_upgrade_from_a_release_without_head_states_lowers_no_score(tmp_path, version):
+    assert measure_upgrade_drop(tmp_path, version) < 0.1
+
+
+@EARLY_DIP
+def test_an_early_upgrade_keeps_the_scores_with_any_seed(tmp_path):
+    for seed in range(5):
+        for version in (2, 6):
+            assert measure_upgrade_drop(tmp_path, version, seed=seed) < 0.02
 
 
 @pytest.mark.parametrize("cause", ["upgrade", "request"])

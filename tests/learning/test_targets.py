@@ -66,15 +66,19 @@ NOISY_HEAD = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    "policy", [UNPROTECTED_POLICY, pytest.param(Policy(), marks=NOISY_HEAD)], ids=["unprotected", "default"]
+    ("policy", "seed_count"),
+    [(UNPROTECTED_POLICY, 1), pytest.param(Policy(), 6, marks=NOISY_HEAD)],
+    ids=["unprotected", "default"],
 )
-def test_no_task_gets_worse_on_data_that_the_encoder_could_memorize(tmp_path, holdout, policy):
-    federation, scores = create_federation(tmp_path, Cohort(2500, seed=2).split_sites(3), policy=policy), []
-    for _ in range(16):
-        run_rounds(federation, 5)
-        scores.append(score_version(federation, holdout))
-    np.testing.assert_array_less(np.maximum.accumulate(scores) - scores, 0.01)
-    np.testing.assert_array_less(holdout.compute_scores(holdout.true_outputs) - scores[-1], 0.04)
+def test_no_task_gets_worse_on_data_that_the_encoder_could_memorize(tmp_path, holdout, policy, seed_count):
+    for seed in range(seed_count):  # A single draw of the noise can pass.
+        sites, scores = Cohort(2500, seed=2).split_sites(3), []
+        federation = create_federation(tmp_path, sites, policy=policy, seed=seed)
+        for _ in range(16):
+            run_rounds(federation, 5)
+            scores.append(score_version(federation, holdout))
+        np.testing.assert_array_less(np.maximum.accumulate(scores) - scores, 0.01)
+        np.testing.assert_array_less(holdout.compute_scores(holdout.true_outputs) - scores[-1], 0.04)
 
 
 @pytest.mark.parametrize(
