@@ -15,10 +15,36 @@ STANDARDIZED_LABEL_LIMIT = 20.0
 """Training clips standardized labels to this magnitude, so that an impossible one does not destabilize it."""
 
 _MAXIMUM_CLIPPED_FRACTION = 0.25
+_MAXIMUM_OUTLIER_FRACTION = 0.01
+"""Of the labels beyond `compute_label_limit`. By Chebyshev's inequality, a correct scaling has 0.25%."""
+_MINIMUM_OUTLIER_SUBJECT_COUNT = 5
 _CASE_MIX_RATIO = 3.0
 _OTHER_UNIT_RATIO = 4.5
 """Between the ratio that a case mix reaches and that of days to weeks."""
 _STANDARD_ERROR_LIMIT = 3.0
+
+
+def compute_label_limit(magnitudes: NDArray[np.floating]) -> float:
+    """Return the magnitude to which a site clips its standardized labels, given all their `magnitudes`.
+
+    Under the default `mean` and `std`, ordinary labels can exceed `STANDARDIZED_LABEL_LIMIT`. Standardized
+    ones have an upper quartile below 2, and keep it.
+    """
+    magnitudes = np.minimum(magnitudes, STANDARDIZED_LABEL_LIMIT)
+    quartile = float(np.quantile(magnitudes, 0.75)) if len(magnitudes) else 0.0
+    return STANDARDIZED_LABEL_LIMIT * max(quartile / 2, 1)
+
+
+def has_clipped_mean(
+    labels: NDArray[np.floating], subject_ids: NDArray[np.int64], task: TaskSettings
+) -> bool:
+    """Return whether more of `labels` exceed `compute_label_limit` than a few impossible values explain."""
+    magnitudes = np.abs(labels - task.mean) / task.std
+    outlier_ids = subject_ids[magnitudes > compute_label_limit(magnitudes)]
+    return (
+        len(outlier_ids) > _MAXIMUM_OUTLIER_FRACTION * len(labels)
+        and len(np.unique(outlier_ids)) >= _MINIMUM_OUTLIER_SUBJECT_COUNT
+    )
 
 
 def find_misscaled_tasks(dataset: Dataset, tasks: Mapping[str, TaskSettings]) -> dict[str, str]:
@@ -53,7 +79,9 @@ def _describe_mismatch(dataset: Dataset, name: str, task: TaskSettings) -> str |
     values = dataset.labels[name][is_labelled].astype(np.float64)
     scaling = f"mean = {task.mean:g}, std = {task.std:g}"
     clipped_count = np.count_nonzero(np.abs(values - task.mean) > STANDARDIZED_LABEL_LIMIT * task.std)
-    if clipped_count > _MAXIMUM_CLIPPED_FRACTION * len(values):
+    if clipped_count > _MAXIMUM_CLIPPED_FRACTION * len(values) or has_clipped_mean(
+        values, dataset.subject_ids[is_labelled], task
+    ):
         return (
             f"{clipped_count} of its {len(values)} labels are over {STANDARDIZED_LABEL_LIMIT:g} std from "
             f"the task's mean ({scaling}); convert their unit, or ask the administrator for a task with "

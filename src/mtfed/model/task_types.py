@@ -18,7 +18,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from mtfed.data.label_scale import STANDARDIZED_LABEL_LIMIT
+from mtfed.data.label_scale import STANDARDIZED_LABEL_LIMIT, compute_label_limit
 from mtfed.model.metrics import Values, compute_calibration_error, compute_curve_areas
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.validation import ValidationMetrics
@@ -141,12 +141,9 @@ class RegressionTask(TaskType):
         return targets.clamp(-STANDARDIZED_LABEL_LIMIT, STANDARDIZED_LABEL_LIMIT)
 
     def scale_site_labels(self, labels: Tensor) -> Tensor:
-        # Under the default `mean` and `std`, ordinary labels can exceed the limit. Standardized ones have an
-        # upper quartile below 2, and keep it.
-        magnitudes = self.scale_labels(labels[~labels.isnan()]).abs().numpy()
-        quartile = float(np.quantile(magnitudes, 0.75)) if len(magnitudes) else 0.0
-        limit = STANDARDIZED_LABEL_LIMIT * max(quartile / 2, 1)
-        return ((labels - self.settings.mean) / self.settings.std).clamp(-limit, limit)
+        targets = (labels - self.settings.mean) / self.settings.std
+        limit = compute_label_limit(targets[~targets.isnan()].abs().numpy())
+        return targets.clamp(-limit, limit)
 
     def compute_means(self, outputs: Tensor) -> Tensor:
         return outputs

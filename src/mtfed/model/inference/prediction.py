@@ -16,7 +16,7 @@ from mtfed.data.dataset import Dataset, load_dataset, load_unlabelled_dataset
 from mtfed.data.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_tasks
 from mtfed.data.event_table import EventFeatures
 from mtfed.data.identifiers import read_original_identifiers
-from mtfed.data.label_scale import find_conflicting_units
+from mtfed.data.label_scale import find_conflicting_units, has_clipped_mean
 from mtfed.data.meds import MedsReader
 from mtfed.data.output import stage_output
 from mtfed.model.encoders.encoder import load_encoder
@@ -152,6 +152,10 @@ class Predictor:
             subject_count = count_minority_subjects(task_type, labels, dataset.subject_ids[rows])
             if subject_count < RECALIBRATION_SUBJECT_COUNT:
                 message = f"task {name} is not recalibrated: a class has only {subject_count} subjects"
+                warnings.warn(message, stacklevel=2)
+                continue
+            if has_clipped_mean(labels, dataset.subject_ids[rows], selected[name]):
+                message = f"task {name} is not recalibrated: too many labels are far beyond its mean and std"
                 warnings.warn(message, stacklevel=2)
                 continue
             export = shift_head(

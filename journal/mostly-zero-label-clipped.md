@@ -1,0 +1,12 @@
+# A label that is mostly 0 was predicted at 5% of its mean
+
+**Found by** an independent test of the clients. Under the default `mean` and `std`, the hours of a stay beyond day 21 were predicted as 3.3 for a mean of 64, also after `recalibrate`.
+
+**Cause.** The limit of a standardized label follows the site's upper quartile, which was 0. A task was left out only if a quarter of its labels exceeded 20.
+
+**Fix.** A site also leaves a task out if over 1% of its labels, of at least 5 subjects, exceed the limit in force. The message asks for the labels' `mean` and `std`. `recalibrate` skips such a task.
+No correct scaling has over 0.25%, by Chebyshev's inequality. A wider limit would let impossible labels through.
+
+**Cost.** A site with over 1% of impossible labels must remove them. Rarer large labels are still clipped.
+
+**Test.** `test_a_label_that_is_mostly_zero_needs_its_mean_and_std`.
