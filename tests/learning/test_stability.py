@@ -1,5 +1,6 @@
 """No split into sites and no learning rate makes training diverge."""
 
+import contextlib
 import dataclasses
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from mtfed.aggregation.ranges import RangeOverflowError
 from mtfed.data.dataset import SiteDataset
 from mtfed.protocol.learning import CycleReason
 from tests.learning.linear_sites import (
@@ -113,6 +115,30 @@ def test_a_model_whose_weights_have_exploded_is_trained_anew(tmp_path, cause):
     federation.retraining_count += cause == "request"
     finish_cycle(federation)
     assert federation.manifest.learning_state.cycle.reason is CycleReason.DIVERGENCE
+    assert compute_lowest_r2(federation) > 0.75
+
+
+@pytest.mark.parametrize("stale_round_count", [4, 20])
+def test_a_diverged_model_recovers_although_some_heads_miss_the_reset_round(tmp_path, stale_round_count):
+    federation, stale_tasks = create_validating_sites(tmp_path), list(TASKS)[:2]
+    for _ in range(4):
+        settings = federation.run_round().settings
+    model, generator = federation.model, np.random.default_rng(0)
+    heads = {task: generator.normal(0, 1e4, len(head)).astype("f4") for task, head in model.heads.items()}
+    encoder = model.encoder + generator.normal(0, 3, len(model.encoder)).astype(np.float32)
+    federation.model = dataclasses.replace(model, encoder=encoder, heads=heads, training_heads=heads)
+    finish_cycle(federation)
+    tasks = TASKS | dict.fromkeys(stale_tasks, replace(REGRESSION, quorum=4))
+    federation.apply_settings(replace(settings, tasks=tasks))
+    federation.retraining_count += 1
+    for _ in range(stale_round_count):
+        with contextlib.suppress(RangeOverflowError):
+            federation.run_round()
+    assert federation.manifest.learning_state.cycle.reason is CycleReason.DIVERGENCE
+    tasks = TASKS | dict.fromkeys(stale_tasks, replace(REGRESSION, quorum=2))
+    federation.apply_settings(replace(settings, tasks=tasks))
+    for _ in range(2):
+        finish_cycle(federation)
     assert compute_lowest_r2(federation) > 0.75
 
 

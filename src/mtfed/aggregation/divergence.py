@@ -66,6 +66,11 @@ def _is_worse_than_constant(summary: ValidationSummary | None, r2_limit: float) 
     return summary.r2 + _STANDARD_ERROR_COUNT * summary.score_standard_error < r2_limit
 
 
+def list_diverged_tasks(state: LearningState) -> tuple[str, ...]:
+    """Return the tasks whose diverged head must neither train the encoder nor anchor it."""
+    return tuple(task for task, task_state in (state.tasks or {}).items() if task_state.is_diverged)
+
+
 def is_reset_round(plan: RoundPlan) -> bool:
     return _get_restart_age(plan.learning_state.cycle, plan.base_version) == 0
 
@@ -76,8 +81,12 @@ def select_learning_state(base: Manifest, cycle: Cycle, *, warmup_round_count: i
     At the start of any other cycle, a head that is worse than a constant returns to its training head.
     """
     state, new_task = base.learning_state, TaskState(warmup_round_count=warmup_round_count)
-    if _get_restart_age(cycle, base.version) in (0, 1):
+    if (age := _get_restart_age(cycle, base.version)) in (0, 1):
         tasks = dict.fromkeys(state.tasks or (), new_task)
+        for task, head in base.heads.items():
+            # A head changes only with its quorum, so one that has missed the reset round is cleared later.
+            if age and 0 < head.changed_version <= cycle.base_version:
+                tasks[task] = TaskState(is_diverged=True)
         return replace(state, squared_errors={}, tasks=tasks, embedding_norm=UNSET, expected_rms=UNSET)
     if cycle.base_version == base.version and (failed_tasks := _list_failed_tasks(base, 0.0)):
         return replace(state, tasks=(state.tasks or {}) | dict.fromkeys(failed_tasks, new_task))

@@ -106,9 +106,7 @@ def update_heads(
 ) -> dict[str, FreshHead]:
     """Return the next state of each head in `sums`. `delivered` has the fraction of each task's subjects."""
     if is_reset_round(plan):
-        zeros, state = np.zeros(layout.head_size, np.float32), TaskState()
-        head = FreshHead(head=zeros, training_head=zeros, state=state, squared_error=1.0, lending_tasks=())
-        return dict.fromkeys(sums, head)
+        return dict.fromkeys(sums, _create_cleared_head(layout))
     pooled_row = sum(
         (sums[task]["head"]["bias_curvatures"] for task in sorted(sums)), np.zeros(layout.head_size)
     )
@@ -119,6 +117,11 @@ def update_heads(
         task: _update_head(layout, plan, parent, task, terms, pooled_mean, delivered[task], has_norm=has_norm)
         for task, terms in sums.items()
     }
+
+
+def _create_cleared_head(layout: Layout) -> FreshHead:
+    zeros, state = np.zeros(layout.head_size, np.float32), TaskState(warmup_round_count=WARMUP_ROUND_COUNT)
+    return FreshHead(head=zeros, training_head=zeros, state=state, squared_error=1.0, lending_tasks=())
 
 
 def measure_embedding_norm(plan: RoundPlan, sums: Mapping[str, Terms]) -> float | None:
@@ -159,6 +162,8 @@ def _update_head(
     *,
     has_norm: bool,
 ) -> FreshHead:
+    if plan.learning_state.get_task(task).is_diverged:
+        return _create_cleared_head(layout)
     settings, subject_count = plan.settings.tasks[task], max(float(terms["subject_count"]), 1)
     training_head = get_training_head(layout, parent, task) + terms["training_delta"] / subject_count
     # Without a decay the training head grows as the encoder shrinks, which cancels the regularization.

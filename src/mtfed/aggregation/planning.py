@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import plan_affinity
 from mtfed.aggregation.codes import plan_code, select_downlink_bits
-from mtfed.aggregation.divergence import select_learning_state
+from mtfed.aggregation.divergence import list_diverged_tasks, select_learning_state
 from mtfed.aggregation.heads import WARMUP_ROUND_COUNT
 from mtfed.aggregation.protection import (
     SitePolicy,
@@ -193,8 +193,11 @@ def plan_round(
     margins = {task: count - 2 >= MAXIMUM_CLASS_COUNT for task, count in site_counts.items()}
     margins |= (base.learning_state.class_margins or {}) | dict.fromkeys(tasks_below_minimum, False)
     pooled_tasks = tuple(task for task in sorted(site_counts) if code and margins[task])
+    diverged_tasks = list_diverged_tasks(state)
     idle_tasks = tuple(
-        task for task, head in base.heads.items() if head.is_untrained or head.is_below_minimum
+        task
+        for task, head in base.heads.items()
+        if head.is_untrained or head.is_below_minimum or task in diverged_tasks
     )
     policies = {site_id: site_policies.get(site_id, SitePolicy()) for site_id in capped_counts}
     encoder_counts = select_encoder_counts(
@@ -286,6 +289,9 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
     }
     noise_site_counts = plan.reporting_site_counts if member.noise_scope == "all" else plan.noise_site_counts
     target_seconds = _TARGET_SECONDS * max(_LARGE_MEMBER_COUNT / len(plan.members), 1)
+    training = plan.settings.training
+    if any(task in plan.settings.tasks for task in list_diverged_tasks(plan.learning_state)):
+        training = replace(training, anchor_strength=0.0)
     return Assignment(
         epoch=plan.epoch,
         round_number=plan.round_number,
@@ -300,7 +306,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         target_seconds=target_seconds if plan.settings.pace == "continuous" else None,
         masking=plan.masking,
         directive=TrainingDirective(
-            training=plan.settings.training,
+            training=training,
             tasks=plan.settings.tasks,
             loss_weights=loss_weights,
             noise_site_counts={task: noise_site_counts[task] for task in shares},

@@ -87,6 +87,8 @@ class TaskState(Struct, frozen=True, kw_only=True):
     """The number of further rounds in which the head follows its training head."""
     unit_factor: Factor | UnsetType = UNSET
     """It widens the bound on a subject's term, so that few subjects are clipped. Unset means 1."""
+    is_diverged: bool | UnsetType = UNSET
+    """Whether the head belongs to an encoder that a `divergence` cycle has reset, and is not cleared yet."""
 
 
 class TrainingDirective(Struct, frozen=True, kw_only=True):
