@@ -111,6 +111,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Dates were taken for offsets if records started in 2000](dates-in-2000.md)
 - [A same-day outcome was a feature if every time was 00:00](dates-without-any-time-of-day.md)
 - [A day ended at another file's UTC offset](day-ends-at-another-offset.md)
+- [A site that declined every round undid `exclude-absent`](declining-site-undid-exclusion.md)
 - [A delayed administrative request undid a later command](delayed-admin-commands.md)
 - [The stated ranges of the dependencies were not tested ones](dependency-ranges.md)
 - [A disk that was exchanged under a running replica](disk-exchanged-while-running.md)
@@ -125,10 +126,12 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A version of 0.1.0 was exported with a wrong `manifest_hash`](export-manifest-hash.md)
 - [An `admin invite` that failed had voided the earlier invitation](failed-invitation.md)
 - [Failures within the documented limits](failures-within-the-limits.md)
+- [A repeated request raised the alert "two processes"](false-duplicate-alert.md)
 - [`site status` reported releases outside a budget that had none](false-uncovered-releases.md)
 - [A faulty site's updates were sometimes committed](faulty-updates-committed.md)
 - [A flag's F depended on the other patients](flags-judged-by-other-results.md)
 - [A nearly full disk was taken for a corrupt one](full-disk-taken-for-corrupt.md)
+- [The history filled etcd's quota](history-filled-etcd-quota.md)
 - [Under a privacy budget, an hourly task was fitted per subject](hourly-task-under-a-budget.md)
 - [ICD-9 procedure 96.04 was diagnosis 960.4](icd9-procedures.md)
 - [A full disk gave the import a traceback](import-on-a-full-disk.md)
@@ -139,14 +142,17 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A killed first import could not be completed](killed-first-import.md)
 - [A daily table's label column was a feature](label-column-of-a-daily-table.md)
 - [Label files that differ after a dot were one task](label-file-names-with-a-dot.md)
+- [A full disk and a lagging member halt a cold start (open)](lagging-member-and-full-disk.md)
 - [Local steps that were 50 times too large were not flagged](large-steps-without-a-flag.md)
 - [A leader that could not work kept its role](leader-that-cannot-work.md)
 - [Lending seemed to gain nothing, and to harm an unrelated task](lending-measured-with-paired-noise.md)
 - [A link to a Delta Lake partition had its removed files](linked-delta-partition.md)
 - [Masks that turned off silently](masks-turned-off.md)
+- [R² and coverage described only some sites, or only clipped labels](metrics-of-some-sites.md)
 - [Wrong metrics and recalibration for labels far from `mean` and `std`](metrics-under-default-scaling.md)
 - [Held-out subjects were trained on](misassigned-splits.md)
 - [Cells that the import misread](misread-cells.md)
+- [A label that is mostly 0 was predicted at 5% of its mean](mostly-zero-label-clipped.md)
 - [Sites of negligible weight released one site's delta](negligible-second-site.md)
 - [A site with one class sent a huge first delta](one-class-site-delta.md)
 - [One old or empty disk blocked a start](one-disk-blocked-start.md)
@@ -164,6 +170,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Every user could read an adapted export](private-exports.md)
 - [A rare head's quorum fell without the administrator](quorums-without-the-administrator.md)
 - [A site's return among sites with a budget got rounds refused](range-of-untrained-tensors.md)
+- [A transient read error deleted an intact blob](read-error-deleted-blob.md)
 - [A replica was ready without all of its blobs](ready-without-all-blobs.md)
 - [`recover` dropped intact versions](recover-dropped-intact-versions.md)
 - [`recover` preferred a stale survivor](recover-preferred-stale-data.md)
@@ -177,6 +184,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A site that returned missed about 100 rounds](returning-site-stays-late.md)
 - [A reused address evicted a healthy replica](reused-address-evicted-replica.md)
 - [A rotation installed a secret that copies of `admin/` had](rotation-copied-secret.md)
+- [Uploads through a round-robin gateway repeated their bytes](round-robin-uploads.md)
 - [`predict` left out the rows whose outcome is unknown](rows-without-an-outcome-not-scored.md)
 - [`exclude-absent` excluded running sites](running-sites-excluded.md)
 - [A sample of 4,096 subjects was taken for the whole site](sample-taken-for-the-site.md)
@@ -194,13 +202,17 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Spark's timestamps were read as local time](spark-timestamps.md)
 - [Another spelling escaped its mapping line and its correction](spellings-in-mappings-and-corrections.md)
 - [Equal spellings became separate features](spellings-of-one-code.md)
+- [A flipped bit in SQLite's WAL rolled back committed versions](sqlite-wal-rollback.md)
 - [A single replica served an altered record](sqlite-without-checksums.md)
+- [A head that missed the reset round ruined the new model](stale-head-missed-the-reset.md)
 - [One subject changed the others' static events and words](static-codes-under-a-budget.md)
 - [A thief's invitation survived every rotation](stolen-invitations.md)
+- [Sites trained a stored encoder that mixes rows](stored-encoder-that-mixes-rows.md)
 - [A stored text refused every append](stored-text-in-liters.md)
 - [A summer date in UTC was known from its start](summer-dates-in-utc.md)
 - [A task's new `unit` never reached a running site](task-settings-at-running-sites.md)
 - [Task `pe` trained on the labels of `PE`](tasks-that-differ-in-case.md)
+- [Four learning tests rested on one draw of the noise](tests-on-one-draw-of-noise.md)
 - [A truncated export overwrote a result](truncated-export.md)
 - [One accepted setting ended every replica, at every start](undecodable-plan.md)
 - [Results of unknown time were features at a large site](unknown-times-at-large-sites.md)
@@ -211,6 +223,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [One patient's value decided whether mEq/L is mmol/L](valence-from-one-patient.md)
 - [A large site always validated on the same prediction time](validation-stride.md)
 - [`verified` turned off the protection against leaks](verified-turned-off-leak-checks.md)
+- [A weak task of a small federation ends worse than a constant](weak-task-memorized.md)
 - [Wrapped sums were committed, and others refused for ever](wrapped-sums.md)
 - [Wrong answers of one key holder](wrong-answers.md)
 - [The status and the dashboard gave wrong states and advice](wrong-status-advice.md)
