@@ -134,7 +134,6 @@ def plan_round(
     settings: Settings,
     label_counts: Mapping[str, Mapping[str, int]],
     previous_quorums: Quorums | None,
-    quorums: Quorums | None = None,
     previous_refusal: RefusalReason | None = None,
     retry_rms: Sequence[float] = (),
     tasks_below_minimum: Collection[str] = (),
@@ -186,8 +185,7 @@ def plan_round(
         )
     noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
     noise_strength *= compute_noise_factor(cycle, base.version, event_count)
-    # The coordinator passes `quorums`, because a member need not count toward them.
-    quorums = quorums or compute_quorums(settings, capped_counts, previous_quorums)
+    quorums = compute_quorums(settings, capped_counts, previous_quorums)
     site_counts = Counter(task for counts in capped_counts.values() for task in counts)
     # Until the key holders have answered for a task, each site is assumed to have one subject in a class.
     margins = {task: count - 2 >= MAXIMUM_CLASS_COUNT for task, count in site_counts.items()}

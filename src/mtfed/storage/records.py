@@ -166,8 +166,6 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The `SettingsRecord.generation` in which the site stopped training each task. See `cluster.quorums`."""
     revoked_at: float | None = None
     """Unix time, for display only."""
-    exclusion_generation: Count | None = None
-    """From this `SettingsRecord.generation` on, the site counts toward no quorum. A receipt clears it."""
 
     @property
     def has_departed(self) -> bool:

@@ -2,12 +2,12 @@
 
 from msgspec.structs import replace
 
-from mtfed.coordinator.cluster import quorums as quorums_module
+from mtfed.aggregation import planning
 from tests.cluster.broken_builds.patching import wrap_attribute
 
 
 def prepare_fork():
-    @wrap_attribute(quorums_module, "compute_quorums")
+    @wrap_attribute(planning, "compute_quorums")
     def compute_quorums(original, *arguments):
         quorums = original(*arguments)
         return replace(quorums, heads=dict.fromkeys(quorums.heads, 1))

@@ -103,10 +103,8 @@ class AdminRoutes:
         sites = await self._status.list_site_statuses()
         counted_tasks = quorums.select_counted_tasks(view.sites, view.settings, counts_undated_losses=False)
         absent_ids = (site.site_id for site in sites if not site.is_available)
-        excludable_ids = counted_tasks.keys() | view.select_members()[0].keys()
         return changes.exclude_sites(
-            view,
-            [item for item in absent_ids if item in excludable_ids and not view.sites[item].has_departed],
+            view, [item for item in absent_ids if item in counted_tasks and not view.sites[item].has_departed]
         )
 
     async def _get_status(self, _: Empty) -> admin_api.ClusterStatus:
@@ -156,6 +154,5 @@ class AdminRoutes:
     async def _download_blob(self, request: web.Request) -> web.StreamResponse:
         self._authorize(request)
         key = serving.parse_blob_key(request)
-        if await self._replicator.repair_blobs([key], verifies_hash=not serving.is_resumed_download(request)):
-            raise RequestError(ErrorCode.NOT_FOUND, f"this replica has no blob {key}")
+        await self._replicator.repair_blobs([key], verifies_hash=not serving.is_resumed_download(request))
         return await serving.send_file(request, self._replicator.blobs.get_path(key))

@@ -214,8 +214,6 @@ class SiteRoutes:
             raise
         if response.receipt is not None:
             self._monitor.table.record_delivery(site.caller, request.round_number)
-            if request.round_number >= self._view.round.last_finished_round:  # A proxy can repeat an old one.
-                await registry.end_exclusion(self._view, site.site_id)
         return response
 
     async def _list_envelopes(

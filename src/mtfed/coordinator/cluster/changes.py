@@ -44,11 +44,10 @@ def exclude_sites(view: ClusterView, site_ids: Collection[str]) -> Change:
     """
     generation = view.settings.generation
     pending = [site_id for site_id in site_ids if view.sites[site_id].label_counts]
-
-    def encode_exclusion(site: SiteRecord) -> bytes:
-        return encode(replace(site.replace_label_counts({}, generation), exclusion_generation=generation + 1))
-
-    puts = take_batch((SITE_PREFIX + site_id, encode_exclusion(view.sites[site_id])) for site_id in pending)
+    puts = take_batch(
+        (SITE_PREFIX + site_id, encode(view.sites[site_id].replace_label_counts({}, generation)))
+        for site_id in pending
+    )
     if is_complete := len(puts) == len(pending):
         puts[SETTINGS_KEY] = encode(replace(view.settings, generation=generation + 1))
     return Change(

@@ -3,7 +3,6 @@
 A default quorum follows the sites that count toward it: its members, and those that were lost since the
 administrator last had the quorums recomputed. A site is lost if it is revoked or suspended, or has stopped
 registering the task without a reason. One that gives a reason stops counting, and nothing else changes.
-A site that the administrator has excluded is a member once it registers, but counts only after an update.
 """
 
 from collections.abc import Mapping
@@ -23,8 +22,6 @@ def select_counted_tasks(
     default_generation = record.generation if counts_undated_losses else None
 
     def list_tasks(site: SiteRecord) -> list[str]:
-        if site.exclusion_generation is not None and site.exclusion_generation <= record.generation:
-            return []
         lost_tasks = site.withdrawal_times.keys() - site.excluded_tasks.keys()
         if site.has_departed:
             lost_tasks |= site.label_counts.keys()

@@ -112,12 +112,6 @@ async def record_spending(view: ClusterView, site_id: str, spending: BudgetSpend
         )
 
 
-async def end_exclusion(view: ClusterView, site_id: str) -> None:
-    """Count a site that has delivered an update toward the quorums again."""
-    if view.sites[site_id].exclusion_generation is not None:
-        await _update_site(view, site_id, lambda site: replace(site, exclusion_generation=None))
-
-
 async def _update_site(view: ClusterView, site_id: str, change: Callable[[SiteRecord], SiteRecord]) -> None:
     key = SITE_PREFIX + site_id
     await view.synchronize_revision()
