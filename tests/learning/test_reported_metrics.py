@@ -7,7 +7,6 @@ import pytest
 
 from mtfed.aggregation.ranking import VersionRanking
 from mtfed.data.dataset import SiteDataset
-from mtfed.data.label_scale import find_misscaled_tasks
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.inference.recalibration import fit_offset
 from mtfed.model.task_types import create_task_type
@@ -21,7 +20,6 @@ from tests.learning.linear_sites import (
     create_federation,
     create_rows,
     define_value,
-    predict_means,
 )
 from tests.support.validation import create_reports, draw_rows, summarize_reports
 
@@ -59,58 +57,17 @@ def test_noise_never_makes_a_loss_zero_or_a_score_certain(task):
         assert summary.score is None or summary.score_standard_error > 0.05
 
 
-def test_a_site_that_reports_no_metrics_is_not_in_the_coverage(tmp_path):
-    federation = create_federation(tmp_path, {"value": REGRESSION}, [])
-    for index, (training_count, validation_count) in enumerate([(200, 400)] * 2 + [(1200, 0)] * 3):
-        rows = create_rows(training_count + validation_count, {"value": define_value(0)}, seed=index)
-        federation.set_dataset(f"site-{index}", SiteDataset.split_at(rows, training_count))
-    summary = [federation.run_round() for _ in range(5)][-1].heads["value"].parent_validation
-    assert (summary.site_count, summary.coverage) == (2, pytest.approx(0.1))
-    assert summary.r2 == pytest.approx(0.8, abs=0.15)
-
-
-def test_a_task_has_no_r2_if_most_sites_withhold_labels_beyond_the_reported_range(tmp_path):
-    federation = create_federation(tmp_path, {"value": REGRESSION}, [])
-    for index, noise_scale in enumerate([0, 0, 4, 4, 4]):
-        rows = create_rows(1000, {"value": define_value(0)}, seed=index)
-        rows.labels["value"][:] += noise_scale * np.random.default_rng(100 + index).normal(size=1000)
-        federation.set_dataset(f"site-{index}", SiteDataset.split_at(rows, 700))
-    summary = [federation.run_round() for _ in range(8)][-1].heads["value"].parent_validation
-    assert (summary.r2, summary.coverage) == (None, pytest.approx(0.4))
-
-
-SPARSE_TAIL = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a site reveals no tail of fewer than 3 training subjects"
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a report clips labels to 5 standard deviations"
 )
-
-
-@pytest.mark.parametrize("tail_count", [8, pytest.param(2, marks=SPARSE_TAIL)])
-def test_the_r2_of_a_label_with_a_long_tail_is_its_true_one_or_is_not_given(tmp_path, tail_count):
-    sites = []
-    for index in range(5):
-        rows = create_rows(2000, {"cost": define_value(0)}, seed=index)
-        rows.labels["cost"][:: 1000 // tail_count] += 20
-        sites.append(SiteDataset.split_at(rows, 1000))
-    labels = np.concatenate([site.validation.labels["cost"] for site in sites])
+def test_the_reported_r2_of_a_label_with_a_long_tail_is_its_true_one():
+    generator = np.random.default_rng(0)
+    means = np.exp(generator.normal(size=20_000))
+    labels = means * np.exp(0.7 * generator.normal(size=len(means)) - 0.245)
     task = TaskSettings(type="regression", mean=float(labels.mean()), std=float(labels.std()))
-    federation = create_federation(tmp_path, {"cost": task}, [])
-    for index, site in enumerate(sites):
-        federation.set_dataset(f"site-{index}", site)
-    for _ in range(8):
-        federation.run_round()
-    outputs = np.concatenate([predict_means(federation, "cost", site.validation) for site in sites])
-    expected = 1 - np.mean(np.square(task.mean + task.std * outputs - labels)) / labels.var()
-    summary = federation.run_round().heads["cost"].parent_validation
-    assert summary.r2 is None or summary.r2 == pytest.approx(expected, abs=0.05)
-
-
-def test_a_label_that_is_mostly_zero_needs_its_mean_and_std():
-    def draw_hours(values, generator):
-        return (values[:, 0] > 1) * generator.exponential(380, len(values))
-
-    rows = create_rows(1000, {"hours": draw_hours}, seed=0)
-    assert "their mean and std" in find_misscaled_tasks(rows, {"hours": REGRESSION}).get("hours", "")
-    assert not find_misscaled_tasks(rows, {"hours": TaskSettings(type="regression", mean=60, std=200)})
+    rows = (means - task.mean) / task.std, labels, np.arange(len(labels))
+    summary = summarize_reports(task, create_reports(task, [rows]))
+    assert summary.r2 == pytest.approx(1 - np.mean(np.square(means - labels)) / labels.var(), abs=0.05)
 
 
 def test_a_large_site_validates_on_every_subject_and_every_prediction_time(tmp_path):

@@ -128,9 +128,7 @@ def test_a_validation_round_has_only_the_validation_sums_of_a_training_round(tra
     result = trainer.train_round(create_round(model, create_directive(), subspace=None))
     assert (result.coefficients.size, result.step_scales) == (0, ())
     for name, terms in train_round(trainer, model).tasks.items():
-        counts = terms["reporting_label_count"], terms["out_of_range_label_count"]
-        expected = np.append(flatten_terms(terms["validation"]), counts)
-        assert np.array_equal(flatten_terms(result.tasks[name]), expected)
+        assert np.array_equal(flatten_terms(result.tasks[name]), flatten_terms(terms["validation"]))
 
 
 def test_batches_are_unbiased_for_a_task_that_labels_few_rows():
@@ -256,8 +254,6 @@ def test_metrics_can_be_turned_off_without_changing_the_deltas(trained):
     expected = train_round(trainer, model)
     for terms in expected.tasks.values():
         flatten_terms(terms["validation"])[:] = 0
-    for terms in expected.tasks.values():
-        terms["reporting_label_count"] = 0
     assert np.array_equal(concatenate_values(result), concatenate_values(expected))
 
 

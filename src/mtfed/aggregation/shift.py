@@ -14,8 +14,6 @@ from mtfed.aggregation.terms import Terms
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.validation import TaskValidation, ValidationScope
 
-_MAXIMUM_OUT_OF_RANGE_FRACTION = 0.1
-"""A task has no R² if the sites whose labels a report's range distorts hold more of its labels."""
 _SHIFT_FRACTION = 0.02
 """A check's threshold is this fraction of the reported loss, plus two standard errors."""
 _MAXIMUM_CHECK_INTERVAL = 144
@@ -29,36 +27,24 @@ def select_validation_scope(plan: RoundPlan, task: str) -> ValidationScope:
 
 
 def advance_validations(
-    plan: RoundPlan,
-    sums: Mapping[str, Terms],
-    label_counts: Mapping[str, Mapping[str, int]],
-    delivered_fractions: Mapping[str, float],
+    plan: RoundPlan, sums: Mapping[str, Terms], coverages: Mapping[str, float]
 ) -> dict[str, TaskValidation]:
-    """Return the state of each task that has a report on the base version's model.
-
-    `label_counts` has, for each task, the sites that delivered an update.
-    """
+    """Return the state of each task that has a report on the base version's model."""
     states = dict(_get_validations(plan))
     for task, terms in sums.items():
         scope, settings = select_validation_scope(plan, task), plan.settings.tasks[task]
-        label_count, coverage = sum(label_counts[task].values()), delivered_fractions[task]
-        if float(terms["validation"]["site_count"]) < len(label_counts[task]):
-            coverage *= min(max(float(terms["reporting_label_count"]), 1) / label_count, 1)
         if scope == "report":
             is_masked = plan.masking is not None
-            if summary := summarize_validation(settings, terms, coverage=coverage, is_masked=is_masked):
-                is_clipped = (
-                    float(terms["out_of_range_label_count"]) > _MAXIMUM_OUT_OF_RANGE_FRACTION * label_count
-                )
-                if is_clipped and (summary.r2 or 0) > 0:  # A negative `r2` is the evidence of divergence.
-                    summary = replace(summary, r2=None, score_standard_error=None)
+            if summary := summarize_validation(
+                settings, terms, coverage=coverages[task], is_masked=is_masked
+            ):
                 states[task] = TaskValidation(summary=summary)
             continue
         state, values = states[task], terms["validation"]
         if scope == "loss_change":
             summary = state.summary
             mean_loss = summary.log_loss or (summary.squared_error or 0) / settings.std**2
-            loss = mean_loss * summary.subject_count * coverage / summary.coverage
+            loss = mean_loss * summary.subject_count * coverages[task] / summary.coverage
             error = math.sqrt(loss + max(float(values["loss_change_variance"]), 0))
             is_shifted = float(values["loss_change"]) > _SHIFT_FRACTION * loss + 2 * error
             interval = min(2 * state.check_interval, _MAXIMUM_CHECK_INTERVAL)

@@ -59,10 +59,6 @@ def get_terms_type(head_size: int | None) -> np.dtype[np.void]:
             ("head", head),
             ("training_delta", "<f8", (head_size,)),  # Times `subject_count`.
         ]
-    fields += [
-        ("reporting_label_count", "<f8"),  # The training subjects of a site that sends a validation report.
-        ("out_of_range_label_count", "<f8"),  # Those of a site whose labels a report's range distorts.
-    ]
     return np.dtype(fields)
 
 

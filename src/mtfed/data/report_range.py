@@ -13,20 +13,6 @@ REPORTED_VALUE_LIMIT = 5.0
 _MAXIMUM_CLIPPED_FRACTION = 1 / REPORTED_VALUE_LIMIT**2
 """By Chebyshev's inequality, labels with the task's `mean` and `std` have no higher one."""
 _MINIMUM_CLIPPED_SUBJECT_COUNT = 3
-_MAXIMUM_VARIANCE_LOSS = 0.1
-"""If clipping removes this fraction of the labels' variance, R² can be too high by about as much."""
-
-
-def has_clipped_variance(training: Dataset, name: str, task: TaskSettings) -> bool:
-    """Return whether so much of the labels' variance is beyond the range that a report's R² is wrong."""
-    if task.type != "regression":
-        return False
-    values = (training.labels[name].astype(np.float64) - task.mean) / task.std
-    subject_count = len(np.unique(training.subject_ids[np.abs(values) > REPORTED_VALUE_LIMIT]))
-    if subject_count < _MINIMUM_CLIPPED_SUBJECT_COUNT:
-        return False
-    clipped_values = values.clip(-REPORTED_VALUE_LIMIT, REPORTED_VALUE_LIMIT)
-    return bool(np.nanvar(clipped_values) < (1 - _MAXIMUM_VARIANCE_LOSS) * np.nanvar(values))
 
 
 def find_unreportable_tasks(training: Dataset, tasks: Mapping[str, TaskSettings]) -> dict[str, str]:

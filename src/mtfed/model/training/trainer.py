@@ -18,7 +18,7 @@ from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR
 from mtfed.codec import Model, Vector, compute_training_encoder, get_training_head
 from mtfed.codec.subspace import reduce_layout
 from mtfed.data.dataset import SiteDataset
-from mtfed.data.report_range import find_unreportable_tasks, has_clipped_variance
+from mtfed.data.report_range import find_unreportable_tasks
 from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddings
 from mtfed.model.noise import derive_key, draw_normal_vector
@@ -209,15 +209,9 @@ class LocalTrainer:
             self._dataset.validation,
             secret_seed=self._secret_seed if self._minimum_subject_count else None,
         )
-        for name, terms in tasks.items():
-            if name in unreportable_tasks or has_clipped_variance(
-                self._dataset.training, name, inputs.directive.tasks[name]
-            ):
-                terms["out_of_range_label_count"] = self._sampler.subject_counts[name]
         for name, report in reports.items():
             if report is None:
                 continue
-            tasks[name]["reporting_label_count"] = self._sampler.subject_counts[name]
             scope = inputs.directive.validation_scopes.get(name, "report")
             inputs.baselines[name] = add_validation_terms(
                 tasks[name], report, inputs.base_model_hash, inputs.baselines.get(name), scope=scope
