@@ -111,7 +111,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Dates were taken for offsets if records started in 2000](dates-in-2000.md)
 - [A same-day outcome was a feature if every time was 00:00](dates-without-any-time-of-day.md)
 - [A day ended at another file's UTC offset](day-ends-at-another-offset.md)
-- [A site that declined every round undid `exclude-absent`](declining-site-undid-exclusion.md)
+- [A site that declined every round undid `exclude-absent` (open)](declining-site-undid-exclusion.md)
 - [A delayed administrative request undid a later command](delayed-admin-commands.md)
 - [The stated ranges of the dependencies were not tested ones](dependency-ranges.md)
 - [A disk that was exchanged under a running replica](disk-exchanged-while-running.md)
@@ -129,6 +129,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A repeated request raised the alert "two processes"](false-duplicate-alert.md)
 - [`site status` reported releases outside a budget that had none](false-uncovered-releases.md)
 - [A faulty site's updates were sometimes committed](faulty-updates-committed.md)
+- [Fixes that caused other bugs](fixes-that-caused-bugs.md)
 - [A flag's F depended on the other patients](flags-judged-by-other-results.md)
 - [A nearly full disk was taken for a corrupt one](full-disk-taken-for-corrupt.md)
 - [The history filled etcd's quota](history-filled-etcd-quota.md)
@@ -148,7 +149,6 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Lending seemed to gain nothing, and to harm an unrelated task](lending-measured-with-paired-noise.md)
 - [A link to a Delta Lake partition had its removed files](linked-delta-partition.md)
 - [Masks that turned off silently](masks-turned-off.md)
-- [R² and coverage described only some sites, or only clipped labels](metrics-of-some-sites.md)
 - [Wrong metrics and recalibration for labels far from `mean` and `std`](metrics-under-default-scaling.md)
 - [Held-out subjects were trained on](misassigned-splits.md)
 - [Cells that the import misread](misread-cells.md)
