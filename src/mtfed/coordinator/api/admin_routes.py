@@ -154,5 +154,6 @@ class AdminRoutes:
     async def _download_blob(self, request: web.Request) -> web.StreamResponse:
         self._authorize(request)
         key = serving.parse_blob_key(request)
-        await self._replicator.repair_blobs([key], verifies_hash=not serving.is_resumed_download(request))
+        if await self._replicator.repair_blobs([key], verifies_hash=not serving.is_resumed_download(request)):
+            raise RequestError(ErrorCode.NOT_FOUND, f"this replica has no blob {key}")
         return await serving.send_file(request, self._replicator.blobs.get_path(key))
