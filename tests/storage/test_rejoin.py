@@ -11,7 +11,7 @@ from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.storage.etcd.membership import Membership
 from tests.storage.cluster import retry_until_available
-from tests.storage.corruption import DETECTABLE_CORRUPTIONS, alter_database_values, truncate_log
+from tests.storage.corruption import DETECTABLE_CORRUPTIONS, alter_database_values, get_database, truncate_log
 from tests.storage.replica_process import STEPS
 from tests.storage.stress import run_stress_test
 from tests.support.system import is_alive
@@ -74,6 +74,19 @@ async def test_a_leader_whose_log_is_truncated_loses_no_write(cluster):
     truncate_log(leader.disk.etcd_directory)
     await cluster.start()
     await cluster.verify_writes()
+
+
+async def test_a_log_that_ends_before_the_database_is_replaced_after_an_election(cluster):
+    leader = await cluster.find_leader()
+    member_id = await leader.fetch_member_id()
+    await cluster.write_keys(leader, 70)
+    last_key = next(reversed(cluster.acknowledged_revisions)).encode()
+    await cluster.wait_until(lambda: last_key in get_database(leader.disk.etcd_directory).read_bytes())
+    leader.kill()
+    truncate_log(leader.disk.etcd_directory)
+    await cluster.start()
+    await cluster.verify_writes()
+    assert await leader.fetch_member_id() != member_id
 
 
 async def test_corrupt_data_is_replaced(cluster):

@@ -170,7 +170,9 @@ class EtcdSupervisor:
         try:
             if self._has_unusable_data or (log := self._disk.read_log()) is None:
                 return None
-            epoch = self._disk.verify_database().epoch
+            _, applied_index, epoch = self._disk.verify_database()
+            if log.last_index < applied_index:
+                raise FormatError(f"the log ends at index {log.last_index}, but {applied_index} was applied")
         except FormatError as error:
             self._log_state(f"the disk is corrupt: {error}", logging.WARNING)
             return None

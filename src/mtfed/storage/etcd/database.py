@@ -37,6 +37,8 @@ _Items = Iterator[tuple[bytes, bytes]]
 class DatabaseState(NamedTuple):
     term: int = 0
     """The term of the last applied entry."""
+    applied_index: int = 0
+    """The index of that entry. etcd flushes an entry to the log before it applies it."""
     epoch: int | None = None
     """None until the store is seeded."""
 
@@ -63,7 +65,8 @@ def verify_database(etcd_directory: Path) -> DatabaseState:
             epoch = _verify_records(tree.iterate_bucket(b"key"), compacted_revision)
     except (FormatError, CorruptRecordError, DecodeError, msgspec.DecodeError, struct.error) as error:
         raise FormatError(f"invalid database {path}: {error}") from error
-    return DatabaseState(term=int.from_bytes(meta.get(b"term", b"")), epoch=epoch)
+    term, applied_index = (int.from_bytes(meta.get(name, b"")) for name in (b"term", b"consistent_index"))
+    return DatabaseState(term=term, applied_index=applied_index, epoch=epoch)
 
 
 def _verify_members(tree: "_Tree") -> None:
