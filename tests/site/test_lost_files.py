@@ -2,14 +2,19 @@
 
 import contextlib
 import shutil
+import socket
 import threading
 
 import pytest
+from msgspec.structs import replace
 
 from mtfed.protocol.base import encode
+from mtfed.protocol.configuration import format_toml
 from mtfed.protocol.errors import FormatError, StorageError
+from mtfed.site.client import connect_site
+from mtfed.site.commands.data_check import check_data
 from mtfed.site.commands.enrollment import enroll_site
-from mtfed.site.configuration import Policy
+from mtfed.site.configuration import NetworkSettings, Policy
 from mtfed.site.state import AcceptedEpoch, Identity, SiteTrust, read_file
 from mtfed.site.versions.retained import RetainedVersion
 from mtfed.site.versions.store import InstalledVersion, read_installed_version
@@ -192,3 +197,27 @@ async def test_an_enrollment_after_the_loss_of_site_toml_keeps_the_policy(start_
     assert site.read_configuration().policy == Policy(**settings)
     await run_until_version(federation, site, 2)
     assert list((await federation.admin.get_manifest(2)).list_applied_tasks("alpha")) == ["sepsis"]
+
+
+async def test_an_enrollment_keeps_the_policy_that_site_check_has_read(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site()
+    set_policy(site, allowed_tasks=("sepsis",))
+    async with connect_site(site) as client:
+        list(check_data(site, await client.get_federation()))
+    site.configuration_path.unlink()
+    await federation.enroll_site()
+    assert site.read_configuration().policy.allowed_tasks == ("sepsis",)
+
+
+async def test_a_disconnected_site_copies_an_edited_policy(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site()
+    with socket.socket() as closed_proxy:
+        closed_proxy.bind(("127.0.0.1", 0))
+        network = NetworkSettings(proxy=f"http://127.0.0.1:{closed_proxy.getsockname()[1]}")
+        site.configuration_path.write_bytes(format_toml(replace(site.read_configuration(), network=network)))
+        federation.start_site(site)
+        await wait_until(site.activity_path.exists)
+        set_policy(site, allowed_tasks=("sepsis",))
+        await wait_until(lambda: site.read_policy_copy().allowed_tasks == ("sepsis",), timeout_seconds=30)

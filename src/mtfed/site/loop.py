@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from mtfed.codec import compile_kernels
 from mtfed.protocol import site_api
-from mtfed.protocol.errors import ErrorCode, MtfedError, RequestError, StorageError
+from mtfed.protocol.errors import ConfigurationError, ErrorCode, MtfedError, RequestError, StorageError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL, VersionRecord
 from mtfed.protocol.rounds import Assignment
 from mtfed.protocol.site_api import (
@@ -124,6 +124,8 @@ class _SiteLoop:
         while True:
             await asyncio.sleep(_ERROR_CHECK_SECONDS)
             self._publish_blocking_error()
+            with contextlib.suppress(ConfigurationError):  # The next round reports it.
+                self._state.read_configuration()  # It copies an edited policy, also while disconnected.
 
     def _publish_blocking_error(self) -> None:
         """Tell the coordinator by a code, and `mtfed site status` in words, what keeps the site out."""

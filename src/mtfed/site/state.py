@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from mtfed.protocol.base import Digest, Name, PositiveCount, Struct, T, decode, encode, hash_bytes
 from mtfed.protocol.configuration import read_toml
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import ConfigurationError, FormatError, VerificationError
+from mtfed.protocol.errors import ConfigurationError, FormatError, StorageError, VerificationError
 from mtfed.protocol.site_api import Invitation
 from mtfed.protocol.trust import TrustRecord
 from mtfed.site.configuration import Policy, SiteConfiguration
@@ -168,15 +168,21 @@ class SiteState:
                     write_atomically(path, encode_file(read_file(path, file_type) or value))
 
     def read_configuration(self) -> SiteConfiguration:
-        return read_toml(self.configuration_path, SiteConfiguration)
+        """Read site.toml, and copy its policy, so that every policy that was ever read outlives the file."""
+        configuration = read_toml(self.configuration_path, SiteConfiguration)
+        with contextlib.suppress(StorageError, OSError):  # The next call tries again.
+            self.write_policy_copy(configuration.policy)
+        return configuration
 
     def read_policy_copy(self) -> Policy:
         copy = read_recomputable_file(self.policy_copy_path, PolicyCopy)
         return copy.policy if copy else Policy()
 
     def write_policy_copy(self, policy: Policy) -> None:
-        if policy != self.read_policy_copy():
-            write_atomically(self.policy_copy_path, encode_file(PolicyCopy(policy=policy)))
+        with contextlib.suppress(PermissionError):  # A command of another user wrote the copy.
+            if policy == self.read_policy_copy():
+                return
+        write_atomically(self.policy_copy_path, encode_file(PolicyCopy(policy=policy)))
 
     def read_identity(self) -> Identity:
         return self._read_enrollment_file(self.identity_path, Identity)

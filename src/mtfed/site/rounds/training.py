@@ -310,8 +310,6 @@ class TrainerCache:
         """Return the current trainer, or raise `DeclineError`. Blocks."""
         with translate_errors(DeclineReason.POLICY):
             configuration = self._state.read_configuration()
-            with contextlib.suppress(StorageError):  # The next call tries again.
-                self._state.write_policy_copy(configuration.policy)
             budget, file = configuration.policy.privacy_budget, self._ledger_file
             configuration.policy.check_budget(file.read_record().spent_cost)
             has_budget = (

@@ -1,0 +1,12 @@
+# A revoked site cannot audit
+
+**Found by** a new user's walk through the manual. `site audit` ends with "site is revoked; it needs a new invitation". It gives no wrong verdict.
+
+**Cause.** The audit reads the manifests from the coordinator, with the site's key.
+
+**Not fixed, because the promises conflict.** `admin revoke` promises that every replica refuses the key, which may be stolen.
+The coordinator cannot tell the hospital from the thief, and a manifest names every site with its tasks. Limiting the key to earlier
+manifests would still give those to a thief who had never downloaded them. The site keeps no manifests, and those that it could keep would not
+show an update that was forged while it was absent. A new invitation restores the audit.
+
+**Test.** `test_a_revoked_site_can_audit_its_earlier_updates` is an expected failure.
