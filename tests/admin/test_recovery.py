@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from mtfed.admin.backup import open_backup
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.revocations import (
+    IssuedInvitation,
     Revocation,
     list_valid_invitations,
     reapply_revocations,
@@ -115,6 +116,21 @@ def test_restore_reapplies_only_revocations_that_may_be_newer(backup, round_offs
     assert entries.keys() == dump.entries.keys() | {f"{SITE_PREFIX}invited-later"}
     assert decode(entries[f"{SITE_PREFIX}invited-later"], SiteRecord).is_revoked  # It counts for masking.
     assert decode(entries[f"{SITE_PREFIX}alpha"], SiteRecord).is_revoked == is_revoked
+
+
+@pytest.mark.parametrize(("round_offset", "is_revoked"), [(-1, False), (0, True), (1, True)])
+def test_a_site_that_another_directory_invited_again_keeps_its_key(backup, round_offset, is_revoked):
+    """A site that is enrolled by an unknown token, in a backup after its revocation, has enrolled again."""
+    admin = AdminDirectory(backup.admin_directory)
+    shutil.rmtree(admin.invitation_directory)
+    record_invitation(admin, IssuedInvitation(site_id="alpha", round_number=0, token_hash="0" * 64))
+    record_revocation(admin, Revocation(site_id="alpha", round_number=BACKUP_VERSION + round_offset))
+    dump = open_backup(backup.directory).dump
+    entries = reapply_revocations(admin, dump).entries
+    assert entries.keys() == dump.entries.keys()
+    site = decode(entries[f"{SITE_PREFIX}alpha"], SiteRecord)
+    assert site.is_revoked == is_revoked
+    assert is_revoked or site.public_key is not None
 
 
 def test_restore_of_a_damaged_backup_writes_nothing(backup, tmp_path):

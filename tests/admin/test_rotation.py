@@ -181,7 +181,7 @@ async def test_a_rotation_that_is_interrupted_after_any_change_is_finished_by_re
         response = await call_endpoint(self, endpoint, request, **options)
         if endpoint in (trust.INSTALL_FILE, trust.PUBLISH_TRUST):
             change = (getattr(request, "file", None), request.generation)
-            # The repetition goes on to a second rotation, which has the same steps.
+            # Each repetition goes on to another rotation. The first two are interrupted at every change.
             if change not in completed_requests and len(completed_requests) < interruption_count:
                 completed_requests.add(change)
                 raise InterruptedError
@@ -191,8 +191,8 @@ async def test_a_rotation_that_is_interrupted_after_any_change_is_finished_by_re
         monkeypatch.setattr(AdminClient, "call_endpoint", interrupt_after_new_change)
         interruption_count = 0
         for command, change_count in zip(COMMANDS, (4, 2, 1), strict=True):
-            interruption_count += change_count
-            for _ in range(change_count):
+            interruption_count += 2 * change_count
+            for _ in range(2 * change_count):
                 with pytest.raises(InterruptedError):
                     await run_command("coordinator", command)
                 await train_until(cluster, (await cluster.admin.get_version()).version + 1)
@@ -201,9 +201,10 @@ async def test_a_rotation_that_is_interrupted_after_any_change_is_finished_by_re
             await run_command("coordinator", command)
             assert pending_path.with_suffix("").read_bytes() != copied_secret
             cluster.admin = await stack.enter_async_context(AdminClient(cluster.admin_directory))
-        assert (await cluster.admin.fetch_trust()).generation == 6
+        # 3 rotations of each secret. The CA has 4: one's last and the next one's first change share a key.
+        assert (await cluster.admin.fetch_trust()).generation == 10
         assert not list(cluster.admin_directory.glob("*.new"))
-        assert (await read_json("audit"))["rebuilt_version_count"] == 10
+        assert (await read_json("audit"))["rebuilt_version_count"] == 17
 
 
 async def test_only_the_token_rotates_while_a_replica_is_down(start_training):
