@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import sqlite3
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -45,6 +46,8 @@ class SqliteStore:
         self._executor = ThreadPoolExecutor(1, "sqlite")  # One thread serializes all operations.
         self._history: collections.deque[list[Change]] = collections.deque()
         self._compacted_revision = 0
+        self._pending_changes: list[Change] = []
+        """The changes of a commit whose outcome is unknown. Only the executor's thread uses them."""
         self._changed = asyncio.Event()
 
     async def __aenter__(self) -> Self:
@@ -84,15 +87,19 @@ class SqliteStore:
         check_transaction(conditions, puts, deleted_prefixes)
 
         def write_entries() -> int | None:
-            with self._connection:
-                if any(self._read_key_revision(key) != revision for key, revision in conditions.items()):
-                    return None
-                revision = self._read_revision()
-                changes = self._apply_changes(puts, deleted_prefixes, revision + 1)
-            if not changes:
+            try:
+                with self._connection:
+                    if any(self._read_key_revision(key) != revision for key, revision in conditions.items()):
+                        return None
+                    revision = self._read_revision()
+                    self._pending_changes = self._apply_changes(puts, deleted_prefixes, revision + 1)
+            except sqlite3.DatabaseError:
+                with contextlib.suppress(sqlite3.DatabaseError):  # The next operation tries again.
+                    self._resolve_failed_commit()
+                raise
+            if not self._pending_changes:
                 return revision
-            # Published from this thread, so that watchers see the write even if its caller is cancelled.
-            self._loop.call_soon_threadsafe(self._publish_changes, changes)
+            self._publish_pending_changes()
             return revision + 1
 
         return await self._execute_operation(write_entries)
@@ -113,10 +120,34 @@ class SqliteStore:
             self._compacted_revision = self._history.popleft()[0].revision
 
     async def _execute_operation(self, operation: Callable[[], T]) -> T:
+        def run_operation() -> T:
+            self._resolve_failed_commit()
+            return operation()
+
         try:
-            return await self._loop.run_in_executor(self._executor, operation)
+            return await self._loop.run_in_executor(self._executor, run_operation)
         except sqlite3.DatabaseError as error:
             raise StorageError(f"SQLite database {self._path}: {error}") from error
+
+    def _resolve_failed_commit(self) -> None:
+        """Publish a commit that took effect although it raised, as it does if its last flush fails.
+
+        Until the journal is flushed, a power loss rolls that commit back, so no operation may read it.
+        """
+        if not self._pending_changes:
+            return
+        self._connection.rollback()
+        if self._read_revision() < self._pending_changes[0].revision:
+            self._pending_changes = []
+            return
+        # This transaction changes no value, but writes the journal again and flushes it.
+        self._connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+        self._publish_pending_changes()
+
+    def _publish_pending_changes(self) -> None:
+        # Published from this thread, so that watchers see the write even if its caller is cancelled.
+        self._loop.call_soon_threadsafe(self._publish_changes, self._pending_changes)
+        self._pending_changes = []
 
     def _open_database(self) -> None:
         create_directory(self._path.parent)
