@@ -8,6 +8,7 @@ readings, so no rule is right for both. Where a refusal would hit ordinary valid
 | In hourly data, a code has as many events at 00:00 as at 06:00 | Times | Some are dates | A CSV date, or the type DATE |
 | A code has only 00:00, beside times of day | Dates | A drug that is due at midnight | `verified` = `times` |
 | All times are UTC, and a code has only 16:00 | A daily event | Dates at +08:00 | `metadata/import.json` |
+| Under a budget, an event in UTC is at 23:00 of the standard offset in summer | A date with daylight saving time | A time of day | Times with their offset, or `verified` = `times` |
 | `DIABETES` never has a time | A history at admission | A discharge diagnosis | Its times |
 | One diagnosis on 1987-06-05; or many on one day within 5 years of the rest | Real | A placeholder | A listed placeholder date |
 | Code `X` equals a label, under an unrelated name | A perfect predictor | The label | The column's name, or a mapping line |

@@ -8,3 +8,9 @@
 decide, or under a budget each for itself. The cost: whole-day offsets that start later are known a day late.
 
 **Test.** `test_a_date_ends_with_its_day_in_records_that_start_in_2000`.
+
+**An independent check of the fix** found that offsets of 72, 96 and 120 hours were then dates, and so were late or refused.
+The cause was that the import forgot `--time-unit`. It now records `has_relative_times` in `metadata/import.json`, which
+release 0.4.0 refuses. Stored directories lack it, so most subjects starting on one day of 1999 or 2000 also means offsets,
+except under a budget. A wider window was rejected, because it would bring the leak back.
+Tests: `test_imported_offsets_of_whole_days_may_start_at_any_time`, `test_stored_offsets_of_whole_days_may_share_a_late_start`.

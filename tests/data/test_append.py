@@ -477,3 +477,37 @@ def test_an_export_that_ends_within_its_last_column_replaces_nothing(tmp_path, d
         with contextlib.suppress(DataError):
             import_csv([path], directory, options=ImportOptions(is_append=True))
     assert read_values(directory) == [(1, 139)]
+
+
+@pytest.mark.parametrize("old_date", ["1995-03-04", "1915-03-04", "1900-01-01", ""])
+def test_a_corrected_birth_replaces_the_stored_one(append_rows, directory, old_date):
+    append_rows(f"1,{old_date},MEDS_BIRTH,\n2,1995-03-04,MEDS_BIRTH,\n1,2024-01-01 08:00,K,4")
+    append_rows("1,1959-03-04,MEDS_BIRTH,\n1,2024-01-01 09:00,K,4")
+    births = MedsReader(directory).read_events().filter(code="MEDS_BIRTH")
+    assert births.select("subject_id", pl.col("time").dt.year()).rows() == [(1, 1959), (2, 1995)]
+
+
+def test_an_unknown_or_outdated_birth_replaces_none(append_rows, directory):
+    for text in ("1995-03-04", "1959-03-04", "1900-01-01", ""):
+        append_rows(f"1,{text},MEDS_BIRTH,\n1,2024-01-01 08:00,K,4")
+    assert MedsReader(directory).read_events().filter(code="MEDS_BIRTH")["time"].max() == datetime(1959, 3, 4)
+    with pytest.raises(DataError, match="is older than an export"):
+        append_rows("1,1995-03-04,MEDS_BIRTH,\n1,2024-01-01 08:00,K,4")
+
+
+@pytest.mark.parametrize("has_split_file", [False, True])
+def test_new_subjects_also_validate_beside_a_tuning_split(append_rows, directory, has_split_file):
+    splits = pl.DataFrame({"subject_id": [0, 1, 2], "split": ["train", "tuning", "held_out"]})
+    for subject, split in splits.rows():
+        columns = {"subject_id": [subject], "time": [datetime(2024, 1, 1, 8)], "code": ["K"]}
+        write_table(
+            directory / "data" / ("" if has_split_file else split) / f"{subject}.parquet",
+            pl.DataFrame(columns),
+        )
+    if has_split_file:
+        write_table(directory / "metadata/subject_splits.parquet", splits)
+    for subjects in (range(500), range(400, 1000)):
+        append_rows("\n".join(f"{subject},2024-01-02 08:00,K,4" for subject in subjects))
+    stored = MedsReader(directory).read_splits().sort("subject_id")
+    assert stored[:3].equals(splits)
+    assert stored[3:].filter(split="tuning").height == pytest.approx(100, abs=30)

@@ -1,6 +1,7 @@
 """Events that must not reveal an outcome before it is known."""
 
 import itertools
+import warnings
 from datetime import UTC, date, datetime, timedelta
 from zoneinfo import ZoneInfo
 
@@ -9,7 +10,7 @@ import polars as pl
 import pytest
 from pyarrow import parquet
 
-from mtfed.data.dataset import load_unlabelled_dataset
+from mtfed.data.dataset import load_site_dataset, load_unlabelled_dataset
 from mtfed.data.derivation import derive_features
 from mtfed.data.features import LOG_COUNT
 from mtfed.data.importing.importer import import_csv
@@ -20,6 +21,7 @@ from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataMismatchError, DataWarning
 from tests.data.samples import (
     NOW,
+    TASKS,
     create_events,
     create_labels,
     load_features,
@@ -444,3 +446,91 @@ def test_a_summer_date_in_utc_is_unknown_until_it_ends(tmp_path, zone_name, mont
 )
 def test_a_daily_event_at_23_is_no_summer_date(tmp_path, zone_name, months, hours):
     assert read_utc_delays(tmp_path, zone_name, months, hours) == {timedelta()}
+
+
+@pytest.mark.parametrize("isolates_subjects", [False, True])
+@pytest.mark.parametrize("step_hours", [0, 24, 2400])
+def test_imported_offsets_of_whole_days_may_start_at_any_time(tmp_path, step_hours, isolates_subjects):
+    hours = [96 + subject * step_hours for subject in range(9)]
+    events = ["subject_id,time,code", *(f"{subject},{hour},X" for subject, hour in enumerate(hours))]
+    import_texts(tmp_path, events, time_unit="hours")
+    import_texts(tmp_path, labels=["subject_id,prediction_time,label", "0,2000-01-09 08:00,1"])
+    times = MedsReader(tmp_path / "meds", ReadPolicy(isolates_subjects=isolates_subjects)).read_events()[
+        "time"
+    ]
+    assert times.to_list() == [datetime(2000, 1, 1) + timedelta(hours=hour) for hour in hours]
+
+
+def test_stored_offsets_of_whole_days_may_share_a_late_start(tmp_path):
+    events = create_events(
+        [(s, datetime(2000, 1, day), "X", None) for s in range(9) for day in (5 + s // 7, 8)]
+    )
+    assert MedsReader(write_meds(tmp_path, events)).read_events()["time"].equals(events["time"])
+
+
+def list_delayed_events(directory, utc_offset_hours, times):
+    """Store X in UTC at `times`. Return whether the reader delays each of them."""
+    times = [time.astimezone(UTC).replace(tzinfo=None) for time in times]
+    events = create_events([(subject, time, "X", None) for subject, time in enumerate(times)])
+    (write_meds(directory, events) / "metadata").mkdir()
+    (directory / "metadata/import.json").write_text(f'{{"utc_offset_seconds": {utc_offset_hours * 3600}}}')
+    return (MedsReader(directory).read_events()["time"] != events["time"]).to_list()
+
+
+def list_monthly_times(zone_name, hour, day_count):
+    days = itertools.product(range(1, 13), range(1, 1 + day_count))
+    return [datetime(2024, month, day, hour, tzinfo=ZoneInfo(zone_name)) for month, day in days]
+
+
+@pytest.mark.parametrize(
+    ("zone_name", "offset"), [("America/Phoenix", -7), ("Australia/Brisbane", 10), ("UTC", 0)]
+)
+def test_23_is_a_time_of_day_beside_dates_without_daylight_saving_time(tmp_path, zone_name, offset):
+    dates, doses = list_monthly_times(zone_name, 0, 20), list_monthly_times(zone_name, 23, 3)
+    assert list_delayed_events(tmp_path, offset, dates + doses) == [True] * len(dates) + [False] * len(doses)
+
+
+def test_a_code_may_have_dates_with_and_without_daylight_saving_time(tmp_path):
+    dates = list_monthly_times("America/Phoenix", 0, 20) + list_monthly_times("America/Denver", 0, 3)
+    assert all(list_delayed_events(tmp_path, -7, dates))
+
+
+@pytest.mark.parametrize("isolates_subjects", [False, True])
+@pytest.mark.parametrize("zone_name", ["America/Phoenix", "America/New_York"])
+def test_an_imported_offset_shows_that_23_is_a_time_of_day(tmp_path, zone_name, isolates_subjects):
+    times = [datetime(2024, 6, day, 23, tzinfo=ZoneInfo(zone_name)) for day in range(1, 13)]
+    for part in (times[:6], times[6:]):
+        import_texts(tmp_path, ["subject_id,time,code", *(f"{time.day},{time},X" for time in part)])
+    events = MedsReader(tmp_path / "meds", ReadPolicy(isolates_subjects=isolates_subjects)).read_events()
+    assert events["time"].to_list() == [time.astimezone(UTC).replace(tzinfo=None) for time in times]
+
+
+def write_state(directory, positive_count, texts=None):
+    """Write the code `death`, which has the label of each subject."""
+    labels = [(subject, NOW, subject < positive_count) for subject in range(40)]
+    events = [(s, subtract_hours(2), "death", None if texts else float(label)) for s, _, label in labels]
+    events += [(subject, subtract_hours(2), "HR", 80) for subject in range(40)]
+    text_values = pl.Series((texts or [None] * 40) + [None] * 40, dtype=pl.String)
+    write_meds(
+        directory,
+        create_events(events).with_columns(text_value=text_values),
+        {"death": create_labels(labels)},
+    )
+    return [FeatureSpec(code="death", mean=0.5, std=0.5), FeatureSpec(code="HR", mean=80, std=10)]
+
+
+@pytest.mark.parametrize(("positive_count", "is_scored", "is_trained"), [(1, 1, 1), (5, 1, 0), (20, 0, 0)])
+def test_few_subjects_do_not_remove_a_code_that_is_named_like_a_task(
+    tmp_path, positive_count, is_scored, is_trained
+):
+    features = write_state(tmp_path, positive_count)
+    with warnings.catch_warnings(record=True, action="always") as records:
+        assert load_features(tmp_path, features)[:, 0].any() == is_scored
+    site = load_site_dataset(tmp_path, features=features, tasks=TASKS)
+    assert site.training.features[:][:, 0].any() == is_trained
+    assert all("repeats the labels" in str(message) for message in (records[0].message, site.warnings[0]))
+
+
+def test_notes_do_not_repeat_the_labels(tmp_path):
+    write_state(tmp_path, 20, [f"note {index}" for index in range(40)])
+    assert not MedsReader(tmp_path).label_codes

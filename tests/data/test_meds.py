@@ -15,6 +15,7 @@ from mtfed.data.derivation import derive_features
 from mtfed.data.features import BIRTH_CODE, LAST
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
+from mtfed.data.meds import MedsReader
 from mtfed.data.meds_writer import write_table
 from mtfed.data.parquet import ParquetReader
 from mtfed.protocol.definition import FeatureSpec
@@ -277,3 +278,29 @@ def test_a_link_to_a_delta_lake_partition_has_only_its_current_files(tmp_path):
     (tmp_path / "meds/data").rename(tmp_path / "unused")
     (tmp_path / "meds/data").symlink_to(table / "site=a")
     np.testing.assert_array_equal(load_features(tmp_path / "meds"), expected)
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_a_delta_lake_table_has_the_splits_of_its_partition_values(tmp_path, is_linked):
+    """With column mapping, a file's directory is a random prefix."""
+    table = tmp_path / ("lake" if is_linked else "data")
+    names = {name: name for name in EVENTS.columns} | {"split": "col-9"}
+    actions = [{"metaData": create_delta_metadata(names)}]
+    splits = [(0, "train"), (1, "tuning"), (2, "held_out")]
+    for subject, split in splits:
+        write_parquet(table / f"x{subject}/0.parquet", EVENTS.with_columns(subject_id=subject))
+        actions.append({"add": {"path": f"x{subject}/0.parquet", "partitionValues": {"col-9": split}}})
+    write_delta_commit(table, 0, *actions)
+    if is_linked:
+        (tmp_path / "data").symlink_to(table)
+    assert sorted(MedsReader(tmp_path).read_splits().rows()) == splits
+
+
+@pytest.mark.parametrize(
+    "units",
+    [["mg/dL", "tablet", "puff", "vial", "ratio", "score"], ["cmH2O", "kPa"], ["mOsm/kg"], ["C", "F"]],
+)
+def test_a_partition_by_unit_may_have_few_common_units(tmp_path, units):
+    table = EVENTS.with_columns(unit=np.resize(units, EVENTS.height)).to_arrow()
+    parquet.write_to_dataset(table, tmp_path / "data", partition_cols=["unit"])
+    assert set(MedsReader(tmp_path).read_events()["unit"]) == set(units)

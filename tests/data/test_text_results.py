@@ -191,3 +191,60 @@ def test_a_negative_flag_is_no_occurrence_before_or_after_the_first_positive(tmp
 def test_a_missing_value_or_a_category_is_an_occurrence(tmp_path, cell, codes):
     directory = import_results(tmp_path, [cell] * 2, f"X,{codes[0]}")
     assert load_features(directory, [FeatureSpec(code=code) for code in codes])[:, :, LOG_COUNT].all()
+
+
+def append_result(tmp_path, cell):
+    (path := tmp_path / "events.csv").write_text(
+        f"subject_id,time,code,numeric_value\n9,2024-06-01 07:00,X,{cell}\n"
+    )
+    import_csv([path], tmp_path / "meds", options=ImportOptions(is_append=True))
+
+
+def test_stored_words_are_no_quantities_after_the_first_measurement(tmp_path):
+    directory = import_results(tmp_path, ["positive", "negative"])
+    append_result(tmp_path, "0.25")
+    expected = [
+        (0, "X", None),
+        (1, "X", None),
+        (9, "X", 0.25),
+        (0, "X//POSITIVE", None),
+        (1, "X//NEGATIVE", None),
+    ]
+    assert read_results(directory) == expected
+    assert not load_features(directory, [FeatureSpec(code="X", mean=0.2, std=0.3)])[:, 0, 0].any()
+
+
+@pytest.mark.parametrize(
+    ("spec", "mapping"),
+    [
+        (FeatureSpec(code="X", mean=30, std=20), ""),
+        (FeatureSpec(code="X", mean=30, std=20), "X,X,18"),
+        (FeatureSpec(code="X", mean=0.3, std=1.2, unit="ng/mL"), ""),
+    ],
+)
+def test_imported_words_are_no_values_of_the_schemas_quantity(tmp_path, spec, mapping):
+    directory = import_results(tmp_path, ["positive", "negative"], mapping)
+    features = load_features(directory, [spec, FeatureSpec(code="X//POSITIVE")])
+    assert not features[:, 0, 0].any() and (features[:, 1, LOG_COUNT] > 0).tolist() == [True, False]
+
+
+def test_stored_words_of_a_flag_stay_numbers_after_a_number_for_unknown(tmp_path):
+    directory = import_results(tmp_path, ["yes", "no"])
+    append_result(tmp_path, "9")
+    assert load_features(directory, [FeatureSpec(code="X", mean=0.5, std=0.5)])[:, 0, 0].tolist() == [1, -1]
+
+
+@pytest.mark.parametrize(
+    "scaling", [{}, {"mean": 0.3, "std": 0.46}, {"mean": 0.3, "std": 0.46, "unit": "yes/no"}]
+)
+def test_a_number_for_unknown_leaves_the_words_of_a_flag_as_numbers(tmp_path, scaling):
+    features = [FeatureSpec(code="X", **scaling)]
+    (clean_path := tmp_path / "clean").mkdir()
+    expected = load_features(import_results(clean_path, ["yes", "no", "no"]), features)
+    assert (load_features(import_results(tmp_path, ["yes", "no", "9"]), features)[:2] == expected[:2]).all()
+
+
+def test_nan_beside_a_word_is_no_number(tmp_path):
+    path = write_texts(tmp_path, ["yes", "no"], "X,X,1,") / "data/0.parquet"
+    pl.read_parquet(path).with_columns(numeric_value=float("nan")).write_parquet(path)
+    assert load_features(tmp_path, [FeatureSpec(code="X", mean=0.5, std=0.5)])[:, 0, 0].tolist() == [1, -1]

@@ -22,6 +22,7 @@ from mtfed.data.event_table import EventFeatures, EventTable
 from mtfed.data.extraction import EventTableBuilder
 from mtfed.data.findings import MINIMUM_DEFECT_COUNT
 from mtfed.data.inspection import inspect_profile
+from mtfed.data.label_codes import MINIMUM_SCORING_REPEAT_COUNT, MINIMUM_TRAINING_REPEAT_COUNT
 from mtfed.data.mapping import read_directory_mapping
 from mtfed.data.meds import IS_REPEATED_ROW, ROW_KEY, ROW_SCHEMA, TIME_TYPE, MedsReader
 from mtfed.data.parquet import translate_errors
@@ -42,7 +43,7 @@ def assemble_site_dataset(
     temporary_directory: Path | None,
     policy: ReadPolicy,
 ) -> SiteDataset:
-    reader = MedsReader(directory, policy)
+    reader = MedsReader(directory, policy, minimum_repeat_count=MINIMUM_TRAINING_REPEAT_COUNT)
     splits = reader.read_splits()
     rows = _read_labelled_rows(reader, task_types)
     subjects = rows.select(pl.col("subject_id").unique()).join(splits, on="subject_id", how="left")
@@ -73,7 +74,7 @@ def assemble_dataset(
     policy: ReadPolicy,
     includes_unknown_labels: bool,
 ) -> Dataset:
-    reader, rows = MedsReader(directory, policy), None
+    reader, rows = MedsReader(directory, policy, minimum_repeat_count=MINIMUM_SCORING_REPEAT_COUNT), None
     if includes_unknown_labels:
         rows = _read_rows(reader, [path for task in task_types for path in list_label_files(directory, task)])
         task_types = {task: name for task, name in task_types.items() if reader.infer_task_type(task)}
@@ -85,7 +86,7 @@ def assemble_unlabelled_dataset(
     directory: Path, features: Sequence[FeatureSpec], index_path: Path | None, split: str | None
 ) -> Dataset:
     paths = [] if index_path is None else list_parquet_files(index_path) or [index_path]
-    reader = MedsReader(directory)
+    reader = MedsReader(directory, minimum_repeat_count=MINIMUM_SCORING_REPEAT_COUNT)
     rows = _read_rows(reader, paths) if paths else _find_last_events(reader)
     return _load_scored_rows(reader, _select_split(reader, rows, split), features)
 

@@ -68,8 +68,12 @@ def _has_midnight_peak(column: str) -> pl.Expr:
     # The events between whole hours count as spread over the minutes of a day.
     minute_count = pl.when(pl.col("hour").is_null()).then(24 * 59).otherwise(1)
     peak = (pl.sum(column).over("code", "hour") / minute_count).ceil().max().over("code")
-    limit = pl.min_horizontal(_MIDNIGHT_RATIO * peak, peak + _STANDARD_ERROR_LIMIT * peak.sqrt())
-    return pl.sum(f"midnight_{column}").over("code") > limit
+    return pl.sum(f"midnight_{column}").over("code") > _compute_peak_limit(peak)
+
+
+def _compute_peak_limit(count: pl.Expr) -> pl.Expr:
+    """Return the largest count at one hour that chance explains, beside `count` at another hour."""
+    return pl.min_horizontal(_MIDNIGHT_RATIO * count, count + _STANDARD_ERROR_LIMIT * count.sqrt())
 
 
 def survey_times(batches: Iterable[pl.DataFrame], time_column: str = "local_time") -> TimeSurvey:
@@ -121,3 +125,37 @@ def list_midnight_codes(batches: Iterable[pl.DataFrame], time_column: str) -> li
     counts = pl.concat(tables).group_by("code").sum().remove(is_birth("code"))
     minimum_count = pl.max_horizontal(_MIDNIGHT_FRACTION * pl.col("count"), _MINIMUM_DATE_COUNT)
     return counts.filter(midnight_count >= minimum_count)["code"].to_list()
+
+
+def list_fixed_offset_codes(batches: Iterable[pl.DataFrame]) -> list[str]:
+    """List the codes whose summer dates are at 00:00 of `site_time`, and whose 23:00 is a time of day.
+
+    A code may also have dates with daylight saving time, from a second source. Its 23:00 is then more common
+    in summer than in winter, and than its other hours.
+    """
+    time, is_summer, hour, count = map(pl.col, ("site_time", "is_summer", "hour", "len"))
+    whole_hour = pl.when(time.dt.epoch("us") % _MICROSECONDS_PER_HOUR == 0).then(time.dt.hour())
+    tables = [
+        batch.group_by("code", is_summer=pl.col("daylight_time") != time, hour=whole_hour).len()
+        for batch in batches
+    ]
+    if not tables:
+        return []
+
+    def count_events(*conditions: pl.Expr) -> pl.Expr:
+        return count.filter(*conditions).sum()
+
+    peak = count.filter(is_summer, hour.is_between(1, 22)).max().fill_null(0)
+    winter_fraction = (count_events(~is_summer, hour == 23) / count_events(~is_summer)).fill_nan(0)
+    expected = pl.max_horizontal(peak, winter_fraction * count_events(is_summer), 1)
+    codes = (
+        pl.concat(tables)
+        .group_by("code", "is_summer", "hour")
+        .sum()
+        .group_by("code")
+        .agg(
+            is_fixed=(count_events(is_summer, hour == 0) > _compute_peak_limit(peak))
+            & (count_events(is_summer, hour == 23) <= _compute_peak_limit(expected))
+        )
+    )
+    return codes.filter("is_fixed")["code"].to_list()

@@ -20,6 +20,7 @@ LOG_DIRECTORY = "_delta_log"
 _ADVICE = "export the current version of the Delta Lake table as plain Parquet files"
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _MINIMUM_UNIT_FRACTION = 0.25
+_UNAMBIGUOUS_UNIT = re.compile(r"[%°℃℉]|\w\w/|/\w\w|deg|hg|h2o|kpa|[br]pm|kg", re.IGNORECASE)
 _COMMIT_NAME = re.compile(r"(\d{20})\.json")
 _CHECKPOINT_NAME = re.compile(r"(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10}))?\.parquet")
 _READER_FEATURES = {
@@ -81,6 +82,15 @@ def read_partition_values(path: Path) -> dict[str, str | None]:
     return {key: None if value == _NULL_PARTITION else unquote(value) for key, value in pairs}
 
 
+def list_partitions(path: Path) -> list[str]:
+    """List the partitions of the file at `path` as `column=value`, also those above a symbolic link."""
+    path = path.parent.resolve() / path.name
+    snapshot = find_snapshot(path)
+    values = snapshot.partition_values[path] if snapshot else read_partition_values(path)
+    names = (snapshot and snapshot.column_names) or {}
+    return [f"{names.get(name, name)}={value}" for name, value in values.items()]
+
+
 def has_ward_directories(path: Path) -> bool:
     """Decide whether the directories `unit=...` of the table with the file at `path` name wards."""
     root = next(parent for parent in path.parents if "=" not in parent.name)
@@ -95,10 +105,12 @@ def _search_ward_directories(root: Path, pattern: str, _modification_time_ns: in
 
 
 def _are_wards(names: Iterable[str | None]) -> bool:
-    """A few wards, such as CC or A, are spelled like a unit of measurement."""
+    """A few wards, such as CC, A or L/D, are spelled like a unit of measurement. None is `mg/dL`."""
     distinct = set(filter(None, names))
-    unit_count = sum(is_known_unit(name) for name in distinct if name[1:] or name == "%")
-    return unit_count < _MINIMUM_UNIT_FRACTION * len(distinct)
+    units = [name for name in distinct if is_known_unit(name)]
+    if any(map(_UNAMBIGUOUS_UNIT.search, units)) or {name.upper() for name in distinct} == {"C", "F"}:
+        return False
+    return sum(len(name) > 1 for name in units) < _MINIMUM_UNIT_FRACTION * len(distinct)
 
 
 def list_current_files(directory: Path) -> list[Path] | None:

@@ -167,7 +167,10 @@ def _has_other_unit(code: str, site: ValueSummary, reference: ValueSummary) -> b
     if site.unit and reference.unit:
         is_same_unit = normalize_unit(site.unit) == normalize_unit(reference.unit)
         if not is_same_unit:
-            return not is_equal_by_valence(code, site.unit, reference.unit, (site.mean, reference.mean))
+            scaling = reference.mean, reference.std
+            return not is_equal_by_valence(
+                code, site.unit, reference.unit, mean=site.mean, reference_scaling=scaling
+            )
     if (
         site.is_verified
         or not (site.std and reference.std)

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
 
-from mtfed.data.delta_log import list_current_files
+from mtfed.data.delta_log import list_current_files, list_partitions
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.errors import DataError
@@ -114,11 +114,13 @@ def list_all_label_files(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> 
 
 
 def list_split_files(directory: Path, policy: ReadPolicy) -> list[tuple[str, Path]]:
-    """List the event and label files in a directory that is named after a split, held-out files first."""
+    """List the event and label files in a directory or partition of a split, held-out files first."""
     paths = list_event_files(directory)
     parents = {path: path.relative_to(directory).parts[1:-1] for path in paths}
     for path in list_all_label_files(directory, policy):
         parents[path] = path.relative_to(directory).parts[2:-1]
+    # With column mapping or random prefixes, only the log of a Delta Lake table has the partition values.
+    parents = {path: (*parts, *list_partitions(path)) for path, parts in parents.items()}
     return [
         (split, path)
         for split, names in _SPLIT_DIRECTORY_NAMES.items()

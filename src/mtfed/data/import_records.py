@@ -15,6 +15,10 @@ class ZoneRecord(Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     utc_offset_seconds: int | None
     """The offset of the hospital's local time, or None for times without a zone."""
+    has_relative_times: bool | msgspec.UnsetType = msgspec.UNSET
+    """It is set by an import with `--time-unit`: 00:00 is then an offset of whole days."""
+    has_local_offsets: bool | msgspec.UnsetType = msgspec.UNSET
+    """It is set if the local time of every stored event is known, unless the event was written in UTC."""
 
 
 class LabelColumnRecord(Struct, frozen=True, kw_only=True):

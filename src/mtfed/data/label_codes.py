@@ -10,6 +10,12 @@ from mtfed.data.dates import is_date
 from mtfed.data.directory import LABEL_COLUMNS_FILE
 from mtfed.data.import_records import LabelColumnRecord, read_record
 from mtfed.data.mapping import read_directory_mapping
+from mtfed.data.result_words import is_result_word
+
+MINIMUM_TRAINING_REPEAT_COUNT = 5
+MINIMUM_SCORING_REPEAT_COUNT = 20
+"""Of the subjects that remove a code of the schema. With fewer, a state such as ventilation may by chance
+last until every label. Training prefers to lose a feature, but a score must not depend on other subjects."""
 
 _MINIMUM_AGREEMENT = 0.95
 """Below 1, because a later export may correct some labels."""
@@ -31,10 +37,11 @@ def list_label_candidates(
     return [(code, task) for task in names for code in codes if keys[code] & names[task]]
 
 
-def repeats_labels(events: pl.DataFrame, labels: pl.DataFrame) -> bool:
-    """Decide whether one code's last event at each prediction time has the label as its value.
+def count_label_repeats(events: pl.DataFrame, labels: pl.DataFrame) -> int:
+    """Count the subjects that show that one code's last event at each prediction time has the label.
 
-    A code may also be an earlier measurement of what a task predicts, so its name alone does not decide.
+    The count is 0 if the others disagree. A code may also be an earlier measurement of what a task predicts,
+    so its name alone does not decide.
     """
     local_time, time = pl.col("local_time"), pl.col("time")
     # In a table with one row per date, the label is at the start of the day and the event at its end.
@@ -45,10 +52,10 @@ def repeats_labels(events: pl.DataFrame, labels: pl.DataFrame) -> bool:
     has_classes = events.n_unique(["numeric_value", "text_value"]) > 1
     limit = _MINIMUM_CONSTANT_AGREEMENT if is_constant and has_classes else _MINIMUM_AGREEMENT
     alignments = (events, events.with_columns(time=pl.coalesce(day_start, time)))
-    return any(_has_agreement(table, labels, limit) for table in alignments)
+    return max(_count_agreeing_subjects(table, labels, limit) for table in alignments)
 
 
-def _has_agreement(events: pl.DataFrame, labels: pl.DataFrame, limit: float) -> bool:
+def _count_agreeing_subjects(events: pl.DataFrame, labels: pl.DataFrame, limit: float) -> int:
     known = labels.sort("prediction_time").join_asof(
         events.with_columns(pl.col("time").fill_null(pl.datetime(1, 1, 1))).sort("time"),
         left_on="prediction_time",
@@ -57,7 +64,12 @@ def _has_agreement(events: pl.DataFrame, labels: pl.DataFrame, limit: float) -> 
         check_sortedness=False,
     )
     label = pl.col("label")
-    value = pl.coalesce("numeric_value", label.median().over("text_value"))
+    # A text that only one subject has, such as a note, would always agree with that subject's label.
+    is_shared = pl.n_unique("subject_id").over("text_value") > 1
+    text = pl.when(is_shared | is_result_word(pl.col("text_value"))).then("text_value")
+    value = pl.coalesce("numeric_value", label.median().over("text"))
+    known = known.drop_nulls("time").with_columns(text=text).with_columns(value=value)
     # For a rare outcome, any rare indicator agrees on most zeros.
-    agreements = known.drop_nulls("time").select((value == label).filter((value != 0) | (label != 0)))
-    return agreements.height > 0 and bool(agreements.mean().item() >= limit)
+    informative = known.filter((pl.col("value") != 0) | (label != 0))
+    agreeing = informative.filter(pl.col("value") == label)
+    return agreeing["subject_id"].n_unique() if agreeing.height >= limit * informative.height else 0

@@ -30,17 +30,18 @@ _DAYLIGHT_ZONES = {
 """By standard offset in hours, a zone with the most common rule of daylight saving time."""
 
 
+def read_zone_record(directory: Path) -> ZoneRecord:
+    return read_record(directory / IMPORT_FILE, ZoneRecord) or ZoneRecord(utc_offset_seconds=None)
+
+
 def read_utc_offset(directory: Path) -> timedelta:
-    record = read_record(directory / IMPORT_FILE, ZoneRecord)
-    return timedelta(seconds=(record and record.utc_offset_seconds) or 0)
+    return timedelta(seconds=read_zone_record(directory).utc_offset_seconds or 0)
 
 
 def read_daylight_zone(directory: Path) -> str | None:
     """Return the zone that a hospital with the offset of `directory` has if it changes its clocks."""
-    record = read_record(directory / IMPORT_FILE, ZoneRecord)
-    if record is None or record.utc_offset_seconds is None:
-        return None
-    return _DAYLIGHT_ZONES.get(record.utc_offset_seconds / 3600)
+    seconds = read_zone_record(directory).utc_offset_seconds
+    return None if seconds is None else _DAYLIGHT_ZONES.get(seconds / 3600)
 
 
 def localize_times(times: pl.Series, zone: str | None, utc_offset: timedelta) -> pl.Series:

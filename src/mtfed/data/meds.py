@@ -17,17 +17,19 @@ from mtfed.data.dates import (
     is_midnight,
     is_origin,
     is_relative,
+    list_fixed_offset_codes,
     list_midnight_codes,
     select_event_date_time,
     survey_times,
 )
 from mtfed.data.findings import format_codes
-from mtfed.data.label_codes import list_label_candidates, repeats_labels
+from mtfed.data.label_codes import count_label_repeats, list_label_candidates
 from mtfed.data.local_times import (
     OFFSET_COLUMN,
     localize_times,
     read_daylight_zone,
     read_utc_offset,
+    read_zone_record,
     select_local_time,
 )
 from mtfed.data.mapping import MappingRule, read_directory_mapping
@@ -41,6 +43,8 @@ from mtfed.data.result_words import (
     is_read_as_number,
     is_result_word,
     list_unconditional_numbers,
+    remove_word_quantities,
+    restore_flag_numbers,
     select_word_number,
 )
 from mtfed.data.spark_appends import has_naive_appends, list_clock_warnings
@@ -94,8 +98,12 @@ class TimeZoneCheck:
 class MedsReader:
     """Reads one MEDS directory. Times with a time zone are converted to UTC."""
 
-    def __init__(self, directory: Path, policy: ReadPolicy = UNRESTRICTED) -> None:
+    def __init__(
+        self, directory: Path, policy: ReadPolicy = UNRESTRICTED, *, minimum_repeat_count: int = 1
+    ) -> None:
+        """A code is no feature if it repeats a task's labels in `minimum_repeat_count` subjects."""
         self.directory, self.policy = directory, policy
+        self._minimum_repeat_count = minimum_repeat_count
         self.warnings: list[str] = []
         self._zone_check = TimeZoneCheck()
 
@@ -112,6 +120,7 @@ class MedsReader:
         time = pl.col("time")
         offset_subject_ids = self.subject_spans.build_table().filter("has_offsets")["subject_id"].implode()
         is_offset = is_relative(time) & pl.col("subject_id").is_in(offset_subject_ids)
+        is_offset |= bool(read_zone_record(self.directory).has_relative_times)
         for column, names in self._date_codes.items():
             codes = [name for name in names if not rules[name].has_verified_times]
             # A date that a database wrote as 00:00 UTC ends later at a hospital west of Greenwich.
@@ -122,8 +131,18 @@ class MedsReader:
                 has_only_date &= ~is_origin(pl.col(column)) & ~is_offset & ~is_birth("code")
             time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
         label_codes = [*self.label_codes, *self._list_untested_label_codes(rules, matcher)]
+        if matcher:
+            self._record_label_warnings(rules, matcher)
+        is_imported = any(
+            (self.directory / name).exists() for name in (layout.IMPORT_FILE, layout.EXPORTS_FILE)
+        )
         for events in self._iterate_stored_events(has_values=True):
             events = events.remove(code.is_in(label_codes)).with_columns(time=time)
+            if events["text_value"].count() and not self.policy.isolates_subjects:
+                if is_imported:  # Another tool's 0 beside "negative" is that tool's statement.
+                    events = remove_word_quantities(events, mapping, matcher, lambda: self._words)
+                if matcher:
+                    events = restore_flag_numbers(events, mapping, matcher, lambda: self._words)
             if matcher and events["text_value"].count():
                 events = apply_schema_to_words(
                     events, mapping, matcher, isolates_subjects=self.policy.isolates_subjects
@@ -136,15 +155,34 @@ class MedsReader:
     @functools.cached_property
     def label_codes(self) -> dict[str, str]:
         """The task of each local code that holds a task's labels, and is therefore no feature."""
-        label_codes = {}
+        repeats = self._label_repeats.items()
+        return {code: task for code, (count, task) in repeats if count >= self._minimum_repeat_count}
+
+    @functools.cached_property
+    def _label_repeats(self) -> dict[str, tuple[int, str]]:
+        """For each local code that repeats a task's labels, the number of such subjects and the task."""
+        repeats: dict[str, tuple[int, str]] = {}
         tasks = [] if self.policy.isolates_subjects else layout.list_tasks(self.directory, self.policy)
         for code, task in list_label_candidates(self.directory, self._survey.codes, tasks):
             if task_type := self.infer_task_type(task):
                 batches = self._iterate_stored_events(has_values=True)
                 events = pl.concat(batch.filter(code=code) for batch in batches)
-                if repeats_labels(events, self.read_labels(task, task_type)):
-                    label_codes[code] = task
-        return label_codes
+                if count := count_label_repeats(events, self.read_labels(task, task_type)):
+                    repeats[code] = max(repeats.get(code, (0, "")), (count, task))
+        return repeats
+
+    def _record_label_warnings(self, rules: dict[str, MappingRule], matcher: CodeMatcher) -> None:
+        for code, (count, task) in self._label_repeats.items():
+            if matcher.find_index(rules[code].code or "") is None:
+                continue
+            message = f"code {code!r} repeats the labels of task {task} in {count} subjects"
+            if code in self.label_codes:
+                self.warnings.append(f"{message}, so its events are ignored")
+            elif not rules[code].is_verified:
+                self.warnings.append(
+                    f"{message}. It is used, because so few may agree by chance; if it holds the labels, "
+                    f"discard it in {layout.MAPPING_FILE}"
+                )
 
     def _list_untested_label_codes(
         self, rules: dict[str, MappingRule], matcher: CodeMatcher | None
@@ -289,12 +327,14 @@ class MedsReader:
 
     @functools.cached_property
     def _word_numbers(self) -> dict[str, dict[str, float]]:
+        return self._words.list_numbers()
+
+    @functools.cached_property
+    def _words(self) -> ResultWords:
         words = ResultWords()
         for events in self._iterate_stored_events(has_values=True):
-            words.observe_results(
-                events, "code", pl.col("numeric_value").fill_nan(None), pl.col("text_value")
-            )
-        return words.list_numbers()
+            words.observe_results(events, "code", pl.col("numeric_value"), pl.col("text_value"))
+        return words
 
     @functools.cached_property
     def _first_pass(self) -> tuple[TimeSurvey, SubjectSpans]:
@@ -310,7 +350,9 @@ class MedsReader:
         """For each column of local times, the codes whose 00:00 in that column stands for a date."""
         if self.policy.isolates_subjects:
             return dict.fromkeys(("local_time", "site_time", "daylight_time"), self._survey.codes)
-        has_offsets = self.subject_spans.build_table().select(pl.mean("has_offsets") > 0.5).item()
+        has_offsets = (
+            read_zone_record(self.directory).has_relative_times or self.subject_spans.has_common_offsets()
+        )
         if has_offsets and self._survey.has_only_whole_days:  # Hours 0, 24 and 48 are no dates.
             return {}
         codes = {"local_time": self._survey.date_codes}
@@ -322,9 +364,15 @@ class MedsReader:
             batches = self._iterate_stored_events(has_values=False)
             codes["site_time"] = survey_times(batches, "site_time").date_codes
         if read_daylight_zone(self.directory):
+            codes["daylight_time"] = self._list_daylight_codes(codes.get("site_time", codes["local_time"]))
+        return codes
+
+    def _list_daylight_codes(self, standard_codes: list[str]) -> list[str]:
+        """List the codes whose dates follow daylight saving time. `standard_codes` have dates without it."""
+        codes = list_midnight_codes(self._iterate_stored_events(has_values=False), "daylight_time")
+        if standard_codes:
             batches = self._iterate_stored_events(has_values=False)
-            standard_codes = codes.get("site_time", codes["local_time"])
-            codes["daylight_time"] = standard_codes + list_midnight_codes(batches, "daylight_time")
+            codes += set(standard_codes).difference(list_fixed_offset_codes(batches))
         return codes
 
     def _iterate_stored_events(self, *, has_values: bool) -> Iterator[pl.DataFrame]:
@@ -334,13 +382,14 @@ class MedsReader:
         Where only the directory's offset gives that, `daylight_time` adds daylight saving time.
         """
         daylight_zone = read_daylight_zone(self.directory)
+        has_local_offsets = read_zone_record(self.directory).has_local_offsets
         utc_offset, time = read_utc_offset(self.directory), pl.col("time")
         for file in map(self._open_file, layout.list_event_files(self.directory)):
             value_columns = _list_value_columns(file) if has_values else []
             text_columns = ["unit", "text_value"] if has_values else []
             optional_columns, zone = [*value_columns, *text_columns, OFFSET_COLUMN], file.get_zone("time")
             for batch in file.iterate_batches(["subject_id", "time", "code"], optional_columns):
-                values = (pl.col(name).cast(pl.Float32) for name in value_columns)
+                values = (pl.col(name).cast(pl.Float32).fill_nan(None) for name in value_columns)
                 with translate_errors(file.path):
                     events = batch.with_columns(
                         self._convert_times(file, batch["time"]),
@@ -362,8 +411,13 @@ class MedsReader:
                     columns = ["subject_id", "time", "code", *text_columns, "numeric_value", "local_time"]
                     daylight_time = site_time
                     if daylight_zone:
+                        has_unknown_offset = (pl.col("local_time") == time) | (not has_local_offsets)
                         daylight_time = (
-                            pl.when(site_time == time + utc_offset, (zone_time == time) | (zone is None))
+                            pl.when(
+                                site_time == time + utc_offset,
+                                (zone_time == time) | (zone is None),
+                                has_unknown_offset,
+                            )
                             .then(localize_times(events["time"], daylight_zone, utc_offset))
                             .otherwise(site_time)
                         )

@@ -5,7 +5,7 @@ from datetime import datetime
 
 import polars as pl
 
-from mtfed.data.dates import is_birth, is_near_offset_zero
+from mtfed.data.dates import is_birth, is_near_offset_zero, is_relative
 
 EPOCH_YEARS = (1960, 1970)
 _EPOCH_LIMIT_YEAR = 1990
@@ -72,6 +72,16 @@ class SubjectSpans:
         has_offsets = pl.col("has_offset_zero").any() & (pl.max("last_time") < _OFFSET_LIMIT)
         subjects = pl.concat(self._tables).group_by("subject_id")
         return subjects.agg(pl.min("first_time"), pl.max("last_time"), has_offsets=has_offsets)
+
+    def has_common_offsets(self) -> bool:
+        """Decide whether most subjects have offsets. Those may all start later, such as at hour 72."""
+        day = pl.col("first_time").dt.date()
+        has_common_start = (
+            is_relative(pl.col("first_time"))
+            & (pl.col("last_time") < _OFFSET_LIMIT)
+            & (2 * pl.len().over(day) > pl.len())
+        )
+        return bool(self.build_table().select((pl.col("has_offsets") | has_common_start).mean() > 0.5).item())
 
     def find_placeholders_by_subject(self, rows: pl.DataFrame) -> Placeholders:
         """A subject has relative times if it has events, and neither one of them nor a row is recent."""

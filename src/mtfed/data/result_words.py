@@ -2,12 +2,15 @@
 
 import re
 from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
 
 import polars as pl
 
 from mtfed.data.codes import CodeMatcher
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.mapping import CodeMapping, MappingRule
+from mtfed.data.unit_names import is_known_unit
+from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
 
 BOOLEAN_UNIT = "yes/no"
@@ -23,6 +26,9 @@ _RESULT_WORDS = BOOLEAN_WORDS | {
 }
 _AMBIGUOUS_WORDS = {"t", "f", "none"}
 _SEX_CODE = re.compile(r"sex|gender|性别", re.IGNORECASE)
+_MAXIMUM_FLAG_STD = 0.6
+"""A flag has at most 0.5, before rounding."""
+_MAXIMUM_FLAG_QUANTITY_COUNT = 3
 _MAXIMUM_SEX_RATIO = 4
 """Of F to M, for a code that `_SEX_CODE` does not match. A rarer M is the letter for a missing result."""
 
@@ -45,21 +51,34 @@ class ResultWords:
 
     def __init__(self) -> None:
         self._words: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        self._quantitative_codes: set[str] = set()
+        self._quantities: defaultdict[str, set[float]] = defaultdict(set)
+        """For each code, enough of its distinct quantities to decide `has_measurements`."""
+
+    def has_quantities(self, code: str) -> bool:
+        return code in self._quantities
+
+    def has_measurements(self, code: str) -> bool:
+        """Tell measured quantities from the few integers of a flag, such as 9 for "unknown"."""
+        quantities = self._quantities.get(code, set())
+        return len(quantities) > _MAXIMUM_FLAG_QUANTITY_COUNT or any(number % 1 for number in quantities)
 
     def observe_results(self, batch: pl.DataFrame, code: str, number: pl.Expr, text: pl.Expr) -> None:
         """`code` is the column of `batch` that has the codes."""
         # `select` broadcasts a literal. `filter` evaluates it once for each thread's slice of the rows.
-        results = batch.select(code, is_quantity=is_quantity(number), word=_normalize_word(text))
-        self._quantitative_codes.update(results.filter("is_quantity")[code].unique())
+        results = batch.select(code, number=number.cast(pl.Float64), word=_normalize_word(text))
+        quantities = results.filter(is_quantity(pl.col("number")))
+        distinct = pl.col("number").unique().head(_MAXIMUM_FLAG_QUANTITY_COUNT + 1)
+        for name, numbers in quantities.group_by(code).agg(distinct).iter_rows():
+            if not self.has_measurements(name):
+                self._quantities[name].update(numbers)
         words = results.filter(pl.col("word").is_in([*_RESULT_WORDS, "m"])).group_by(code, "word").len()
         for name, word, count in words.iter_rows():
             self._words[name][word] += count
 
-    def list_numbers(self) -> dict[str, dict[str, float]]:
-        """Return the number for each code and word that has one."""
+    def list_numbers(self, codes: Iterable[str] | None = None) -> dict[str, dict[str, float]]:
+        """Return the number for each word of `codes` that has one. By default, those without quantities."""
         numbers = {}
-        for code in self._words.keys() - self._quantitative_codes:
+        for code in self._words.keys() - self._quantities.keys() if codes is None else codes:
             counts = self._words[code]
             # A sex may have a few T or N. In yes and no, it is the other letters that are rare.
             is_sex = counts["f"] > 0 and counts["m"] >= max(counts["t"] + counts["y"], 1)
@@ -122,6 +141,70 @@ def is_read_as_number(
             "events without a number, as a model of release 0.2.0 or earlier did, mark it as verified there",
         )
     return False
+
+
+def remove_word_quantities(
+    events: pl.DataFrame,
+    mapping: CodeMapping,
+    matcher: CodeMatcher | None,
+    get_words: Callable[[], ResultWords],
+) -> pl.DataFrame:
+    """Remove the 1 or 0 that an import gave to a word because that import had no measurement of its code."""
+
+    def is_measurement(code: str) -> bool:
+        rule, spec = _find_spec(code, mapping, matcher)
+        if spec is None:
+            return get_words().has_quantities(code)
+        if spec.mean is None or spec.unit == BOOLEAN_UNIT:
+            return False
+        if _may_be_flag(spec):
+            return get_words().has_measurements(code)
+        # A line with factor 1 may turn "no" and "yes" into a schema's 1 and 2.
+        return not (rule.is_conversion and rule.factor == 1) or get_words().has_quantities(code)
+
+    value = pl.col("numeric_value")
+    has_word_number = is_result_word(pl.col("text_value")) & ~is_quantity(value)
+    codes = list(filter(is_measurement, events.filter(has_word_number)["code"].unique()))
+    is_category = has_word_number & pl.col("code").is_in(codes)
+    return events.with_columns(numeric_value=pl.when(is_category).then(None).otherwise(value))
+
+
+def restore_flag_numbers(
+    events: pl.DataFrame, mapping: CodeMapping, matcher: CodeMatcher, get_words: Callable[[], ResultWords]
+) -> pl.DataFrame:
+    """Give numbers to the words of a schema's flag that has a stray quantity, such as 9 for "unknown"."""
+
+    def has_stray_quantity(code: str) -> bool:
+        rule, spec = _find_spec(code, mapping, matcher)
+        if spec is None or (rule.factor, rule.offset) != (1, 0) or not get_words().has_quantities(code):
+            return False
+        is_flag = spec.code not in matcher.categorical_codes if spec.mean is None else _may_be_flag(spec)
+        return spec.unit == BOOLEAN_UNIT or (is_flag and not get_words().has_measurements(code))
+
+    value, text = pl.col("numeric_value"), pl.col("text_value")
+    codes = list(
+        filter(has_stray_quantity, events.filter(value.is_null(), is_result_word(text))["code"].unique())
+    )
+    if not codes:
+        return events
+    number = select_word_number(get_words().list_numbers(codes), "code", text)
+    return events.with_columns(numeric_value=pl.coalesce(value, number))
+
+
+def _find_spec(
+    code: str, mapping: CodeMapping, matcher: CodeMatcher | None
+) -> tuple[MappingRule, FeatureSpec | None]:
+    """Return the rule of the local `code` without a unit, and its row of the schema."""
+    rule = mapping.find_rule(code) or MappingRule(code=mapping.renamed_codes.get(mapping.get_key(code), code))
+    if matcher is None or (index := matcher.find_index(rule.code or "")) is None:
+        return rule, None
+    return rule, matcher.features[index]
+
+
+def _may_be_flag(spec: FeatureSpec) -> bool:
+    assert spec.mean is not None and spec.std is not None
+    is_wide = 0 < spec.mean < 1 and spec.std > _MAXIMUM_FLAG_STD and is_known_unit(spec.unit or "")
+    return 0 <= spec.mean <= 1 and not is_wide
 
 
 def apply_schema_to_words(

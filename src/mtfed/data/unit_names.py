@@ -38,6 +38,20 @@ _SPELLINGS = {
     "log10copies": "log10cop logcopies",
 }
 _SYMBOLS = {spelling: symbol for symbol, spellings in _SPELLINGS.items() for spelling in spellings.split()}
+_OTHER_SYMBOLS = {
+    "cmh2o",
+    "kpa",
+    "mbar",
+    "mosm",
+    "mosmol",
+    "ukat",
+    "\u03bckat",
+    "kcal",
+    "m2",
+    "1.73m2",
+    "hpf",
+    "oz",
+}
 _REPLACEMENTS = (
     (r"\bper\b", "/"),
     # An annotation of a unit can change its scale, as FEU and DDU do. One that stands alone names a count.
@@ -67,6 +81,10 @@ _PREFIX_EXPONENTS = {
 }
 _PREFIXED_SYMBOLS = ("g", "l", "mol", "eq", "u", "m", "s")
 _POLYVALENT_ION = re.compile(r"calci|magnes|phos|sul(?:f|ph)at|[钙镁磷]|(?<![a-z])(?:i?ca|mg|po4)(?![a-z])")
+_POLYVALENT_MEAN_LIMITS = {"10^-3 mol/l": 3.0, "10^-3 eq/l": 6.0}
+"""By `normalize_unit`. Total calcium has the highest mean, 2.4 mmol/L."""
+_BLOOD_VARIATION_LIMIT = 0.4
+"""Of the coefficient of variation. Urine has polyvalent ions above those means, but varies more."""
 _MONOVALENT_ION = re.compile(
     r"sodium|natrium|potassium|kalium|chlorid|bicarb|lactate|lithium|anion.?gap|base.?excess|[钠钾氯]"
     r"|(?<![a-z])(?:na|k|cl|hco3|t?co2)(?![a-z\d])"
@@ -88,24 +106,33 @@ def normalize_unit(unit: str | None) -> str:
 def is_known_unit(unit: str) -> bool:
     """Tell a unit of measurement from other text, such as the name of a ward."""
     symbols = normalize_unit(unit).partition(" ")[2].split("/")
-    return symbols != [""] and all(symbol in _SPELLINGS for symbol in symbols)
+    return symbols != [""] and all(symbol in _SPELLINGS or symbol in _OTHER_SYMBOLS for symbol in symbols)
 
 
 def is_volume_unit(unit: str) -> bool:
     return normalize_unit(unit) in map(normalize_unit, ("L", "dL", "mL"))
 
 
-def is_equal_by_valence(code: str, unit: str, other_unit: str, means: tuple[float, float] | None) -> bool:
+def is_equal_by_valence(
+    code: str, unit: str, reference_unit: str, *, mean: float | None, reference_scaling: tuple[float, float]
+) -> bool:
     """Decide whether `mEq/L` is `mmol/L` for `code`, as for sodium. Calcium has a factor of 2.
 
-    If `code` names no known ion, the `means` of two cohorts decide.
+    If `code` names no known ion, the mean and std in `reference_scaling` decide, and then a cohort's `mean`.
     """
-    keys = {normalize_unit(name).replace(" eq", " mol") for name in (unit, other_unit)}
+    keys = {normalize_unit(name).replace(" eq", " mol") for name in (unit, reference_unit)}
     if len(keys) > 1 or _POLYVALENT_ION.search(code.casefold()):
         return False
-    if _MONOVALENT_ION.search(code.casefold()):
+    if _MONOVALENT_ION.search(code.casefold()) or _has_monovalent_range(reference_unit, *reference_scaling):
         return True
-    return means is not None and (max(means) < 1.4 * min(means) or min(means) < 0)
+    means = () if mean is None else (mean, reference_scaling[0])
+    return bool(means) and (max(means) < 1.4 * min(means) or min(means) < 0)
+
+
+def _has_monovalent_range(unit: str, mean: float, std: float) -> bool:
+    """Recognize a signed base excess, or a narrow range above that of every polyvalent ion in blood."""
+    limit = _POLYVALENT_MEAN_LIMITS.get(normalize_unit(unit))
+    return limit is not None and (std > 3 * mean or (mean > limit and std < _BLOOD_VARIATION_LIMIT * mean))
 
 
 def _parse_term(term: str) -> tuple[int, str]:

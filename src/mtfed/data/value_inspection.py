@@ -14,6 +14,7 @@ from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.definition import FeatureSpec
 
 _EXTREME_DISTANCE = 30.0
+_DIVALENT_DISTANCE = 4.0
 _TEXT_CODE_FRACTION_LIMIT = 0.015
 
 
@@ -57,12 +58,18 @@ def _inspect_conversions(profile: Profile) -> Iterator[Finding]:
 
 
 def _compare_stated_units(spec: FeatureSpec, unit: str, series: pl.DataFrame) -> Finding | None:
-    assert spec.mean is not None
-    values, stated_unit = series["value_sum"] / series["value_count"], get_stated_unit(unit)
+    assert spec.mean is not None and spec.std is not None
+    values, stated_unit = (series["value_sum"] / series["value_count"]).to_numpy(), get_stated_unit(unit)
     if not (spec.unit and stated_unit) or _has_schema_unit(spec, unit):
         return None
-    means = (values.to_numpy().mean(), spec.mean) if len(values) >= COHORT_SUBJECT_COUNT else None
-    if is_equal_by_valence(spec.code, stated_unit, spec.unit, means):
+    # A few subjects suffice if a valence of 2 would put most of them far outside of the schema's range.
+    divalent_values = values * (2 if "eq" in normalize_unit(spec.unit) else 0.5)
+    distant_count = (abs(divalent_values - spec.mean) > _DIVALENT_DISTANCE * spec.std).sum()
+    has_evidence = len(values) >= COHORT_SUBJECT_COUNT or (
+        distant_count >= MINIMUM_DEFECT_COUNT and 2 * distant_count > len(values)
+    )
+    mean, scaling = values.mean() if has_evidence else None, (spec.mean, spec.std)
+    if is_equal_by_valence(spec.code, stated_unit, spec.unit, mean=mean, reference_scaling=scaling):
         return None
     return Finding(
         f"code {spec.code!r} has results in {stated_unit!r}, but the schema has {spec.unit!r}; add a "

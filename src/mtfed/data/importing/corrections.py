@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import polars as pl
 
-from mtfed.data.dates import is_date, is_midnight, survey_times
+from mtfed.data.dates import is_birth, is_date, is_midnight, survey_times
 from mtfed.data.mapping import CodeMapping, MappingRule
 from mtfed.data.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_spelling
@@ -33,11 +33,12 @@ def create_event_key(
     date_codes = [*kinds.filter("is_dated")["code"], *survey_times([events]).date_codes]
     is_dated = is_date(time) & code.is_in(date_codes)
     common_code = code.replace(_select_common_spellings(stored, rows, mapping))
+    has_time_key = ~is_birth("code") | _RESULT.is_not_null()  # A subject has one birth.
     key = [
         pl.col("subject_id"),
         common_code,
-        pl.when(is_dated).then(time.dt.date()),
-        pl.when(~is_dated).then("time"),
+        pl.when(has_time_key & is_dated).then(time.dt.date()),
+        pl.when(has_time_key & ~is_dated).then("time"),
     ]
     if dated_results is None:
         day_key = ["subject_id", "code", "date"]

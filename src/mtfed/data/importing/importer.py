@@ -8,6 +8,7 @@ from pathlib import Path
 import polars as pl
 
 from mtfed.data import directory as layout
+from mtfed.data.assembly import VALIDATION_FRACTION, hash_subjects
 from mtfed.data.identifiers import read_original_identifiers
 from mtfed.data.importing.events import EventImporter
 from mtfed.data.importing.exports import ExportHistory
@@ -79,7 +80,7 @@ def import_csv(
         subjects = subjects.unique("subject_id", keep="first").sort("subject_id")
         _write_metadata(output_directory, staging, subjects, pl.Series("code", sorted(codes)))
         mapped_count = _write_identifiers(staging, subjects)
-        zones.write_record(staging)
+        zones.write_record(staging, has_relative_times=options.time_unit is not None)
         history.write_record(staging)
     warnings = []
     with contextlib.suppress(DataError):  # The import is committed, even if other stored files are invalid.
@@ -143,6 +144,12 @@ def _write_metadata(
     splits = subjects.filter("is_new").select("subject_id", split=pl.lit(layout.TRAIN_SPLIT))
     if not (directory / layout.EVENTS_DIRECTORY).exists():
         write_metadata(staging_directory, name=directory.resolve().name, codes=codes, splits=splits)
+    elif splits.height and layout.TUNING_SPLIT in MedsReader(directory).read_splits()["split"]:
+        # Beside a tuning split, a site selects no validation subjects of its own.
+        indexes = (hash_subjects(splits["subject_id"].to_numpy()) < VALIDATION_FRACTION).nonzero()[0]
+        splits = splits.with_columns(splits["split"].clone().scatter(indexes, layout.TUNING_SPLIT))
+        if len(indexes) and not (directory / layout.SPLITS_FILE).exists():
+            write_table(staging_directory / layout.SPLITS_FILE, splits)
     for name, rows in ((layout.SPLITS_FILE, splits), (layout.CODES_FILE, codes.to_frame())):
         if (directory / name).exists():
             file = ParquetReader(directory / name)

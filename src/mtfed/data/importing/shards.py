@@ -7,7 +7,7 @@ from pathlib import Path
 import polars as pl
 import pyarrow as pa
 
-from mtfed.data.dates import select_event_date_time
+from mtfed.data.dates import is_birth, select_event_date_time
 from mtfed.data.delta_log import LOG_DIRECTORY
 from mtfed.data.directory import list_parquet_files
 from mtfed.data.importing.records import ChangeCounts
@@ -15,11 +15,13 @@ from mtfed.data.local_times import OFFSET_COLUMN
 from mtfed.data.meds import TIME_TYPE, VALUE_COLUMNS
 from mtfed.data.meds_writer import write_table
 from mtfed.data.parquet import ParquetReader, translate_errors
+from mtfed.data.placeholders import is_maximum_date, is_minimum_date
 from mtfed.protocol.errors import DataError
 
 SHARD_ROW_COUNT = 2_000_000
 
 _HAS_VALUE = pl.any_horizontal(pl.col("^.*_value$").is_not_null())
+_IS_KNOWN_BIRTH = is_birth("code") & ~is_minimum_date(pl.col("time")) & ~is_maximum_date(pl.col("time"))
 _ASSIGNMENT_SCHEMA = pl.Schema({"subject_id": pl.Int64, "shard_index": pl.Int64})
 _NANOSECOND_RANGE = (datetime(1678, 1, 1), datetime(2262, 1, 1))
 
@@ -131,8 +133,10 @@ class ShardSet:
         """Replace the `stored` rows that share a `key` with `rows`, and stage the shard if it changed.
 
         `comparable` is `stored` with the types of `rows`, and two rows are equal if their `columns` are. A
-        row without a value, such as an order, corrects no value. Return the `rows` that correct one.
+        row without a value, such as an order, corrects no value. The value of a birth is its time. Return the
+        `rows` that correct a value.
         """
+        has_value = _HAS_VALUE | _IS_KNOWN_BIRTH.fill_null(False) if "code" in rows else _HAS_VALUE
         primary_rows = rows.filter("is_primary")
         added, replaced_indexes, corrections = (
             primary_rows,
@@ -146,12 +150,12 @@ class ShardSet:
             replaced_indexes = pl.concat(
                 old_rows.join(new_rows, key, "semi", nulls_equal=True)["stored_index"]
                 for old_rows, new_rows in (
-                    (others.filter(_HAS_VALUE), rows.filter(_HAS_VALUE)),
-                    (others.remove(_HAS_VALUE), rows),
+                    (others.filter(has_value), rows.filter(has_value)),
+                    (others.remove(has_value), rows),
                 )
             )
-            changed = others.filter(_HAS_VALUE).join(rows, columns, "anti", nulls_equal=True)
-            corrections = rows.filter(_HAS_VALUE).join(changed, key, "semi", nulls_equal=True)
+            changed = others.filter(has_value).join(rows, columns, "anti", nulls_equal=True)
+            corrections = rows.filter(has_value).join(changed, key, "semi", nulls_equal=True)
         self.changes.added_row_count += added.height
         self.changes.replaced_row_count += len(replaced_indexes)
         self.changes.unchanged_row_count += primary_rows.height - added.height

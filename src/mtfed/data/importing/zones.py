@@ -6,6 +6,7 @@ from datetime import date, datetime, timedelta
 from pathlib import Path
 
 import polars as pl
+from msgspec import UNSET
 
 from mtfed.data.directory import IMPORT_FILE
 from mtfed.data.import_records import ZoneRecord, read_record
@@ -98,9 +99,17 @@ class ZoneTracker(TimeZoneCheck):
         )
         return pl.when(is_end_of_day).then(lowest).otherwise(highest)
 
-    def write_record(self, staging_directory: Path) -> None:
+    def write_record(self, staging_directory: Path, *, has_relative_times: bool) -> None:
         seconds = int(self.utc_offset.total_seconds()) if self.has_zone else None
-        if self._has_observed_time and (record := ZoneRecord(utc_offset_seconds=seconds)) != self._record:
+        stored = self._record or ZoneRecord(utc_offset_seconds=None)
+        # Another tool, or a release up to 0.3.1, may have stored times without their offsets.
+        has_local_offsets = stored.has_local_offsets if self._shards.has_times else bool(seconds) or UNSET
+        record = ZoneRecord(
+            utc_offset_seconds=seconds,
+            has_relative_times=has_relative_times or stored.has_relative_times,
+            has_local_offsets=has_local_offsets,
+        )
+        if self._has_observed_time and record != self._record:
             (staging_directory / IMPORT_FILE).write_bytes(format_json(record))
 
 
