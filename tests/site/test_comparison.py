@@ -6,10 +6,14 @@ import json
 import numpy as np
 import polars as pl
 import pytest
+from msgspec.structs import replace
 
+from mtfed.protocol.errors import DataError
 from mtfed.site.commands.comparison import compare_models
 from mtfed.site.configuration import Policy
+from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.versions.retained import RetainedVersion
+from tests.formats.sample import update_site_configuration
 from tests.site.federation import wait_until, write_dataset, write_labels
 from tests.support.commands import invoke_successfully
 
@@ -64,3 +68,24 @@ async def test_without_a_held_out_split_the_validation_subjects_are_the_test_set
     assert (comparison.version, comparison.split, list(comparison.tasks)) == (5, "tuning", ["sepsis"])
     assert comparison.tasks["sepsis"].subject_count == pytest.approx(30, abs=12)
     assert comparison.tasks["sepsis"].metrics["auroc"].federation.value > 0.7
+
+
+@pytest.mark.parametrize("split", [None, "tuning", "held_out"])
+async def test_a_site_with_a_privacy_budget_is_never_tested_on_its_training_subjects(
+    start_federation, tmp_path, split
+):
+    federation = await start_federation()
+    write_dataset(tmp_path / "alpha-data", subject_count=1000)
+    if split:
+        splits = pl.DataFrame({"subject_id": range(900, 1000), "split": split})
+        splits.write_parquet(tmp_path / "alpha-data/metadata/subject_splits.parquet", mkdir=True)
+    policy = Policy(allowed_tasks=("sepsis",), privacy_budget=PrivacyBudget(epsilon=8))
+    state = await run_site_until(federation, 1, policy=policy)
+    if split:
+        comparison = await asyncio.to_thread(compare_models, state.directory)
+        assert (comparison.split, comparison.tasks["sepsis"].subject_count) == (split, 100)
+        return
+    for current_policy in (policy, replace(policy, privacy_budget=None)):
+        update_site_configuration(state, policy=current_policy)
+        with pytest.raises(DataError, match="has trained on every subject"):
+            await asyncio.to_thread(compare_models, state.directory)

@@ -19,6 +19,8 @@ from mtfed.protocol.base import Struct
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 from mtfed.site.commands.export import read_shared_export
+from mtfed.site.configuration import Policy
+from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.state import SiteState
 
 _EARLY_STOPPING_FRACTION = 0.1
@@ -55,9 +57,14 @@ def compare_models(
     allowed = configuration.policy.select_tasks(requested)
 
     policy = ReadPolicy(allowed_tasks=configuration.policy.allowed_tasks)
-    dataset = load_site_dataset(directory, features=definition.features, tasks=allowed, policy=policy)
     splits = MedsReader(directory, policy).read_splits()["split"]
     split = HELD_OUT_SPLIT if HELD_OUT_SPLIT in splits else TUNING_SPLIT
+    if split not in splits and _has_used_budget(state, configuration.policy):
+        raise DataError(
+            f"{directory} has no {HELD_OUT_SPLIT} or {TUNING_SPLIT} split, so under its privacy budget the "
+            f"site has trained on every subject; add new subjects in a {HELD_OUT_SPLIT} split to test on"
+        )
+    dataset = load_site_dataset(directory, features=definition.features, tasks=allowed, policy=policy)
     if split == HELD_OUT_SPLIT:
         test = load_dataset(
             directory, features=definition.features, tasks=allowed, split=split, policy=policy
@@ -97,6 +104,11 @@ def compare_models(
             report_progress=report_progress,
         )
     return Comparison(version=predictor.version, split=split, tasks=results, omitted_tasks=omitted_tasks)
+
+
+def _has_used_budget(state: SiteState, policy: Policy) -> bool:
+    ledger = LedgerFile(state.ledger_path, is_preview=True)
+    return policy.privacy_budget is not None or ledger.get_spending() is not None
 
 
 def _split_training_subjects(training: Dataset) -> SiteDataset:
