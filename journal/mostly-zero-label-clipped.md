@@ -9,4 +9,5 @@ No correct scaling has over 0.25%, by Chebyshev's inequality. A wider limit woul
 
 **Cost.** A site with over 1% of impossible labels must remove them. Rarer large labels are still clipped.
 
-**Test.** `test_a_label_that_is_mostly_zero_needs_its_mean_and_std`.
+**Tests.** `test_a_label_that_is_mostly_zero_needs_its_mean_and_std`, and the mostly zero label in `tests/model/test_recalibration.py`. The latter found that
+`recalibrate` blamed too few subjects when it had skipped its only task. Its error now has each task's reason.

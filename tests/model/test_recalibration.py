@@ -226,3 +226,19 @@ def test_only_its_owner_can_read_an_export_with_changed_heads(model_directory, d
     load_model(model_directory).recalibrate(data_directory, tmp_path)
     assert {path.stat().st_mode & 0o777 for path in tmp_path.iterdir()} == {0o600}
     assert {path.stat().st_mode & 0o777 for path in model_directory.iterdir()} == {0o644}
+
+
+def test_a_label_that_is_mostly_zero_and_far_beyond_its_std_is_not_recalibrated(model_directory, tmp_path):
+    """An offset for the clipped labels would give a mean of 2 for a true one of 25."""
+    data_directory = write_hospital(tmp_path / "data", offset=0)
+    path = data_directory / "labels" / "days" / "0.parquet"
+    pl.read_parquet(path).with_columns(float_value=500.0 * (pl.col("subject_id") % 20 == 0)).write_parquet(
+        path
+    )
+    arguments = ("recalibrate", *PERMISSION, model_directory, data_directory, "--output-directory")
+    result = invoke_successfully(*arguments, tmp_path / "all", "--json")
+    assert list(json.loads(result.stdout)["tasks"]) == ["sepsis"]
+    assert "days is not recalibrated: too many labels" in result.stderr
+    with pytest.raises(DataError, match="days: too many labels"):
+        invoke_successfully(*arguments, tmp_path / "days", "--task", "days")
+    assert not (tmp_path / "days").exists()

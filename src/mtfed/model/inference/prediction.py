@@ -136,27 +136,23 @@ class Predictor:
         directory, selected = Path(data_directory), self._select_trained_tasks(tasks)
         dataset = self._load_labelled_rows(directory, self._select_labelled_tasks(directory, selected), split)
         is_usable = np.full(dataset.row_count, True) if split else ~_find_test_rows(directory, dataset)
-        export, fitted_names, mismatches = (
-            self.export,
-            [],
-            find_conflicting_units(dataset.label_units, selected),
-        )
-        for name in [name for name in tasks if name not in dataset.labels]:
-            warnings.warn(f"task {name} is not recalibrated: it has no labels", stacklevel=2)
+        export, fitted_names = self.export, []
+        reasons = {name: "it has no labels" for name in tasks if name not in dataset.labels}
+        reasons |= find_conflicting_units(dataset.label_units, selected)
         for name, all_outputs in self.compute_outputs(dataset, dataset.labels).items():
-            if name in mismatches:
-                warnings.warn(f"task {name} is not recalibrated: {mismatches[name]}", stacklevel=2)
+            if name in reasons:
                 continue
             task_type, rows = create_task_type(selected[name]), is_usable & ~np.isnan(dataset.labels[name])
             outputs, labels = all_outputs[rows], dataset.labels[name][rows]
             subject_count = count_minority_subjects(task_type, labels, dataset.subject_ids[rows])
             if subject_count < RECALIBRATION_SUBJECT_COUNT:
-                message = f"task {name} is not recalibrated: a class has only {subject_count} subjects"
-                warnings.warn(message, stacklevel=2)
+                reasons[name] = (
+                    f"a class has only {subject_count} subjects, "
+                    f"and it needs {RECALIBRATION_SUBJECT_COUNT} subjects in each class"
+                )
                 continue
             if has_clipped_mean(labels, dataset.subject_ids[rows], selected[name]):
-                message = f"task {name} is not recalibrated: too many labels are far beyond its mean and std"
-                warnings.warn(message, stacklevel=2)
+                reasons[name] = "too many labels are far beyond its mean and std"
                 continue
             export = shift_head(
                 export,
@@ -167,11 +163,13 @@ class Predictor:
                 mean_prediction=float(task_type.convert_outputs(outputs).mean()),
             )
             fitted_names.append(name)
+        for name, reason in reasons.items():
+            warnings.warn(f"task {name} is not recalibrated: {reason}", stacklevel=2)
         if not fitted_names:
+            details = "; ".join(f"{name}: {reason}" for name, reason in reasons.items())
             raise DataError(
-                f"in split {split or 'train or tuning'} of {directory}, no trained task "
-                f"({', '.join(selected)}) has labels of {RECALIBRATION_SUBJECT_COUNT} subjects in each class"
-                + (" and the task's unit" if mismatches else "")
+                f"no task can be recalibrated on split {split or 'train or tuning'} of {directory}: "
+                + (details or f"no trained task ({', '.join(selected)}) has labels")
             )
         with stage_output(Path(output_directory)) as staging_directory:
             write_export(staging_directory, export)
