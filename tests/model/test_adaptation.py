@@ -81,10 +81,20 @@ def test_identical_rows_of_a_subject_are_no_further_evidence(task_type, subject_
     assert (once - repeated).abs().max() < 0.02
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="10 labels cannot tell a shift from noise")
 def test_ten_subjects_do_not_worsen_a_correct_regression_head():
     errors = []
     for seed in range(50):
         _, adapted, true = simulate_site(REGRESSION, subject_count=10, seed=seed)
         errors.append(float((adapted - true).square().mean()))
     assert np.mean(errors) < 0.001 * 0.7**2
+
+
+@pytest.mark.parametrize(("subject_count", "bias_error"), [(10, 2.0), (30, 0.7), (200, 0.2)])
+def test_a_regression_head_loses_most_of_a_significant_bias(subject_count, bias_error):
+    biases = []
+    for seed in range(20):
+        _, adapted, true = simulate_site(
+            REGRESSION, subject_count=subject_count, seed=seed, bias_error=bias_error
+        )
+        biases.append(float((adapted - true).mean().abs()))
+    assert np.mean(biases) < 0.4 * bias_error

@@ -28,6 +28,10 @@ from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
 _BIAS_VARIANCES = {0.01: 0.45, 0.1: 0.45, 1.0: 0.1}
 """Prior variances of the change of the mean output, and the prior probability of each."""
+_CORRECT_BIAS_VARIANCE = 0.002
+"""That of a regression head that fits the site. Real sites' mean errors measured about this."""
+_HALF_PRIOR_SUBJECT_COUNT = 100
+"""With this many subjects, `_BIAS_VARIANCES` have half of a regression head's prior probability."""
 _WEIGHT_VARIANCES = (0.001, 0.01, 0.1)
 """Prior variances, over the site's rows, of the rest of the change, relative to the error variance."""
 _REGRESSION_WEIGHT_FACTOR = 0.1
@@ -113,17 +117,31 @@ def fit_head_change(
     weight_precision = max(dispersion, weight_dispersion) / weight_factor
     modes, log_evidences = [], []  # The summed loss over `dispersion` is the negative log-likelihood.
     mode = inputs.new_zeros(inputs.shape[1])
-    for bias_variance, weight_variance in itertools.product(_BIAS_VARIANCES, _WEIGHT_VARIANCES):
+    bias_prior = _create_bias_prior(task_type, len(np.unique(subject_ids)))
+    for bias_variance, weight_variance in itertools.product(bias_prior, _WEIGHT_VARIANCES):
         precisions = torch.full_like(mode, weight_precision / weight_variance)
         precisions[-1] = dispersion / bias_variance
         mode, loss, hessian = _find_posterior_mode(task_type, inputs, outputs, targets, precisions, mode)
         modes.append(mode)
         laplace_term = (precisions.log().sum() - hessian.logdet()) / 2
-        log_evidences.append(math.log(_BIAS_VARIANCES[bias_variance]) - loss / dispersion + laplace_term)
+        log_evidences.append(math.log(bias_prior[bias_variance]) - loss / dispersion + laplace_term)
     change = torch.stack(log_evidences).softmax(0) @ torch.stack(modes)
     change[:-1] /= embedding_scale
     change[-1] -= mean_embedding @ change[:-1]
     return change
+
+
+def _create_bias_prior(task_type: TaskType, subject_count: int) -> dict[float, float]:
+    """Return the probability of each variance of the bias's change.
+
+    A regression head that follows the noise of its labels' mean loses `1 / subject_count` of its squared
+    error, so fewer subjects need stronger evidence. See journal/adaptation-on-ten-subjects.md.
+    """
+    if isinstance(task_type, BinaryTask):
+        return _BIAS_VARIANCES
+    odds = (subject_count / _HALF_PRIOR_SUBJECT_COUNT) ** 2
+    weights = {_CORRECT_BIAS_VARIANCE: 1.0} | {key: odds * value for key, value in _BIAS_VARIANCES.items()}
+    return {variance: weight / (1 + odds) for variance, weight in weights.items()}
 
 
 def _estimate_error_variance(task_type: TaskType, errors: Tensor, subject_ids: NDArray[np.int64]) -> float:
