@@ -12,9 +12,11 @@ from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.invitations import read_site_ids
 from mtfed.admin.revocations import reapply_revocations
+from mtfed.protocol.admin_api import REVOKE
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import MetadataDump
-from mtfed.protocol.errors import ConfigurationError, RequestError
+from mtfed.protocol.commands import CANCEL_COMMAND
+from mtfed.protocol.errors import ConfigurationError, RequestError, StorageError, UnavailableError
 from mtfed.protocol.trust import PUBLISH_TRUST
 from mtfed.simulation.registration import register_tasks
 from mtfed.site.commands.enrollment import read_invitation
@@ -189,6 +191,56 @@ async def test_a_backup_of_a_rolled_back_cluster_revives_no_key(cluster, enroll_
     restored = reapply_revocations(AdminDirectory(cluster.admin_directory), MetadataDump(entries=entries))
     site = get_sites(restored)["alpha"]
     assert site.is_revoked or site.public_key is None
+
+
+async def is_revoked_by_restore(cluster, dump):
+    restored = reapply_revocations(AdminDirectory(cluster.admin_directory), dump)
+    return get_sites(restored)["alpha"].is_revoked
+
+
+@pytest.mark.parametrize(
+    ("error_type", "is_delivered"),
+    [(UnavailableError, True), (asyncio.CancelledError, True), (UnavailableError, False)],
+)
+async def test_a_restore_agrees_with_a_revocation_that_ended_in_an_error(
+    cluster, monkeypatch, error_type, is_delivered
+):
+    await cluster.admin.invite_site("alpha")
+    dump = await cluster.admin.dump_metadata()
+    call_endpoint = AdminClient.call_endpoint
+
+    async def drop_message(self, endpoint, request, **options):
+        if endpoint is REVOKE and is_delivered:
+            await call_endpoint(self, endpoint, request, **options)
+        if endpoint is REVOKE or (endpoint is CANCEL_COMMAND and is_delivered):
+            raise error_type
+        return await call_endpoint(self, endpoint, request, **options)
+
+    monkeypatch.setattr(AdminClient, "call_endpoint", drop_message)
+    with pytest.raises(error_type):
+        await cluster.admin.revoke_site("alpha")
+    assert get_sites(await cluster.admin.dump_metadata())["alpha"].is_revoked == is_delivered
+    assert await is_revoked_by_restore(cluster, dump) == is_delivered
+
+
+async def test_a_revocation_that_cannot_be_recorded_has_no_effect(cluster):
+    await cluster.admin.invite_site("alpha")
+    dump = await cluster.admin.dump_metadata()
+    blocking_file = AdminDirectory(cluster.admin_directory).revocation_directory
+    blocking_file.touch()
+    with pytest.raises(StorageError, match=r"alpha is not revoked, .* repeat the command"):
+        await cluster.admin.revoke_site("alpha")
+    assert not get_sites(await cluster.admin.dump_metadata())["alpha"].is_revoked
+    blocking_file.unlink()
+    await cluster.admin.revoke_site("alpha")
+    assert await is_revoked_by_restore(cluster, dump)
+
+
+async def test_a_refused_revocation_leaves_no_record(cluster):
+    with pytest.raises(RequestError, match="never invited"):
+        await cluster.admin.revoke_site("alhpa")
+    dump = reapply_revocations(AdminDirectory(cluster.admin_directory), await cluster.admin.dump_metadata())
+    assert get_sites(dump) == {}
 
 
 async def test_a_restore_makes_no_revoked_site_a_member(cluster, enroll_site, tmp_path):

@@ -5,6 +5,7 @@ async with AdminClient(Path("cluster/admin")) as client:
 """
 
 import asyncio
+import contextlib
 import secrets
 import ssl
 from collections import Counter
@@ -18,13 +19,26 @@ from msgspec.structs import replace
 
 from mtfed.admin.archive import Archive
 from mtfed.admin.directory import AdminDirectory
-from mtfed.admin.revocations import IssuedInvitation, Revocation, record_invitation, record_revocation
+from mtfed.admin.revocations import (
+    IssuedInvitation,
+    Revocation,
+    record_invitation,
+    record_pending_revocation,
+    record_revocation,
+)
 from mtfed.protocol import admin_api, commands, listings, trust
 from mtfed.protocol.base import Name, T, hash_bytes
 from mtfed.protocol.client import call_endpoint, fetch_bytes
 from mtfed.protocol.cluster import BlobKey, MetadataDump, Service, get_majority
 from mtfed.protocol.endpoint import Empty, Endpoint, RequestT, ResponseT
-from mtfed.protocol.errors import ConfigurationError, ErrorCode, MtfedError, RequestError, UnavailableError
+from mtfed.protocol.errors import (
+    ConfigurationError,
+    ErrorCode,
+    MtfedError,
+    RequestError,
+    StorageError,
+    UnavailableError,
+)
 from mtfed.protocol.failover import Failover
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.settings import Settings
@@ -41,6 +55,10 @@ _TRANSFER_TIMEOUT_SECONDS = 60.0
 
 _RequestSender = Callable[[str, dict[str, str]], Awaitable[T]]
 """It takes a replica's URL and the request headers."""
+
+
+class UnknownOutcomeError(UnavailableError):
+    """A command may have taken effect, or may still do so."""
 
 
 class AdminClient(Archive):
@@ -105,9 +123,25 @@ class AdminClient(Archive):
         )
 
     async def revoke_site(self, site_id: str) -> None:
+        """The record precedes the command, so that a restore undoes no revocation of unknown outcome."""
         request = admin_api.RevokeRequest(site_id=_validate_name("site ID", site_id))
-        round_number = (await self.execute_command(admin_api.REVOKE, request)).last_round_number
-        record_revocation(self._directory, Revocation(site_id=site_id, round_number=round_number))
+        revocation = Revocation(site_id=site_id, round_number=(await self.get_status()).last_round_number)
+        try:
+            restore_record = record_pending_revocation(self._directory, revocation)
+        except StorageError as error:
+            raise StorageError(
+                f"{site_id} is not revoked, because a restore needs a record of it; repeat the command "
+                f"with a writable administration directory. Cause: {error}"
+            ) from error
+        try:
+            round_number = (await self.execute_command(admin_api.REVOKE, request)).last_round_number
+        except UnknownOutcomeError:
+            raise
+        except MtfedError:
+            restore_record()
+            raise
+        with contextlib.suppress(StorageError):  # The pending record differs only in its round number.
+            record_revocation(self._directory, replace(revocation, round_number=round_number))
 
     async def pause_training(self) -> None:
         await self.execute_command(admin_api.PAUSE, admin_api.PauseRequest(is_paused=True))
@@ -302,7 +336,7 @@ class AdminClient(Archive):
         try:
             result = (await self.call_endpoint(commands.CANCEL_COMMAND, header)).result
         except UnavailableError as cancel_error:
-            raise UnavailableError(
+            raise UnknownOutcomeError(
                 "the change may have taken effect, or may still do so before the next change. "
                 f"Check `mtfed status`, or repeat the command. Cause: {error}"
             ) from cancel_error

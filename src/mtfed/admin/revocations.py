@@ -3,7 +3,7 @@
 Each may have invalidated a site's key, and a restore of an older backup must not undo that.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Literal
 
@@ -13,7 +13,7 @@ from mtfed.admin.directory import AdminDirectory
 from mtfed.protocol.base import Count, Digest, Name, Struct, T, decode, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.configuration import format_toml, read_toml
-from mtfed.storage.files import write_atomically
+from mtfed.storage.files import synchronize_path, translate_write_errors, write_atomically
 from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, SettingsRecord, SiteRecord
 from mtfed.storage.seed import get_round, get_sites
 
@@ -59,6 +59,24 @@ def record_revocation(admin: AdminDirectory, revocation: Revocation) -> None:
     write_atomically(
         _get_record_path(admin.revocation_directory, revocation.site_id), format_toml(revocation)
     )
+
+
+def record_pending_revocation(admin: AdminDirectory, revocation: Revocation) -> Callable[[], None]:
+    """Record a revocation that is about to be sent. Return a function that restores the earlier record."""
+    path = _get_record_path(admin.revocation_directory, revocation.site_id)
+    with translate_write_errors(path):
+        earlier_record = path.read_bytes() if path.exists() else None
+    record_revocation(admin, revocation)
+
+    def restore_record() -> None:
+        if earlier_record is not None:
+            write_atomically(path, earlier_record)
+            return
+        with translate_write_errors(path):
+            path.unlink()
+            synchronize_path(path.parent)
+
+    return restore_record
 
 
 def list_valid_invitations(admin: AdminDirectory) -> list[IssuedInvitation]:
