@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation import aggregate
+from mtfed.aggregation import aggregate, planning
 from mtfed.aggregation.planning import create_assignment
 from mtfed.aggregation.terms import NOISE_SCALE
 from mtfed.coordinator.api.site_status import list_encoder_alerts
@@ -22,6 +22,7 @@ from tests.masking.faults import corrupt_residues, run_faulty_round
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 COMMON_TASK = {"common": TASKS["common"]}
 BUDGET_POLICY = Policy(privacy_budget=PrivacyBudget(epsilon=8, round_count=30))
+CONSENTING_POLICY = Policy(allows_reduced_encoder_noise=True)
 
 
 @pytest.fixture
@@ -145,17 +146,51 @@ def test_the_return_of_the_second_site_without_a_budget_refuses_no_round(tmp_pat
 
 
 @pytest.mark.parametrize("encoder_noise", [0, 0.25, 4])
-def test_a_site_that_consents_follows_any_encoder_noise(encoder_noise):
+def test_a_site_that_consents_follows_any_encoder_noise(encoder_noise, tmp_path):
+    federation = create_mixed_federation(tmp_path, CONSENTING_POLICY, default_count=0)
+
     def get_variance(training):
-        plan = Federation(Settings(tasks=COMMON_TASK, training=training)).plan_round()
-        directive = create_assignment(plan, "site-00", seconds_remaining=0).directive
-        return Policy(allows_reduced_encoder_noise=True).select_noise_variances(directive)["common"]
+        federation.apply_settings(Settings(tasks=COMMON_TASK, training=training))
+        directive = create_assignment(federation.open_round(), "site-0", seconds_remaining=0).directive
+        return CONSENTING_POLICY.select_noise_variances(directive)["common"]
 
     expected = encoder_noise * get_variance(TrainingSettings())
     assert get_variance(TrainingSettings(encoder_noise=encoder_noise)) == pytest.approx(expected)
 
 
-def test_sites_of_negligible_weight_do_not_release_the_delta_of_a_large_one(tmp_path, released_sums):
+@pytest.mark.parametrize("encoder_noise", [0, 0.25])
+@pytest.mark.parametrize("is_registered", [True, False])
+def test_the_consent_of_other_sites_does_not_lower_the_noise_that_covers_a_default_site(
+    encoder_noise, is_registered, tmp_path
+):
+    """A site can consent after the round has opened."""
+
+    def compute_variance(training, other_policy):
+        federation = create_mixed_federation(tmp_path, other_policy if is_registered else Policy())
+        federation.apply_settings(Settings(tasks=COMMON_TASK, training=training))
+        plan, variance = federation.open_round(), 0
+        for site_id, member in plan.members.items():
+            directive = create_assignment(plan, site_id, seconds_remaining=0).directive
+            policy = Policy() if site_id == "site-0" else other_policy
+            variance += member.label_counts["common"] * policy.select_noise_variances(directive)["common"]
+        return variance
+
+    variance = compute_variance(TrainingSettings(encoder_noise=encoder_noise), CONSENTING_POLICY)
+    assert variance == pytest.approx(compute_variance(TrainingSettings(), Policy()))
+
+
+def test_the_consent_of_other_sites_does_not_lower_the_noise_of_a_default_site(tmp_path):
+    def compute_variance(other_policy):
+        federation = create_mixed_federation(tmp_path, other_policy)
+        federation.apply_settings(Settings(tasks=COMMON_TASK, training=TrainingSettings(encoder_noise=0)))
+        directive = create_assignment(federation.open_round(), "site-0", seconds_remaining=0).directive
+        return Policy().select_noise_variances(directive)["common"]
+
+    expected = compute_variance(Policy(minimum_subject_count=0))
+    assert compute_variance(CONSENTING_POLICY) >= 0.99 * expected
+
+
+def create_dominated_federation(directory):
     """The small sites label only a task with few events, whose weight in the encoder is nearly zero."""
 
     def select_task(site, task):
@@ -167,7 +202,15 @@ def test_sites_of_negligible_weight_do_not_release_the_delta_of_a_large_one(tmp_
 
     sites = {name: select_task(site, "days") for name, site in Cohort(120, seed=1).split_sites(4).items()}
     sites["large"] = select_task(Cohort(5000, seed=2).split_sites(1)["site-0"], "common")
-    federation = create_federation(tmp_path, sites)
+    return create_federation(directory, sites)
+
+
+def test_sites_of_negligible_weight_do_not_release_the_delta_of_a_large_one(
+    tmp_path, released_sums, monkeypatch
+):
+    """The key holders enforce that even if the plan does not cap the large site's weight."""
+    monkeypatch.setattr(planning, "cap_site_weights", lambda weights, _: weights)
+    federation = create_dominated_federation(tmp_path)
     plan = federation.open_round()
     assert len(plan.members) == 5 and plan.task_weights["common"] > 0.96
     manifest = federation.run_round()

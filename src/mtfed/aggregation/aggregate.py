@@ -163,7 +163,12 @@ def aggregate_round(
         )
     learning_state = replace(
         _advance_training_state(plan, sums, fresh_heads),
-        cycle=advance_cycle(plan, validations, {task: sum(counts[task].values()) for task in counts}),
+        cycle=advance_cycle(
+            plan,
+            validations,
+            {task: sum(counts[task].values()) for task in counts},
+            is_encoder_withheld=_is_encoder_untrained(plan, sums),
+        ),
         class_margins=UNSET
         if release.robust_tasks is UNSET
         else {task: task in release.robust_tasks for task, sites in task_sites.items() if sites},
@@ -207,6 +212,11 @@ def _weigh_updates(plan: RoundPlan, receipts: Sequence[Receipt]) -> tuple[Includ
     return tuple(
         IncludedUpdate(receipt=by_site[site_id], weight=weights[site_id]) for site_id in sorted(by_site)
     )
+
+
+def _is_encoder_untrained(plan: RoundPlan, sums: RoundSums) -> bool:
+    """Return whether a masked round had local steps, but its sum was withheld or no site could add to it."""
+    return plan.masking is not None and plan.settings.training.step_count > 0 and not sums.mean_delta.any()
 
 
 def _list_subject_counts(plan: RoundPlan, task: str, site_ids: Iterable[str]) -> dict[str, int]:

@@ -3,7 +3,7 @@
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.aggregation.schedule import RESTART_PEAK_RATE
+from mtfed.aggregation.schedule import compute_restart_rate
 from mtfed.codec import Model, apply_step, hash_model
 from mtfed.codec.migration import parse_migration
 from mtfed.protocol.base import Digest, encode, hash_bytes
@@ -69,7 +69,7 @@ def _start_cycle(specification: ModelSpecification, parent: Manifest, *, has_hea
     previous = parent.learning_state.cycle
     return Cycle(
         base_version=parent.version + 1,
-        peak_rate=RESTART_PEAK_RATE if has_heads else 1.0,
+        peak_rate=compute_restart_rate(previous) if has_heads else 1.0,
         label_counts=previous.label_counts if previous else {},
         reason=CycleReason.MIGRATION,
         retraining_count=previous.retraining_count if previous else UNSET,

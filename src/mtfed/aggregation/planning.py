@@ -12,8 +12,10 @@ from mtfed.aggregation.divergence import list_diverged_tasks, select_learning_st
 from mtfed.aggregation.heads import WARMUP_ROUND_COUNT
 from mtfed.aggregation.protection import (
     SitePolicy,
+    can_train_encoder,
     count_noise_sites,
     has_lone_site,
+    list_trainer_groups,
     scale_noise_variances,
     select_encoder_counts,
 )
@@ -30,16 +32,19 @@ from mtfed.aggregation.shift import select_validation_scope
 from mtfed.aggregation.weights import (
     MAXIMUM_LABEL_COUNT,
     cap_label_counts,
+    cap_site_weights,
     compute_noise_variances,
     compute_row_gain,
     compute_task_shares,
     compute_task_weights,
+    compute_weight_factors,
     estimate_event_counts,
     normalize_weights,
+    sum_training_shares,
 )
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ErrorCode, RefusalReason, RequestError
-from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.learning import LearningState, TrainingDirective
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.masking import (
     ENCODER_SEGMENT,
@@ -166,12 +171,25 @@ def plan_round(
         uncapped_totals.update(
             {task: min(label_counts[site_id][task], MAXIMUM_LABEL_COUNT) for task in counts}
         )
+    site_counts = Counter(task for counts in capped_counts.values() for task in counts)
+    # Until the key holders have answered for a task, each site is assumed to have one subject in a class.
+    margins = {task: count - 2 >= MAXIMUM_CLASS_COUNT for task, count in site_counts.items()}
+    margins |= (base.learning_state.class_margins or {}) | dict.fromkeys(tasks_below_minimum, False)
+    robust_tasks = tuple(task for task in sorted(site_counts) if margins[task])
+    policies = {site_id: site_policies.get(site_id, SitePolicy()) for site_id in capped_counts}
+    possible_trainers = select_encoder_counts(
+        capped_counts,
+        policies,
+        pooled_tasks=robust_tasks,
+        untrained_tasks=_list_idle_tasks(base, base.learning_state),
+    )
     cycle = plan_cycle(
         definition,
         base,
         {task: total for task, total in uncapped_totals.items() if task not in untrained_tasks},
         event_count=event_count,
         retraining_count=retraining_count,
+        can_train_encoder=can_train_encoder(possible_trainers, base),
     )
     state = select_learning_state(base, cycle, warmup_round_count=WARMUP_ROUND_COUNT)
     rate, code = compute_rate(cycle, base.version, event_count), None
@@ -186,23 +204,23 @@ def plan_round(
     noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
     noise_strength *= compute_noise_factor(cycle, base.version, event_count)
     quorums = compute_quorums(settings, capped_counts, previous_quorums)
-    site_counts = Counter(task for counts in capped_counts.values() for task in counts)
-    # Until the key holders have answered for a task, each site is assumed to have one subject in a class.
-    margins = {task: count - 2 >= MAXIMUM_CLASS_COUNT for task, count in site_counts.items()}
-    margins |= (base.learning_state.class_margins or {}) | dict.fromkeys(tasks_below_minimum, False)
-    pooled_tasks = tuple(task for task in sorted(site_counts) if code and margins[task])
-    diverged_tasks = list_diverged_tasks(state)
-    idle_tasks = tuple(
-        task
-        for task, head in base.heads.items()
-        if head.is_untrained or head.is_below_minimum or task in diverged_tasks
-    )
-    policies = {site_id: site_policies.get(site_id, SitePolicy()) for site_id in capped_counts}
+    pooled_tasks, idle_tasks = robust_tasks if code else (), _list_idle_tasks(base, state)
     encoder_counts = select_encoder_counts(
         capped_counts, policies, pooled_tasks=pooled_tasks, untrained_tasks=idle_tasks
     )
-    encoder_weights = {
-        site_id: math.fsum(compute_task_shares(capped_counts[site_id], task_weights, totals).values())
+    shares = {
+        site_id: compute_task_shares(counts, task_weights, totals)
+        for site_id, counts in capped_counts.items()
+    }
+    weights = uncapped_weights = {
+        site_id: sum_training_shares(shares[site_id], idle_tasks) for site_id in shares
+    }
+    if key_holders is not None and quorums.encoder > 1:
+        weights = cap_site_weights(weights, list_trainer_groups(encoder_counts, policies, base))
+    weight_factors = compute_weight_factors(shares, weights)
+    noise_factors = {
+        site_id: policies[site_id].compute_noise_factor(settings.training)
+        * (weights[site_id] / uncapped_weights[site_id]) ** 2
         for site_id in encoder_counts
     }
     masking = None
@@ -231,6 +249,8 @@ def plan_round(
             site_id: Member(
                 label_counts=counts,
                 noise_scope=policies[site_id].noise_scope,
+                allows_reduced_encoder_noise=policies[site_id].allows_reduced_encoder_noise,
+                weight_factor=weight_factors[site_id],
                 uncapped_counts={
                     task: count for task in counts if (count := label_counts[site_id][task]) > counts[task]
                 },
@@ -245,7 +265,7 @@ def plan_round(
         reporting_site_counts=count_noise_sites(capped_counts, policies, quorums.heads, ("all",)),
         trains_only_inputs=masking is not None
         and definition.encoder in BUILTIN_ENCODERS
-        and has_lone_site(encoder_weights, policies, base),
+        and has_lone_site({site_id: weights[site_id] for site_id in encoder_counts}, policies, base),
         quorums=quorums,
         task_weights=task_weights,
         total_label_counts=totals,
@@ -254,7 +274,7 @@ def plan_round(
             compute_noise_variances(totals, event_counts, base.learning_state, noise_strength),
             totals,
             encoder_counts,
-            policies,
+            noise_factors,
         ),
         learning_state=replace(state, cycle=cycle, affinity=plan_affinity(base, settings.tasks)),
         rate=rate,
@@ -264,6 +284,16 @@ def plan_round(
         untrained_tasks=idle_tasks,
         masking=masking,
         is_follow_up=previous_refusal in (RefusalReason.IMPLAUSIBLE_SUM, RefusalReason.SUSPECT_UPDATE),
+    )
+
+
+def _list_idle_tasks(base: Manifest, state: LearningState) -> tuple[str, ...]:
+    """Return `RoundPlan.untrained_tasks` for a round on `base` that has the learning state `state`."""
+    diverged_tasks = list_diverged_tasks(state)
+    return tuple(
+        task
+        for task, head in base.heads.items()
+        if head.is_untrained or head.is_below_minimum or task in diverged_tasks
     )
 
 
@@ -290,6 +320,9 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
     training = plan.settings.training
     if any(task in plan.settings.tasks for task in list_diverged_tasks(plan.learning_state)):
         training = replace(training, anchor_strength=0.0)
+    if training.reduced_noise_factor < 1 and not member.allows_reduced_encoder_noise:
+        # The plan counts on all of this site's noise, even if it has consented since.
+        training = replace(training, encoder_noise=1.0)
     return Assignment(
         epoch=plan.epoch,
         round_number=plan.round_number,
@@ -297,7 +330,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
         base_model_hash=plan.base_model_hash,
         seconds_remaining=max(seconds_remaining, 0.0),
         code=plan.code,
-        task_shares=shares,
+        task_shares={task: member.weight_factor * share for task, share in shares.items()},
         label_counts=member.label_counts | member.uncapped_counts,
         trains_only_inputs=plan.trains_only_inputs,
         clip_factor=plan.settings.aggregation.clip_factor,

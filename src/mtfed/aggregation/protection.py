@@ -8,8 +8,9 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
+from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.manifest import Manifest
-from mtfed.protocol.masking import NoiseScope, has_dominant_site
+from mtfed.protocol.masking import NoiseScope, has_dominant_site, has_trainer_quorum
 
 LabelCounts = Mapping[str, Mapping[str, int]]
 
@@ -20,6 +21,13 @@ class SitePolicy:
 
     noise_scope: NoiseScope = "all"
     masked_only_tasks: Collection[str] = ()
+    allows_reduced_encoder_noise: bool = False
+
+    def compute_noise_factor(self, training: TrainingSettings) -> float:
+        """Return the multiple of the plan's `encoder_noise_variances` that the site adds."""
+        if self.noise_scope not in ("all", "training"):
+            return 0.0
+        return training.reduced_noise_factor if self.allows_reduced_encoder_noise else 1.0
 
 
 def count_noise_sites(
@@ -66,17 +74,44 @@ def scale_noise_variances(
     variances: Mapping[str, float],
     totals: Mapping[str, int],
     encoder_counts: LabelCounts,
-    policies: Mapping[str, SitePolicy],
+    noise_factors: Mapping[str, float],
 ) -> dict[str, float]:
-    """Raise each task's variance per subject, so that the sites that add encoder noise add all of it."""
-    noisy_totals: Counter[str] = Counter()
-    for site_id, counts in encoder_counts.items():
-        if policies[site_id].noise_scope in ("all", "training"):
-            noisy_totals.update(counts)
-    return {
-        task: variance * (totals[task] / (noisy_totals[task] or totals[task]))
-        for task, variance in variances.items()
-    }
+    """Raise each task's variance per subject, so that the sites that add encoder noise add all of it.
+
+    `noise_factors` has the multiple of that variance that each site's subjects add to the sum. The sum gets
+    as much noise as if all sites of the task had the highest one.
+    """
+
+    def scale_variance(task: str, variance: float) -> float:
+        site_ids = [site_id for site_id, counts in encoder_counts.items() if task in counts]
+        if not (highest := max((noise_factors[site_id] for site_id in site_ids), default=0)):
+            return variance
+        noisy_total = math.fsum(
+            noise_factors[site_id] / highest * encoder_counts[site_id][task] for site_id in site_ids
+        )
+        return variance * (totals[task] / noisy_total)
+
+    return {task: scale_variance(task, variance) for task, variance in variances.items()}
+
+
+def list_trainer_groups(
+    trainers: Collection[str], policies: Mapping[str, SitePolicy], base: Manifest
+) -> list[set[str]]:
+    """Return the sets of `trainers` that a tensor's sum is expected to have, each before its supersets.
+
+    A site with a budget trains only one tensor, and one that has missed the round of `base` may return.
+    """
+    other_sites = {site_id for site_id in trainers if policies[site_id].noise_scope != "budget"}
+    present_sites = {receipt.site_id for receipt in base.receipts}.intersection(trainers)
+    return [other_sites & present_sites, present_sites, other_sites, set(trainers)]
+
+
+def can_train_encoder(trainers: Collection[str], base: Manifest) -> bool:
+    """Return whether the round of `base` had enough of `trainers` for the release of the encoder's sum."""
+    count = sum(receipt.site_id in trainers for receipt in base.receipts)
+    return has_trainer_quorum(
+        trainer_count=count, idle_count=len(base.receipts) - count, quorum=base.encoder_quorum
+    )
 
 
 def has_lone_site(weights: Mapping[str, float], policies: Mapping[str, SitePolicy], base: Manifest) -> bool:

@@ -66,8 +66,12 @@ def plan_cycle(
     *,
     event_count: float,
     retraining_count: int,
+    can_train_encoder: bool = True,
 ) -> Cycle:
-    """Return the cycle of the round on `base`. `label_counts` has the tasks that train the encoder."""
+    """Return the cycle of the round on `base`. `label_counts` has the tasks that train the encoder.
+
+    `can_train_encoder` is whether the key holders would release the encoder's sum of the sites of `base`.
+    """
     cycle = base.learning_state.cycle
     age = base.version - (cycle.base_version if cycle else 0)
     peak_rate = (cycle.peak_rate if cycle else not definition.is_pretrained) * _compute_annealing(
@@ -77,12 +81,12 @@ def plan_cycle(
     if cycle is None or cycle.head_lags is UNSET:
         # The heads of an earlier release can be biased, or belong to an earlier encoder.
         reason, peak_rate = CycleReason.START, max(peak_rate, FINE_TUNING_PEAK_RATE)
-    elif reason := _find_restart_reason(cycle, base, label_counts, retraining_count):
+    elif reason := _find_restart_reason(cycle, base, label_counts, retraining_count, can_train_encoder):
         is_fine_tuning = (
             definition.is_pretrained and cycle.reason is CycleReason.START and not cycle.has_ended
         )
         # Sites that join a few rounds late must not erase pretrained weights.
-        peak_rate = cycle.peak_rate if is_fine_tuning else max(peak_rate, RESTART_PEAK_RATE)
+        peak_rate = cycle.peak_rate if is_fine_tuning else max(peak_rate, compute_restart_rate(cycle))
     else:
         return replace(
             cycle,
@@ -100,6 +104,11 @@ def plan_cycle(
         retraining_count=retraining_count,
         head_lags={},
     )
+
+
+def compute_restart_rate(previous: Cycle | None) -> float:
+    """Return the peak rate of a cycle after `previous`. It makes up for the rounds that were withheld."""
+    return max(RESTART_PEAK_RATE, previous.peak_rate * previous.withheld_fraction if previous else 0)
 
 
 def list_outdated_tasks(plan: RoundPlan, base: Manifest) -> set[str]:
@@ -124,7 +133,11 @@ def list_outdated_tasks(plan: RoundPlan, base: Manifest) -> set[str]:
 
 
 def _find_restart_reason(
-    cycle: Cycle, base: Manifest, label_counts: Mapping[str, int], retraining_count: int
+    cycle: Cycle,
+    base: Manifest,
+    label_counts: Mapping[str, int],
+    retraining_count: int,
+    can_train_encoder: bool,
 ) -> CycleReason | None:
     if retraining_count != (cycle.retraining_count or 0):
         return CycleReason.REQUEST
@@ -135,6 +148,8 @@ def _find_restart_reason(
     }
     if any(count > _GROWTH_FACTOR * cycle.label_counts[task] for task, count in delivered.items()):
         return CycleReason.GROWTH
+    if cycle.is_encoder_incomplete and can_train_encoder:
+        return CycleReason.RETURN
     if cycle.has_ended and any(
         base.heads[task].is_outdated or _have_sites_returned(cycle, task, count)
         for task, count in delivered.items()
@@ -153,7 +168,11 @@ def _have_sites_returned(cycle: Cycle, task: str, delivered_count: int) -> bool:
 
 
 def advance_cycle(
-    plan: RoundPlan, validations: dict[str, TaskValidation], delivered_counts: dict[str, int]
+    plan: RoundPlan,
+    validations: dict[str, TaskValidation],
+    delivered_counts: dict[str, int],
+    *,
+    is_encoder_withheld: bool,
 ) -> Cycle:
     """Record a round in its cycle. `delivered_counts` has the tasks that met their quorum."""
     assert plan.learning_state.cycle is not None
@@ -161,6 +180,8 @@ def advance_cycle(
     if cycle.has_ended:
         shifted_count = max((state.shifted_count for state in validations.values()), default=0)
         return replace(cycle, validations=validations, shifted_round_count=shifted_count)
+    if is_encoder_withheld:
+        cycle = replace(cycle, withheld_rate_sum=(cycle.withheld_rate_sum or 0) + plan.rate)
     rate_sum, previous = (cycle.rate_sum or 0) + plan.rate, cycle.trained_counts or {}
     trained_counts = {
         task: previous.get(task, 0)

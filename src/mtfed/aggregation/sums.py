@@ -114,6 +114,7 @@ class UpdateSum:
         check_range(reduced, code, self.plan.settings.training, residues)
         values = decode_rotated(residues, sign_seed=code.subspace.seed, value_count=reduced.parameter_count)
         weight = math.fsum(compute_site_weight(self.plan, receipt) for receipt in self._receipts.values())
+        weight = weight or 1.0  # Sites that have only untrained tasks send zeros.
         step_scales = tuple(median_low(scales) for scales in zip(*self._step_scales, strict=True))
         error = RANGE_FACTOR[code.bits] * math.sqrt(len(self._receipts)) / 2**code.bits / weight
         next_rms = compute_next_rms(reduced, code, values, weight=weight, site_count=len(self._receipts))

@@ -4,7 +4,7 @@ The plan records the task weights and the noise. All else but `compute_row_gain`
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Iterable, Mapping
 from statistics import median_low
 
 from mtfed.protocol.learning import AggregationSettings, LearningState, TaskSettings
@@ -20,6 +20,9 @@ _NOISE_EVENT_COUNT = 600
 _NOISE_EVENT_RATIO = 3
 """At the full rate, a task's noise in the encoder's sum is that of this many events, and at most this
 multiple of its own."""
+_MAXIMUM_WEIGHT_RATIO = 10
+"""Of one site to the other sites together. It is half of the ratio at which `has_dominant_site` withholds a
+sum, which leaves room for absences."""
 
 DEFAULT_SQUARED_ERROR = 0.1
 """The assumed squared error of a binary task until its sites have reported one."""
@@ -28,8 +31,8 @@ _BALANCED_SQUARED_ERROR = 0.25
 
 
 def normalize_weights(weights: Mapping[str, float]) -> dict[str, float]:
-    """Scale `weights` to a sum of 1."""
-    total = math.fsum(weights.values())
+    """Scale `weights` to a sum of 1, unless all are 0."""
+    total = math.fsum(weights.values()) or 1.0
     return {name: weight / total for name, weight in weights.items()}
 
 
@@ -120,8 +123,38 @@ def compute_task_shares(
     }
 
 
+def sum_training_shares(shares: Mapping[str, float], untrained_tasks: Collection[str]) -> float:
+    """Return a site's weight without `untrained_tasks`, which have no part in its encoder delta."""
+    return math.fsum(share for task, share in shares.items() if task not in untrained_tasks)
+
+
+def cap_site_weights(weights: Mapping[str, float], groups: Iterable[Collection[str]]) -> dict[str, float]:
+    """Lower the largest weight of each of `groups`, so that the key holders release the group's sum."""
+    capped = dict(weights)
+    for site_ids in groups:
+        if len(site_ids) > 1:
+            *others, largest = sorted(site_ids, key=lambda site_id: (capped[site_id], site_id))
+            limit = _MAXIMUM_WEIGHT_RATIO * math.fsum(capped[site_id] for site_id in others)
+            capped[largest] = min(capped[largest], limit)
+    return capped
+
+
+def compute_weight_factors(
+    shares: Mapping[str, Mapping[str, float]], weights: Mapping[str, float]
+) -> dict[str, float]:
+    """Return the factor on each site's task `shares` that makes their sum proportional to `weights`.
+
+    The total of all sites stays the same, because the range of the encoder's sum assumes it.
+    """
+    share_sums = {site_id: math.fsum(site_shares.values()) for site_id, site_shares in shares.items()}
+    if not (total := math.fsum(weights.values())):
+        return dict.fromkeys(shares, 1.0)
+    scale = math.fsum(share_sums.values()) / total
+    return {site_id: scale * weights[site_id] / share_sums[site_id] for site_id in shares}
+
+
 def compute_site_weight(plan: RoundPlan, receipt: Receipt) -> float:
     """Return the weight of an update. Over all members, these add up to at most 1."""
-    label_counts = plan.members[receipt.site_id].label_counts
-    shares = compute_task_shares(label_counts, plan.task_weights, plan.total_label_counts)
-    return math.fsum(shares[task] for task in receipt.summary.tasks)
+    member = plan.members[receipt.site_id]
+    shares = compute_task_shares(member.label_counts, plan.task_weights, plan.total_label_counts)
+    return math.fsum(member.weight_factor * shares[task] for task in receipt.summary.tasks)

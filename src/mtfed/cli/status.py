@@ -91,6 +91,8 @@ def _describe_cycle(cycle: CycleStatus) -> str:
     origin = f"started on version {cycle.base_version}, because {_CYCLE_REASONS[cycle.reason]}."
     if cycle.state == "training":
         description = f"Training: the cycle {origin}"
+    elif cycle.state == "incomplete":
+        description = f"Incomplete: rounds only validate until more sites can train. The last cycle {origin}"
     else:
         description = f"Converged: rounds only validate. The last cycle {origin}"
     return description + " The next round starts a new cycle, as requested." * cycle.has_pending_request

@@ -21,6 +21,7 @@ from mtfed.protocol.masking import (
     KeyOffer,
     MaskingTerms,
     has_dominant_site,
+    has_trainer_quorum,
 )
 from mtfed.protocol.signing import create_offer_statement
 
@@ -132,13 +133,14 @@ class HeldRound:
 def _has_enough_trainers(weights: Mapping[EncoderPart, list[float]], quorum: int) -> bool:
     """Return whether the encoder's sum is zero, or meets `quorum` with the updates that train it.
 
-    The quorum is half of the sites, so it falls by a half for each one that trains nothing. No tensor's
-    sum may be in effect that of one site, unless the quorum is 1.
+    No tensor's sum may be in effect that of one site, unless the quorum is 1.
     """
     input_weights = weights["all"] + weights["inputs"]
     if not input_weights or quorum == 1:
         return True
-    has_quorum = len(input_weights) >= quorum - len(weights["none"]) / 2
+    has_quorum = has_trainer_quorum(
+        trainer_count=len(input_weights), idle_count=len(weights["none"]), quorum=quorum
+    )
     return has_quorum and not has_dominant_site(input_weights) and not has_dominant_site(weights["all"])
 
 

@@ -150,7 +150,8 @@ class TaskStatus(Struct, frozen=True, kw_only=True):
 class CycleStatus(Struct, frozen=True, kw_only=True):
     """The training cycle of the current round or, between rounds, of the latest version."""
 
-    state: Literal["training", "converged"]
+    state: Literal["training", "converged", "incomplete"]
+    """An ended cycle is `incomplete` if the encoder's sum was withheld in too many of its rounds."""
     reason: CycleReason
     base_version: Count
     """The version on which its first round trained."""

@@ -10,6 +10,8 @@ from mtfed.protocol.validation import TaskValidation, ValidationScope
 
 Factor = Annotated[float, Meta(ge=1, le=1e9)]
 Correlation = Annotated[float, Meta(ge=-1, le=1)]
+_MAXIMUM_WITHHELD_FRACTION = 0.2
+"""No single round has this fraction of a cycle's `rate_sum`. The first one often trains only the heads."""
 
 
 class TaskSettings(Struct, frozen=True, kw_only=True):
@@ -47,6 +49,11 @@ class TrainingSettings(Struct, frozen=True, kw_only=True):
     """It scales the noise in the encoder's delta. Unset means 1, and keeps earlier records' encoding.
     0 gains a small federation about 0.002 in the mean score, and exposes a rare task's positives. See
     journal/white-noise.md. A value below 1 needs each site's `allows_reduced_encoder_noise`."""
+
+    @property
+    def reduced_noise_factor(self) -> float:
+        """The factor on the plan's noise variances at a site that consents to `encoder_noise`."""
+        return 1.0 if self.encoder_noise is UNSET else min(self.encoder_noise, 1.0)
 
 
 class AggregationSettings(Struct, frozen=True, kw_only=True):
@@ -124,7 +131,7 @@ class CycleReason(enum.StrEnum):
     NEW_TASK = "new_task"
     GROWTH = "growth"
     RETURN = "return"
-    """A task's sites are back, after they missed the end or most of the last cycle."""
+    """A task's or the encoder's sites are back, after they missed the end or much of the last cycle."""
     SHIFT = "shift"
     DIVERGENCE = "divergence"
     """An upgrade or a request has found the model far worse than a constant, so training starts anew."""
@@ -162,6 +169,17 @@ class Cycle(Struct, frozen=True, kw_only=True):
     have made up for. It is unset in a cycle of release 0.3.1 or earlier."""
     validations: dict[Name, TaskValidation] | UnsetType = UNSET
     """It is set after the cycle's end."""
+    withheld_rate_sum: NonNegative | UnsetType = UNSET
+    """The part of `rate_sum` from the masked rounds that released no delta of the encoder."""
+
+    @property
+    def withheld_fraction(self) -> float:
+        return (self.withheld_rate_sum or 0) / (self.rate_sum or 1)
+
+    @property
+    def is_encoder_incomplete(self) -> bool:
+        """Whether the cycle has ended with too many withheld rounds for the encoder to have converged."""
+        return bool(self.has_ended) and self.withheld_fraction > _MAXIMUM_WITHHELD_FRACTION
 
 
 class LearningState(Struct, frozen=True, kw_only=True):

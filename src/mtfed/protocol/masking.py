@@ -39,6 +39,14 @@ def has_dominant_site(weights: Collection[float]) -> bool:
     return len(weights) == 1 or math.fsum(weights) - largest < _MINIMUM_WEIGHT_RATIO * largest
 
 
+def has_trainer_quorum(*, trainer_count: int, idle_count: int, quorum: int) -> bool:
+    """Return whether enough updates train the encoder for its sum to be released.
+
+    `quorum` is half of the sites, so it falls by a half for each of the `idle_count` other updates.
+    """
+    return quorum == 1 or trainer_count >= max(quorum - idle_count / 2, 2)
+
+
 class KeyOffer(Struct, frozen=True, kw_only=True):
     """An X25519 key whose private part exists only in the memory of one site process."""
 

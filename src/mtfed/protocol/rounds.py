@@ -39,6 +39,9 @@ class Member(Struct, frozen=True, kw_only=True):
     uncapped_counts: dict[Name, PositiveCount] = {}
     """The registered counts of those that are capped."""
     noise_scope: NoiseScope = "all"
+    allows_reduced_encoder_noise: bool = False
+    weight_factor: NonNegative = 1.0
+    """It multiplies the site's task shares in the encoder's sum. See `weights.compute_weight_factors`."""
 
 
 class UplinkCode(Struct, frozen=True, kw_only=True):

@@ -174,6 +174,7 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     masked_only_tasks: TaskNames = ()
     miscalibrated_tasks: MiscalibratedTasks = {}
     noise_scope: NoiseScope = "all"
+    allows_reduced_encoder_noise: bool = False
     has_registered: bool = False
     """Whether the caller may ever have sent label counts, with any key."""
     budget_spending: BudgetSpending | None = None
@@ -191,6 +192,7 @@ class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
     """The tasks of `label_counts` that the site trains only under masks."""
     miscalibrated_tasks: MiscalibratedTasks = {}
     noise_scope: NoiseScope = "all"
+    allows_reduced_encoder_noise: bool = False
     budget_spending: BudgetSpending | None = None
     """It can only raise the coordinator's copy."""
 
@@ -233,6 +235,7 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     masked_only_tasks: TaskNames = ()
     miscalibrated_tasks: MiscalibratedTasks = {}
     noise_scope: NoiseScope = "all"
+    allows_reduced_encoder_noise: bool = False
     catch_up_seconds: NonNegative = 0.0
     """Rounds can wait this long for a site that is far behind, without postponing the next round."""
     tasks_hash: Digest | None = None
@@ -248,6 +251,7 @@ def get_registration(response: FederationResponse | PollResponse) -> RegisterTas
         masked_only_tasks=response.masked_only_tasks,
         miscalibrated_tasks=response.miscalibrated_tasks,
         noise_scope=response.noise_scope,
+        allows_reduced_encoder_noise=response.allows_reduced_encoder_noise,
     )
 
 

@@ -170,7 +170,9 @@ class InProcessFederation:
             retraining_count=self.retraining_count,
             site_policies={
                 site_id: SitePolicy(
-                    trainer.data.admission.noise_scope, trainer.data.admission.masked_only_tasks
+                    trainer.data.admission.noise_scope,
+                    trainer.data.admission.masked_only_tasks,
+                    trainer.data.admission.allows_reduced_encoder_noise,
                 )
                 for site_id, trainer in self._trainers.items()
             },

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Literal
 
-from msgspec import UNSET, Meta
+from msgspec import Meta
 
 from mtfed.protocol.base import Count, Name, PositiveCount, Struct
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
@@ -47,8 +47,7 @@ class Policy(Struct, frozen=True, kw_only=True):
 
     def select_noise_variances(self, directive: TrainingDirective) -> dict[str, float]:
         """Return `encoder_noise_variances`, scaled by an `encoder_noise` below 1 if the site consents."""
-        setting = directive.training.encoder_noise
-        factor = min(setting, 1) if self.allows_reduced_encoder_noise and setting is not UNSET else 1
+        factor = directive.training.reduced_noise_factor if self.allows_reduced_encoder_noise else 1
         return {task: factor * variance for task, variance in directive.encoder_noise_variances.items()}
 
     def check_budget(self, spent_cost: float) -> None:

@@ -151,6 +151,7 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     masked_only_tasks: tuple[Name, ...] = ()
     miscalibrated_tasks: MiscalibratedTasks = {}
     noise_scope: NoiseScope = "all"
+    allows_reduced_encoder_noise: bool = False
     is_revoked: bool = False
     is_suspended: bool = False
     """Whether a round was refused because of its update. It is no member until it enrolls again."""

@@ -90,6 +90,7 @@ class Polling:
             excluded_tasks=registered.excluded_tasks,
             miscalibrated_tasks=registered.miscalibrated_tasks,
             noise_scope=registered.noise_scope,
+            allows_reduced_encoder_noise=registered.allows_reduced_encoder_noise,
             urls=self._peers.list_api_urls(),
             tags=view.tags.versions,
             trust_generation=view.trust.generation,

@@ -164,6 +164,7 @@ class SiteRoutes:
             masked_only_tasks=record.masked_only_tasks,
             miscalibrated_tasks=record.miscalibrated_tasks,
             noise_scope=record.noise_scope,
+            allows_reduced_encoder_noise=record.allows_reduced_encoder_noise,
             has_registered=bool(record.has_registered),
             budget_spending=record.budget_spending,
             urls=self._peers.list_api_urls(),

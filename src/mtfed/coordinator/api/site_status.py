@@ -17,6 +17,10 @@ from mtfed.storage.records import SiteRecord
 _DUPLICATE_ALERT_SECONDS = 3600.0
 """The alert outlasts the second process, which may have run only briefly."""
 _STALLING_REFUSAL_COUNT = 2
+_WITHHOLDING_CAUSE = (
+    "because too few sites trained the encoder for its sum to hide each of them. Sites are absent, or have "
+    "no task that meets its quorum and its class minimum"
+)
 
 
 def list_site_statuses(
@@ -149,12 +153,16 @@ def _describe_missing_sites(sites: Sequence[SiteStatus]) -> str:
 
 def list_encoder_alerts(manifest: Manifest) -> list[str]:
     """In the first round, small sites and those with a privacy budget often train only the heads."""
-    if manifest.version <= 1 or not manifest.updates or any(update.weight for update in manifest.updates):
+    cycle = manifest.learning_state.cycle
+    if cycle is not None and cycle.is_encoder_incomplete:
+        return [
+            f"the encoder has not converged: it missed {cycle.withheld_fraction:.0%} of the last cycle's "
+            f"training, {_WITHHOLDING_CAUSE}. A cycle starts once enough sites can train it"
+        ]
+    is_masked_training = manifest.answers and cycle is not None and not cycle.has_ended
+    if manifest.version <= 1 or not is_masked_training or any(update.weight for update in manifest.updates):
         return []
-    return [
-        f"round {manifest.round_number} trained only the heads, because too few sites trained the encoder "
-        "for its sum to hide each of them. Sites are absent, or too few meet a task's class minimum"
-    ]
+    return [f"round {manifest.round_number} trained only the heads, {_WITHHOLDING_CAUSE}"]
 
 
 def list_site_alerts(sites: Sequence[SiteStatus], table: LivenessTable, now: float) -> list[str]:

@@ -192,7 +192,7 @@ def _describe_cycle(cycle: Cycle | None, settings: SettingsRecord) -> CycleStatu
     if cycle is None or not cycle.reason:
         return None
     return CycleStatus(
-        state="converged" if cycle.has_ended else "training",
+        state="incomplete" if cycle.is_encoder_incomplete else "converged" if cycle.has_ended else "training",
         reason=cycle.reason,
         base_version=cycle.base_version,
         has_pending_request=(cycle.retraining_count or 0) != (settings.retraining_count or 0),

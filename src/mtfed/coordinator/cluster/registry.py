@@ -96,6 +96,7 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
             masked_only_tasks=tuple(sorted(kept.masked_only_tasks + sent.masked_only_tasks)),
             miscalibrated_tasks=sent.miscalibrated_tasks,
             noise_scope=request.noise_scope,
+            allows_reduced_encoder_noise=request.allows_reduced_encoder_noise,
         )
 
     await _update_site(view, site_id, replace_registration)

@@ -172,8 +172,10 @@ class RoundDriver:
             tasks_below_minimum=previous.tasks_below_minimum,
             key_holders=key_holders,
             site_policies={
-                site_id: SitePolicy(view.sites[site_id].noise_scope, view.sites[site_id].masked_only_tasks)
-                for site_id in label_counts
+                site_id: SitePolicy(
+                    site.noise_scope, site.masked_only_tasks, site.allows_reduced_encoder_noise
+                )
+                for site_id, site in view.sites.items()
             },
             retraining_count=settings.retraining_count or 0,
         )

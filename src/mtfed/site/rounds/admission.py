@@ -32,6 +32,7 @@ class Admission:
     classes: ClassCounts = field(default_factory=ClassCounts)
     """For the key holders. A privacy budget needs no minimum and permits no count, so it is empty then."""
     noise_scope: NoiseScope = "all"
+    allows_reduced_encoder_noise: bool = False
 
     @property
     def registration(self) -> RegisterTasksRequest:
@@ -40,6 +41,7 @@ class Admission:
             excluded_tasks=self.reasons,
             masked_only_tasks=tuple(sorted(self.masked_only_tasks)),
             noise_scope=self.noise_scope,
+            allows_reduced_encoder_noise=self.allows_reduced_encoder_noise,
         )
 
     def exclude_task(self, task: str, reason: ExclusionReason, explanation: str) -> None:
@@ -53,7 +55,13 @@ def admit_tasks(policy: Policy, training: Dataset) -> Admission:
     minimum = policy.minimum_subject_count
     classes = ClassCounts(minimum=min(minimum, MAXIMUM_CLASS_COUNT))
     noise_scope: NoiseScope = "all" if policy.reports_metrics else "training"
-    admission = Admission({}, {}, classes=classes, noise_scope=noise_scope if minimum else "none")
+    admission = Admission(
+        {},
+        {},
+        classes=classes,
+        noise_scope=noise_scope if minimum else "none",
+        allows_reduced_encoder_noise=policy.allows_reduced_encoder_noise,
+    )
     for task, subject_count in _count_subjects(policy, training).items():
         counts = [len(np.unique(training.subject_ids[rows])) for rows in split_classes(training.labels[task])]
         class_detail = f", of which {min(counts)} are in its smaller class" * (len(counts) > 1)

@@ -164,7 +164,7 @@ def _iterate_deltas(
         )
     sizes = [tensor.size for tensor in reduce_layout(layout, code.subspace).tensors]
     # Sampling noise dominates a delta, so a site's is that of the sum over the root of its weight.
-    weight = math.fsum(assignment.task_shares.values())
+    weight = math.fsum(assignment.task_shares.values()) or 1.0
     yield _Part(
         coefficients,
         size=math.sqrt(np.mean(np.square(coefficients / np.repeat(result.step_scales, sizes)))),
