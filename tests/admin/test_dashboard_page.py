@@ -3,6 +3,7 @@
 import re
 import shutil
 
+import polars as pl
 import pytest
 from playwright.async_api import expect
 
@@ -149,6 +150,33 @@ async def test_the_page_follows_training_and_shows_a_halted_federation(tmp_path,
         await expect(page.locator("#sites tbody tr").first).to_have_text(
             re.compile(r"^alphaabsent \d+ s ago")
         )
+
+
+async def test_the_page_and_the_listings_mark_the_metrics_of_a_label_with_a_long_tail(tmp_path):
+    write_dataset(tmp_path / "data", subject_count=800)
+    labels = pl.read_parquet(tmp_path / "data" / "labels" / "sepsis" / "0.parquet")
+    cost = pl.when(pl.col("subject_id") % 50 == 0).then(15.0).otherwise(pl.col("boolean_value") * 2.0)
+    labels = labels.select("subject_id", "prediction_time", float_value=cost.cast(pl.Float32))
+    labels.write_parquet(tmp_path / "data" / "labels" / "cost" / "0.parquet", mkdir=True)
+    tasks = {"cost": {"type": "regression", "quorum": 1}}
+    path = write_federation(tmp_path, last_version=3, minimum_site_count=1, tasks=tasks)
+    async with (
+        run_cluster(path, tmp_path / "run", replica_count=1) as cluster,
+        open_in_chromium(cluster.replicas["replica-1"].url) as page,
+    ):
+        await cluster.add_sites({"alpha": tmp_path / "data"})
+        await cluster.wait_for_version(3)
+        (validation,) = await cluster.admin.list_validation(2, 1)
+        assert validation.tasks["cost"].r2 is None
+        score = f"{validation.tasks['cost'].clipped_r2:.3f}"
+        for selection in ([], [2], ["--task", "cost"]):
+            output = await run_command("versions", *selection, "--admin-directory", cluster.admin_directory)
+            assert re.search(rf"clipped R² {score}|{score}\*? clipped", output) and "mtfed evaluate" in output
+        await sign_in(page, read_token(cluster))
+        await expect(page.locator(".task .figure")).to_have_text(f"{score}clipped R² at v2")
+        await expect(page.get_by_text("Best: ")).to_contain_text("clipped R²")
+        await select_version(page, 2)
+        await expect(page.locator("#version-heads")).to_contain_text(re.compile(rf"{score} ± \S+ clipped"))
 
 
 async def test_a_large_federation_is_shown_with_names_as_text(large_history_url):

@@ -4,6 +4,7 @@ import dataclasses
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mtfed.aggregation.ranking import VersionRanking
 from mtfed.data.dataset import SiteDataset
@@ -14,12 +15,15 @@ from mtfed.model.training.validation import validate_model
 from mtfed.protocol.base import encode
 from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.listings import extract_validation
+from mtfed.protocol.validation import TaskValidation
+from mtfed.site.configuration import Policy
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
     create_federation,
     create_rows,
     define_value,
+    finish_cycle,
 )
 from tests.support.validation import create_reports, draw_rows, summarize_reports
 
@@ -57,17 +61,68 @@ def test_noise_never_makes_a_loss_zero_or_a_score_certain(task):
         assert summary.score is None or summary.score_standard_error > 0.05
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a report clips labels to 5 standard deviations"
-)
-def test_the_reported_r2_of_a_label_with_a_long_tail_is_its_true_one():
+@pytest.mark.parametrize("seed", [None, 0, 1])
+def test_the_r2_of_a_label_with_a_long_tail_is_given_only_as_clipped(seed):
     generator = np.random.default_rng(0)
     means = np.exp(generator.normal(size=20_000))
     labels = means * np.exp(0.7 * generator.normal(size=len(means)) - 0.245)
     task = TaskSettings(type="regression", mean=float(labels.mean()), std=float(labels.std()))
     rows = (means - task.mean) / task.std, labels, np.arange(len(labels))
-    summary = summarize_reports(task, create_reports(task, [rows]))
-    assert summary.r2 == pytest.approx(1 - np.mean(np.square(means - labels)) / labels.var(), abs=0.05)
+    summary = summarize_reports(task, create_reports(task, [rows], seed=seed))
+    assert (summary.r2, summary.score_name) == (None, "clipped R²")
+    means, labels = (np.minimum(values, task.mean + 5 * task.std) for values in (means, labels))
+    assert summary.score == pytest.approx(1 - np.mean(np.square(means - labels)) / labels.var(), abs=0.03)
+
+
+def test_predictions_beyond_the_reported_range_give_a_clipped_r2():
+    outputs, labels, subject_ids = draw_rows(REGRESSION, 2000, seed=0)
+    outputs[:10] = 30
+    summary = summarize_reports(
+        REGRESSION, create_reports(REGRESSION, [(outputs, labels, subject_ids)], seed=0)
+    )
+    assert summary.r2 is None and summary.clipped_r2 > 0
+
+
+def test_small_sites_together_show_a_long_tail_and_keep_the_r2_of_another_label(tmp_path):
+    """A site has about one subject beyond the range, and seldom among its validation subjects."""
+    labels = {"cost": lambda values, _: np.exp(values[:, 0]), "standardized": define_value(1)}
+    tasks = {"cost": TaskSettings(type="regression", mean=1.65, std=2.16), "standardized": REGRESSION}
+    federation = create_federation(tmp_path, tasks, [])
+    for index in range(30):
+        federation.set_dataset(
+            f"site-{index}", SiteDataset.split_at(create_rows(200, labels, seed=index), 180)
+        )
+    heads = federation.run_round().heads
+    cost, standardized = (heads[task].parent_validation for task in tasks)
+    assert cost.r2 is None and cost.is_clipped
+    assert standardized.r2 == pytest.approx(0, abs=0.35) and not standardized.is_clipped
+
+
+def test_coverage_omits_the_sites_that_send_no_report(tmp_path):
+    federation = create_federation(tmp_path, {"value": REGRESSION}, [])
+    policies = [None] * 4 + [Policy(reports_metrics=False), None, None]
+    for index, policy in enumerate(policies):
+        rows = create_rows(200, {"value": define_value(0)}, seed=index)
+        if index == 5:
+            rows.labels["value"][:10] = 8  # Over 4% of the labels are beyond the range.
+        federation.set_dataset(
+            f"site-{index}", SiteDataset.split_at(rows, 200 if index == 6 else 100), policy
+        )
+    for absent_sites, expected_count in (((), 400), (["site-3"], 300), (["site-4"], 400)):
+        summary = federation.run_round(absent_sites=absent_sites).heads["value"].parent_validation
+        assert summary.coverage == pytest.approx(expected_count / 800)
+
+
+def test_a_converged_model_is_scored_again_if_release_0_4_0_scored_it(tmp_path):
+    federation = create_federation(tmp_path, {"value": REGRESSION}, [])
+    set_sites(federation, {"value": define_value(0)})
+    finish_cycle(federation)
+    state = federation.manifest.learning_state
+    expected = state.cycle.validations["value"].summary
+    stored = {"value": TaskValidation(summary=replace(expected, r2=0.99, is_clipped=None))}
+    state = replace(state, cycle=replace(state.cycle, validations=stored))
+    federation.manifest = replace(federation.manifest, learning_state=state)
+    assert federation.run_round().heads["value"].parent_validation.r2 == pytest.approx(expected.r2, abs=0.01)
 
 
 def test_a_large_site_validates_on_every_subject_and_every_prediction_time(tmp_path):
@@ -95,7 +150,7 @@ def test_the_best_version_after_a_change_of_the_labels_is_one_that_was_trained_o
             )
         }
 
-    def finish_cycle():
+    def rank_cycle():
         while True:
             ranking.add_version(extract_validation(encode(federation.run_round())))
             cycle = federation.manifest.learning_state.cycle
@@ -108,10 +163,10 @@ def test_the_best_version_after_a_change_of_the_labels_is_one_that_was_trained_o
         0,
     )
     set_sites(federation, define_labels(0, 4))
-    finish_cycle()
+    rank_cycle()
     set_sites(federation, define_labels(1, 1))
     federation.retraining_count += reason is CycleReason.REQUEST
     first_version = federation.manifest.version
-    assert finish_cycle().reason is reason
+    assert rank_cycle().reason is reason
     assert ranking.find_best_versions()["sepsis"].version > first_version
     assert not ranking.list_alerts(["sepsis"])

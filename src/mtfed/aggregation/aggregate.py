@@ -133,7 +133,7 @@ def aggregate_round(
     model = apply_step(layout, parent, step, thread_count=thread_count)
 
     changed_versions = _list_changed_versions(parent_manifest, parent)
-    head_records, validations = {}, advance_validations(plan, sums.tasks, delivered)
+    head_records, validations = {}, advance_validations(plan, sums.tasks, counts, delivered)
     outdated_tasks = list_outdated_tasks(plan, parent_manifest)
     for task, site_ids in task_sites.items():
         record = HeadRecord(

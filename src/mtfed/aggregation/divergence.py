@@ -61,9 +61,9 @@ def _is_worse_than_constant(summary: ValidationSummary | None, r2_limit: float) 
             ratio is not None and ratio < _DIVERGED_RISK_RATIO and z_score < -_STANDARD_ERROR_COUNT
         )
         return predicts_no_risk or summary.log_loss - _STANDARD_ERROR_COUNT * error > _DIVERGED_LOG_LOSS
-    if summary.r2 is None or summary.score_standard_error is None:
+    if summary.score is None or summary.score_standard_error is None:
         return False
-    return summary.r2 + _STANDARD_ERROR_COUNT * summary.score_standard_error < r2_limit
+    return summary.score + _STANDARD_ERROR_COUNT * summary.score_standard_error < r2_limit
 
 
 def list_diverged_tasks(state: LearningState) -> tuple[str, ...]:

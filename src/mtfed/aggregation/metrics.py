@@ -15,6 +15,11 @@ _MAXIMUM_METRIC = 1e30
 _LOSS_NOISE_SCALE = 4.0
 _SQUARED_LABEL_NOISE_SCALE = 4.0
 """The standard deviations of one site's noise in a binary `loss_sum`, and in a `squared_label_sum`."""
+_CLIPPED_SUBJECT_NOISE_SCALE = 0.5
+_CLIPPED_SUBJECT_Z_LIMIT = 3.5
+"""The noise alone exceeds this many standard deviations in 1 of about 3,000 sums."""
+_NEGLIGIBLE_CLIPPED_FRACTION = 1e-4
+"""This fraction of the labels at 20 `std`, which training takes for the largest, has 4% of the variance."""
 _SHARED_NOISE_SITE_COUNT = 4
 """The noise that the sites add to a masked sum in shares has about the variance of this many sites' own."""
 
@@ -28,7 +33,10 @@ def summarize_validation(
     if not counts["site_count"] or not counts["subject_count"]:
         return None
     summary = ValidationSummary(
-        site_count=counts["site_count"], subject_count=counts["subject_count"], coverage=coverage
+        site_count=counts["site_count"],
+        subject_count=counts["subject_count"],
+        coverage=coverage,
+        is_clipped=False,
     )
     if is_masked and counts["perturbed_site_count"]:
         counts["perturbed_site_count"] += _SHARED_NOISE_SITE_COUNT
@@ -99,6 +107,7 @@ def _add_regression_metrics(
     )
     summary = replace(
         summary,
+        is_clipped=_has_clipped_subjects(means["clipped_subject_sum"] * count, counts),
         squared_error=min(loss * task.std**2, _MAXIMUM_METRIC),
         predicted_over_observed=_compute_ratio(
             predicted * task.std + task.mean, observed * task.std + task.mean
@@ -111,7 +120,17 @@ def _add_regression_metrics(
     if variance < max(2 * variance_error, _MINIMUM_DENOMINATOR):  # The ratio would be mostly noise.
         return summary
     error = math.hypot(2 * math.sqrt(loss) * residual_error, loss_error, loss / variance * variance_error)
-    return replace(summary, r2=1 - loss / variance, score_standard_error=error / variance)
+    summary, score = replace(summary, score_standard_error=error / variance), 1 - loss / variance
+    return replace(summary, clipped_r2=score) if summary.is_clipped else replace(summary, r2=score)
+
+
+def _has_clipped_subjects(clipped_count: float, counts: Mapping[str, int]) -> bool:
+    """Return whether `clipped_count`, a noisy count of training and validation subjects, is significant."""
+    noise_scale = _CLIPPED_SUBJECT_NOISE_SCALE * math.sqrt(counts["perturbed_site_count"])
+    subject_count = counts["training_subject_count"] + counts["subject_count"]
+    return clipped_count > max(
+        _CLIPPED_SUBJECT_Z_LIMIT * noise_scale, _NEGLIGIBLE_CLIPPED_FRACTION * subject_count
+    )
 
 
 def _compute_ratio(predicted: float, observed: float) -> float | None:

@@ -21,30 +21,38 @@ _MAXIMUM_CHECK_INTERVAL = 144
 
 
 def select_validation_scope(plan: RoundPlan, task: str) -> ValidationScope:
-    if (state := _get_validations(plan).get(task)) is None:
+    state = _get_validations(plan).get(task)
+    if state is None or state.summary.is_clipped is None:  # Release 0.4.0 overstated `r2` and `coverage`.
         return "report"
     return "loss_change" if 0 < state.check_version <= plan.base_version else "change_flag"
 
 
 def advance_validations(
-    plan: RoundPlan, sums: Mapping[str, Terms], coverages: Mapping[str, float]
+    plan: RoundPlan,
+    sums: Mapping[str, Terms],
+    subject_counts: Mapping[str, Mapping[str, int]],
+    delivered_fractions: Mapping[str, float],
 ) -> dict[str, TaskValidation]:
-    """Return the state of each task that has a report on the base version's model."""
+    """Return the state of each task that has a report on the base version's model.
+
+    `subject_counts` has, for each task, the registered count of each site that delivered an update.
+    """
     states = dict(_get_validations(plan))
     for task, terms in sums.items():
         scope, settings = select_validation_scope(plan, task), plan.settings.tasks[task]
+        delivered_fraction = delivered_fractions[task]
         if scope == "report":
+            coverage = delivered_fraction * _compute_reporting_fraction(terms, subject_counts[task])
             is_masked = plan.masking is not None
-            if summary := summarize_validation(
-                settings, terms, coverage=coverages[task], is_masked=is_masked
-            ):
-                states[task] = TaskValidation(summary=summary)
+            if summary := summarize_validation(settings, terms, coverage=coverage, is_masked=is_masked):
+                state = states.get(task, TaskValidation(summary=summary))
+                states[task] = replace(state, summary=summary, delivered_fraction=delivered_fraction)
             continue
         state, values = states[task], terms["validation"]
         if scope == "loss_change":
             summary = state.summary
             mean_loss = summary.log_loss or (summary.squared_error or 0) / settings.std**2
-            loss = mean_loss * summary.subject_count * coverages[task] / summary.coverage
+            loss = mean_loss * summary.subject_count * delivered_fraction / state.delivered_fraction
             error = math.sqrt(loss + max(float(values["loss_change_variance"]), 0))
             is_shifted = float(values["loss_change"]) > _SHIFT_FRACTION * loss + 2 * error
             interval = min(2 * state.check_interval, _MAXIMUM_CHECK_INTERVAL)
@@ -57,6 +65,14 @@ def advance_validations(
         elif values["changed_site_count"] > 0 and not state.check_version:
             states[task] = replace(state, check_version=plan.base_version + 1)
     return states
+
+
+def _compute_reporting_fraction(terms: Terms, subject_counts: Mapping[str, int]) -> float:
+    """Return the fraction of `subject_counts` at the sites that reported."""
+    sums = terms["validation"]
+    if round(float(sums["site_count"])) >= len(subject_counts):
+        return 1.0
+    return min(max(float(sums["training_subject_count"]) / sum(subject_counts.values()), 0.0), 1.0)
 
 
 def _get_validations(plan: RoundPlan) -> Mapping[str, TaskValidation]:

@@ -31,7 +31,13 @@ CLIPPED_FACTOR = 0.5
 excess of up to 1."""
 ERROR_LIMIT = 2.5
 """A regression error of this many times the task's RMS error counts like a binary error of 1."""
-COUNT_NAMES = ("site_count", "subject_count", "perturbed_site_count", "perturbed_subject_count")
+COUNT_NAMES = (
+    "site_count",
+    "subject_count",
+    "perturbed_site_count",
+    "perturbed_subject_count",
+    "training_subject_count",
+)
 """The counts in the `validation` field."""
 _CHANGE_NAMES = ("changed_site_count", "loss_change", "loss_change_variance")
 """Its values for the scopes other than a report. See `ValidationScope`."""

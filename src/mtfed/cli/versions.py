@@ -1,6 +1,6 @@
 """`mtfed versions`, which reads a running cluster or a backup."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -106,6 +106,7 @@ async def _print_listing(archive: "Archive", *, task: str | None, limit: int | N
             f"The features or the encoder last changed in the migration of version {migration_version}."
         )
     _print_best_versions(best_versions)
+    _explain_clipping(summary for item in versions for summary in item.validation.values())
     for tag, version in (await archive.get_tags()).items():
         print_line(f"Tag {tag}: version {version}")
 
@@ -131,19 +132,25 @@ def _print_versions(versions: "Sequence[ListedVersion]") -> None:
     print_long_table(
         ["Version", "Round", "Epoch", "Model hash", "Step", "Stale heads", "Tags", "Committed"], rows
     )
-    for tasks in _group_columns(sorted({task for item in versions for task in item.validation})):
+    widths: dict[str, int] = {}
+    for item in versions:
+        for task, summary in item.validation.items():
+            widths[task] = max(
+                widths.get(task, cell_len(task)), _SCORE_WIDTH + len(_format_clipping(summary))
+            )
+    for tasks in _group_columns(widths):
         print_line("Validation AUROC or R² (* marks the best)", style="bold")
         scores = ([item.version, *(_format_score(item, task) for task in tasks)] for item in versions)
         print_long_table(["Version", *tasks], scores)
 
 
-def _group_columns(tasks: Sequence[str]) -> list[list[str]]:
-    """Split the score columns into tables that fit the terminal. A pipe or a file gets one table."""
+def _group_columns(widths: Mapping[str, int]) -> list[list[str]]:
+    """Split the tasks' score columns into tables that fit the terminal. A pipe or a file gets one table."""
     console = create_console()
     groups: list[list[str]] = []
-    for task in tasks:
-        columns = ["Version", *groups[-1], task] if groups else []
-        width = sum(max(cell_len(column), _SCORE_WIDTH) + 3 for column in columns)
+    for task in sorted(widths):
+        columns = [*groups[-1], task] if groups else []
+        width = len("Version") + 3 + sum(widths[column] + 3 for column in columns)
         if not groups or (console.is_terminal and width > console.width):
             groups.append([])
         groups[-1].append(task)
@@ -154,18 +161,31 @@ def _format_score(item: "ListedVersion", task: str) -> str | None:
     summary = item.validation.get(task)
     if summary is None or summary.score is None:
         return None
-    return f"{summary.score:.3f}" + ("*" if task in item.best_tasks else "")
+    return f"{summary.score:.3f}" + ("*" if task in item.best_tasks else "") + _format_clipping(summary)
+
+
+def _format_clipping(summary: ValidationSummary) -> str:
+    return " clipped" if summary.is_clipped else ""
+
+
+def _explain_clipping(summaries: Iterable[ValidationSummary]) -> None:
+    if any(summary.is_clipped for summary in summaries):
+        print_line(
+            "A clipped metric limits labels and predictions to 5 std from the task's mean, which hides the "
+            "largest errors. `mtfed evaluate` has the true one."
+        )
 
 
 def _format_metrics(summary: ValidationSummary | None) -> list[str | None]:
     """Return the cells of `_METRIC_COLUMNS`."""
     if summary is None:
         return [None] * len(_METRIC_COLUMNS)
+    ratio = summary.predicted_over_observed
     standard_error = f" ± {summary.score_standard_error:.3f}" if summary.score_standard_error else ""
     return [
         None if summary.score is None else f"{summary.score_name} {summary.score:.3f}{standard_error}",
-        None if summary.loss is None else f"{summary.loss:.4g}",
-        None if summary.predicted_over_observed is None else f"{summary.predicted_over_observed:.2f}",
+        None if summary.loss is None else f"{summary.loss:.4g}{_format_clipping(summary)}",
+        None if ratio is None else f"{ratio:.2f}{_format_clipping(summary)}",
         str(summary.site_count),
     ]
 
@@ -193,6 +213,7 @@ async def _print_version(archive: "Archive", version: int) -> None:
     if validation := await archive.list_validation(version, 1):
         rows = [[task, *_format_metrics(validation[0].tasks.get(task))] for task in manifest.heads]
         print_table(["Task", *_METRIC_COLUMNS], rows)
+        _explain_clipping(validation[0].tasks.values())
     else:
         print_line("The sites score this version in the next round.")
     _print_manifest(manifest)

@@ -66,6 +66,7 @@ class _HeadValidation(msgspec.Struct, gc=False):
     changed_version: int = 0
     parent_validation: ValidationSummary | None = None
     metrics: dict[str, MetricSummary] = {}
+    site_weights: msgspec.Raw = msgspec.Raw()
 
 
 class _TaskValidation(msgspec.Struct, gc=False):
@@ -112,7 +113,17 @@ class _ManifestSites(msgspec.Struct, gc=False):
 
 def extract_validation(encoded_manifest: Buffer) -> VersionValidation:
     """Return the metrics that a manifest records, which are those of its parent version."""
+    return _convert_validation(decode(encoded_manifest, _ManifestValidation))
+
+
+def extract_ranking_input(encoded_manifest: Buffer) -> tuple[VersionValidation, dict[str, bytes]]:
+    """Return `extract_validation`, and each head's `site_weights`. Few are read, so they stay encoded."""
     manifest = decode(encoded_manifest, _ManifestValidation)
+    weights = {task: bytes(head.site_weights) for task, head in manifest.heads.items()}
+    return _convert_validation(manifest), weights
+
+
+def _convert_validation(manifest: _ManifestValidation) -> VersionValidation:
     summaries = {
         task: summary
         for task, head in manifest.heads.items()
@@ -133,8 +144,8 @@ def _convert_site_means(metrics: dict[str, MetricSummary]) -> ValidationSummary 
     """Convert the metrics of release 0.1.0."""
     for name in ("auroc", "r2"):
         if metric := metrics.get(name):
-            score = {name: metric.mean}
-            return ValidationSummary(site_count=metric.site_count, subject_count=0, coverage=1.0, **score)
+            summary = ValidationSummary(site_count=metric.site_count, subject_count=0, coverage=1.0)
+            return msgspec.structs.replace(summary, **{name: metric.mean})
     return None
 
 

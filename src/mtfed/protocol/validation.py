@@ -38,6 +38,8 @@ class ValidationReport(Struct, frozen=True, kw_only=True):
     """The number of pairs of a positive and a negative row, divided by `subject_count - 1`."""
     concordance_sum: Finite = 0.0
     """Like `pair_sum`, but a pair counts -1 if the negative row scores higher, and 0 if the scores tie."""
+    clipped_subject_sum: Finite = 0.0
+    """The number of subjects with a regression label or prediction beyond `REPORTED_VALUE_LIMIT`."""
 
 
 SUM_NAMES = tuple(name for name in ValidationReport.__struct_fields__ if name.endswith("_sum"))
@@ -58,11 +60,17 @@ class ValidationSummary(Struct, frozen=True, kw_only=True, gc=False):
     subject_count: Count
     """The validation subjects of those sites. It is 0 if it is unknown."""
     coverage: Fraction
-    """The fraction of the task's registered labels at the sites that delivered an update."""
+    """The fraction of the task's registered labels at the sites that reported."""
     auroc: Fraction | None = None
     r2: Finite | None = None
+    """It is None if `is_clipped`."""
+    is_clipped: bool | None = None
+    """Whether labels or predictions exceed the reports' range. All metrics then describe clipped values.
+    It is None in a summary of release 0.4.0 or earlier."""
+    clipped_r2: Finite | None = None
+    """If `is_clipped`, the R² of the clipped values. It ranks versions, but can far exceed the labels' R²."""
     score_standard_error: NonNegative | None = None
-    """The approximate standard error of `auroc` or `r2`, from sampling and privacy noise."""
+    """The approximate standard error of `score`, from sampling and privacy noise."""
     log_loss: NonNegative | None = None
     squared_error: NonNegative | None = None
     """The mean squared error, in the square of the labels' unit."""
@@ -74,11 +82,15 @@ class ValidationSummary(Struct, frozen=True, kw_only=True, gc=False):
 
     @property
     def score(self) -> float | None:
-        """The metric by which versions are ranked: `auroc` or `r2`."""
+        """The metric by which versions are ranked: `auroc`, `r2` or `clipped_r2`."""
+        if self.is_clipped:
+            return self.clipped_r2
         return self.r2 if self.auroc is None else self.auroc
 
     @property
     def score_name(self) -> str:
+        if self.is_clipped:
+            return "clipped R²"
         return "AUROC" if self.r2 is None and self.squared_error is None else "R²"
 
     @property
@@ -90,6 +102,8 @@ class TaskValidation(Struct, frozen=True, kw_only=True):
     """A task's one summary of a cycle's last model, and the schedule of the checks of its loss."""
 
     summary: ValidationSummary
+    delivered_fraction: Fraction = 1.0
+    """The fraction of the task's labels at the sites of the round of `summary`, with or without a report."""
     check_version: Count = 0
     """The base version from which the next check is due. It is 0 until a site's data has changed."""
     check_interval: PositiveCount = 1

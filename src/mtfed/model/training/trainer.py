@@ -18,7 +18,7 @@ from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR
 from mtfed.codec import Model, Vector, compute_training_encoder, get_training_head
 from mtfed.codec.subspace import reduce_layout
 from mtfed.data.dataset import SiteDataset
-from mtfed.data.report_range import find_unreportable_tasks
+from mtfed.data.report_range import count_clipped_subjects, find_unreportable_tasks
 from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddings
 from mtfed.model.noise import derive_key, draw_normal_vector
@@ -216,6 +216,13 @@ class LocalTrainer:
             inputs.baselines[name] = add_validation_terms(
                 tasks[name], report, inputs.base_model_hash, inputs.baselines.get(name), scope=scope
             )
+            if scope == "report":
+                sums = tasks[name]["validation"]
+                sums["training_subject_count"] = self._sampler.subject_counts[name]
+                # The validation subjects alone are too few to show a long tail under the noise.
+                sums["clipped_subject_sum"] += count_clipped_subjects(
+                    self._dataset.training, name, inputs.directive.tasks[name]
+                )
             if report.is_perturbed and inputs.directive.shares_validation_noise:
                 add_shared_noise(
                     tasks[name],

@@ -19,7 +19,13 @@ NOISE_SCALES = {
         "pair_sum": 0.5,
         "concordance_sum": 0.5,
     },
-    "regression": {"label_sum": 1.0, "prediction_sum": 1.0, "loss_sum": 1.0, "squared_label_sum": 4.0},
+    "regression": {
+        "label_sum": 1.0,
+        "prediction_sum": 1.0,
+        "loss_sum": 1.0,
+        "squared_label_sum": 4.0,
+        "clipped_subject_sum": 0.5,
+    },
 }
 """The standard deviation of the constant noise in each sum."""
 
@@ -85,8 +91,9 @@ def _sum_regression_rows(
     task_type: TaskType, rows: ValidationRows, subject_noise: KeyedNoise | None
 ) -> dict[str, float]:
     limit = REPORTED_VALUE_LIMIT
-    targets = task_type.scale_labels(torch.tensor(rows.labels)).numpy().clip(-limit, limit)
-    outputs = rows.outputs.clip(-limit, limit)
+    targets = task_type.scale_labels(torch.tensor(rows.labels)).numpy()
+    is_clipped = (np.abs(targets) > limit) | (np.abs(rows.outputs) > limit)
+    targets, outputs = targets.clip(-limit, limit), rows.outputs.clip(-limit, limit)
     noise_variance = 0.0
     if subject_noise is not None:
         targets += _LABEL_NOISE_SCALE * subject_noise.draw_normal()[rows.subject_indexes]
@@ -96,4 +103,5 @@ def _sum_regression_rows(
         "prediction_sum": float(rows.weights @ outputs),
         "loss_sum": float(rows.weights @ (np.square(outputs - targets) - noise_variance)),
         "squared_label_sum": float(rows.weights @ (np.square(targets) - noise_variance)),
+        "clipped_subject_sum": float(len(np.unique(rows.subject_indexes[is_clipped]))),
     }

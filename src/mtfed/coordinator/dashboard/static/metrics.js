@@ -15,8 +15,18 @@ export function getMetrics(type) {
   };
 }
 
+export function getMetricValue({ field }, summary) {
+  return summary?.[field] ?? summary?.[`clipped_${field}`];
+}
+
+export function formatLabel({ label }, summary) {
+  return summary?.is_clipped ? `clipped ${label}` : label;
+}
+
 /** Return the metric with its standard error, or null if `summary` lacks it. */
-export function formatMetric({ field, format, errorField }, summary) {
-  if (summary?.[field] == null) return null;
-  return format(summary[field]) + (summary[errorField] ? ` ± ${format(summary[errorField])}` : "");
+export function formatMetric(metric, summary) {
+  const value = getMetricValue(metric, summary);
+  if (value == null) return null;
+  const error = summary[metric.errorField];
+  return metric.format(value) + (error ? ` ± ${metric.format(error)}` : "") + (summary.is_clipped ? " clipped" : "");
 }

@@ -3,7 +3,7 @@
 import { createCurve } from "./curve.js";
 import { createBadge, createHeadBadge, createHtml, createQuorumMeter, createRow, createText, getElement, getOwn, updateContent } from "./dom.js";
 import { formatCode, formatCount, formatQuantity, formatTime } from "./format.js";
-import { formatMetric, getMetrics } from "./metrics.js";
+import { formatLabel, formatMetric, getMetrics, getMetricValue } from "./metrics.js";
 import { createVersionLink } from "./navigation.js";
 
 /** Say since when a head is unchanged, which sites it lacks and why, and what to do. */
@@ -34,11 +34,12 @@ function listPoints(task, metric, curvePoints, { best_versions: bestVersions, co
   }
   const describeSummary = (summary) => `${formatMetric(metric, summary)}, ${formatQuantity(summary.site_count, "site")}`;
   return samples
-    .filter(({ summary }) => summary?.[metric.field] != null)
+    .filter(({ summary }) => getMetricValue(metric, summary) != null)
     .sort((first, second) => first.version - second.version)
     .map(({ version, time, summary, isStale }) => ({
       version,
-      value: summary[metric.field],
+      value: getMetricValue(metric, summary),
+      metricLabel: formatLabel(metric, summary),
       standardError: summary[metric.errorField] ?? 0,
       text: `${describeSummary(summary)}${isStale ? ", stale" : ""}\n${formatTime(time) ?? "The initial model"}`,
       isBest: version === best?.version,
@@ -49,7 +50,7 @@ function createTaskFooter(task, status, best, score) {
   const siteCount = status.tasks[task].site_count;
   const quorum = getOwn(status.current_round?.quorums.heads, task);
   const count = getOwn(status.current_round?.head_receipt_counts, task) ?? 0;
-  const bestText = best && `Best: v${formatCount(best.version)}, ${score.label} ${score.format(best.score)}`;
+  const bestText = best && `Best: v${formatCount(best.version)}, ${formatLabel(score, best.summary)} ${score.format(best.score)}`;
   return createHtml(
     "footer",
     {},
@@ -78,10 +79,10 @@ function createTaskCard(task, status, { curvePoints, highlights }) {
     createText(
       "figure",
       last ? metric.format(last.value) : "–",
-      createText("note", metric.label, last && ` at v${formatCount(last.version)}`),
+      createText("note", last?.metricLabel ?? metric.label, last && ` at v${formatCount(last.version)}`),
     ),
     last
-      ? createCurve(points, { task, label: `${metric.label} of ${task} by version`, reference: metric.reference, samples })
+      ? createCurve(points, { task, label: `${last.metricLabel} of ${task} by version`, reference: metric.reference, samples })
       : createHtml("p", { class: "empty" }, "No version in this range has this metric yet."),
     alert && createHtml("p", { class: "reason critical" }, alert),
     (head.state === "stale" || head.advice) && createHeadProblem(head),
