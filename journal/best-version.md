@@ -1,5 +1,7 @@
 # Naming a best version from noisy scores
 
+**Partly replaced** by [fall-hidden-by-absences](fall-hidden-by-absences.md), for sites that replace each other.
+
 ## Problem
 
 Release 0.2.0 named the version with the highest validation score. At 240 small sites that score has a standard error of

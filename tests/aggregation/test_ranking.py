@@ -5,6 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.aggregation.ranking import ALERT_VERSION_COUNT, WARMUP_VERSION_COUNT, VersionRanking
+from mtfed.protocol.base import encode
+from mtfed.protocol.listings import extract_ranking_input
 from mtfed.protocol.validation import ValidationSummary, VersionValidation
 from tests.support.validation import BINARY, REGRESSION, create_reports, draw_rows, summarize_reports
 
@@ -108,7 +110,6 @@ def test_a_lead_that_other_subjects_can_explain_is_ignored(changes):
     assert best_version == 21 and not any(alerts)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the margin assumes the worst of each absence")
 def test_a_fall_of_a_tenth_raises_an_alert_while_a_tenth_of_the_sites_is_absent_in_each_round():
     scores = [0.85] * 12 + [0.75] * 6
     summaries = [
@@ -130,3 +131,51 @@ def test_a_collapse_raises_an_alert_while_other_sites_are_absent_in_each_round()
     ]
     best_version, alerts = rank_summaries(summaries)
     assert best_version <= 20 and "is falling" in alerts[-1]
+
+
+def rank_rounds(sizes, rounds):
+    """Return each round's best version and alert. A round has a score, and the indexes of its sites."""
+    ranking, results = VersionRanking(), []
+    for version, (score, indexes) in enumerate(rounds):
+        count = int(sizes[indexes].sum())
+        summary = score
+        if not isinstance(score, ValidationSummary):
+            summary = create_summary(
+                float(score), site_count=len(indexes), subject_count=count, coverage=count / int(sizes.sum())
+            )
+        weights = {f"site-{index}": int(sizes[index]) / count for index in indexes}
+        head = {"changed_version": 1, "parent_validation": summary, "site_weights": weights}
+        ranking.add_version(*extract_ranking_input(encode({"version": version + 1, "heads": {"task": head}})))
+        best = ranking.find_best_versions().get("task")
+        results.append((best.version if best else version, ranking.list_alerts(["task"]).get("task")))
+    return results
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_changing_absences_of_unequal_sites_neither_cause_nor_hide_a_fall(seed):
+    generator = np.random.default_rng(seed)
+    sizes, scores = np.ceil(generator.lognormal(5, 1, 240)), generator.normal(0.75, 0.1, 240)
+    rounds = []
+    for fall in [0] * 25 + [0.07] * 5:
+        indexes = np.flatnonzero(generator.random(240) > 0.1)
+        rounds.append((np.average(scores[indexes], weights=sizes[indexes]) - fall, indexes))
+    results = rank_rounds(sizes, rounds)
+    assert results[:25] == [(version, None) for version in range(25)]
+    assert "is falling" in (results[-1][1] or "")
+
+
+def test_a_large_site_that_replaces_one_of_equal_size_explains_a_fall():
+    sizes = np.array([2000, 2000, *[30] * 200])
+    without_first, without_second = np.arange(1, 202), np.r_[0, 2:202]
+    rounds = [(0.8, without_first)] * 12 + [(0.7, without_second)] * 5
+    assert rank_rounds(sizes, rounds)[-1] == (16, None)
+
+
+def test_a_repeated_summary_keeps_the_sites_of_its_report():
+    sizes, all_sites = np.full(5, 200), np.arange(5)
+    rounds = [(0.8, all_sites)] * 12 + [
+        (0.75, all_sites),
+        *[(create_summary(0.75, site_count=5), all_sites[1:])] * 4,
+    ]
+    best_version, alert = rank_rounds(sizes, rounds)[-1]
+    assert best_version == 11 and "is falling" in alert

@@ -17,7 +17,12 @@ from mtfed.aggregation.ranking import VersionRanking
 from mtfed.protocol.base import Struct, decode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind, MetadataDump
 from mtfed.protocol.errors import ConfigurationError, VerificationError
-from mtfed.protocol.listings import SiteContribution, extract_contribution, extract_validation
+from mtfed.protocol.listings import (
+    SiteContribution,
+    extract_contribution,
+    extract_ranking_input,
+    extract_validation,
+)
 from mtfed.protocol.manifest import CHECKPOINT_INTERVAL, SNAPSHOT_INTERVAL, RoundResult, VersionRecord
 from mtfed.protocol.trust import TrustRecord
 from mtfed.protocol.validation import BestVersion, VersionValidation
@@ -81,7 +86,7 @@ class OfflineArchive(Archive):
     async def find_best_versions(self) -> dict[str, BestVersion]:
         ranking = VersionRanking()
         for data in self._iterate_manifests(1, len(self.versions)):
-            ranking.add_version(extract_validation(data))
+            ranking.add_version(*extract_ranking_input(data))
         return ranking.find_best_versions()
 
     async def get_tags(self) -> dict[str, int]:

@@ -5,8 +5,10 @@ journal/best-version.md explains the rule.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Container
+from collections.abc import Container, Mapping
+from dataclasses import dataclass
 
+from mtfed.protocol.base import decode
 from mtfed.protocol.validation import BestVersion, ValidationSummary, VersionValidation
 
 WARMUP_VERSION_COUNT = 10
@@ -15,6 +17,9 @@ ALERT_VERSION_COUNT = 3
 """An alert needs its condition in this many consecutive versions."""
 
 _STANDARD_ERROR_COUNT = 2.0
+_SITE_SCORE_DEVIATION = 0.5
+"""Three times the standard deviation of the sites' own scores, if that is 0.17. R² varies about as much."""
+_MINIMUM_COVERAGE = 1e-6
 _POPULATION_BIN_WIDTH = 0.01
 _MINIMUM_SCORE_DROP = 0.02
 _MINIMUM_CALIBRATION_COVERAGE = 0.5
@@ -24,50 +29,72 @@ RELATIVE_BIAS_LIMIT = 0.25
 """The limit of a regression task's mean error, relative to its root mean squared error."""
 
 
+@dataclass(frozen=True)
+class _ScoredVersion:
+    version: int
+    summary: ValidationSummary
+    encoded_site_weights: bytes
+    """The `HeadRecord.site_weights` of the round that scored the version. It is empty if it is unknown."""
+
+    @property
+    def score(self) -> float:
+        assert self.summary.score is not None
+        return self.summary.score
+
+
 class TaskRanking:
     """One task's validation history, in memory that does not grow with the version count."""
 
     def __init__(self) -> None:
-        self._latest: BestVersion | None = None
-        self._candidates: dict[int, BestVersion] = {}
+        self._latest: _ScoredVersion | None = None
+        self._candidates: dict[int, _ScoredVersion] = {}
         """The version with the highest lower bound of its score, by logarithmic bin of `subject_count`."""
-        self._recent: deque[ValidationSummary] = deque(maxlen=WARMUP_VERSION_COUNT)
+        self._recent: deque[_ScoredVersion] = deque(maxlen=WARMUP_VERSION_COUNT)
 
-    def add_version(self, version: int, summary: ValidationSummary, *, is_trained: bool) -> None:
+    def add_version(self, item: _ScoredVersion, *, is_trained: bool) -> None:
         if not is_trained:
             self._recent.clear()
             return
-        self._recent.append(summary)
+        summary = item.summary
+        if self._recent and self._recent[-1].summary == summary:  # A repeat describes the earlier sites.
+            item = _ScoredVersion(item.version, summary, self._recent[-1].encoded_site_weights)
+        self._recent.append(item)
         if summary.score is None:
             return
-        self._latest = BestVersion(version=version, score=summary.score, summary=summary)
+        self._latest = item
         index = round(math.log1p(summary.subject_count) / _POPULATION_BIN_WIDTH)
-        previous = self._candidates.get(index, self._latest)
-        if summary.score + summary.coverage >= previous.score + previous.summary.coverage:
-            self._candidates[index] = self._latest
+        previous = self._candidates.get(index, item)
+        if item.score + summary.coverage >= previous.score + previous.summary.coverage:
+            self._candidates[index] = item
 
-    def start_cycle(self, summary: ValidationSummary | None, *, is_data_unchanged: bool) -> None:
+    def start_cycle(self, item: _ScoredVersion | None, *, is_data_unchanged: bool) -> None:
         """Drop the versions so far, unless their scores are of the same data as the next ones.
 
-        `summary` is the new score of the latest model. It shows a change that no site has reported yet.
+        `item` has the new score of the latest model. It shows a change that no site has reported yet.
         """
-        if not is_data_unchanged or (summary and self._latest and _is_better(self._latest.summary, summary)):
+        if not is_data_unchanged or (item and self._latest and _is_better(self._latest, item)):
             self._latest, self._candidates = None, {}
 
     def find_best_version(self) -> BestVersion | None:
         """Return the latest scored version, unless another is significantly better."""
         if (latest := self._latest) is None:
             return None
-        better = (item for item in self._candidates.values() if _is_better(item.summary, latest.summary))
-        return max(better, key=lambda item: (item.score, item.version), default=latest)
+        better = (item for item in self._candidates.values() if _is_better(item, latest))
+        best = max(better, key=lambda item: (item.score, item.version), default=latest)
+        return BestVersion(version=best.version, score=best.score, summary=best.summary)
 
     def list_problems(self) -> list[str]:
         """Return a description of each condition that holds in the most recent versions."""
         if len(self._recent) < WARMUP_VERSION_COUNT:
             return []
-        recent = list(self._recent)[-ALERT_VERSION_COUNT:]
+        items = list(self._recent)[-ALERT_VERSION_COUNT:]
+        recent = [item.summary for item in items]
         latest, best, problems = recent[-1], self.find_best_version(), []
-        if best and all(_is_better(best.summary, summary, _MINIMUM_SCORE_DROP) for summary in recent):
+        # Under changing absences, each recent version can be comparable with another earlier one.
+        if best and all(
+            any(_is_better(candidate, item, _MINIMUM_SCORE_DROP) for candidate in self._candidates.values())
+            for item in items
+        ):
             problems.append(
                 f"is falling: its {latest.score_name} is {latest.score:.3f}, "
                 f"against {best.score:.3f} in version {best.version}"
@@ -85,15 +112,20 @@ class VersionRanking:
         self._trained_tasks: tuple[str, ...] = ()
         self._unchanged_tasks: tuple[str, ...] = ()
 
-    def add_version(self, validation: VersionValidation) -> None:
+    def add_version(
+        self, validation: VersionValidation, encoded_site_weights: Mapping[str, bytes] | None = None
+    ) -> None:
+        """Add the results of `extract_ranking_input`."""
+        items = {
+            task: _ScoredVersion(validation.version, summary, (encoded_site_weights or {}).get(task, b""))
+            for task, summary in validation.tasks.items()
+        }
         if validation.cycle_reason is not None:
             for task, ranking in self._tasks.items():
-                ranking.start_cycle(
-                    validation.tasks.get(task), is_data_unchanged=task in self._unchanged_tasks
-                )
+                ranking.start_cycle(items.get(task), is_data_unchanged=task in self._unchanged_tasks)
         self._unchanged_tasks = validation.unchanged_tasks
-        for task, summary in validation.tasks.items():
-            self._tasks[task].add_version(validation.version, summary, is_trained=task in self._trained_tasks)
+        for task, item in items.items():
+            self._tasks[task].add_version(item, is_trained=task in self._trained_tasks)
         self._trained_tasks = validation.next_trained_tasks
 
     def find_best_versions(self) -> dict[str, BestVersion]:
@@ -108,29 +140,53 @@ class VersionRanking:
         }
 
 
-def _is_better(first: ValidationSummary, second: ValidationSummary, minimum_lead: float = 0.0) -> bool:
+def _is_better(better: _ScoredVersion, worse: _ScoredVersion, minimum_lead: float = 0.0) -> bool:
     """Return whether neither sampling error nor the subjects that only one of them has explain the lead."""
+    first, second = better.summary, worse.summary
     if first.score is None or second.score is None:
         return False
     if first.score_standard_error is None or second.score_standard_error is None:
         return False  # Release 0.1.0 recorded neither the error nor the subjects.
-    sampling_error = _STANDARD_ERROR_COUNT * math.hypot(
+    lead = first.score - second.score
+    margin = lead - _STANDARD_ERROR_COUNT * math.hypot(
         first.score_standard_error, second.score_standard_error
     )
-    return first.score - second.score > max(
-        sampling_error + _estimate_unshared_fraction(first, second), minimum_lead
+    return (
+        lead > minimum_lead
+        and margin > _compute_population_change(first, second)
+        and margin > _SITE_SCORE_DEVIATION * _compute_weight_distance(better, worse)
     )
 
 
-def _estimate_unshared_fraction(first: ValidationSummary, second: ValidationSummary) -> float:
-    """Return the fraction of the subjects that may count in only one of two scores.
+def _compute_population_change(first: ValidationSummary, second: ValidationSummary) -> float:
+    """Return the fraction of the subjects by which one score's population exceeds the other's.
 
     A score is a mean over sites with a range of about 1, so those subjects move it by at most as much.
     """
-    if len({(item.site_count, item.subject_count, item.coverage) for item in (first, second)}) == 1:
-        return 0.0
     smaller_count, larger_count = sorted((first.subject_count, second.subject_count))
-    return max(2 - first.coverage - second.coverage, 1 - smaller_count / larger_count)
+    return max(abs(first.coverage - second.coverage), 1 - smaller_count / max(larger_count, 1))
+
+
+def _compute_weight_distance(first: _ScoredVersion, second: _ScoredVersion) -> float:
+    """Return the Euclidean distance between the sites' weights in two scores.
+
+    If other sites replace absent ones, their effects add like independent errors. The score then moves by
+    this multiple of the standard deviation of the sites' own scores.
+    """
+    if not (first.encoded_site_weights and second.encoded_site_weights):
+        return 0.0
+    first_weights = decode(first.encoded_site_weights, dict[str, float])
+    second_weights = decode(second.encoded_site_weights, dict[str, float])
+    distance = math.hypot(
+        *(
+            first_weights.get(site_id, 0) - second_weights.get(site_id, 0)
+            for site_id in first_weights | second_weights
+        )
+    )
+    if first.summary.site_count >= len(first_weights) and second.summary.site_count >= len(second_weights):
+        return distance
+    # The weights include sites without a report. Those with one have at least `coverage` of their sum.
+    return distance / max(min(first.summary.coverage, second.summary.coverage), _MINIMUM_COVERAGE)
 
 
 def _is_miscalibrated(summary: ValidationSummary) -> bool:
@@ -145,5 +201,6 @@ def _is_miscalibrated(summary: ValidationSummary) -> bool:
 
 def _describe_calibration(summary: ValidationSummary) -> str:
     if summary.squared_error is not None or summary.predicted_over_observed is None:
-        return f"its mean prediction differs from the mean label by {summary.mean_error:+.3g}"
+        label = "clipped label" if summary.is_clipped else "label"
+        return f"its mean prediction differs from the mean {label} by {summary.mean_error:+.3g}"
     return f"it predicts {summary.predicted_over_observed:.2f} times the observed risk"

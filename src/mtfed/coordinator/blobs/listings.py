@@ -7,7 +7,12 @@ from mtfed.aggregation.ranking import VersionRanking
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.protocol.base import T
-from mtfed.protocol.listings import SiteContribution, extract_contribution, extract_validation
+from mtfed.protocol.listings import (
+    SiteContribution,
+    extract_contribution,
+    extract_ranking_input,
+    extract_validation,
+)
 from mtfed.protocol.site_api import MAXIMUM_VERSION_COUNT
 from mtfed.protocol.validation import VersionValidation
 from mtfed.storage.records import get_manifest_key
@@ -38,10 +43,10 @@ class Listings:
         """Add the versions below `latest_version`. The first call reads every manifest."""
         async with self._ranking_lock:
             while self._ranked_version_count < latest_version:
-                for validation in await self.list_validation(
-                    self._ranked_version_count, MAXIMUM_VERSION_COUNT
+                for validation, site_weights in await self._scan_manifests(
+                    self._ranked_version_count + 1, MAXIMUM_VERSION_COUNT, extract_ranking_input
                 ):
-                    self._ranking.add_version(validation)
+                    self._ranking.add_version(validation, site_weights)
                     self._ranked_version_count += 1
             return self._ranking
 
