@@ -4,7 +4,7 @@
 
 | Fix | What it caused | Decision |
 |---|---|---|
-| 11ee8c0: a site counts toward the quorums after `exclude-absent` only once it has delivered | A rare head trained on 4 of 7 sites in the round of their return. Small sites declined under a quorum of 1, and so never counted again | Undone |
+| 11ee8c0: a site counts toward the quorums after `exclude-absent` only once it has delivered | A rare head trained on 4 of 7 sites in the round of their return. Small sites declined under a quorum of 1, and so never counted again | Undone. A [trial round](declining-site-undid-exclusion.md) has replaced it |
 | 9befa35: no R² for a clipped label | Five PhysioNet labels lost their R² under exact scaling. One absence made version 1 the best, with a true R² of .35 against .66 | Undone. The score is now [marked as clipped](metrics-under-default-scaling.md) |
 | 9f6e07e: no encoder sum if one site has 20 times the others' weight | Tasks without a quorum count toward that weight. 14 of 14 rounds were withheld, with an AUROC of .82 against .85 | Kept, and [since fixed](encoder-withheld-beside-a-large-site.md) |
 | 91feed3: a rollback journal in SQLite | A commit whose last flush fails is stored but not published, so the replica stops serving | Kept, and [since fixed](sqlite-failed-commit.md) |

@@ -1,6 +1,4 @@
-"""A site that `exclude-absent` has excluded counts toward the quorums only after its next update."""
-
-import pytest
+"""A site that `exclude-absent` has excluded returns, and raises the quorums, only once it can train."""
 
 from mtfed.simulation.cluster import ClusterOptions
 from tests.cluster.declining_sites import get_marker_path
@@ -8,7 +6,6 @@ from tests.coordinator.clusters import apply_settings, train_until
 from tests.site.federation import wait_until
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a registration raises the quorums")
 async def test_sites_that_decline_every_round_do_not_undo_their_exclusion(start_cluster):
     options = ClusterOptions(site_modules=["tests.cluster.declining_sites"])
     cluster = await start_cluster(
@@ -30,11 +27,11 @@ async def test_sites_that_decline_every_round_do_not_undo_their_exclusion(start_
     assert await cluster.admin.exclude_absent_sites() == tuple(site.name for site in failing_sites)
     await wait_until(lambda: cluster.latest_version == 3, timeout_seconds=90)
 
-    replica = cluster.replicas["replica-1"]
-    await replica.kill()
-    await replica.start()
+    for process in (cluster.replicas["replica-1"], failing_sites[0]):
+        await process.kill()
+        await process.start()
     await train_until(cluster, 4)
-    assert (await cluster.admin.get_manifest(4)).quorums.encoder < full_quorum
+    assert (await cluster.admin.get_manifest(4)).encoder_quorum < full_quorum
 
     for path in markers:
         path.unlink()
@@ -42,6 +39,6 @@ async def test_sites_that_decline_every_round_do_not_undo_their_exclusion(start_
 
     async def has_full_quorum():
         manifest = await cluster.admin.get_manifest(cluster.latest_version)
-        return (len(manifest.receipts), manifest.quorums.encoder) == (7, full_quorum)
+        return (len(manifest.receipts), manifest.encoder_quorum) == (7, full_quorum)
 
     await wait_until(has_full_quorum)

@@ -15,7 +15,7 @@ from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.endpoint import Empty, Endpoint
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.evolution import CapabilityBits
-from mtfed.protocol.learning import TaskSettings
+from mtfed.protocol.learning import TaskSettings, TrainingSettings
 from mtfed.protocol.manifest import VersionRecord
 from mtfed.protocol.masking import Envelope, KeyOffer, MaskingTerms, NoiseScope
 from mtfed.protocol.rounds import Assignment, Receipt
@@ -181,6 +181,8 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     tasks_hash: Digest | None = None
     """As in `PollResponse`."""
     is_suspended: bool = False
+    trial_training: TrainingSettings | None = None
+    """Set for a caller that `admin exclude-absent` has excluded. It trains locally before it registers."""
 
 
 class RegisterTasksRequest(Struct, frozen=True, kw_only=True):

@@ -29,6 +29,7 @@ from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.compute import run_computation
 from mtfed.site.privacy_ledger import LedgerFile, reconcile_ledger
 from mtfed.site.rounds.calibration import CalibrationMonitor
+from mtfed.site.rounds.exclusion import ExclusionGuard
 from mtfed.site.rounds.participation import Participation
 from mtfed.site.rounds.permission import MaskingGuard, check_policy_is_current
 from mtfed.site.rounds.progress import PhaseTracker
@@ -79,6 +80,7 @@ class _SiteLoop:
         self._participation = Participation(
             state, client, self._store, self._recorder, progress, self._ledger_file
         )
+        self._exclusion_guard = ExclusionGuard(state, client, self._store, progress)
         self._epoch = 0
         self._handled_round = 0
         self._registration = RegisterTasksRequest(label_counts={})
@@ -267,6 +269,8 @@ class _SiteLoop:
                     federation.get_latest_definition(), federation.tasks, retries_failure=is_retry_due
                 )
             )
+            if not self._registration.label_counts:
+                await self._exclusion_guard.check_return(trainer, self._participation.last_decline)
             self._trainer_failure = None
         except DeclineError as error:
             self._trainer_failure, now = error, time.monotonic()

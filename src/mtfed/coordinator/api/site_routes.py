@@ -152,6 +152,11 @@ class SiteRoutes:
         await self._synchronize_view(site)
         specification = await self._history.get_specification(self._view.round.latest.version)
         record = self._view.get_current_site(site.site_id)
+        # A site that withdraws its tasks itself gives reasons.
+        is_excluded = not record.label_counts and bool(
+            record.withdrawal_times.keys()
+            & self._view.settings.settings.tasks.keys() - record.excluded_tasks.keys()
+        )
         return site_api.FederationResponse(
             epoch=self._view.federation.epoch,
             definition=self._history.definition,
@@ -159,6 +164,7 @@ class SiteRoutes:
             tasks=self._view.settings.settings.tasks,
             tasks_hash=hash_bytes(encode(self._view.settings.settings.tasks)),
             is_suspended=record.is_suspended,
+            trial_training=self._view.settings.settings.training if is_excluded else None,
             label_counts=record.label_counts,
             excluded_tasks=record.excluded_tasks,
             masked_only_tasks=record.masked_only_tasks,

@@ -1,22 +1,19 @@
 """`mtfed site dry-run`: trains one round locally, and shows what would be sent without sending it."""
 
 import asyncio
-from dataclasses import replace
 from pathlib import Path
 
-from mtfed.aggregation.aggregate import create_genesis_manifest
-from mtfed.aggregation.planning import create_assignment, plan_round
 from mtfed.aggregation.terms import describe_scalars
-from mtfed.codec import Model, create_initial_model
 from mtfed.protocol.base import Struct, decode
-from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
+from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import ExclusionReason
 from mtfed.site.client import connect_site
-from mtfed.site.rounds.training import SiteTrainer, load_permitted_data
+from mtfed.site.rounds.training import load_permitted_data
+from mtfed.site.rounds.trial import train_local_round
 from mtfed.site.state import SiteState
 
 
@@ -56,23 +53,9 @@ def _create_update(
     configuration = state.read_configuration()
     site_id = state.read_identity().site_id
     data = load_permitted_data(state, configuration, definition, tasks)
-    # The preview has no masks, so that it can be read, but it has the tasks of a masked round.
-    admission = replace(data.admission, masked_only_tasks={})
-    trainer = SiteTrainer(configuration, definition, replace(data, admission=admission))
-    data.check_has_task()
-    base, settings = _create_model(definition), Settings(tasks=tasks)
-    plan = plan_round(
-        definition=definition,
-        epoch=1,
-        round_number=1,
-        base=create_genesis_manifest(definition, settings=settings, model=base),
-        settings=settings,
-        label_counts={site_id: data.label_counts},
-        previous_quorums=None,
+    result, payload = train_local_round(
+        configuration, definition, data, Settings(tasks=tasks), site_id=site_id
     )
-    assignment = create_assignment(plan, site_id, seconds_remaining=0)
-    result = trainer.run_round(base, assignment)
-    payload = trainer.encode_result(assignment, result, site_id=site_id)
     segments = decode(payload, Update).segments
     preview = DryRun(
         site_id=site_id,
@@ -87,15 +70,3 @@ def _create_update(
         },
     )
     return preview, payload
-
-
-def _create_model(definition: Definition) -> Model:
-    """Return initial parameters without a download. The policy must have admitted the encoder."""
-    if definition.encoder in BUILTIN_ENCODERS:
-        return create_initial_model(definition.layout, definition.seed)
-    from mtfed.model.definition import create_initial_snapshot  # Imports PyTorch.
-    from mtfed.model.encoders.encoder import Encoder
-
-    return create_initial_snapshot(
-        Encoder(definition.encoder, len(definition.features), seed=definition.seed)
-    )

@@ -62,6 +62,8 @@ class Participation:
         self._store = store
         self._recorder = recorder
         self._progress = progress
+        self.last_decline: DeclineError | None = None
+        """The answer to the last assignment, if the site declined it."""
 
     async def resume_upload(self, epoch: int) -> int:
         """Finish the upload that a crash or an error interrupted. Return its round number, or 0."""
@@ -81,6 +83,7 @@ class Participation:
 
         Return False if the policy has changed meanwhile, so that the round needs another answer.
         """
+        self.last_decline = None
         self._progress.closed_round = assignment.round_number - 1
         reach_failpoint(Failpoint.SITE_ASSIGNED, assignment.round_number)
         try:
@@ -90,6 +93,7 @@ class Participation:
             return True
 
     async def decline_round(self, epoch: int, round_number: int, error: DeclineError) -> None:
+        self.last_decline = type(error)(error.reason, str(error))  # A traceback would retain the tensors.
         self._recorder.record_round(epoch, round_number, "declined", f"{error.reason}: {error}")
         try:
             await self._client.call_endpoint(

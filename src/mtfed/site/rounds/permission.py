@@ -14,6 +14,10 @@ from mtfed.site.state import SiteState
 from mtfed.storage.files import write_atomically
 
 
+class UnmaskedRoundError(DeclineError):
+    """The round has no masks, and the operator has not consented to that."""
+
+
 def check_policy_is_current(state: SiteState, policy: Policy) -> None:
     """Raise `DeclineError` unless site.toml still has the `policy` under which a message was made."""
     with translate_errors(DeclineReason.POLICY):
@@ -45,7 +49,7 @@ class MaskingGuard:
                 self._has_seen_masks = await asyncio.to_thread(self._find_masks_in_log)
             self._has_read_log = True
         if self._has_seen_masks:
-            raise DeclineError(
+            raise UnmaskedRoundError(
                 DeclineReason.POLICY,
                 "the round has no masks, although earlier rounds had them. To let the coordinator read this "
                 "site's updates, set allows_unmasked_updates = true under [policy] in site.toml",
