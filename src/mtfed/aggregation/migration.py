@@ -11,6 +11,7 @@ from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.errors import FormatError
 from mtfed.protocol.learning import Cycle, CycleReason
 from mtfed.protocol.manifest import HeadRecord, Manifest, SpecificationReference
+from mtfed.protocol.validation import ValidationSummary
 
 
 def migrate_version(
@@ -54,7 +55,10 @@ def migrate_version(
         updates=(),
         answers=UNSET,
         heads={
-            task: _create_head_record(head, is_kept=task in model.heads)
+            task: replace(
+                _create_head_record(head, is_kept=task in model.heads),
+                parent_validation=_find_final_summary(parent_manifest, task),
+            )
             for task, head in parent_manifest.heads.items()
         },
         learning_state=learning_state,
@@ -75,6 +79,13 @@ def _start_cycle(specification: ModelSpecification, parent: Manifest, *, has_hea
         retraining_count=previous.retraining_count if previous else UNSET,
         head_lags={},
     )
+
+
+def _find_final_summary(manifest: Manifest, task: str) -> ValidationSummary | None:
+    """Return the metrics of the version's own model, which exist only after the end of its cycle."""
+    cycle = manifest.learning_state.cycle
+    state = ((cycle and cycle.validations) or {}).get(task)
+    return state.summary if state else None
 
 
 def _create_head_record(parent: HeadRecord, *, is_kept: bool) -> HeadRecord:
