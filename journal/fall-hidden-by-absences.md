@@ -26,6 +26,9 @@ an alert, before and after the fix, for AUROC / R².
 
 Without a fall, no run named another version than the latest, also when 30% of the sites stayed absent for six rounds at a time.
 
+On PhysioNet 2019 in 48 unequal sites of one ICU type each, trained in one process with the same absences, a fall of R² from .73 to .61 raised the alert in 2 of 2 runs, and in none before.
+The ten other pairs of a run and a task raised none. Twice an earlier version was the best, and both times its true R² was .09 higher.
+
 **Cost.** Two equally large groups of sites that alternate, and whose scores differ systematically, can now look like a fall.
 
 **Tests.** The fall of a tenth, and the last three tests of `tests/aggregation/test_ranking.py`.
