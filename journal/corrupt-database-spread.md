@@ -30,7 +30,8 @@ Records of 0.3.1 are written again with checksums at the first start, after the 
 
 **Cost.** 12 bytes a record. With a year's 105,120 records of 450 bytes, in one run on a loaded machine: 0.9 s for the walk at each start, 3.7 s for the leader's
 checksums before a copy, and 33 s for the first start after the upgrade. If two databases differ, both match their checksums and the third member is far behind, the cluster
-halts for the operator. A cold start waits for a full disk if the third member is far behind. The cluster also halts, without a loss, if a bit flips in a *running* leader and a paused member gets its snapshot before the next comparison. That part is **open**, with an expected failure as its test: etcd
-sends the snapshot as soon as the link returns, and the supervisor is not on that path.
+halts for the operator.
 
-**Tests.** `tests/storage/test_corrupt_database.py`, whose cases all fail on 0.3.1, and `test_no_number_of_failures_...` in `tests/storage/test_decisions.py`.
+**Tests.** `tests/storage/test_corrupt_database.py`, and `test_no_number_of_failures_...` in `tests/storage/test_decisions.py`.
+
+A running leader can still send its database to a member that reconnects. [That copy](copied-corrupt-database.md) has its own defences.

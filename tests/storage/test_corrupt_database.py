@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import shutil
 
 import pytest
 
@@ -9,7 +10,7 @@ from mtfed.protocol.errors import FormatError, UnavailableError
 from mtfed.storage.checksums import add_checksum
 from mtfed.storage.etcd.gateway import Message
 from tests.storage.cluster import retry_until_available
-from tests.storage.corruption import get_database, overwrite_bytes, replace_database_bytes
+from tests.storage.corruption import get_database, overwrite_bytes, replace_database_bytes, tear_log
 
 KEY, VALUE, ALTERED_VALUE = "record", b"the stored value", b"the stored valuf"
 
@@ -118,24 +119,97 @@ async def test_a_bit_that_flips_in_a_running_leader_is_neither_read_nor_copied(c
     assert not wiped.disk.etcd_directory.exists()
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,  # The periodic comparison can come first.
-    reason="etcd sends its snapshot to a reconnected member without asking the supervisor",
-)
-async def test_a_member_that_reconnects_does_not_copy_a_running_corrupt_leader(cluster):
+async def send_snapshot(cluster, corrupt_database):
+    """Reconnect a far lagging member just after the leader's database has turned corrupt.
+
+    Return the leader, the intact follower, and that member.
+    """
     isolated = await cluster.find_follower()
     others = [replica for replica in cluster.replicas if replica is not isolated]
-    database = get_database(isolated.disk.etcd_directory)
     with cluster.isolate_replica(isolated):
         # A running leader keeps 5,000 entries behind its snapshot.
         await asyncio.gather(*(cluster.write_keys(others[0], 130) for _ in range(50)))
         await flush_databases(*others)
         status = await others[0].fetch_status()
-        flip_bit(others[0] if status.leader == status.header.member_id else others[1])
-    await cluster.wait_until(lambda: b"data/6400" in database.read_bytes())
-    is_copied = ALTERED_VALUE in database.read_bytes()
-    assert not is_copied
+        leader, intact = others if status.leader == status.header.member_id else others[::-1]
+        corrupt_database(leader)
+    await cluster.wait_until(isolated.disk.find_snapshot_index)
+    return leader, intact, isolated
+
+
+async def start_and_verify(cluster, intact):
+    """Start the stopped replicas, and require that all recover without an operator."""
+    for replica in cluster.replicas:
+        if not replica.is_running:
+            replica.start()
+    await cluster.wait_until(
+        lambda: (
+            all(replica.is_ready for replica in cluster.replicas)
+            or "halted: the disks of" in intact.read_log()
+        )
+    )
+    assert all(replica.is_ready for replica in cluster.replicas)
+    await cluster.verify_writes()
+    assert [await read_value(replica) for replica in cluster.replicas] == [VALUE] * 3
+
+
+async def test_a_member_that_reconnects_keeps_no_copy_of_a_running_corrupt_leader(cluster):
+    leader, intact, receiver = await send_snapshot(cluster, flip_bit)
+    await cluster.wait_for_log(receiver, "differs from a peer's, and was deleted")
+    leader.kill()  # It would stop at its next comparison.
+    await start_and_verify(cluster, intact)
+    assert not any(ALTERED_VALUE in replica.disk.database_path.read_bytes() for replica in cluster.replicas)
+
+
+async def test_the_copy_of_a_reconnected_member_does_not_outvote_the_intact_database(cluster):
+    leader, intact, _ = await send_snapshot(cluster, alter_with_valid_checksum)
+    intact.start()  # It is compared with the two others at once.
+    await cluster.wait_until(lambda: intact.is_ready or "no majority confirms either" in intact.read_log())
+    assert await read_value(intact) == VALUE
+    leader.wipe_disk()
+    await start_and_verify(cluster, intact)
+
+
+@pytest.mark.parametrize("is_intact_member_behind", [True, False])
+async def test_one_intact_database_and_a_second_log_restart_the_cluster(cluster, is_intact_member_behind):
+    intact, receiver, wiped = cluster.replicas
+    (intact if is_intact_member_behind else receiver).kill()
+    await cluster.write_keys(wiped)
+    await flush_databases(receiver if is_intact_member_behind else intact)
+    cluster.kill_all()
+    flip_bit(receiver)
+    wiped.wipe_disk()
+    await start_and_verify(cluster, intact)
+
+
+async def test_a_power_loss_that_removes_a_received_database_loses_no_write(cluster):
+    """etcd before 3.5.35 does not flush the rename, so the log can continue from a missing snapshot."""
+    old_path = cluster.replicas[0].paths.root / "old-database"
+    receiver = await cluster.find_follower()
+    shutil.copy(receiver.disk.database_path, old_path)
+    leader, behind, isolated = await send_snapshot(cluster, lambda _: None)
+    assert isolated is receiver
+    await flush_databases(behind)
+    behind.kill()
+    await cluster.write_keys(leader)  # Once the leader's disk is lost, only the receiver's log has these.
+    cluster.kill_all()
+    old_path.replace(receiver.disk.database_path)
+    leader.wipe_disk()
+    await start_and_verify(cluster, behind)
+
+
+async def test_a_full_disk_with_another_database_lets_no_member_copy_the_leader(cluster):
+    absent = cluster.replicas[2]
+    absent.kill()
+    await write_past_a_snapshot(cluster, cluster.replicas[0])
+    corrupt, intact = await stop_leader_last(cluster, cluster.replicas[:2])
+    alter_with_valid_checksum(corrupt)
+    tear_log(intact.disk.etcd_directory)
+    intact.start("--file-size-limit", 1 << 20)
+    corrupt.start()
+    absent.start()
+    await cluster.wait_until(lambda: intact.read_log().count("cold start of") >= 4 or absent.is_ready)
+    assert not any(replica.is_ready for replica in cluster.replicas)
 
 
 @pytest.mark.parametrize("new_cluster", [1], indirect=True)

@@ -12,6 +12,7 @@ from mtfed.storage.etcd.decisions import (
     is_blocking_cold_start,
     is_log_current,
     list_first_members,
+    plan_database_copy,
 )
 from mtfed.storage.etcd.wal import LogState
 
@@ -97,6 +98,60 @@ def test_no_number_of_failures_starts_a_member_that_needs_a_copy_in_place_of_a_w
             replace(item, attempt=replace(item.attempt, failure_count=failure_count)) for item in reports
         ]
         assert list_first_members(reports) == ["a", "b"]
+
+
+def change_attempts(reports, changes):
+    return [
+        replace(report, attempt=replace(report.attempt, **fields))
+        for report, fields in zip(reports, changes, strict=True)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("witness_digests", "expected"),
+    [
+        ({8: b"8"}, ["a", "c"]),
+        ({9: b"9", 10: b"10"}, ["a", "c"]),
+        ({8: b"other"}, ["a", "b"]),
+        ({8: b"8", 9: b"other"}, ["a", "b"]),
+        ({8: b"8", 10: b"10"}, ["a", "b"]),
+        ({}, ["a", "b"]),
+    ],
+)
+def test_a_lagging_member_replaces_a_failing_one_that_confirms_the_database(witness_digests, expected):
+    logs = [
+        replace(create_log(2, 2002), commit_index=2001, snapshot_index=2000),
+        replace(create_log(2, 2001), commit_index=2001),
+        replace(create_log(2, 50), commit_index=50),
+    ]
+    changes = [
+        {"failure_count": 1, "database_digests": ((2, b"2"), (8, b"8"), (9, b"9"))},
+        {"failure_count": 1, "database_digests": tuple(witness_digests.items())},
+        {"database_digests": ((2, b"2"),)},
+    ]
+    for index in range(20):
+        reports = change_attempts(create_agreed_reports(logs, attempt_id=str(index)), changes)
+        assert list_first_members(reports) == expected
+
+
+@pytest.mark.parametrize(
+    ("second_log", "third_log", "expected"),
+    [
+        (create_log(2, 25), create_log(2, 30), "c"),
+        (create_log(2, 20), create_log(2, 19), "b"),
+        (replace(create_log(2, 20), snapshot_index=16), create_log(2, 9), "c"),
+        (create_log(2, 25), replace(create_log(2, 30), snapshot_index=16), None),
+        (create_log(2, 25), replace(create_log(9, 30), cluster_id=1), "b"),
+        (create_log(2, 25), None, "b"),
+        (None, None, None),
+    ],
+)
+def test_a_corrupt_database_is_replaced_only_if_no_entry_is_then_missing(second_log, third_log, expected):
+    changes = [{"applied_index": 15}, *({"log_without_database": log} for log in (second_log, third_log))]
+    reports = change_attempts(create_agreed_reports([create_log(2, 20), None, None]), changes)
+    copy = plan_database_copy(reports)
+    assert (copy and copy.receiver_name) == expected
+    assert plan_database_copy(change_attempts(reports, [{}, {"log": create_log(2, 20)}, {}])) is None
 
 
 def test_no_member_starts_until_all_have_seen_the_same_attempts():

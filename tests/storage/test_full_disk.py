@@ -3,8 +3,6 @@
 import asyncio
 import signal
 
-import pytest
-
 from tests.storage.corruption import tear_log
 from tests.storage.test_corrupt_database import stop_leader_last
 
@@ -46,11 +44,6 @@ async def test_the_cluster_resumes_once_its_disks_have_space(cluster):
     assert not any("coordinator recover" in replica.read_log() for replica in cluster.replicas)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="a copy of an unconfirmed database could outvote the intact one",
-)
 async def test_a_slightly_lagging_member_replaces_a_full_disk_in_a_cold_start(cluster):
     first, second, behind = cluster.replicas
     await asyncio.gather(*(cluster.write_keys(first, 64) for _ in range(30)))
@@ -64,6 +57,9 @@ async def test_a_slightly_lagging_member_replaces_a_full_disk_in_a_cold_start(cl
     behind.start()
     await cluster.wait_until(lambda: follower.read_log().count("cold start of") >= 8 or behind.is_ready)
     assert behind.is_ready
+    await cluster.write_keys(behind)
+    follower.process.send_signal(signal.SIGUSR1)
+    await cluster.verify_writes()
 
 
 async def test_a_halt_ends_when_the_disks_are_readable_again(cluster):

@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequenc
 from typing import NamedTuple
 
 import aiohttp
+from msgspec.structs import replace
 
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.errors import ConfigurationError, FormatError, UnavailableError
@@ -23,9 +24,9 @@ from mtfed.storage.etcd.maintenance import fetch_cluster_version
 from mtfed.storage.etcd.member import RunningMember
 from mtfed.storage.etcd.membership import Membership, check_generation, promote_learner
 from mtfed.storage.etcd.process import EtcdLauncher, describe_cluster, get_member_name
+from mtfed.storage.etcd.repair import DatabaseRepair
 from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.etcd.upgrade import add_missing_checksums
-from mtfed.storage.etcd.wal import LogState
 from mtfed.storage.metadata import MetadataStore, verify_entries
 
 CatchUp = Callable[[MetadataStore], Awaitable[None]]
@@ -80,7 +81,10 @@ class EtcdSupervisor:
         self._failure_count = 0
         self._timeout_count = 0
         self._log_times: dict[str, float] = {}
-        self.routes = [self._exchange.route]
+        self._peer_revisions: set[int] = set()
+        """The revisions of the stopped members' databases, as last reported."""
+        self._repair = DatabaseRepair(self._disk, self._exchange, session)
+        self.routes = [self._exchange.route, self._repair.route]
 
     @contextlib.asynccontextmanager
     async def run(self, catch_up: CatchUp) -> AsyncIterator[MetadataStore]:
@@ -129,7 +133,11 @@ class EtcdSupervisor:
         permission = await self._wait_for_permission()
         if isinstance(permission, PeerReports):
             await self._start_without_quorum(stack, permission.reports)
-        elif attempt.log is not None and await permission.membership.can_restart(attempt.log):
+        elif (
+            attempt.log is not None
+            and attempt.log.last_index >= attempt.applied_index  # Otherwise the log may have been truncated.
+            and await permission.membership.can_restart(attempt.log)
+        ):
             if decisions.needs_database_copy(attempt.log, permission.report.snapshot_index):
                 await self._verify_leader(permission)
             _logger.info("the disk is current: restarting the member")
@@ -158,29 +166,33 @@ class EtcdSupervisor:
     def _create_attempt(self) -> Attempt:
         self._launcher.probe_ports()
         self._disk.reset_token()
-        return Attempt(
+        attempt = Attempt(
             name=self._address.name,
             attempt_id=self._exchange.create_attempt_id(),
-            log=self._read_usable_log(),
+            log=None,
             is_marked_for_bootstrap=self._disk.has_marker(self._disk.bootstrap_marker),
             failure_count=self._failure_count,
         )
+        return attempt if self._has_unusable_data else self._examine_disk(attempt)
 
-    def _read_usable_log(self) -> LogState | None:
+    def _examine_disk(self, attempt: Attempt) -> Attempt:
+        """Return `attempt` with the usable parts of the disk."""
+        log = None
         try:
-            if self._has_unusable_data or (log := self._disk.read_log()) is None:
-                return None
-            _, applied_index, epoch = self._disk.verify_database()
-            if log.last_index < applied_index:
-                raise FormatError(f"the log ends at index {log.last_index}, but {applied_index} was applied")
+            if (log := self._disk.read_log()) is None:
+                return attempt
+            database = self._disk.verify_database(self._peer_revisions)
+            self._disk.verify_snapshot(log, database)
         except FormatError as error:
             self._log_state(f"the disk is corrupt: {error}", logging.WARNING)
-            return None
+            return replace(attempt, log_without_database=log)
+        applied_index, epoch = database.applied_index, database.epoch
         if epoch is not None and epoch < self._configuration.epoch:
             message = f"the disk is of epoch {epoch}, but the replica of epoch {self._configuration.epoch}"
             self._log_state(message, logging.WARNING)
-            return None
-        return log
+            return attempt
+        digests = tuple(database.digests.items())
+        return replace(attempt, log=log, applied_index=applied_index, database_digests=digests)
 
     async def _verify_leader(self, leader: _Leader) -> None:
         """Raise `UnavailableError` unless the leader's database may replace this member's."""
@@ -201,8 +213,15 @@ class EtcdSupervisor:
             check_generation(self._address, addresses[self._address.name].generation)
             if not peers.failures:
                 peers.reports[0] = self._exchange.update_report(view=decisions.compute_view(peers.reports))
+                self._peer_revisions = {
+                    max(dict(item.attempt.database_digests), default=0) for item in peers.reports
+                }
                 if self._address.name in decisions.list_first_members(peers.reports):
                     return peers
+                copy = decisions.plan_database_copy(peers.reports)
+                if copy is not None and copy.receiver_name == self._address.name:
+                    await self._repair.copy_database(copy.source)
+                    raise UnavailableError(f"the corrupt database was replaced by that of {copy.source.name}")
             state = _describe_reports(peers)
             is_halted = state.startswith("halted")
             if is_halted and peers.reports[0].attempt.log is None and time.monotonic() > retry_time:
@@ -301,6 +320,7 @@ class EtcdSupervisor:
     ) -> None:
         if not await asyncio.to_thread(self._disk.renew_token):
             raise UnavailableError("the disk has been exchanged since its log was examined")
+        database_inode = await asyncio.to_thread(self._disk.find_database_inode)
         self._exchange.update_report(role=role)
         self._member = RunningMember(
             await stack.enter_async_context(self._launcher.start(options)),
@@ -308,6 +328,7 @@ class EtcdSupervisor:
             self._exchange,
             self._disk,
             leaderless_timeout_seconds=_LEADERLESS_TIMEOUT_SECONDS * (1 + self._timeout_count),
+            database_inode=database_inode,
         )
         stack.push_async_callback(self._close_member)
 
@@ -338,6 +359,10 @@ def _describe_reports(peers: PeerReports) -> str:
         return "every replica answers: waiting for a leader, or for all members to stop for a cold start"
     if names := decisions.list_first_members(peers.reports):
         return f"waiting for {', '.join(names)} to elect a leader"
+    if copy := decisions.plan_database_copy(peers.reports):
+        return (
+            f"waiting for {copy.receiver_name} to replace its corrupt database by that of {copy.source.name}"
+        )
     usable_logs = decisions.select_usable_logs(peers.reports)
     names = sorted({report.attempt.name for report in peers.reports} - usable_logs.keys())
     return (

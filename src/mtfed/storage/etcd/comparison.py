@@ -42,13 +42,20 @@ class Comparison:
         return self.equal_count >= get_majority(self.replica_count)
 
     @property
+    def is_confirmed_by_peers(self) -> bool:
+        """Whether a majority is equal without the member itself, which is no witness if it is a copy."""
+        return self.equal_count > get_majority(self.replica_count)
+
+    @property
     def is_outvoted(self) -> bool:
         """A majority includes an intact disk, so the member's own is faulty."""
         return self.different_count >= get_majority(self.replica_count)
 
 
-async def compare_databases(gateway: Gateway, peers: Sequence[Gateway]) -> Comparison:
-    """Compare the member at `gateway` with all others, until that is decided or none is left."""
+async def compare_databases(
+    gateway: Gateway, peers: Sequence[Gateway], *, waits_for_all: bool = False
+) -> Comparison:
+    """Compare the member at `gateway` with all others. Stop once that is decided, unless `waits_for_all`."""
     revision = await _read_revision(gateway)
     own_hash = await _fetch_hash(gateway, revision)
     comparison = Comparison(len(peers) + 1)
@@ -58,7 +65,7 @@ async def compare_databases(gateway: Gateway, peers: Sequence[Gateway]) -> Compa
             result = await task
             comparison.equal_count += result is _Result.EQUAL
             comparison.different_count += result is _Result.DIFFERENT
-            if comparison.is_confirmed or comparison.is_outvoted:
+            if comparison.is_outvoted or (comparison.is_confirmed and not waits_for_all):
                 break
     finally:
         await cancel_tasks(tasks)

@@ -7,10 +7,11 @@ import mmap
 import os
 import re
 import struct
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
+import blake3
 import msgspec
 from google.protobuf.message import DecodeError
 
@@ -28,6 +29,7 @@ _BUCKET_HEADER = struct.Struct("=Q8x")  # Root page, or 0 if the bucket's only p
 _REVISION = struct.Struct(">Q9x")  # A deletion has one more byte.
 _BRANCH_FLAG, _LEAF_FLAG = 1, 2
 _MAXIMUM_DEPTH = 32
+_DIGEST_SIZE = 16
 _FNV_OFFSET, _FNV_PRIME = 0xCBF29CE484222325, 0x100000001B3
 _MEMBER_ID = re.compile(rb"[0-9a-f]{1,16}")
 
@@ -38,18 +40,22 @@ class DatabaseState(NamedTuple):
     term: int = 0
     """The term of the last applied entry."""
     applied_index: int = 0
-    """The index of that entry. etcd flushes an entry to the log before it applies it."""
+    """The index of that entry. After a crash it can be past the end of an intact log."""
     epoch: int | None = None
     """None until the store is seeded."""
+    digests: Mapping[int, bytes] = {}
+    """By revision, a hash of all keys and values at that revision. The highest is the database's own."""
 
 
 class _Member(msgspec.Struct):
     id: int
 
 
-def verify_database(etcd_directory: Path) -> DatabaseState:
-    """Check the tree and every record, or raise `FormatError`. etcd itself handles a missing database."""
-    path = etcd_directory / "member" / "snap" / "db"
+def verify_database(path: Path, digest_revisions: Collection[int] = ()) -> DatabaseState:
+    """Check the tree and every record, or raise `FormatError`. A missing database has applied nothing.
+
+    The result has a digest for each of `digest_revisions` that is in the database's history.
+    """
     if not path.exists() or path.stat().st_size == 0:
         return DatabaseState()
     try:
@@ -62,11 +68,13 @@ def verify_database(etcd_directory: Path) -> DatabaseState:
                 _REVISION.unpack(meta.get(name, bytes(_REVISION.size)))[0]
                 for name in (b"scheduledCompactRev", b"finishedCompactRev")
             )
-            epoch = _verify_records(tree.iterate_bucket(b"key"), compacted_revision)
+            epoch, digests = _verify_records(
+                tree.iterate_bucket(b"key"), compacted_revision, digest_revisions
+            )
     except (FormatError, CorruptRecordError, DecodeError, msgspec.DecodeError, struct.error) as error:
         raise FormatError(f"invalid database {path}: {error}") from error
     term, applied_index = (int.from_bytes(meta.get(name, b"")) for name in (b"term", b"consistent_index"))
-    return DatabaseState(term=term, applied_index=applied_index, epoch=epoch)
+    return DatabaseState(term=term, applied_index=applied_index, epoch=epoch, digests=digests)
 
 
 def _verify_members(tree: "_Tree") -> None:
@@ -77,30 +85,41 @@ def _verify_members(tree: "_Tree") -> None:
         _require(_MEMBER_ID.fullmatch(key) is not None, f"{key!r} is not a member ID")
 
 
-def _verify_records(items: _Items, compacted_revision: int) -> int | None:
-    """Return the epoch. Above `compacted_revision` no revision is missing, and every deletion has a key."""
-    keys: set[bytes] = set()
+def _verify_records(
+    items: _Items, compacted_revision: int, digest_revisions: Collection[int]
+) -> tuple[int | None, dict[int, bytes]]:
+    """Return the epoch and the digests.
+
+    Above `compacted_revision` no revision is missing, and every deletion has a key.
+    """
+    record_hashes: dict[bytes, int] = {}
+    digest = 0  # The XOR of `record_hashes`, which does not depend on the compacted history.
+    digests = {}
     last_revision = max(compacted_revision, 1)
     requires_checksum = False
     federation = None
     for revision_bytes, data in items:
         (revision,) = _REVISION.unpack_from(revision_bytes)
         _require(revision <= last_revision + 1, f"revision {last_revision + 1} is missing")
+        if revision > last_revision and last_revision in digest_revisions:
+            digests[last_revision] = digest.to_bytes(_DIGEST_SIZE)
         last_revision = max(last_revision, revision)
         record = wal_messages.KeyValue.FromString(data)
+        is_known = record.key in record_hashes or revision <= compacted_revision
+        digest ^= record_hashes.pop(record.key, 0)
         if len(revision_bytes) > _REVISION.size:
-            is_known = record.key in keys or revision <= compacted_revision
             _require(is_known, f"revision {revision} deletes an unknown key")
-            keys.discard(record.key)
             continue
         _require(record.mod_revision == revision, f"revision {revision} has the record of another")
         value = verify_checksum(record.key, record.value)
         _require(has_checksum(record.value) or not requires_checksum, f"revision {revision} has no checksum")
         requires_checksum = has_checksum(record.value)
-        keys.add(record.key)
+        record_hashes[record.key] = int.from_bytes(blake3.blake3(data).digest(_DIGEST_SIZE))
+        digest ^= record_hashes[record.key]
         if record.key == FEDERATION_KEY.encode():
             federation = value
-    return None if federation is None else decode(federation, FederationRecord).epoch
+    digests[last_revision] = digest.to_bytes(_DIGEST_SIZE)
+    return None if federation is None else decode(federation, FederationRecord).epoch, digests
 
 
 def _require(condition: bool, message: str) -> None:

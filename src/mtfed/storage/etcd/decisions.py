@@ -7,6 +7,7 @@ corrupt) disk at one time. A disk is faulty until its replica has rejoined.
 import collections
 import enum
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from mtfed.protocol.base import Digest, Name, Struct, encode, hash_bytes
 from mtfed.protocol.cluster import get_majority
@@ -33,6 +34,12 @@ class Attempt(Struct, frozen=True, kw_only=True):
     is_marked_for_bootstrap: bool
     failure_count: int
     """The consecutive earlier attempts that failed before the member had caught up."""
+    applied_index: int = 0
+    """That of the database, if there is a `log`."""
+    database_digests: tuple[tuple[int, bytes], ...] = ()
+    """`DatabaseState.digests`, at its own revision and those of the peers' earlier attempts."""
+    log_without_database: LogState | None = None
+    """The log of a disk whose only known fault is a corrupt database. `log` is then None."""
 
     @property
     def is_unused(self) -> bool:
@@ -46,6 +53,13 @@ class ReplicaReport(Struct, frozen=True, kw_only=True):
     """The hash of all replicas' attempts, as last seen while this member was stopped."""
     snapshot_index: int = 0
     """The current `LogState.snapshot_index` of a running member."""
+    has_unconfirmed_copy: bool = False
+    """Whether the running member has received a database that no majority of the others has confirmed."""
+
+
+class DatabaseCopy(NamedTuple):
+    source: Attempt
+    receiver_name: str
 
 
 def compute_view(reports: Sequence[ReplicaReport]) -> Digest:
@@ -102,21 +116,65 @@ def _choose_cold_start(reports: Sequence[ReplicaReport]) -> list[str]:
     logs = select_usable_logs(reports)
     if len(logs) < majority:
         return []
+    attempts = {report.attempt.name: report.attempt for report in reports}
     names = sorted(logs, key=lambda name: (logs[name].position, name), reverse=True)
     if any(report.attempt.failure_count for report in reports):
         # A disk may be full, or the logs may end in different memberships: try another subset.
         view = compute_view(reports)
         names.sort(key=lambda name: hash_bytes(encode([view, name])))
     newest_name = max(names, key=lambda name: logs[name].position)
-    # The leader's database is still unconfirmed, so a member that may need a copy of it is the last resort,
-    # however often the others fail. The newest of those logs is the least likely to need one.
     lagging_names = [
         name for name in names if needs_database_copy(logs[name], logs[newest_name].snapshot_index)
     ]
-    lagging_names.sort(key=lambda name: logs[name].position, reverse=True)
-    names = [name for name in names if name not in lagging_names] + lagging_names
+    witnesses = [attempts[name] for name in names if name not in lagging_names]
+    candidates = [attempts[name] for name in names if logs[name].position == logs[newest_name].position]
+    if lagging_names and all(_count_equal_databases(item, witnesses) >= majority for item in candidates):
+        names.sort(key=lambda name: attempts[name].failure_count)
+    else:
+        # A member that may need a copy of an unconfirmed database is the last resort, however often the
+        # others fail. The newest of those logs is the least likely to need one.
+        lagging_names.sort(key=lambda name: logs[name].position, reverse=True)
+        names = [name for name in names if name not in lagging_names] + lagging_names
     highest_term_name = max(names, key=lambda name: logs[name].current_term)
     return list(dict.fromkeys([newest_name, highest_term_name, *names]))[:majority]
+
+
+def _count_equal_databases(attempt: Attempt, witnesses: Sequence[Attempt]) -> int:
+    """Count the `witnesses` whose database equals that of `attempt`, at the lower of the two revisions."""
+    own = dict(attempt.database_digests)
+    count = 0
+    for other in (dict(witness.database_digests) for witness in witnesses):
+        revision = min(max(own, default=0), max(other, default=0))
+        count += revision in own and own[revision] == other.get(revision)
+    return count
+
+
+def plan_database_copy(reports: Sequence[ReplicaReport]) -> DatabaseCopy | None:
+    """Choose a corrupt database to replace, if the `reports` of all replicas allow no cold start without it.
+
+    etcd can send one corrupt database to every member that is far behind, so they can be a majority although
+    only one disk is faulty. An intact database and the receiver's own log restore all that the receiver had.
+    """
+    logs = select_usable_logs(reports)
+    if not logs or not is_view_agreed(reports) or list_first_members(reports):
+        return None
+    attempts = sorted((report.attempt for report in reports), key=lambda attempt: attempt.name)
+    newest_log = max(logs.values(), key=lambda log: log.position)
+    receivers = {
+        attempt.name: log
+        for attempt in attempts
+        if (log := attempt.log_without_database) and log.cluster_id == newest_log.cluster_id
+    }
+    if len(logs) + len(receivers) < get_majority(len(reports)):
+        return None
+    newest_position = max(log.position for log in receivers.values())
+    for name, log in receivers.items():
+        # Any of the disks may be the faulty one, so no log that is left out may be newer than all others.
+        if max(log.position, newest_log.position) >= newest_position:
+            for source in attempts:
+                if source.name in logs and max(log.snapshot_index, 1) <= source.applied_index:
+                    return DatabaseCopy(source, name)
+    return None
 
 
 def is_blocking_cold_start(own_report: ReplicaReport, reports: Sequence[ReplicaReport]) -> bool:

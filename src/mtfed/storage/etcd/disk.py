@@ -4,7 +4,7 @@ import contextlib
 import os
 import secrets
 import shutil
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from mtfed.protocol.cluster import ReplicaPaths
@@ -28,12 +28,15 @@ class MemberDisk:
     def __init__(self, paths: ReplicaPaths) -> None:
         self._directory = paths.metadata_directory
         self.etcd_directory = self._directory / "etcd"
+        self.database_path = self.etcd_directory / "member" / "snap" / "db"
         self.bootstrap_marker = self._directory / "bootstrap"
         """Exists from `mtfed init` until the member first belongs to a quorum."""
         self.rejoin_marker = self._directory / "rejoining"
         """Exists from the decision to discard etcd's data until the new member is a voter."""
         self.fence_marker = self._directory / "fenced"
         """Exists once this directory has run as a copy of a running replica."""
+        self.copy_marker = self._directory / "unconfirmed-copy"
+        """Exists from a voter's receipt of the leader's database until that is confirmed or deleted."""
         self._token_path = self._directory / "token"
         self._token: bytes | None = None
 
@@ -42,10 +45,39 @@ class MemberDisk:
         with self._translate_read_errors():
             return None if self.rejoin_marker.exists() else read_log_state(self.etcd_directory)
 
-    def verify_database(self) -> DatabaseState:
+    def verify_database(self, digest_revisions: Collection[int] = ()) -> DatabaseState:
         """Raise `FormatError` if the stopped member's database is corrupt."""
         with self._translate_read_errors():
-            return verify_database(self.etcd_directory)
+            return verify_database(self.database_path, digest_revisions)
+
+    def verify_snapshot(self, log: LogState, database: DatabaseState) -> None:
+        """Raise `FormatError` if `log` continues from a snapshot whose database is missing.
+
+        etcd before 3.5.35 does not flush the directory entry of a database that it has received.
+        """
+        received_path = self.database_path.with_name(f"{log.snapshot_index:016x}.snap.db")
+        with self._translate_read_errors():
+            if database.applied_index < log.snapshot_index <= log.commit_index and not received_path.exists():
+                raise FormatError(f"the database of the snapshot at index {log.snapshot_index} is missing")
+
+    def find_database_inode(self) -> int | None:
+        """It changes when etcd replaces the database by one that it has received."""
+        with contextlib.suppress(OSError):
+            return self.database_path.stat().st_ino
+        return None
+
+    def mark_copy(self) -> None:
+        write_atomically(self.copy_marker, _MARKER_CONTENTS)
+
+    def unmark_copy(self) -> None:
+        with translate_write_errors(self.copy_marker):
+            self.copy_marker.unlink(missing_ok=True)
+
+    def delete_database(self) -> None:
+        with translate_write_errors(self.database_path):
+            self.database_path.unlink(missing_ok=True)
+            synchronize_path(self.database_path.parent)
+        self.unmark_copy()
 
     def find_snapshot_index(self) -> int:
         try:
@@ -98,9 +130,11 @@ class MemberDisk:
             if self.etcd_directory.exists():
                 shutil.rmtree(self.etcd_directory)
                 synchronize_path(self._directory)
+        self.unmark_copy()
 
     def remove_markers(self) -> None:
         with translate_write_errors(self._directory):
+            synchronize_path(self.database_path.parent)  # It has a learner's received snapshot.
             self.bootstrap_marker.unlink(missing_ok=True)
             self.rejoin_marker.unlink(missing_ok=True)
             # etcd flushes its files, but not the entries of the directories that it created.

@@ -25,8 +25,8 @@ _TIMEOUT_SECONDS = 3.0
 
 
 class PeerState(Struct, frozen=True, kw_only=True):
-    format_version: Literal[2] = 2
-    """Release 0.3.1 has version 1, and cannot read records with checksums."""
+    format_version: Literal[3] = 3
+    """Version 1 cannot read records with checksums, and version 2 chooses other members for a cold start."""
     federation_id: str
     epoch: PositiveCount
     name: Name
@@ -116,6 +116,11 @@ class ReportExchange:
         assert self._report is not None
         self._report = replace(self._report, **changes)
         return self._report
+
+    def is_stopped_in(self, attempt_id: str) -> bool:
+        """Whether the member has not run since the attempt `attempt_id` began."""
+        report = self._report
+        return report is not None and (report.attempt.attempt_id, report.role) == (attempt_id, Role.STOPPED)
 
     async def collect_reports(self) -> PeerReports:
         addresses = self._list_peer_addresses()

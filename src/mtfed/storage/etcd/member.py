@@ -7,7 +7,7 @@ import time
 from collections.abc import Coroutine
 from typing import Any
 
-from mtfed.protocol.errors import UnavailableError
+from mtfed.protocol.errors import StorageError, UnavailableError
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.storage.etcd.comparison import Comparison, compare_databases
 from mtfed.storage.etcd.decisions import Role, is_blocking_cold_start
@@ -27,6 +27,7 @@ _DISK_INTERVAL_SECONDS = 1.0
 _COMPARISON_INTERVAL_SECONDS = 60.0
 _DISPUTE_INTERVAL_SECONDS = 3.0
 _DISPUTE_COUNT_LIMIT = 3
+_COPY_INTERVAL_SECONDS = 10.0
 
 
 class RunningMember:
@@ -40,7 +41,9 @@ class RunningMember:
         disk: MemberDisk,
         *,
         leaderless_timeout_seconds: float,
+        database_inode: int | None,
     ) -> None:
+        """`database_inode` is that from before the start of `process`, or None if it had no database."""
         self._process = process
         self._gateway = gateway
         self._exchange = exchange
@@ -56,6 +59,7 @@ class RunningMember:
             asyncio.create_task(self._watch_exit()),
             asyncio.create_task(self._watch_leader(leaderless_timeout_seconds)),
             asyncio.create_task(self._watch_contents()),
+            asyncio.create_task(self._watch_copies(database_inode)),
             asyncio.create_task(self._watch_identity()),
             asyncio.create_task(self._watch_disk()),
         ]
@@ -91,10 +95,12 @@ class RunningMember:
                 return await self._refresh_status()
             await asyncio.sleep(_STATUS_POLL_SECONDS)
 
-    async def compare_contents(self) -> Comparison:
+    async def compare_contents(self, *, waits_for_all: bool = False) -> Comparison:
         """Compare the database with the peers'. Fail the member and raise if it is shown to be corrupt."""
-        comparison = await compare_databases(self._gateway, self._exchange.list_peer_gateways())
-        if comparison.is_outvoted:
+        comparison = await compare_databases(
+            self._gateway, self._exchange.list_peer_gateways(), waits_for_all=waits_for_all
+        )
+        if comparison.is_outvoted and not await self._may_be_outvoted_by_copy():
             self._is_outvoted = True
             error = UnavailableError("it differs from that of a majority")
             self._report_corruption(error)
@@ -102,6 +108,14 @@ class RunningMember:
         if comparison.different_count:
             await verify_entries(self.store)
         return comparison
+
+    async def _may_be_outvoted_by_copy(self) -> bool:
+        await asyncio.sleep(2 * _DISK_INTERVAL_SECONDS)  # Until then a peer may not have noticed its copy.
+        reports = (await self._exchange.collect_reports()).reports[1:]
+        if any(report.has_unconfirmed_copy for report in reports):
+            return True
+        # A peer that has deleted its copy meanwhile is no longer counted.
+        return not (await compare_databases(self._gateway, self._exchange.list_peer_gateways())).is_outvoted
 
     def _report_corruption(self, error: UnavailableError) -> None:
         if not self._corruption.done():
@@ -125,10 +139,43 @@ class RunningMember:
         while dispute_count < _DISPUTE_COUNT_LIMIT:
             await asyncio.sleep(_DISPUTE_INTERVAL_SECONDS if dispute_count else _COMPARISON_INTERVAL_SECONDS)
             with contextlib.suppress(UnavailableError):
-                comparison = await self.compare_contents()
+                # A copy of a corrupt database confirms it, so the remaining peer must be heard too.
+                comparison = await self.compare_contents(waits_for_all=True)
                 is_disputed = comparison.different_count > 0 and not comparison.is_confirmed
                 dispute_count = dispute_count + 1 if is_disputed else 0
         return "the member's database differs from a peer's, and no majority confirms either"
+
+    async def _watch_copies(self, inode: int | None) -> str:
+        """etcd sends its database to a voter that is far behind, without asking either supervisor.
+
+        Such a copy must not decide a dispute about its source. A learner's source was confirmed beforehand.
+        """
+        is_copy = await asyncio.to_thread(self._disk.has_marker, self._disk.copy_marker)
+        while True:
+            self._exchange.update_report(has_unconfirmed_copy=is_copy)
+            if is_copy:
+                if not await self._confirm_copy():
+                    return "the database that the member has received differs from a peer's, and was deleted"
+                self._exchange.update_report(has_unconfirmed_copy=False)
+            await asyncio.sleep(_DISK_INTERVAL_SECONDS)
+            previous_inode, inode = inode, await asyncio.to_thread(self._disk.find_database_inode) or inode
+            is_copy = previous_inode not in (None, inode)
+
+    async def _confirm_copy(self) -> bool:
+        """Wait until a majority of the others has the same database, or delete it if one has another."""
+        with contextlib.suppress(StorageError):  # A full disk must not prevent the comparison.
+            await asyncio.to_thread(self._disk.mark_copy)
+        while True:
+            with contextlib.suppress(UnavailableError):
+                peers = self._exchange.list_peer_gateways()
+                comparison = await compare_databases(self._gateway, peers, waits_for_all=True)
+                if comparison.is_confirmed_by_peers:
+                    await asyncio.to_thread(self._disk.unmark_copy)
+                    return True
+                if comparison.different_count:
+                    await asyncio.to_thread(self._disk.delete_database)
+                    return False
+            await asyncio.sleep(_COPY_INTERVAL_SECONDS)
 
     async def _watch_leader(self, timeout_seconds: float) -> str:
         deadline = time.monotonic() + timeout_seconds
