@@ -6,18 +6,20 @@ readings, so no rule is right for both. Where a refusal would hit ordinary valid
 | Input | Reading taken | Other reading | What settles it |
 |---|---|---|---|
 | In hourly data, a code has as many events at 00:00 as at 06:00 | Times | Some are dates | A CSV date, or the type DATE |
+| One patient is scored, whose only event of a code is at 00:00 | A date | A time, as other patients may show | `verified` = `times` |
+| A later export has only another result of a stored time | A correction | A second result | Exporting both |
 | A code has only 00:00, beside times of day | Dates | A drug that is due at midnight | `verified` = `times` |
 | All times are UTC, and a code has only 16:00 | A daily event | Dates at +08:00 | `metadata/import.json` |
 | Under a budget, an event in UTC is at 23:00 of the standard offset in summer | A date with daylight saving time | A time of day | Times with their offset, or `verified` = `times` |
-| `DIABETES` never has a time | A history at admission | A discharge diagnosis | Its times |
+| `DIABETES` never has a time, and does not select the positives | A history at admission | A discharge diagnosis | Its times |
 | One diagnosis on 1987-06-05; or many on one day within 5 years of the rest | Real | A placeholder | A listed placeholder date |
 | Code `X` equals a label, under an unrelated name | A perfect predictor | The label | The column's name, or a mapping line |
-| Haemoglobin 7 under a schema of 11 g/dL, without a unit | Anaemic patients | mmol/L | Stated units |
+| Magnesium 1.65 under a schema of 2 mg/dL, without a unit | Lower values | mEq/L | Stated units |
 | Creatinine 7, stated as mg/dL | A dialysis ward, with a warning | mg/L | Nothing but the hospital |
 | A few calciums of 1.2 among 8.5 | Entry errors, clipped | Ionized calcium | Two codes |
 | Labels of 3 times the task's mean | Longer stays | Another unit | `unit.txt` |
 | Half of the schema is absent, and there are other codes | Other tests | Opaque local names | The mapping |
-| A file ends in `13`, in its last column and without a line break | 13 | 139, truncated | A `.gz` file |
+| A file ends in `13`, in its last column and without a line break, and the code has such values | 13 | 139, truncated | A `.gz` file |
 | A code's only result is `None` | An event without a value, as Python writes it | 0 | `no`, `none` or a positive result |
 | A changed value in a file without checksums | The value | Corruption | Page checksums |
 | Labels with a prevalence of 50% | The hospital's | A case-control sample | `site export --shared` |
@@ -27,6 +29,8 @@ These are refused, with both remedies in the message:
 | Input | Readings | Remedy |
 |---|---|---|
 | Creatinine 7 without stated units | A renal ward; mg/L | Stated units, or `verified` |
+| Haemoglobin 7 under a schema of 11 g/dL, without a unit | Anaemic patients; mmol/L | Stated units, or `verified` |
+| A static code selects the positives | An outcome; a perfect predictor | Its times, or `verified` = `times` |
 | Few labels at a fifth of the task's mean | Short stays; another unit | `unit.txt` |
 | 3 subjects share a time 5 years before the rest | A study's start; a placeholder | `verified` = `times` |
 | A file whose only date is `03.04.2024` | 3 April; 4 March | `--date-order`. Remembering an earlier file's order would misread a second source |

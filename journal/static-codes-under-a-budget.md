@@ -14,3 +14,9 @@ noise. `verified` = `times` fixes a code's reading.
 **Test.** `test_a_stray_time_does_not_remove_a_family_of_static_codes`,
 `test_one_subject_does_not_change_the_imported_words_of_the_others`, and the expected failure
 `test_one_subject_does_not_decide_whether_a_code_is_static`.
+
+**A second attempt** fixed `None`. The import keeps its text where it becomes 0, and under a budget it is then always a missing value.
+For a code without a mean that would be an occurrence, so it is refused. Rows that were imported earlier lack the text until they
+are appended again. For static codes, a rule by name kept age, sex, race and height and ignored every other untimed event. It passed
+the expected failure, but removed valid histories, `ICUType` of PhysioNet 2012 and `HospAdmTime` of 2019 from training, although
+`predict` uses them. It was not kept. A fix needs the schema to say which codes are static.

@@ -469,7 +469,6 @@ def test_an_export_that_ends_within_a_row_replaces_nothing(append_rows, director
     assert read_values(directory) == [(subject, 139) for subject in range(20)]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a cut number equals a correction")
 def test_an_export_that_ends_within_its_last_column_replaces_nothing(tmp_path, directory):
     export = "subject_id,time,code,numeric_value\n1,2024-01-01 08:10,SODIUM,139\n"
     for text in (export, export[:-2]):
@@ -511,3 +510,71 @@ def test_new_subjects_also_validate_beside_a_tuning_split(append_rows, directory
     stored = MedsReader(directory).read_splits().sort("subject_id")
     assert stored[:3].equals(splits)
     assert stored[3:].filter(split="tuning").height == pytest.approx(100, abs=30)
+
+
+def test_an_appended_mapping_keeps_the_other_stored_lines(append_rows, directory, tmp_path):
+    path = tmp_path / "mapping.csv"
+    path.write_text("Local Code;code;factor;note\nLAC;LACTATE;0,111;from mg/dL\nOLD;;;\nCREA;CREATININE;2;\n")
+    append_rows("1,,LAC,1000\n1,,OLD,1\n1,,CREA,5\n1,,HR,80,/min", mapping_path=path)
+    path.write_text("local_code,unit,code,factor\nHR,/min,HR,1\nHR,Hz,HR,60\nCREA,,CREATININE,0.2\n")
+    summary = append_rows("2,,HR,1.5,Hz", mapping_path=path)
+    events = MedsReader(directory).read_events().select("code", "numeric_value").rows()
+    assert events == [("LACTATE", 111), ("CREATININE", 1), ("HR", 80), ("HR", 90)]
+    assert "from mg/dL" in (directory / "metadata/code_mapping.csv").read_text()
+    assert "keeps 2 lines" in summary.warnings[0]
+
+    fingerprint = compute_fingerprint(directory)
+    append_rows("2,,HR,1.5,Hz", mapping_path=path)
+    assert compute_fingerprint(directory) == fingerprint
+
+
+def test_a_repeated_mapping_does_not_undo_an_edit(append_rows, directory, tmp_path):
+    path, stored_path = tmp_path / "mapping.csv", directory / "metadata/code_mapping.csv"
+    path.write_text("local_code,code,factor\nCREA,CREATININE,\n")
+    append_rows("1,,CREA,88", mapping_path=path)
+    stored_path.write_text(edited := "local_code,code,factor\nCREA,CREATININE,0.0113\n")
+    with contextlib.suppress(DataError):
+        append_rows("2,,CREA,90", mapping_path=path)
+    assert stored_path.read_text() == edited
+
+
+@pytest.mark.parametrize(
+    ("header", "row", "cut_length"),
+    [
+        ("subject_id,time,code,numeric_value", "{0},2024-01-15 08:10,NA,{0}", 1),
+        ("subject_id,time,K,NA_SERUM", "{0},2024-01-15 08:10,4,{0}", 2),
+        ("subject_id,code,numeric_value,time", "{0},NA,140,2024-01-15 08:10", 6),
+        ("time,code,numeric_value,subject_id", "2024-01-15 08:10,NA,140,{0}", 1),
+    ],
+)
+def test_a_first_export_that_ends_within_its_last_cell_is_refused(
+    tmp_path, directory, header, row, cut_length
+):
+    text, options = "\n".join([header, *map(row.format, range(125, 140))]), ImportOptions(is_wide=True)
+    (path := tmp_path / "events.csv").write_text(text[:-cut_length])
+    with pytest.raises(DataError, match=r"line 16 .* looks truncated"):
+        import_csv([path], directory, options=options)
+    path.write_text(text)
+    assert import_csv([path], directory, options=options).subject_count == 15
+
+
+def test_a_cut_label_replaces_nothing(append_rows, directory):
+    append_rows("1,,K,4", "1,2024-01-01,139")
+    with pytest.raises(DataError, match="ends in '13', but 139 is stored"):
+        append_rows("", "1,2024-01-01,13")
+    for text, label in (("13\n", 13), ("14", 14)):
+        append_rows("", f"1,2024-01-01,{text}")
+        assert read_labels(directory, "regression") == [(1, label)]
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a cut number equals a result in the code's range"
+)
+def test_a_first_export_does_not_store_a_plausible_cut_number(tmp_path, directory):
+    rows = (f"{subject},2024-01-01 08:10,CRP,{10 * subject + 5}" for subject in range(14))
+    (path := tmp_path / "events.csv").write_text(
+        "\n".join(["subject_id,time,code,numeric_value", *rows])[:-1]
+    )
+    with contextlib.suppress(DataError):
+        import_csv([path], directory)
+        assert read_values(directory)[-1] == (13, 135)

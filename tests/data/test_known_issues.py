@@ -16,25 +16,43 @@ def mark_known_issue(reason):
     return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
-@mark_known_issue("an outcome that never has a time equals a static code")
-def test_a_discharge_diagnosis_without_a_time_is_no_feature(tmp_path):
-    events = [(s, None, "X", None) for s in SUBJECTS[1::2]] + [(s, NOW, "Y", None) for s in SUBJECTS]
-    assert not load_features(write_meds(tmp_path, events, LABELS), FEATURES)[:, 0].any()
-
-
-@mark_known_issue("a few dates at 00:00 equal real results in hourly data")
-def test_one_date_among_hourly_results_is_unknown_until_it_ends(tmp_path):
-    events = [(s, subtract_hours(hours), "X", None) for s in SUBJECTS[1:] for hours in range(24)]
-    events += [(0, subtract_hours(12), "X", None), (0, NOW, "Y", None)]
-    assert not load_features(write_meds(tmp_path, events, LABELS), FEATURES)[0, 0].any()
-
-
-@mark_known_issue("haemoglobin in mmol/L without a unit equals anaemic patients in g/dL")
-def test_a_small_factor_without_a_stated_unit_is_refused(tmp_path):
-    values = np.random.default_rng(0).normal(11, 2, len(SUBJECTS)) * 0.62
-    write_meds(tmp_path, [(subject, NOW, "HB", values[subject]) for subject in SUBJECTS], LABELS)
+def load_first_code(directory, events, features=FEATURES):
+    """Return the channels of the first code, or no rows if the data is refused."""
     try:
-        load_features(tmp_path, [FeatureSpec(code="HB", mean=11, std=2, unit="g/dL")])
+        return load_features(write_meds(directory, events, LABELS), features)[:, 0]
     except DataMismatchError:
-        return
-    raise AssertionError("the results in mmol/L were read as g/dL")
+        return np.empty(0)
+
+
+@mark_known_issue("a discharge diagnosis of some positives equals a risk factor")
+def test_a_discharge_diagnosis_of_half_of_the_positives_is_no_feature(tmp_path):
+    events = [(s, None, "X", None) for s in SUBJECTS[1::4]] + [(s, NOW, "Y", None) for s in SUBJECTS]
+    assert not load_first_code(tmp_path, events).any()
+
+
+@mark_known_issue("a date at 00:00 equals a real result in the subject's hourly series")
+def test_a_date_beside_the_subjects_hourly_results_is_unknown_until_it_ends(tmp_path):
+    events = [(s, subtract_hours(hours), "X", 1) for s in SUBJECTS for hours in range(24)]
+    features = [FeatureSpec(code="X", mean=1, std=1)]
+    assert not load_first_code(tmp_path, [*events, (0, subtract_hours(12), "X", 2)], features)[:1, 2].any()
+
+
+@mark_known_issue("only other subjects show whether a code's 00:00 is a date")
+def test_a_result_at_midnight_is_read_equally_alone_and_in_a_cohort(tmp_path):
+    events = [(s, subtract_hours(12 + s % 24), "X", None) for s in SUBJECTS]
+    events += [(0, subtract_hours(hours + 0.3), "Y", None) for hours in range(9)]
+    labels = {"death": create_labels([(0, NOW, True)])}
+    cohort, alone = (
+        load_features(write_meds(tmp_path / name, rows, labels), FEATURES)
+        for name, rows in (("cohort", events), ("alone", [row for row in events if row[0] == 0]))
+    )
+    np.testing.assert_array_equal(cohort, alone)
+
+
+@mark_known_issue("magnesium in mEq/L without a unit equals lower values in mg/dL")
+def test_a_factor_near_1_without_a_stated_unit_is_refused(tmp_path):
+    values = np.random.default_rng(0).normal(2, 0.35, len(SUBJECTS)) * 0.823
+    events = [(subject, NOW, "MG", values[subject]) for subject in SUBJECTS]
+    assert not load_first_code(
+        tmp_path, events, [FeatureSpec(code="MG", mean=2, std=0.35, unit="mg/dL")]
+    ).size

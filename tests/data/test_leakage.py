@@ -534,3 +534,46 @@ def test_few_subjects_do_not_remove_a_code_that_is_named_like_a_task(
 def test_notes_do_not_repeat_the_labels(tmp_path):
     write_state(tmp_path, 20, [f"note {index}" for index in range(40)])
     assert not MedsReader(tmp_path).label_codes
+
+
+@pytest.mark.parametrize("date_count", [1, 9])
+@pytest.mark.parametrize("step_minutes", [60, 37])
+def test_a_few_dates_among_other_subjects_series_are_unknown_until_they_end(
+    tmp_path, step_minutes, date_count
+):
+    times = [subtract_hours(12 - step * step_minutes / 60) for step in range(48)]
+    events = [
+        (subject, time, "X", None)
+        for subject in SUBJECTS[date_count:]
+        for time in times[1:] + times[:1] * (step_minutes == 60)
+    ]
+    events += [(subject, times[0], "X", None) for subject in range(date_count)]
+    assert list_known_subjects(tmp_path, events) == list(SUBJECTS[date_count:])
+    assert MedsReader(tmp_path).read_events().filter(time=times[0]).height == (60 - date_count) * (
+        step_minutes == 60
+    )
+
+
+def test_a_series_that_is_split_at_midnight_has_no_stray_date(tmp_path):
+    events = create_events(
+        [(s, subtract_hours(hours), "X", None) for s in SUBJECTS for hours in range(12 + (s > 0), 99)]
+    )
+    for (day,), part in events.group_by(pl.col("time").dt.day()):
+        write_parquet(tmp_path / f"data/day={day}/0.parquet", part)
+    assert MedsReader(tmp_path).read_events()["time"].sort().equals(events["time"].sort())
+
+
+@pytest.mark.parametrize("text", ["0000-00-00", "0001-01-01", "1753-01-01", "1899-12-30", "1900-01-01"])
+def test_a_birth_on_a_placeholder_date_gives_no_age(tmp_path, text):
+    births = list(enumerate([text, "1902-05-06", "1970-01-01"]))
+    events = [
+        "subject_id,time,code",
+        *(f"{s},{birth},MEDS_BIRTH\n{s},2004-06-01 06:10,Y" for s, birth in births),
+    ]
+    import_texts(
+        tmp_path, events, ["subject_id,prediction_time,label", *(f"{s},2004-06-02,1" for s, _ in births)]
+    )
+    with warnings.catch_warnings(record=True, action="always") as records:
+        features = load_features(tmp_path / "meds", [FeatureSpec(code=code) for code in ("MEDS_BIRTH", "Y")])
+    assert features[:, 0].any(axis=1).tolist() == [False, True, True]
+    assert "placeholder date" in str(records[0].message)

@@ -11,6 +11,7 @@ from mtfed.data.features import LOG_COUNT
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import DataMismatchError
 from tests.data.samples import (
     NOW,
     TASKS,
@@ -140,14 +141,8 @@ def test_one_subject_does_not_decide_whether_a_code_is_static(tmp_path):
         (0.1, "F", "T"),
         (2, "negative", "7"),
         (0.1, "none", "present"),
-        pytest.param(
-            0.1,
-            "None",
-            "present",
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="only other results show that `None` is 0"
-            ),
-        ),
+        (0.1, "None", "present"),
+        (0.1, "NONE", "present"),
     ],
 )
 def test_one_subject_does_not_change_the_imported_words_of_the_others(
@@ -165,3 +160,12 @@ def test_one_subject_does_not_change_the_imported_words_of_the_others(
     np.testing.assert_array_equal(
         load_common_rows("with", [*cells, other_cell]), load_common_rows("without", cells)
     )
+
+
+def test_an_imported_none_is_no_occurrence_under_a_budget(tmp_path):
+    rows = (f"{subject},2024-06-01 08:10,X,{'None' if subject else 'present'}" for subject in SUBJECTS)
+    (path := tmp_path / "events.csv").write_text("\n".join(["subject_id,time,code,numeric_value", *rows]))
+    import_csv([path], tmp_path / "meds")
+    write_parquet(tmp_path / "meds/labels/death/0.parquet", LABELS)
+    with pytest.raises(DataMismatchError, match="export 'no' or 0"):
+        load_site(tmp_path / "meds", ReadPolicy(isolates_subjects=True), FeatureSpec(code="X"))

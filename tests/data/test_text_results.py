@@ -248,3 +248,14 @@ def test_nan_beside_a_word_is_no_number(tmp_path):
     path = write_texts(tmp_path, ["yes", "no"], "X,X,1,") / "data/0.parquet"
     pl.read_parquet(path).with_columns(numeric_value=float("nan")).write_parquet(path)
     assert load_features(tmp_path, [FeatureSpec(code="X", mean=0.5, std=0.5)])[:, 0, 0].tolist() == [1, -1]
+
+
+@pytest.mark.parametrize(
+    ("text", "schema_text"),
+    [("I5023", "I50.23"), ("H40.1131", "H401131"), ("V5861", "V58.61"), ("5A1945Z", "5A1945Z")],
+)
+def test_a_diagnosis_with_four_digits_is_no_identifier(tmp_path, text, schema_text):
+    directory = import_results(tmp_path, [text, "I10"], "X,DIAGNOSIS")
+    codes = [f"DIAGNOSIS//{schema_text}", "DIAGNOSIS//I10", "DIAGNOSIS"]
+    features = load_features(directory, [FeatureSpec(code=code) for code in codes])
+    assert (features[:, :2, LOG_COUNT] > 0).tolist() == [[True, False], [False, True]]

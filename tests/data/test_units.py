@@ -12,7 +12,7 @@ from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.label_scale import find_misscaled_tasks
 from mtfed.data.schema import read_features, write_features
-from mtfed.data.summary import read_summary, summarize_site
+from mtfed.data.summary import CodeSummary, SiteSummary, ValueSummary, read_summary, summarize_site
 from mtfed.data.unit_names import normalize_unit
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import FeatureSpec
@@ -114,11 +114,20 @@ VALID_SITES = {
     "geriatric": (FeatureSpec(code="AGE", mean=45, std=12), draw_values(88, 4), None),
     "adults": (FeatureSpec(code="A", mean=6, std=4), draw_values(62, 16), "years"),
     "neonatal_pulse": (FeatureSpec(code="HR", mean=84, std=17), draw_values(150, 15), "bpm"),
+    "pediatric_breathing": (FeatureSpec(code="RespRate", mean=18, std=4), draw_values(28, 6), None),
+    "anaemia": (HEMOGLOBIN, draw_values(7, 0.3), None),
     "normal_urea": (UREA, draw_values(10, 4), None),
     "low_troponin": (TROPONIN, LOW_TROPONINS, None),
 }
 INVALID_SITES = {
     "small_factor": (HEMOGLOBIN, draw_values(7.1, 1.2), "mmol/L", "in 'mmol/L', but the schema has 'g/dL'"),
+    "unstated_small_factor": (HEMOGLOBIN, 0.62 * draw_values(11, 2), None, "has values around"),
+    "unstated_equivalents": (
+        FeatureSpec(code="M", mean=1.7, std=0.3),
+        draw_values(0.85, 0.15),
+        None,
+        "around",
+    ),
     "one_subject": (HEMOGLOBIN, [7.1], "mmol/L", "in 'mmol/L'"),
     "calcium": (FeatureSpec(code="CA", mean=2.2, std=1, unit="mmol/L"), [4.4], "mEq/L", "in 'mEq/L'"),
     "false_unit": (CREATININE, draw_values(119, 66), "mg/dL", "has values around"),
@@ -276,3 +285,13 @@ def test_evaluation_warns_of_labels_in_another_unit(tmp_path):
         load_dataset(
             write_labelled_site(tmp_path, STAYS / 24), features=[UREA], tasks={"stay": TaskSettings(**STAY)}
         )
+
+
+def test_a_summary_with_a_small_factor_is_left_out_of_the_scaling():
+    def create_summary(factor):
+        values = ValueSummary(subject_count=200, mean=11 * factor, std=2 * factor)
+        return SiteSummary(subject_count=200, codes={"HB": CodeSummary(subject_count=200, values=values)})
+
+    warnings, summaries = [], dict(zip("abc", map(create_summary, (1, 1, 0.62)), strict=True))
+    assert combine_summaries(summaries, report_warning=warnings.append)[0].mean == 11
+    assert "leaves out c" in warnings[0]

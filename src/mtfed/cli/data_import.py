@@ -40,7 +40,7 @@ def import_data(
         ),
     ] = False,
     mapping: Annotated[
-        Path | None, typer.Option(help="A CSV file that maps local codes and units to the schema.")
+        Path | None, typer.Option(help="A CSV file that maps local codes and units. Other stored lines stay.")
     ] = None,
     rename: Annotated[
         list[str] | None,

@@ -201,7 +201,15 @@ def _extract_events(
             events = profiler.add_events(matcher.add_code_indexes(batch))
             builder.add_events(events.filter(_has_subject(subject_ids)))
         profile = profiler.build_profile()
-        messages = (*dict.fromkeys(reader.warnings), *inspect_profile(profile, reader.directory))
+        labels = {
+            task: rows.select("subject_id", label=_LABEL_PREFIX + task)
+            .drop_nulls()
+            .group_by("subject_id")
+            .max()
+            for task in _list_labelled_tasks(rows)
+        }
+        findings = inspect_profile(profile, reader.directory, labels, reader.policy)
+        messages = (*dict.fromkeys(reader.warnings), *findings)
         return builder.build_table(profile.select_ignored_events()), profile, messages
 
 

@@ -10,6 +10,8 @@ from mtfed.data.features import BIRTH_CODE
 
 END_OF_DAY = timedelta(days=1, microseconds=-1)
 """The time of day that stands for a date."""
+OTHER_MINUTE_COUNT = 24 * 59
+"""The minutes of a day that are no whole hour."""
 
 _MICROSECONDS_PER_HOUR = 3_600_000_000
 _MIDNIGHT_RATIO = 3
@@ -48,6 +50,11 @@ def is_date(local_time: pl.Expr) -> pl.Expr:
     return is_midnight(local_time) | is_midnight(local_time - END_OF_DAY)
 
 
+def select_whole_hour(time: pl.Expr) -> pl.Expr:
+    """Return the hour, or null between whole hours."""
+    return pl.when(time.dt.epoch("us") % _MICROSECONDS_PER_HOUR == 0).then(time.dt.hour())
+
+
 def is_origin(local_time: pl.Expr) -> pl.Expr:
     """Select the first day of a decade, such as 2000-01-01, on which relative times start."""
     return (local_time.dt.ordinal_day() == 1) & (local_time.dt.year() % 10 == 0)
@@ -65,13 +72,13 @@ def is_near_offset_zero(time: pl.Expr) -> pl.Expr:
 
 def _has_midnight_peak(column: str) -> pl.Expr:
     """Compare `midnight_<column>` with the largest sum of `column` at another whole hour of the same code."""
-    # The events between whole hours count as spread over the minutes of a day.
-    minute_count = pl.when(pl.col("hour").is_null()).then(24 * 59).otherwise(1)
+    # The events between whole hours count as spread over those minutes.
+    minute_count = pl.when(pl.col("hour").is_null()).then(OTHER_MINUTE_COUNT).otherwise(1)
     peak = (pl.sum(column).over("code", "hour") / minute_count).ceil().max().over("code")
-    return pl.sum(f"midnight_{column}").over("code") > _compute_peak_limit(peak)
+    return pl.sum(f"midnight_{column}").over("code") > compute_peak_limit(peak)
 
 
-def _compute_peak_limit(count: pl.Expr) -> pl.Expr:
+def compute_peak_limit(count: pl.Expr) -> pl.Expr:
     """Return the largest count at one hour that chance explains, beside `count` at another hour."""
     return pl.min_horizontal(_MIDNIGHT_RATIO * count, count + _STANDARD_ERROR_LIMIT * count.sqrt())
 
@@ -79,7 +86,7 @@ def _compute_peak_limit(count: pl.Expr) -> pl.Expr:
 def survey_times(batches: Iterable[pl.DataFrame], time_column: str = "local_time") -> TimeSurvey:
     """Summarize events that have `subject_id`, `code` and `time_column`."""
     time, subject_id, count = map(pl.col, (time_column, "subject_id", "count"))
-    whole_hour = pl.when(time.dt.epoch("us") % _MICROSECONDS_PER_HOUR == 0).then(time.dt.hour())
+    whole_hour = select_whole_hour(time)
     tables = []
     for batch in batches:
         dates = batch.filter(is_date(time)).filter(~is_origin(time), ~is_birth("code"))
@@ -134,7 +141,7 @@ def list_fixed_offset_codes(batches: Iterable[pl.DataFrame]) -> list[str]:
     in summer than in winter, and than its other hours.
     """
     time, is_summer, hour, count = map(pl.col, ("site_time", "is_summer", "hour", "len"))
-    whole_hour = pl.when(time.dt.epoch("us") % _MICROSECONDS_PER_HOUR == 0).then(time.dt.hour())
+    whole_hour = select_whole_hour(time)
     tables = [
         batch.group_by("code", is_summer=pl.col("daylight_time") != time, hour=whole_hour).len()
         for batch in batches
@@ -154,8 +161,8 @@ def list_fixed_offset_codes(batches: Iterable[pl.DataFrame]) -> list[str]:
         .sum()
         .group_by("code")
         .agg(
-            is_fixed=(count_events(is_summer, hour == 0) > _compute_peak_limit(peak))
-            & (count_events(is_summer, hour == 23) <= _compute_peak_limit(expected))
+            is_fixed=(count_events(is_summer, hour == 0) > compute_peak_limit(peak))
+            & (count_events(is_summer, hour == 23) <= compute_peak_limit(expected))
         )
     )
     return codes.filter("is_fixed")["code"].to_list()

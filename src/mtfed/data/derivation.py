@@ -18,6 +18,7 @@ from mtfed.data.unit_names import is_equal_by_valence, normalize_unit
 from mtfed.data.units import (
     estimate_lower_quartile,
     is_other_scale,
+    is_small_factor,
     is_unambiguous_unit,
     keeps_lower_quartile,
 )
@@ -181,10 +182,14 @@ def _has_other_unit(code: str, site: ValueSummary, reference: ValueSummary) -> b
         return high.mean > _IMPOSSIBLE_RATIO * low.mean > 0 and high.std < high.mean
     if high.mean - low.mean > 3 * max(site.std, reference.std):
         return True
-    if low.mean <= 0 or keeps_lower_quartile(estimate_lower_quartile(low.mean, low.std), high.mean, high.std):
+    if low.mean <= 0:
         return False
     variation = max(site.std / site.mean, reference.std / reference.mean)
     subject_count = 1 / (1 / site.subject_count + 1 / reference.subject_count)
+    if is_small_factor(code, high.mean / low.mean, variation, subject_count):
+        return True
+    if keeps_lower_quartile(estimate_lower_quartile(low.mean, low.std), high.mean, high.std):
+        return False
     return is_other_scale(high.mean / low.mean, variation, subject_count)
 
 

@@ -1,6 +1,6 @@
 """Deciding whether a dataset fits the schema. The messages describe patients and must stay at the site."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import polars as pl
@@ -11,6 +11,8 @@ from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.findings import MINIMUM_DEFECT_COUNT, Finding
 from mtfed.data.parquet import BATCH_ROW_COUNT
 from mtfed.data.profiling import DEFECT_FRACTION_LIMIT, Profile
+from mtfed.data.read_policy import ReadPolicy
+from mtfed.data.static_outcomes import inspect_static_events
 from mtfed.data.value_inspection import inspect_values
 from mtfed.protocol.errors import DataMismatchError
 
@@ -21,14 +23,23 @@ _VERIFICATION_ADVICE = f"If a code's data is correct as it is, mark it as verifi
 _TIME_ADVICE = f"If a code's times are correct as they are, set verified to `times` in {MAPPING_FILE}."
 
 
-def inspect_profile(profile: Profile, directory: Path) -> tuple[str, ...]:
-    """Return the warnings, or raise `DataMismatchError` with every reason not to use the data."""
+def inspect_profile(
+    profile: Profile, directory: Path, labels: Mapping[str, pl.DataFrame], policy: ReadPolicy
+) -> tuple[str, ...]:
+    """Return the warnings, or raise `DataMismatchError` with every reason not to use the data.
+
+    `labels` has, for each task, each `subject_id` and its highest `label`.
+    """
     if not profile.rows.height:
         return ()
+    static_events = profile.static_events.remove(profile.select_ignored_events())
+    outcomes = inspect_static_events(static_events, labels, profile.features)
     findings = [
         *_inspect_subjects(profile),
         *inspect_codes(profile),
         *_inspect_times(profile),
+        # Under a budget, a refusal would be an exact test of the labels.
+        *(Finding(finding.message) if policy.isolates_subjects else finding for finding in outcomes),
         *inspect_values(profile),
         *_inspect_rows(profile),
     ]

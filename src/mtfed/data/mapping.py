@@ -2,7 +2,7 @@
 
 import difflib
 import functools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -13,8 +13,8 @@ from mtfed.data.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_code, normalize_spelling
 from mtfed.protocol.errors import DataError
 
-_REQUIRED_COLUMNS = ("local_code", "code")
-_OPTIONAL_COLUMNS = ("unit", "factor", "offset", "verified")
+REQUIRED_COLUMNS = ("local_code", "code")
+OPTIONAL_COLUMNS = ("unit", "factor", "offset", "verified")
 _FACTOR_SYNONYMS = ("scale", "multiplier", "divisor", "conversion", "coefficient")
 _FAILED_LOOKUPS = ("n/a", "nan")
 """R and databases write NA and NULL for every empty cell, so those stay empty."""
@@ -41,6 +41,16 @@ class MappingRule:
     """Whether the hospital confirms the values of `code`, which exempts them from the inspection."""
     has_verified_times: bool = False
     """Whether the times of `code` are read literally. That turns off its protection against leaks."""
+
+
+@dataclass(frozen=True)
+class MappingLine:
+    number: int
+    location: str
+    local_code: str
+    key: tuple[str, str]
+    """The key in `CodeMapping.rules`."""
+    rule: MappingRule
 
 
 @dataclass(frozen=True)
@@ -124,15 +134,32 @@ def read_directory_mapping(directory: Path) -> CodeMapping:
 
 def read_mapping(path: Path) -> CodeMapping:
     """Read a mapping file, or raise `DataError`."""
-    with open_table(path, _REQUIRED_COLUMNS) as (table, _):
-        indexes = {name: table.find_column(name) for name in (*_REQUIRED_COLUMNS, *_OPTIONAL_COLUMNS)}
+    return create_mapping(read_mapping_lines(path))
+
+
+def create_mapping(lines: Iterable[MappingLine]) -> CodeMapping:
+    rules: dict[tuple[str, str], dict[str, MappingRule]] = {}
+    for line in lines:
+        spellings = rules.setdefault(line.key, {})
+        if spellings.setdefault(line.local_code, line.rule) != line.rule:
+            raise DataError(
+                f"{line.location}: an earlier line maps {line.local_code!r} in the same unit differently"
+            )
+        if line.rule.is_conversion:
+            spellings[line.local_code] = line.rule
+    return CodeMapping(rules)
+
+
+def read_mapping_lines(path: Path) -> list[MappingLine]:
+    with open_table(path, REQUIRED_COLUMNS) as (table, _):
+        indexes = {name: table.find_column(name) for name in (*REQUIRED_COLUMNS, *OPTIONAL_COLUMNS)}
         _check_other_columns(table, indexes)
         columns = [name for name, index in indexes.items() if index is not None]
         rows = dict(read_rows(table, columns))
         numbers = NumberColumns(table)
         for line_number, row in rows.items():
             numbers.add_row(line_number, {name: row.get(name, "") for name in ("factor", "offset")})
-    rules: dict[tuple[str, str], dict[str, MappingRule]] = {}
+    lines = []
     for line_number, (factor, offset) in numbers.resolve_rows().items():
         row, location = rows[line_number], f"{path}, line {line_number}"
         local_code, verified = unescape_code(row["local_code"]), row.get("verified", "").lower()
@@ -159,12 +186,9 @@ def read_mapping(path: Path) -> CodeMapping:
             is_verified=_VERIFIED_PARTS[verified][0],
             has_verified_times=_VERIFIED_PARTS[verified][1],
         )
-        spellings = rules.setdefault((normalize_code(local_code), normalize_unit(row.get("unit", ""))), {})
-        if spellings.setdefault(local_code, rule) != rule:
-            raise DataError(f"{location}: an earlier line maps {local_code!r} in the same unit differently")
-        if rule.is_conversion:
-            spellings[local_code] = rule
-    return CodeMapping(rules)
+        key = normalize_code(local_code), normalize_unit(row.get("unit", ""))
+        lines.append(MappingLine(line_number, location, local_code, key, rule))
+    return lines
 
 
 def _check_other_columns(table: CsvTable, indexes: Mapping[str, int | None]) -> None:

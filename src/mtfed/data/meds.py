@@ -43,11 +43,13 @@ from mtfed.data.result_words import (
     is_read_as_number,
     is_result_word,
     list_unconditional_numbers,
+    remove_none_numbers,
     remove_word_quantities,
     restore_flag_numbers,
     select_word_number,
 )
 from mtfed.data.spark_appends import has_naive_appends, list_clock_warnings
+from mtfed.data.stray_dates import SERIES_KEY, StrayDateSurvey
 from mtfed.data.text_results import derive_text_events
 from mtfed.protocol.errors import DataError
 
@@ -126,7 +128,10 @@ class MedsReader:
             # A date that a database wrote as 00:00 UTC ends later at a hospital west of Greenwich.
             delay = (pl.col(column) - pl.col("site_time")).clip(lower_bound=pl.duration())
             delay = delay if column == "local_time" else pl.duration()
-            has_only_date = code.is_in(codes) & is_midnight(pl.col(column))
+            has_only_date = code.is_in(codes)
+            if column == "local_time":
+                has_only_date |= self._select_stray_dates(rules)
+            has_only_date &= is_midnight(pl.col(column))
             if self.policy.isolates_subjects:
                 has_only_date &= ~is_origin(pl.col(column)) & ~is_offset & ~is_birth("code")
             time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
@@ -143,6 +148,8 @@ class MedsReader:
                     events = remove_word_quantities(events, mapping, matcher, lambda: self._words)
                 if matcher:
                     events = restore_flag_numbers(events, mapping, matcher, lambda: self._words)
+            if matcher and is_imported and self.policy.isolates_subjects:
+                events = remove_none_numbers(events, mapping, matcher)
             if matcher and events["text_value"].count():
                 events = apply_schema_to_words(
                     events, mapping, matcher, isolates_subjects=self.policy.isolates_subjects
@@ -151,6 +158,12 @@ class MedsReader:
             yield apply_mapping(events.select(EVENT_SCHEMA.names()), mapping)
             if events["text_value"].count():
                 yield derive_text_events(events, mapping).select(EVENT_SCHEMA.names())
+
+    def _select_stray_dates(self, rules: dict[str, MappingRule]) -> pl.Expr:
+        series = self._stray_dates
+        codes = [name for name in series["code"].unique() if not rules[name].has_verified_times]
+        keys = series.filter(pl.col("code").is_in(codes)).select(pl.struct(SERIES_KEY)).to_series()
+        return pl.struct(SERIES_KEY).is_in(keys.implode()) if codes else pl.lit(False)
 
     @functools.cached_property
     def label_codes(self) -> dict[str, str]:
@@ -337,9 +350,25 @@ class MedsReader:
         return words
 
     @functools.cached_property
-    def _first_pass(self) -> tuple[TimeSurvey, SubjectSpans]:
-        spans = SubjectSpans()
-        return survey_times(map(spans.observe_events, self._iterate_stored_events(has_values=False))), spans
+    def _first_pass(self) -> tuple[TimeSurvey, SubjectSpans, StrayDateSurvey]:
+        spans, stray_dates = SubjectSpans(), StrayDateSurvey()
+        batches = map(spans.observe_events, self._iterate_stored_events(has_values=False))
+        if not self.policy.isolates_subjects:
+            batches = map(stray_dates.observe_events, batches)
+        return survey_times(batches), spans, stray_dates
+
+    @functools.cached_property
+    def _stray_dates(self) -> pl.DataFrame:
+        """`SERIES_KEY` of the subjects whose 00:00 is a date, although that of their code is not."""
+        survey = StrayDateSurvey() if self._has_offsets else self._first_pass[2]
+        return survey.find_series(lambda: self._iterate_stored_events(has_values=False))
+
+    @functools.cached_property
+    def _has_offsets(self) -> bool:
+        return (
+            bool(read_zone_record(self.directory).has_relative_times)
+            or self.subject_spans.has_common_offsets()
+        )
 
     @property
     def _survey(self) -> TimeSurvey:
@@ -350,10 +379,7 @@ class MedsReader:
         """For each column of local times, the codes whose 00:00 in that column stands for a date."""
         if self.policy.isolates_subjects:
             return dict.fromkeys(("local_time", "site_time", "daylight_time"), self._survey.codes)
-        has_offsets = (
-            read_zone_record(self.directory).has_relative_times or self.subject_spans.has_common_offsets()
-        )
-        if has_offsets and self._survey.has_only_whole_days:  # Hours 0, 24 and 48 are no dates.
+        if self._has_offsets and self._survey.has_only_whole_days:  # Hours 0, 24 and 48 are no dates.
             return {}
         codes = {"local_time": self._survey.date_codes}
         has_offset = bool(read_utc_offset(self.directory))

@@ -8,6 +8,7 @@ import polars as pl
 from mtfed.data.dates import is_birth, is_near_offset_zero, is_relative
 
 EPOCH_YEARS = (1960, 1970)
+_MINIMUM_DATE_YEARS = (1800, 1841, 1900, 1901, 1904)
 _EPOCH_LIMIT_YEAR = 1990
 _FUTURE_TIME = datetime(2900, 1, 1)
 """An open stay ends at a date such as 2999-12-31 or 9999-12-31."""
@@ -19,6 +20,13 @@ _PLACEHOLDER_ONLY_RATIO = 10
 
 def is_minimum_date(time: pl.Expr) -> pl.Expr:
     return time < datetime(1904, 1, 2)
+
+
+def is_placeholder_birth(time: pl.Expr) -> pl.Expr:
+    """Select the minimum dates of databases and spreadsheets. Other births before 1904 may be real."""
+    return (time < datetime(1753, 1, 3)) | pl.any_horizontal(
+        time.is_between(datetime(year - 1, 12, 29), datetime(year, 1, 2, 12)) for year in _MINIMUM_DATE_YEARS
+    )
 
 
 def is_epoch(time: pl.Expr) -> pl.Expr:

@@ -12,7 +12,7 @@ from mtfed.data.dates import END_OF_DAY, is_birth
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import EVENT_SCHEMA, ROW_KEY
-from mtfed.data.placeholders import Placeholders, is_epoch, is_maximum_date
+from mtfed.data.placeholders import Placeholders, is_epoch, is_maximum_date, is_placeholder_birth
 from mtfed.data.scaling import SENTINELS, list_sentinels
 from mtfed.data.time_profile import TimeProfiler
 from mtfed.protocol.definition import FeatureSpec
@@ -43,6 +43,8 @@ class Profile:
     """One row per code, unit and subject, for up to `SAMPLE_SUBJECT_COUNT` subjects per code and unit."""
     time_counts: pl.DataFrame
     """The result of `TimeProfiler.count_subjects`."""
+    static_events: pl.DataFrame
+    """The events without a time or at the birth, except those of the codes whose times are verified."""
     unmatched_event_counts: Counter[str]
     unmatched_value_counts: Counter[str]
     """The number of events, and of events with a value, for each code outside the schema."""
@@ -106,11 +108,15 @@ class EventProfiler:
             [index for index, spec in enumerate(features) if spec.code.startswith(BIRTH_CODE)]
         )
         # A maximum date, such as the end of an open stay, follows every prediction time anyway.
-        self._is_placeholder = placeholders.match_times(pl.col("time")) & ~(
-            self._is_birth | code_index.is_in(self._literal_time_indexes) | is_maximum_date(pl.col("time"))
+        time = pl.col("time")
+        self._is_placeholder = placeholders.match_times(time) & ~(
+            (self._is_birth & ~is_placeholder_birth(time))
+            | code_index.is_in(self._literal_time_indexes)
+            | is_maximum_date(time)
         )
         self._subjects: list[pl.DataFrame] = []
         self._series: list[pl.DataFrame] = []
+        self._static_events: list[pl.DataFrame] = []
         self._hash_limits = pl.DataFrame(
             schema={"code_index": pl.UInt16, "unit": pl.String, "hash_limit": pl.UInt64}
         )
@@ -151,6 +157,11 @@ class EventProfiler:
         limited = matched.join(self._hash_limits, on=_SAMPLE_KEY, how="left", nulls_equal=True)
         self._series.append(_summarize_series(limited.remove(pl.col("hash_limit") < _SUBJECT_HASH)))
         matched = matched.filter(is_placeholder=False)
+        is_exempt = self._is_birth | pl.col("code_index").is_in(self._literal_time_indexes)
+        static_events = matched.filter(time.is_null() | pl.col("is_at_birth"), ~is_exempt)
+        self._static_events.append(
+            static_events.group_by("code_index", "subject_id", "time").agg(value.max())
+        )
         self._subjects += [_summarize_subjects(matched), _summarize_unmatched_events(unmatched)]
         if sum(table.height for table in (*self._series[1:], *self._subjects[1:])) > _MERGE_ROW_COUNT:
             self._merge_tables()
@@ -167,6 +178,7 @@ class EventProfiler:
             subjects=self._subjects[0],
             series=self._series[0],
             time_counts=self._times.count_subjects(self._literal_time_indexes),
+            static_events=pl.concat(self._static_events),
             unmatched_event_counts=self._unmatched_event_counts,
             unmatched_value_counts=+self._unmatched_value_counts,
             matched_value_count=self._matched_value_count,

@@ -191,6 +191,19 @@ def restore_flag_numbers(
     return events.with_columns(numeric_value=pl.coalesce(value, number))
 
 
+def remove_none_numbers(events: pl.DataFrame, mapping: CodeMapping, matcher: CodeMatcher) -> pl.DataFrame:
+    """Make `None` a missing value, also where an import made it 0 because of other subjects' results."""
+    is_zero = ((pl.col("text_value") == "None") & (pl.col("numeric_value") == 0)).fill_null(False)
+    for code in sorted(events.filter(is_zero)["code"].unique()):
+        if (spec := _find_spec(code, mapping, matcher)[1]) and spec.mean is None:
+            raise DataMismatchError(
+                "wrong_unit",
+                f"code {code!r} has the result 'None', which is an event without a value under a privacy "
+                "budget, and so would count as a positive one; export 'no' or 0 instead",
+            )
+    return events.with_columns(pl.when(~is_zero).then(pl.col("numeric_value", "text_value")))
+
+
 def _find_spec(
     code: str, mapping: CodeMapping, matcher: CodeMatcher | None
 ) -> tuple[MappingRule, FeatureSpec | None]:

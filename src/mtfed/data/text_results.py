@@ -11,6 +11,8 @@ _MAXIMUM_CATEGORY_LENGTH = 128
 _DATE_OR_IDENTIFIER = r"\S*\d{4}\S*(?:\s+\d\d?:\d\d\S*)?"
 _MEASUREMENT = r"^(?:[<>≤≥]=?\s*)?1\s*:\s*\d+$|^[<>≤≥]=?\s*\d+"
 """A titer or a colony count, whose digits are the result."""
+_TERMINOLOGY_CODE = r"^(?:[[:alnum:]]{4,7}|[[:alpha:]]\d[[:alnum:]]\.[[:alnum:]]{4}|\d{4,5}-\d)$"
+"""A whole text that is a code of ICD, CPT or LOINC, such as I5023, H40.1131 or 2160-0."""
 _FINDING = r"^(positive|negative|not detected|detected|non-?reactive|reactive|阳性|阴性)(?:[\s\p{P}]|$)"
 
 
@@ -22,9 +24,8 @@ def derive_text_events(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFra
     text, suffix = pl.col("text_value").str.strip_chars(), pl.col("suffix")
     second_value = text.str.extract(f"(?i)^{PAIR_PATTERN}$", 2).cast(pl.Float32, strict=False)
     result = text.str.replace_all(_DATE_OR_IDENTIFIER, "").str.strip_chars(" ,;:")
-    result = (
-        pl.when(text.str.contains(r"\d{4}") & ~text.str.contains(_MEASUREMENT)).then(result).otherwise(text)
-    )
+    is_result = text.str.contains(_MEASUREMENT) | text.str.contains(_TERMINOLOGY_CODE)
+    result = pl.when(text.str.contains(r"\d{4}") & ~is_result).then(result).otherwise(text)
     # A longer text is a note, of which only a leading finding is kept.
     is_note = result.str.len_chars() > _MAXIMUM_CATEGORY_LENGTH
     category = pl.when(is_note).then(text.str.extract(f"(?i){_FINDING}")).otherwise(result)

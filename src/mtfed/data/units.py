@@ -31,6 +31,14 @@ _UNAMBIGUOUS_RATIOS = {
 """The range of the ratio of a site's mean to the schema's that no other unit of the same quantity gives."""
 _AGE_RATIOS = (0.1, 4)
 _AGE_CODE = re.compile(r"(?<![a-z])age(?![a-z])|年龄", re.IGNORECASE)
+_VITAL_SIGN_CODE = re.compile(
+    r"resp|heart|pulse|pressure|[心脉][率搏]|呼吸|(?<![a-z])(?:hr|rr|[sdm]?bp|map)(?![a-z])", re.IGNORECASE
+)
+"""Children have other vital signs, and no unit of those has a small factor."""
+_SMALL_VARIATION = 0.25
+_SMALL_FACTOR_RATIOS = (1.2, 1.45, 3.0)
+"""The ratio that a case mix reaches, and the range of the ratios that are refused."""
+_VARIATION_RATIO_LIMIT = 2.5
 _MAXIMUM_AGE_YEARS = 120
 _QUARTILE_SCORE = 0.6745
 
@@ -55,12 +63,14 @@ def classify_range(
     is_impossible = _has_distant_subjects(scores, *_IMPOSSIBLE_TAIL_TEST)
     is_distant = is_impossible or any(_has_distant_subjects(scores, *test) for test in _TAIL_TESTS)
     is_rescaled = _is_rescaled(values, series["value_count"].to_numpy(), mean, std)
+    has_small_factor = _has_small_factor(code, values, mean, std)
+    is_rescaled |= has_small_factor
     if not (is_distant or (is_rescaled and not _is_categorical(series, mean))) or _is_elapsed_time(series):
         return Deviation.NONE
     if is_impossible:
         return Deviation.IMPOSSIBLE
     is_case_mix = is_unambiguous_unit(code, unit, float(values.mean()), mean) or (
-        not is_distant
+        not (is_distant or has_small_factor)
         and values.mean() < mean
         and (
             keeps_lower_quartile(float(np.quantile(values, 0.25)), mean, std)
@@ -143,6 +153,25 @@ def _is_rescaled(values: NDArray[np.float64], counts: NDArray[np.uint32], mean: 
         return is_other_scale(mean / max(means), variation, len(values))
     estimate = min(*means, median * (1.4 if variation <= 1 else 0.7))
     return is_other_scale(estimate / mean, min(variation, 1), len(values))
+
+
+def _has_small_factor(code: str, values: NDArray[np.float64], mean: float, std: float) -> bool:
+    """A unit keeps the coefficient of variation. A selection of anaemic patients narrows it."""
+    low, median, high = np.quantile(values, [0.25, 0.5, 0.75])
+    if len(values) < _MINIMUM_SAMPLE_SIZE or min(low, mean) <= 0:
+        return False
+    variation_ratio = (high - low) / (2 * _QUARTILE_SCORE * median) / (std / mean)
+    return 1 / _VARIATION_RATIO_LIMIT < variation_ratio < _VARIATION_RATIO_LIMIT and is_small_factor(
+        code, max(median / mean, mean / median), std / mean, len(values)
+    )
+
+
+def is_small_factor(code: str, ratio: float, variation: float, subject_count: float) -> bool:
+    """Like `is_other_scale`, for a factor such as haemoglobin's 1.61 in a quantity that varies little."""
+    valid_ratio, low, high = _SMALL_FACTOR_RATIOS
+    if variation > _SMALL_VARIATION or _VITAL_SIGN_CODE.search(code) or not low < ratio < high:
+        return False
+    return math.log(ratio / valid_ratio) > _STANDARD_ERROR_LIMIT * variation / math.sqrt(subject_count)
 
 
 def _is_indicator(series: pl.DataFrame, mean: float) -> bool:

@@ -24,7 +24,7 @@ MISSING_MARKERS = frozenset(
 Readings = tuple[T | None, T | None]
 """A cell's value under each of two conventions, or None where the convention does not fit."""
 
-_MINIMUM_REGULAR_ROW_COUNT = 10
+MINIMUM_REGULAR_ROW_COUNT = 10
 """A file with fewer complete rows before a short one may have been typed."""
 _QUOTE_ADVICE = "check the quotation marks"
 
@@ -122,13 +122,20 @@ class CsvTable:
         if (
             len(first_lines) == 2
             and first_lines[min(first_lines)] == line_number == self._header_line + line_count
-            and line_count > _MINIMUM_REGULAR_ROW_COUNT
+            and line_count > MINIMUM_REGULAR_ROW_COUNT
             and not self._last_line.endswith(("\n", "\r"))
         ):
             raise DataError(
                 f"{self.path}, line {line_number} ends after {min(first_lines)} of {max(first_lines)} cells, "
                 "so the file looks truncated; export it again, or end that line with a line break"
             )
+
+    def get_unterminated_cell(self) -> tuple[int, str] | None:
+        """Return the line number and the cell in the last column, if the file has ended within that cell."""
+        line = self._last_line
+        if line.endswith(("\n", "\r", '"')) or line.count(self.separator) + 1 < self._width:
+            return None
+        return self._header_line + self._reader.line_num, line.rpartition(self.separator)[2].strip()
 
     def _record_lines(self, lines: Iterator[str]) -> Iterator[str]:
         for line in lines:

@@ -14,12 +14,13 @@ from mtfed.data.importing.layouts import open_export, read_event_rows
 from mtfed.data.importing.parsing import FileParser, format_path, is_missing, is_placeholder, record_remark
 from mtfed.data.importing.records import FileSummary, ImportOptions
 from mtfed.data.importing.shards import ShardSet, convert_stored_rows
+from mtfed.data.importing.truncation import check_cut_corrections
 from mtfed.data.importing.units import LITER_PATTERN
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.local_times import OFFSET_COLUMN, localize_times, select_local_time
 from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import TIME_TYPE
-from mtfed.data.placeholders import SubjectSpans
+from mtfed.data.placeholders import SubjectSpans, is_placeholder_birth
 from mtfed.data.result_words import ResultWords, select_word_number
 from mtfed.data.unit_names import is_volume_unit
 from mtfed.data.vocabulary import normalize_code
@@ -117,6 +118,7 @@ class EventImporter:
         rows = _complete_units(self._correct_births(rows, comparable), comparable)
         rows = rows.with_columns(local_time=select_local_time(rows, zone, utc_offset))
         key = create_event_key(comparable, rows, mapping, self._options.dated_results)
+        check_cut_corrections(rows, comparable, key, "numeric_value")
         self._history.check_corrections(shards.merge_rows(index, stored, comparable, rows, _COLUMNS, key))
 
     def _scan_batches(self) -> pl.LazyFrame:
@@ -162,7 +164,10 @@ class EventImporter:
             batch.filter(_MAY_BE_LITERS).unique("name", keep="first")["name", "line"].rows()
         ):
             self._liter_locations.setdefault(code, f"{summary.path}, line {line_number}")
-        placeholders = batch.filter(is_placeholder("time_0", "time_1"), ~is_birth("name"))
+        may_be_real = is_birth("name") & ~is_placeholder_birth(
+            pl.coalesce("time_0", "time_1").cast(TIME_TYPE)
+        )
+        placeholders = batch.filter(is_placeholder("time_0", "time_1"), ~may_be_real)
         dates = batch.filter("is_date", ~is_birth("name"))
         record_remark(summary, "no time, imported as static", batch.filter(is_missing("time")), "name")
         record_remark(summary, "no time of day, read as the end of that day", dates, "time")
@@ -181,10 +186,14 @@ class EventImporter:
             is_text,
         ) & ~is_missing("value")
         numbers = self._words.list_numbers()
-        has_text |= (pl.col("value") == "none") & pl.col("name").is_in(
-            list(numbers)
-        )  # A schema may make it 0.
         boolean = select_word_number(numbers, "name", pl.col("value"))
+        # A schema may make `none` 0. A privacy budget undoes the 0 that other results give to `None`.
+        may_be_zero = (
+            pl.when(pl.col("value") == "None")
+            .then(boolean.is_not_null())
+            .otherwise(pl.col("name").is_in(list(numbers)))
+        )
+        has_text |= (pl.col("value").str.to_lowercase() == "none") & may_be_zero
         for batch_index, (parser, path) in enumerate(self._batches):
             number = pl.coalesce(parser.select_number(), boolean)
             batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=number)
@@ -200,6 +209,7 @@ class EventImporter:
                 "unit",
                 "has_century",
                 "line",
+                "unterminated_value",
                 batch_index=batch_index,
                 path=pl.lit(format_path(parser.summary.path), pl.Categorical),
                 is_outdated=pl.col("name").is_in(self._outdated_codes[parser]),

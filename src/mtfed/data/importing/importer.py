@@ -13,13 +13,13 @@ from mtfed.data.identifiers import read_original_identifiers
 from mtfed.data.importing.events import EventImporter
 from mtfed.data.importing.exports import ExportHistory
 from mtfed.data.importing.labels import LabelImporter
+from mtfed.data.importing.mapping_merge import stage_mapping
 from mtfed.data.importing.records import ImportOptions, ImportSummary, LabelSource
 from mtfed.data.importing.shards import ShardSet
 from mtfed.data.importing.subjects import assign_subject_ids
 from mtfed.data.importing.units import check_stored_liters, check_units, list_stored_units
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.label_codes import list_label_candidates
-from mtfed.data.mapping import CodeMapping, read_directory_mapping, read_mapping
 from mtfed.data.meds import MedsReader
 from mtfed.data.meds_writer import write_metadata, write_table
 from mtfed.data.output import check_empty, stage_update
@@ -46,7 +46,7 @@ def import_csv(
         elif not options.is_append:
             check_empty(output_directory, "choose a new one, or pass --append")
         (staging / layout.METADATA_FILE).parent.mkdir()
-        mapping = _stage_mapping(output_directory, staging, options.mapping_path)
+        mapping, warnings = stage_mapping(output_directory, staging, options.mapping_path)
         shards = ShardSet(
             events_directory,
             staging / layout.EVENTS_DIRECTORY,
@@ -82,7 +82,6 @@ def import_csv(
         mapped_count = _write_identifiers(staging, subjects)
         zones.write_record(staging, has_relative_times=options.time_unit is not None)
         history.write_record(staging)
-    warnings = []
     with contextlib.suppress(DataError):  # The import is committed, even if other stored files are invalid.
         if list_label_candidates(output_directory, list(codes), layout.list_tasks(output_directory)):
             warnings += [
@@ -99,16 +98,6 @@ def import_csv(
         event_changes=shards.changes,
         warnings=warnings,
     )
-
-
-def _stage_mapping(directory: Path, staging_directory: Path, path: Path | None) -> CodeMapping:
-    """Return the mapping that `directory` has after the import."""
-    if path is None:
-        return read_directory_mapping(directory)
-    mapping, content, stored_path = read_mapping(path), path.read_bytes(), directory / layout.MAPPING_FILE
-    if not stored_path.exists() or stored_path.read_bytes() != content:
-        (staging_directory / layout.MAPPING_FILE).write_bytes(content)
-    return mapping
 
 
 def _resolve_subjects(

@@ -16,6 +16,7 @@ from mtfed.data.importing.layouts import open_export, read_label_rows
 from mtfed.data.importing.parsing import FileParser, format_path, record_remark
 from mtfed.data.importing.records import FileSummary, ImportOptions, LabelSource, TaskSummary
 from mtfed.data.importing.shards import ShardSet, convert_stored_rows
+from mtfed.data.importing.truncation import check_cut_corrections
 from mtfed.data.importing.units import stage_label_unit
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.meds import ROW_KEY, ROW_SCHEMA, TIME_TYPE
@@ -93,6 +94,7 @@ class LabelImporter:
                 "task",
                 "line",
                 "unit",
+                "unterminated_value",
                 path=pl.lit(format_path(parser.summary.path)),
                 prediction_time="time",
                 date_time=pl.when("is_date").then("local_time"),
@@ -206,6 +208,7 @@ def _write_task(shards: ShardSet, task: str, rows: pl.DataFrame, history: Export
     for (index,), group in labels.join(assignments, on="subject_id").group_by("shard_index"):
         stored = shards.read_shard(index, schema)
         comparable, key = convert_stored_rows(stored, schema), list(map(pl.col, ROW_KEY))
+        check_cut_corrections(group, comparable, key, schema.names()[-1])
         history.check_corrections(shards.merge_rows(index, stored, comparable, group, schema.names(), key))
     return TaskSummary(
         type="binary" if is_binary else "regression",

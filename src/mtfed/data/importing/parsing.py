@@ -21,6 +21,7 @@ from mtfed.data.dates import END_OF_DAY
 from mtfed.data.identifiers import map_identifier
 from mtfed.data.importing.layouts import RowSource
 from mtfed.data.importing.records import FileSummary, ImportOptions, RowDiagnostic
+from mtfed.data.importing.truncation import check_last_cell, mark_unterminated_value
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.meds import TIME_TYPE
 from mtfed.data.placeholders import EPOCH_YEARS, is_maximum_date
@@ -87,7 +88,7 @@ class FileParser:
 
     def iterate_batches(self, source: RowSource) -> Iterator[pl.DataFrame]:
         """Yield batches that have the same columns for every layout of a file."""
-        last_line_number = 0
+        last_line_number, last_batches = 0, list[pl.DataFrame]()
         while True:
             lines: list[int] = []
             cells: list[str] = []
@@ -97,12 +98,16 @@ class FileParser:
             self.summary.empty_row_count = self._table.empty_row_count
             if not lines:
                 self._table.check_complete_row(last_line_number)
+                if last_batches:
+                    check_last_cell(pl.concat(last_batches), self._table)
                 return
             columns = {name: cells[index :: len(source.fields)] for index, name in enumerate(source.fields)}
             defaults = {name: pl.lit("") for name in _FIELDS if name not in columns}
             batch = self._parse_batch(pl.DataFrame({"line": lines, **columns}).with_columns(**defaults))
             last_line_number = batch.select(pl.max("line")).item() or last_line_number
-            yield batch.select("line", *_FIELDS, "subject_id", *_TIME_SCHEMA, *_VALUE_SCHEMA)
+            batch = batch.select("line", *_FIELDS, "subject_id", *_TIME_SCHEMA, *_VALUE_SCHEMA)
+            last_batches = [*last_batches[-1:], batch]
+            yield mark_unterminated_value(batch, self._table)
 
     def add_times(self, batch: pl.DataFrame, is_end_of_day: pl.Expr) -> pl.DataFrame:
         """Set each row's `time` and `local_time`. Call it after the last batch of the last file.

@@ -15,13 +15,13 @@ from mtfed.data.local_times import OFFSET_COLUMN
 from mtfed.data.meds import TIME_TYPE, VALUE_COLUMNS
 from mtfed.data.meds_writer import write_table
 from mtfed.data.parquet import ParquetReader, translate_errors
-from mtfed.data.placeholders import is_maximum_date, is_minimum_date
+from mtfed.data.placeholders import is_maximum_date, is_placeholder_birth
 from mtfed.protocol.errors import DataError
 
 SHARD_ROW_COUNT = 2_000_000
 
 _HAS_VALUE = pl.any_horizontal(pl.col("^.*_value$").is_not_null())
-_IS_KNOWN_BIRTH = is_birth("code") & ~is_minimum_date(pl.col("time")) & ~is_maximum_date(pl.col("time"))
+_IS_KNOWN_BIRTH = is_birth("code") & ~is_placeholder_birth(pl.col("time")) & ~is_maximum_date(pl.col("time"))
 _ASSIGNMENT_SCHEMA = pl.Schema({"subject_id": pl.Int64, "shard_index": pl.Int64})
 _NANOSECOND_RANGE = (datetime(1678, 1, 1), datetime(2262, 1, 1))
 

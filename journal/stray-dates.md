@@ -1,0 +1,16 @@
+# A few dates at 00:00 hid among other subjects' results
+
+**Found by** reading the project's records. An independent test of the clients also found that a patient's 00:00 was a date when
+scored alone and a time among 600 others.
+
+**Cause.** The peak at 00:00 was compared with all events at other hours, so hourly series drowned it.
+
+**Fix.** The reader also compares the subjects that have a code only at 00:00 with those that have it only at one other time. If
+they exceed chance in a code of 20 subjects, only their events become dates. On the open data sets that moves 1 event, the end of
+a procedure in the MIMIC-IV demo, which is probably a real time.
+
+**Failed attempt.** Reading every 00:00 as a date, as under a budget, makes each subject independent and stops every such leak. It
+delays 41,069 more of the demo's 916,166 events by a day, and changes 178 of its 245 rows at hour 24. So a date within a
+subject's own hourly series, and a lone 00:00 in a small batch, stay [ambiguous](ambiguous-inputs.md).
+
+**Test.** `test_a_few_dates_among_other_subjects_series_are_unknown_until_they_end`.

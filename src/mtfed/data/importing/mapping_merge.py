@@ -1,0 +1,91 @@
+"""Adding the lines of `--mapping` to the mapping that a directory has."""
+
+import csv
+import io
+import os
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from mtfed.data.csv_input.table import open_table
+from mtfed.data.directory import MAPPING_FILE
+from mtfed.data.mapping import (
+    OPTIONAL_COLUMNS,
+    REQUIRED_COLUMNS,
+    CodeMapping,
+    MappingLine,
+    create_mapping,
+    read_directory_mapping,
+    read_mapping_lines,
+)
+from mtfed.protocol.errors import DataError
+
+
+def stage_mapping(
+    directory: Path, staging_directory: Path, path: Path | None
+) -> tuple[CodeMapping, list[str]]:
+    """Return the mapping that `directory` has after the import of the one at `path`, and the warnings.
+
+    A line replaces the stored one of its local code and unit. Every other stored line stays.
+    """
+    if path is None:
+        return read_directory_mapping(directory), []
+    stored_path, staged_path = directory / MAPPING_FILE, staging_directory / MAPPING_FILE
+    lines, stored_lines = (
+        read_mapping_lines(path),
+        read_mapping_lines(stored_path) if stored_path.exists() else [],
+    )
+    rules, stored_rules = create_mapping(lines).rules, create_mapping(stored_lines).rules
+    changed = [line for line in lines if repr(rules[line.key]) != repr(stored_rules.get(line.key))]
+    time_ns = path.stat().st_mtime_ns
+    stored_time_ns = stored_path.stat().st_mtime_ns if stored_path.exists() else 0
+    if (replacing := [line for line in changed if line.key in stored_rules]) and time_ns < stored_time_ns:
+        raise DataError(
+            f"{replacing[0].location} maps {replacing[0].local_code!r} differently than {stored_path}, which "
+            "was changed later. Make the two lines equal, or omit --mapping"
+        )
+    kept_lines = [line for line in stored_lines if line.key not in rules]
+    content = _merge_files([(stored_path, kept_lines), (path, lines)]) if kept_lines else path.read_bytes()
+    if changed or not (kept_lines or (stored_path.exists() and stored_path.read_bytes() == content)):
+        staged_path.write_bytes(content)
+        # Only an edit makes the stored file newer than its source.
+        os.utime(staged_path, ns=(max(time_ns, stored_time_ns + 1),) * 2)
+    warnings = [
+        f"{stored_path} keeps {len(kept_lines)} lines that {path} lacks, such as that of "
+        f"{line.local_code!r}; to remove a line, delete it there"
+        for line in kept_lines[:1]
+    ]
+    return create_mapping([*kept_lines, *lines]), warnings
+
+
+def _merge_files(files: Sequence[tuple[Path, Sequence[MappingLine]]]) -> bytes:
+    rows = [row for path, lines in files for row in _iterate_rows(path, lines)]
+    text = io.StringIO()
+    writer = csv.DictWriter(
+        text, list(dict.fromkeys(name for row in rows for name in row)), lineterminator="\n"
+    )
+    writer.writeheader()
+    writer.writerows(rows)
+    return text.getvalue().encode()
+
+
+def _iterate_rows(path: Path, lines: Sequence[MappingLine]) -> Iterator[dict[str, str]]:
+    """Yield the cells of `lines`, with any notes. Two files may differ in their headers and decimal marks."""
+    rules = {line.number: line.rule for line in lines}
+    with open_table(path, REQUIRED_COLUMNS) as (table, _):
+        names = {index: name for index, name in enumerate(table.column_names) if name}
+        for name in (*REQUIRED_COLUMNS, *OPTIONAL_COLUMNS):
+            if (index := table.find_column(name)) is not None:
+                names[index] = name
+        for line_number, cells in table.iterate_cells(list(names)):
+            if rule := rules.get(line_number):
+                yield dict(zip(names.values(), cells, strict=True)) | {
+                    "factor": _format_number(rule.factor) if rule.is_conversion else "",
+                    "offset": _format_number(rule.offset) if rule.offset else "",
+                }
+
+
+def _format_number(number: float) -> str:
+    """A fourth decimal shows that the point is no grouping mark."""
+    return f"{number:.0f}" if number % 1 == 0 else np.format_float_positional(number, min_digits=4)

@@ -1,0 +1,63 @@
+"""An outcome that never has a time would be known at every prediction time."""
+
+import numpy as np
+import pytest
+
+from mtfed.data.dataset import load_site_dataset
+from mtfed.data.read_policy import ReadPolicy
+from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.errors import DataMismatchError
+from tests.data.samples import NOW, TASKS, create_labels, load_features, write_meds
+
+SUBJECTS = range(200)
+STAYS = np.random.default_rng(0).lognormal(1, 1, len(SUBJECTS))
+IS_POSITIVE = STAYS > 7
+DEATH = {"death": create_labels([(s, NOW, bool(IS_POSITIVE[s])) for s in SUBJECTS])}
+STAY = {"stay": create_labels([(s, NOW, STAYS[s]) for s in SUBJECTS], "float_value")}
+
+
+def write_static_code(directory, values, labels):
+    """`values` has the value of X for each subject that has it. Return the schema."""
+    events = [(int(s), None, "X", value) for s, value in values.items()] + [
+        (s, NOW, "Y", None) for s in SUBJECTS
+    ]
+    write_meds(directory, events, labels)
+    numbers = [value for value in values.values() if value is not None]
+    scaling = {"mean": float(np.mean(numbers)), "std": float(np.std(numbers))} if numbers else {}
+    return [FeatureSpec(code="X", **scaling), FeatureSpec(code="Y")]
+
+
+OUTCOMES = {
+    "died": (dict.fromkeys(np.flatnonzero(IS_POSITIVE)[1:]), DEATH),
+    "survived": (dict.fromkeys(np.flatnonzero(~IS_POSITIVE)), DEATH),
+    "flag": (dict(enumerate(IS_POSITIVE.astype(float))), DEATH),
+    "days_until_death": ({s: 1.0 + s % 9 for s in np.flatnonzero(IS_POSITIVE)}, DEATH),
+    "threshold": (dict(enumerate(STAYS)), DEATH),
+    "hours": (dict(enumerate(24 * STAYS)), STAY),
+}
+PREDICTORS = {
+    "specific": (dict.fromkeys(np.flatnonzero(IS_POSITIVE)[::2]), DEATH),
+    "sensitive": (dict.fromkeys(np.flatnonzero(STAYS > 4)), DEATH),
+    "baseline": (dict(enumerate(STAYS * np.random.default_rng(1).lognormal(0, 0.2, len(SUBJECTS)))), STAY),
+    "two_subjects": ({0: None, 1: None}, {"death": create_labels([(s, NOW, s < 2) for s in SUBJECTS])}),
+}
+
+
+@pytest.mark.parametrize(("values", "labels"), OUTCOMES.values(), ids=OUTCOMES)
+def test_an_outcome_without_a_time_is_refused(tmp_path, values, labels):
+    features = write_static_code(tmp_path, values, labels)
+    with pytest.raises(DataMismatchError, match=r"'X' has no time, and gives the labels .* `times`"):
+        load_site_dataset(tmp_path, features=features, tasks=TASKS)
+    site = load_site_dataset(
+        tmp_path, features=features, tasks=TASKS, policy=ReadPolicy(isolates_subjects=True)
+    )
+    assert "gives the labels" in site.warnings[0]
+    (tmp_path / "metadata").mkdir()
+    (tmp_path / "metadata/code_mapping.csv").write_text("local_code,code,verified\nX,X,times")
+    assert load_features(tmp_path, features)[:, 0].any()
+
+
+@pytest.mark.parametrize(("values", "labels"), PREDICTORS.values(), ids=PREDICTORS)
+def test_a_strong_static_predictor_is_a_feature(tmp_path, values, labels):
+    features = write_static_code(tmp_path, values, labels)
+    assert load_features(tmp_path, features)[:, 0].any(axis=1).sum() == len(values)
