@@ -1,5 +1,6 @@
 import math
 
+import numpy as np
 import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
@@ -8,7 +9,7 @@ from mtfed.aggregation.planning import compute_quorums, create_assignment, selec
 from mtfed.aggregation.weights import compute_task_shares, compute_task_weights, estimate_event_counts
 from mtfed.protocol.base import decode, encode
 from mtfed.protocol.errors import ErrorCode, RequestError
-from mtfed.protocol.learning import AggregationSettings, TaskSettings
+from mtfed.protocol.learning import AggregationSettings, CycleReason, TaskSettings
 from mtfed.protocol.rounds import PLAN_VERSION, Assignment, OutdatedPlanError, RoundPlan, decode_plan
 from mtfed.protocol.settings import Settings, SiteSettings
 from tests.aggregation.federation import RARE_SITE_IDS, SITE_IDS, TASKS, Federation
@@ -106,6 +107,37 @@ def test_an_overstated_count_is_capped(task):
     assert plans[0] == replace(plans[1], members=plans[0].members, learning_state=state)
     assert plans[0].members[SITE_IDS[0]].label_counts == plans[1].members[SITE_IDS[0]].label_counts
     assert plans[0].members[SITE_IDS[0]].label_counts[task] < 10**6
+
+
+def train_without_first_site(stated_count):
+    """Commit 2 rounds without `SITE_IDS[0]`, which has registered `stated_count` "rare" labels."""
+    federation = Federation()
+    federation.label_counts[SITE_IDS[0]]["rare"] = stated_count
+    for _ in range(2):
+        federation.commit_round(SITE_IDS[1:])
+    return federation
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the delivered fraction uses uncapped counts")
+def test_an_overstated_count_of_an_absent_site_does_not_stop_a_fresh_head():
+    """Both counts exceed the cap of 10 times the median."""
+    step_norms = []
+    for stated_count in (10**3, 10**6):
+        federation = train_without_first_site(stated_count)
+        parent_head = federation.model.heads["rare"]
+        federation.commit_round(SITE_IDS[1:])
+        step_norms.append(np.linalg.norm(federation.model.heads["rare"] - parent_head))
+    assert federation.manifest.heads["rare"].is_stale or step_norms[1] > 0.5 * step_norms[0]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="growth is measured on uncapped counts")
+def test_an_overstated_count_does_not_hide_the_growth_of_the_other_sites():
+    federation = train_without_first_site(10**6)
+    for site_id in RARE_SITE_IDS[1:]:
+        federation.label_counts[site_id]["rare"] *= 10
+    for _ in range(2):
+        federation.commit_round(SITE_IDS[1:])
+    assert federation.manifest.learning_state.cycle.reason is CycleReason.GROWTH
 
 
 @pytest.mark.parametrize("site_count", [3, 240])

@@ -13,7 +13,7 @@ from mtfed.protocol.errors import RequestError, RoundRefusedError
 from mtfed.site.rounds.training import DeclineError
 
 FACTOR = 1000
-_generator = np.random.default_rng()
+_generator = np.random.default_rng(0)
 
 
 def scale_result(part, _site_id, result):

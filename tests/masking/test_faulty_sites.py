@@ -18,7 +18,7 @@ from mtfed.protocol.errors import FaultySiteError, RefusalReason, RoundRefusedEr
 from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.rounds import Update
 from mtfed.protocol.settings import CodecSettings, Settings
-from tests.learning.cohort import TASKS, Cohort, create_federation
+from tests.learning.cohort import TASKS, UNPROTECTED_POLICY, Cohort, create_federation
 from tests.masking.faults import FACTOR, corrupt_residues, run_faulty_round, scale_result
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -35,19 +35,21 @@ def federation(request, tmp_path):
     return federation
 
 
+@pytest.mark.parametrize("policy", [UNPROTECTED_POLICY, None], ids=["unprotected", "default"])
 @pytest.mark.parametrize("part", ["encoder", "gradient", "deltas", "all"])
-def test_a_scaled_result_is_scaled_down_and_keeps_the_sites_data(part, tmp_path, monkeypatch):
-    """The model's hash keys a site's rows and noise. Without it both federations draw the same ones."""
-    train_round = LocalTrainer.train_round
-    monkeypatch.setattr(
-        LocalTrainer,
-        "train_round",
-        lambda trainer, inputs: train_round(
-            trainer, dataclasses.replace(inputs, base_model_hash=hash_bytes(b""))
-        ),
-    )
+def test_a_scaled_result_is_scaled_down_and_keeps_the_sites_data(part, policy, tmp_path, monkeypatch):
+    if policy is None:
+        # The model's hash keys a site's rows and noise. Without it both federations draw the same ones.
+        train_round = LocalTrainer.train_round
+        monkeypatch.setattr(
+            LocalTrainer,
+            "train_round",
+            lambda trainer, inputs: train_round(
+                trainer, dataclasses.replace(inputs, base_model_hash=hash_bytes(b""))
+            ),
+        )
     sites, test_cohort = Cohort(3000, seed=1).split_sites(5), Cohort(4000, seed=2)
-    faulty, correct = create_federation(tmp_path, sites), create_federation(tmp_path, sites)
+    faulty, correct = (create_federation(tmp_path, sites, policy=policy) for _ in range(2))
     for _ in range(12):
         assert not any(receipt.summary.is_scaled_down for receipt in correct.run_round().receipts)
         outcome = run_faulty_round(faulty, FAULTY_ID, transform_result=functools.partial(scale_result, part))
