@@ -249,6 +249,24 @@ def test_the_return_of_large_sites_starts_a_cycle_although_the_quorum_has_held(o
     assert federation.run_rounds(2) + federation.finish_cycle() == [CycleReason.RETURN]
 
 
+def test_sites_that_return_one_after_another_each_start_a_cycle():
+    federation = create_federation_with_two_large_sites()
+    federation.finish_cycle(site_ids=SITE_IDS[2:7])
+    for first_index in (1, 0):
+        site_ids = SITE_IDS[first_index:7]
+        reasons = federation.run_rounds(2, site_ids=site_ids) + federation.finish_cycle(site_ids=site_ids)
+        assert reasons == [CycleReason.RETURN]
+    assert federation.run_rounds(5) == []
+
+
+def test_a_site_that_crashes_in_the_cycle_of_its_return_starts_another():
+    federation = create_federation_with_two_large_sites()
+    federation.finish_cycle(site_ids=SITE_IDS[1:7])
+    assert federation.run_rounds(2) == [CycleReason.RETURN]
+    assert federation.finish_cycle(site_ids=SITE_IDS[1:7]) == []
+    assert federation.run_rounds(2) + federation.finish_cycle() == [CycleReason.RETURN]
+
+
 def test_a_large_site_that_validates_but_never_trains_starts_only_one_cycle():
     federation, reasons = create_federation_with_two_large_sites(), []
     for _ in range(MAXIMUM_CYCLE_LENGTH):
@@ -330,3 +348,13 @@ def test_a_month_of_ordinary_outages_starts_no_cycle():
             stale_count += federation.manifest.heads["rare"].is_stale
     assert reasons == [CycleReason.START]
     assert stale_count > 10 and 30 <= check_count <= 40
+
+
+@pytest.mark.parametrize(
+    ("age", "reason"), [(0, CycleReason.DIVERGENCE), (1, CycleReason.DIVERGENCE), (2, CycleReason.NEW_TASK)]
+)
+def test_another_cycle_does_not_cancel_the_reset_of_a_diverged_model(federation, age, reason):
+    base, state = federation.manifest, federation.manifest.learning_state
+    cycle = replace(state.cycle, reason=CycleReason.DIVERGENCE, base_version=base.version - age)
+    base = replace(base, learning_state=replace(state, cycle=cycle))
+    assert plan_cycle(DEFINITION, base, {"new": 1}, event_count=10**4, retraining_count=0).reason is reason

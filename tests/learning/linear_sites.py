@@ -3,12 +3,15 @@
 import numpy as np
 from scipy.special import expit
 
+from mtfed.aggregation.migration import migrate_version
 from mtfed.data.dataset import Dataset, SiteDataset
 from mtfed.data.features import BIN_MASKS, CHANNEL_COUNT, LOG_COUNT
 from mtfed.data.schema import write_features
 from mtfed.model.definition import create_definition
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
+from mtfed.model.migration.planning import plan_migration
+from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
@@ -87,3 +90,19 @@ def compute_skill(federation, task, dataset):
     """Return the fraction of a constant's squared error that the head removes."""
     labels = dataset.labels[task]
     return 1 - np.mean(np.square(predict_means(federation, task, dataset) - labels)) / labels.var()
+
+
+def create_migrated_version(federation, directory):
+    """Return the manifest and the model of a migration to a reordered features.csv."""
+    parent, path = federation.manifest, directory / "features.csv"
+    write_features(path, federation.definition.features[::-1])
+    configuration = FederationConfiguration(name="test", features=path, tasks=parent.settings.tasks)
+    return migrate_version(
+        plan_migration(configuration, federation.definition, federation.model, specification_version=0).step,
+        definition=federation.definition,
+        epoch=parent.epoch,
+        round_number=parent.round_number + 1,
+        parent_manifest=parent,
+        parent_hash=hash_bytes(encode(parent)),
+        parent=federation.model,
+    )

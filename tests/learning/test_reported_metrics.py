@@ -6,17 +6,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.migration import migrate_version
 from mtfed.aggregation.ranking import VersionRanking
 from mtfed.data.dataset import SiteDataset
-from mtfed.data.schema import write_features
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.inference.recalibration import fit_offset
-from mtfed.model.migration.planning import plan_migration
 from mtfed.model.task_types import create_task_type
 from mtfed.model.training.validation import validate_model
-from mtfed.protocol.base import encode, hash_bytes
-from mtfed.protocol.configuration import FederationConfiguration
+from mtfed.protocol.base import encode
 from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.listings import extract_validation
 from mtfed.protocol.validation import TaskValidation
@@ -26,6 +22,7 @@ from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
     create_federation,
+    create_migrated_version,
     create_rows,
     define_value,
     finish_cycle,
@@ -193,18 +190,7 @@ def test_the_version_before_a_migration_has_metrics(tmp_path, is_converged):
     federation = create_federation(tmp_path, {"value": REGRESSION}, [])
     set_sites(federation, {"value": define_value(0)})
     (finish_cycle if is_converged else InProcessFederation.run_round)(federation)
-    parent, path = federation.manifest, tmp_path / "features.csv"
-    write_features(path, federation.definition.features[::-1])
-    configuration = FederationConfiguration(name="test", features=path, tasks=parent.settings.tasks)
-    manifest, _ = migrate_version(
-        plan_migration(configuration, federation.definition, federation.model, specification_version=0).step,
-        definition=federation.definition,
-        epoch=parent.epoch,
-        round_number=parent.round_number + 1,
-        parent_manifest=parent,
-        parent_hash=hash_bytes(encode(parent)),
-        parent=federation.model,
-    )
+    parent, (manifest, _) = federation.manifest, create_migrated_version(federation, tmp_path)
     validation = extract_validation(encode(manifest))
     assert (validation.version, list(validation.tasks)) == (parent.version, ["value"])
     assert not is_converged or validation.tasks["value"] == parent.heads["value"].parent_validation

@@ -8,6 +8,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from mtfed.aggregation.divergence import list_diverged_tasks
 from mtfed.aggregation.ranges import RangeOverflowError
 from mtfed.data.dataset import SiteDataset
 from mtfed.protocol.learning import CycleReason
@@ -15,6 +16,7 @@ from tests.learning.linear_sites import (
     REGRESSION,
     compute_skill,
     create_federation,
+    create_migrated_version,
     create_rows,
     define_value,
     finish_cycle,
@@ -118,6 +120,49 @@ def test_a_model_whose_weights_have_exploded_is_trained_anew(tmp_path, cause):
     assert compute_lowest_r2(federation) > 0.75
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="too few heads fail, and no norm is stored")
+def test_a_moderately_diverged_model_of_release_020_is_trained_anew(tmp_path):
+    federation = create_validating_sites(tmp_path)
+    for _ in range(4):
+        federation.run_round()
+    noise = np.random.default_rng(0).normal(0, 0.48, len(federation.model.encoder)).astype(np.float32)
+    federation.model = dataclasses.replace(federation.model, encoder=federation.model.encoder + noise)
+    finish_cycle(federation)
+    state = federation.manifest.learning_state
+    state = replace(state, embedding_norm=UNSET, cycle=replace(state.cycle, head_lags=UNSET))
+    federation.manifest = replace(federation.manifest, learning_state=state)
+    finish_cycle(federation)
+    assert compute_lowest_r2(federation) > 0.75
+
+
+@pytest.mark.parametrize("round_count", [0, 1, 2])
+def test_a_migration_after_an_upgrade_does_not_prevent_the_restart_of_a_diverged_model(tmp_path, round_count):
+    """`round_count` rounds of the new release precede the migration, and one head misses them."""
+    federation, stale_task = create_validating_sites(tmp_path), next(iter(TASKS))
+    for _ in range(4):
+        settings = federation.run_round().settings
+    state = federation.manifest.learning_state
+    state = replace(state, embedding_norm=90.0, cycle=replace(state.cycle, head_lags=UNSET))
+    federation.manifest = replace(federation.manifest, learning_state=state)
+    federation.apply_settings(replace(settings, tasks=TASKS | {stale_task: replace(REGRESSION, quorum=4)}))
+    for _ in range(round_count):
+        federation.run_round()
+    state = create_migrated_version(federation, tmp_path)[0].learning_state
+    if round_count < 2:
+        assert (state.cycle.reason, state.cycle.peak_rate) == (CycleReason.DIVERGENCE, 1.0)
+    else:
+        assert (state.cycle.reason, list_diverged_tasks(state)) == (CycleReason.MIGRATION, (stale_task,))
+
+
+@pytest.mark.parametrize(("version", "expected_rate"), [(1, 1.0), (12, 0.25)])
+def test_a_migration_keeps_the_rate_of_the_cycle_that_it_interrupts(tmp_path, version, expected_rate):
+    federation = create_sites(tmp_path, 2, 1000)
+    for _ in range(version):
+        federation.run_round()
+    cycle = create_migrated_version(federation, tmp_path)[0].learning_state.cycle
+    assert cycle.peak_rate == pytest.approx(expected_rate, abs=0.01)
+
+
 @pytest.mark.parametrize("stale_round_count", [4, 20])
 def test_a_diverged_model_recovers_although_some_heads_miss_the_reset_round(tmp_path, stale_round_count):
     federation, stale_tasks = create_validating_sites(tmp_path), list(TASKS)[:2]
@@ -142,7 +187,10 @@ def test_a_diverged_model_recovers_although_some_heads_miss_the_reset_round(tmp_
     assert compute_lowest_r2(federation) > 0.75
 
 
-@pytest.mark.parametrize(("task_count", "reason"), [(1, CycleReason.REQUEST), (3, CycleReason.DIVERGENCE)])
+@pytest.mark.parametrize(
+    ("task_count", "reason"),
+    [(1, CycleReason.REQUEST), (3, CycleReason.REQUEST), (6, CycleReason.DIVERGENCE)],
+)
 def test_some_heads_that_are_far_worse_than_a_constant_recover_in_the_next_cycle(
     tmp_path, task_count, reason
 ):
@@ -158,6 +206,26 @@ def test_some_heads_that_are_far_worse_than_a_constant_recover_in_the_next_cycle
     finish_cycle(federation)
     assert federation.manifest.learning_state.cycle.reason is reason
     assert compute_lowest_r2(federation) > 0.75
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_a_request_after_a_change_of_labels_keeps_the_other_tasks(tmp_path, has_outage):
+    federation, changed_tasks = create_validating_sites(tmp_path), list(TASKS)[:2]
+    finish_cycle(federation)
+    kept_tasks, settings = list(TASKS)[2:], federation.manifest.settings
+    for index in range(3):
+        rows = create_rows(1200, LABELS, seed=index)
+        for task in changed_tasks:
+            rows.labels[task][:] += 2
+        federation.set_dataset(f"site-{index}", SiteDataset.split_at(rows, 1000))
+    if has_outage:
+        tasks = TASKS | dict.fromkeys(kept_tasks, replace(REGRESSION, quorum=4))
+        federation.apply_settings(replace(settings, tasks=tasks))
+    for _ in range(8):
+        # The first request has the new labels validated, and the second is judged by that.
+        federation.retraining_count = min(federation.retraining_count + 1, 2)
+        federation.run_round()
+        assert min(compute_skill(federation, task, HOLDOUT) for task in kept_tasks) > 0.7
 
 
 def test_heads_that_are_a_hundred_times_too_large_recover_within_a_cycle(tmp_path):

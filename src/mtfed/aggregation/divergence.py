@@ -9,9 +9,9 @@ import math
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
+from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition, ModelSpecification
 from mtfed.protocol.learning import Cycle, CycleReason, LearningState, TaskState
-from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.manifest import HeadRecord, Manifest
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.validation import ValidationSummary
 
@@ -27,20 +27,41 @@ _LOG_LOSS_NOISE_SCALE = 10
 """A bound on the standard deviation of the noise in a summed log loss, per root of its site count."""
 
 
-def has_diverged(definition: Definition, manifest: Manifest, reason: CycleReason) -> bool:
+def has_diverged(
+    definition: Definition | ModelSpecification, manifest: Manifest, reason: CycleReason
+) -> bool:
     """Return whether a cycle that starts for `reason` must train the model anew.
 
     A third of the heads must validate far worse than a constant. After an upgrade, whose reason is `START`,
-    the embeddings' norm of a built-in encoder is also evidence, because a task can lack metrics.
+    the embeddings' norm of a built-in encoder suffices, because a task can lack metrics. A request can follow
+    a change of labels, which fails heads too, so it keeps an encoder of normal size that a head still uses.
     """
     if reason not in (CycleReason.START, CycleReason.REQUEST) or definition.is_pretrained:
         return False
     norm, (smallest, largest) = manifest.learning_state.embedding_norm, _EMBEDDING_NORM_RANGE
-    has_known_scale = reason is CycleReason.START and definition.encoder in BUILTIN_ENCODERS
-    if has_known_scale and norm and not smallest < norm < largest:
-        return True
-    head_count = sum(bool(head.changed_version) for head in manifest.heads.values())
-    return 3 * len(_list_failed_tasks(manifest, _DIVERGED_R2)) >= max(head_count, 1)
+    has_wrong_scale = definition.encoder in BUILTIN_ENCODERS and bool(norm and not smallest < norm < largest)
+    heads = [head for head in manifest.heads.values() if head.changed_version]
+    has_failed = 3 * len(_list_failed_tasks(manifest, _DIVERGED_R2)) >= max(len(heads), 1)
+    if reason is CycleReason.START:
+        return has_failed or has_wrong_scale
+    return has_failed and (has_wrong_scale or not any(map(_may_be_useful, heads)))
+
+
+def is_restart_pending(definition: Definition | ModelSpecification, manifest: Manifest) -> bool:
+    """Return whether the round on `manifest` would start or continue the reset of a diverged model."""
+    cycle = manifest.learning_state.cycle
+    if cycle is None or cycle.head_lags is UNSET:
+        return has_diverged(definition, manifest, CycleReason.START)
+    return not definition.is_pretrained and _get_restart_age(cycle, manifest.version) in (0, 1)
+
+
+def _may_be_useful(head: HeadRecord) -> bool:
+    """Return whether the head scores clearly above chance, or is stale and so cannot show that."""
+    summary = head.parent_validation
+    if summary is None or summary.score is None:
+        return head.is_stale
+    chance_score = 0.0 if summary.auroc is None else 0.5
+    return summary.score - _STANDARD_ERROR_COUNT * (summary.score_standard_error or 0) > chance_score
 
 
 def _list_failed_tasks(manifest: Manifest, r2_limit: float) -> list[str]:

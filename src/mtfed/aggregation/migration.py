@@ -3,13 +3,14 @@
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.aggregation.schedule import compute_restart_rate
+from mtfed.aggregation.divergence import is_restart_pending, list_diverged_tasks
+from mtfed.aggregation.schedule import compute_migration_rate
 from mtfed.codec import Model, apply_step, hash_model
 from mtfed.codec.migration import parse_migration
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.errors import FormatError
-from mtfed.protocol.learning import Cycle, CycleReason
+from mtfed.protocol.learning import Cycle, CycleReason, TaskState
 from mtfed.protocol.manifest import HeadRecord, Manifest, SpecificationReference
 from mtfed.protocol.validation import ValidationSummary
 
@@ -36,7 +37,14 @@ def migrate_version(
         )
     model, version = apply_step(definition.layout, parent, step), parent_manifest.version + 1
     cycle = _start_cycle(migration.specification, parent_manifest, has_heads=bool(model.heads))
-    learning_state = replace(parent_manifest.learning_state, cycle=cycle, tasks=UNSET, expected_rms=UNSET)
+    diverged_tasks = {
+        task: TaskState(is_diverged=True)
+        for task in list_diverged_tasks(parent_manifest.learning_state)
+        if task in model.heads
+    }
+    learning_state = replace(
+        parent_manifest.learning_state, cycle=cycle, tasks=diverged_tasks or UNSET, expected_rms=UNSET
+    )
     if not migration.head_runs:
         learning_state = replace(learning_state, squared_errors={}, removed_heads={}, embedding_norm=UNSET)
     manifest = replace(
@@ -71,11 +79,12 @@ def _start_cycle(specification: ModelSpecification, parent: Manifest, *, has_hea
     if specification.is_pretrained and not has_heads:
         return None  # The next plan starts a fine-tuning cycle.
     previous = parent.learning_state.cycle
+    is_diverged = has_heads and is_restart_pending(specification, parent)
     return Cycle(
         base_version=parent.version + 1,
-        peak_rate=compute_restart_rate(previous) if has_heads else 1.0,
+        peak_rate=compute_migration_rate(parent) if has_heads and not is_diverged else 1.0,
         label_counts=previous.label_counts if previous else {},
-        reason=CycleReason.MIGRATION,
+        reason=CycleReason.DIVERGENCE if is_diverged else CycleReason.MIGRATION,
         retraining_count=previous.retraining_count if previous else UNSET,
         head_lags={},
     )

@@ -10,7 +10,8 @@ from collections.abc import Mapping
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.aggregation.divergence import has_diverged
+from mtfed.aggregation.divergence import has_diverged, is_restart_pending
+from mtfed.aggregation.weights import estimate_event_counts
 from mtfed.codec import UNCHANGED_STEP_HASH
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.learning import AggregationSettings, Cycle, CycleReason, TaskSettings
@@ -86,7 +87,7 @@ def plan_cycle(
             definition.is_pretrained and cycle.reason is CycleReason.START and not cycle.has_ended
         )
         # Sites that join a few rounds late must not erase pretrained weights.
-        peak_rate = cycle.peak_rate if is_fine_tuning else max(peak_rate, compute_restart_rate(cycle))
+        peak_rate = cycle.peak_rate if is_fine_tuning else max(peak_rate, _compute_restart_rate(cycle))
     else:
         return replace(
             cycle,
@@ -94,7 +95,7 @@ def plan_cycle(
             label_counts={task: count for task, count in cycle.label_counts.items() if task in label_counts},
             has_ended=cycle.has_ended or _compute_annealing(age + 1, event_count) < FINAL_ANNEALING,
         )
-    if has_diverged(definition, base, reason):
+    if has_diverged(definition, base, reason) or is_restart_pending(definition, base):
         reason, peak_rate = CycleReason.DIVERGENCE, 1.0
     return Cycle(
         base_version=base.version,
@@ -103,10 +104,22 @@ def plan_cycle(
         reason=reason,
         retraining_count=retraining_count,
         head_lags={},
+        returned_counts=cycle.delivered_counts if cycle and reason is CycleReason.RETURN else UNSET,
     )
 
 
-def compute_restart_rate(previous: Cycle | None) -> float:
+def compute_migration_rate(parent: Manifest) -> float:
+    """Return the peak rate of the cycle after a migration. It keeps a running cycle's higher rate."""
+    cycle, tasks = parent.learning_state.cycle, parent.settings.tasks
+    if cycle is None or cycle.has_ended:
+        return _compute_restart_rate(cycle)
+    label_counts = {task: count for task, count in cycle.label_counts.items() if task in tasks}
+    event_counts = estimate_event_counts(tasks, label_counts, parent.learning_state.squared_errors)
+    annealing = _compute_annealing(parent.version - cycle.base_version, math.fsum(event_counts.values()))
+    return max(cycle.peak_rate * annealing, _compute_restart_rate(cycle))
+
+
+def _compute_restart_rate(previous: Cycle | None) -> float:
     """Return the peak rate of a cycle after `previous`. It makes up for the rounds that were withheld."""
     return max(RESTART_PEAK_RATE, previous.peak_rate * previous.withheld_fraction if previous else 0)
 
@@ -161,8 +174,8 @@ def _find_restart_reason(
 def _have_sites_returned(cycle: Cycle, task: str, delivered_count: int) -> bool:
     """Return whether the encoder or the head was trained on far fewer labels than `delivered_count`."""
     trained_count = (cycle.trained_counts or {}).get(task, 0)
-    # A site that only ever validates must not start one cycle after another.
-    count = min(delivered_count, trained_count) if cycle.reason is CycleReason.RETURN else delivered_count
+    # A site that validates around a `return` cycle but misses its training must not start one after another.
+    count = delivered_count - max((cycle.returned_counts or {}).get(task, 0) - trained_count, 0)
     fitted_count = (cycle.fitted_counts or {}).get(task, count)
     return delivered_count > _RETURN_FACTOR * trained_count or count > _HEAD_RETURN_FACTOR * fitted_count
 
@@ -178,6 +191,12 @@ def advance_cycle(
     assert plan.learning_state.cycle is not None
     cycle = replace(plan.learning_state.cycle, delivered_counts=delivered_counts)
     if cycle.has_ended:
+        if cycle.returned_counts and cycle.validations is UNSET:
+            counts = {
+                task: min(count, delivered_counts.get(task, 0))
+                for task, count in cycle.returned_counts.items()
+            }
+            cycle = replace(cycle, returned_counts=counts)
         shifted_count = max((state.shifted_count for state in validations.values()), default=0)
         return replace(cycle, validations=validations, shifted_round_count=shifted_count)
     if is_encoder_withheld:

@@ -171,6 +171,8 @@ class Cycle(Struct, frozen=True, kw_only=True):
     """It is set after the cycle's end."""
     withheld_rate_sum: NonNegative | UnsetType = UNSET
     """The part of `rate_sum` from the masked rounds that released no delta of the encoder."""
+    returned_counts: dict[Name, Count] | UnsetType = UNSET
+    """In a `return` cycle: the lower of the `delivered_counts` before it and just after its end."""
 
     @property
     def withheld_fraction(self) -> float:

@@ -1,0 +1,13 @@
+# Sites that returned one after another never reached the head
+
+**Found by** an independent test of the brief's failure. Of 3 crashed sites of 7, one returned and started a `return` cycle. The other
+two returned after it and started nothing. The head was `converged`, and predicted 245 of 391 positives.
+
+**Cause.** After a `return` cycle, every label that had missed its training was taken for that of a site which only ever validates.
+
+**Fix.** The cycle records `returned_counts`. Only labels that were delivered both just before the cycle and in its first validation round
+are discounted. A cycle of 0.4.0 has no such record, so the upgrade repairs its head. The case now predicts 395 of 391.
+
+**Cost.** One cycle for each late return that adds a quarter of a task's labels.
+
+**Test.** `test_sites_that_return_one_after_another_each_start_a_cycle` and `test_a_site_that_crashes_in_the_cycle_of_its_return_starts_another`.
