@@ -2,6 +2,8 @@
 
 import dataclasses
 import functools
+import math
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -9,8 +11,10 @@ from msgspec.structs import replace
 
 from mtfed.aggregation import aggregate, planning
 from mtfed.aggregation.planning import create_assignment
+from mtfed.aggregation.ranges import RangeOverflowError
 from mtfed.aggregation.terms import NOISE_SCALE
 from mtfed.coordinator.api.site_status import list_encoder_alerts
+from mtfed.protocol.errors import RoundRefusedError
 from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.settings import Settings
 from mtfed.site.configuration import Policy
@@ -218,11 +222,65 @@ def test_sites_of_negligible_weight_do_not_release_the_delta_of_a_large_one(
     assert manifest.heads["days"].state == "fresh"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a repeated round is a new release")
+def count_spent_rounds(federation):
+    remaining_count = federation._trainers["site-5"].data.ledger.count_remaining_rounds()
+    return BUDGET_POLICY.privacy_budget.round_count - remaining_count
+
+
 def test_the_repeat_of_a_refused_round_spends_no_more_budget(tmp_path):
     federation = create_mixed_federation(tmp_path, BUDGET_POLICY, default_count=3)
     context = functools.partial(corrupt_residues, "garbage", "encoder", has_valid_checksum=True)
     run_faulty_round(federation, "site-0", context=context)
     version = federation.run_round().version
-    remaining_count = federation._trainers["site-5"].data.ledger.count_remaining_rounds()
-    assert remaining_count == BUDGET_POLICY.privacy_budget.round_count - version
+    assert count_spent_rounds(federation) == version
+
+
+@pytest.mark.parametrize("minimum_masked_count", [5, math.inf], ids=["masked", "unmasked"])
+def test_rounds_without_a_quorum_spend_the_budget_of_one(minimum_masked_count, tmp_path):
+    federation = create_mixed_federation(tmp_path, BUDGET_POLICY, default_count=3)
+    federation.minimum_masked_count = minimum_masked_count
+    federation.run_round()
+    for _ in range(3):
+        with pytest.raises(RoundRefusedError, match="the encoder quorum"):
+            federation.run_round(absent_sites={f"site-{index}" for index in range(4)})
+    assert federation.run_round().version == count_spent_rounds(federation) == 2
+
+
+def refuse_unmasked_sum(federation):
+    """Run a round whose sum overflows after the key holders have answered."""
+    plan, error = federation.open_round(), RangeOverflowError("the sum has overflowed", ())
+    payloads = {site_id: federation.create_payload(plan, site_id) for site_id in plan.members}
+    with (
+        mock.patch("mtfed.aggregation.sums.check_range", side_effect=error),
+        pytest.raises(RangeOverflowError),
+    ):
+        federation.commit_round(plan, payloads)
+
+
+@pytest.mark.parametrize("has_unread_round", [False, True])
+def test_no_noise_is_repeated_once_a_sum_with_it_was_unmasked(has_unread_round, tmp_path):
+    """It would cancel in the difference of the two sums, and leave the update of a site that only one has."""
+    federation = create_mixed_federation(tmp_path, BUDGET_POLICY, default_count=3)
+    federation.run_round()
+    refuse_unmasked_sum(federation)
+    if has_unread_round:
+        with pytest.raises(RoundRefusedError, match="the encoder quorum"):
+            federation.run_round(absent_sites={f"site-{index}" for index in range(2, 6)})
+    spent_count = count_spent_rounds(federation)
+    federation.create_payload(federation.open_round(), "site-5")
+    assert count_spent_rounds(federation) == spent_count + 1
+
+
+def test_a_false_claim_of_an_unread_round_gets_no_new_answer_without_a_charge(tmp_path):
+    federation = create_mixed_federation(tmp_path, BUDGET_POLICY, default_count=3)
+    federation.run_round()
+    federation.run_round()
+    deltas = []
+    for _ in range(2):  # The first plan has another base model than the last round.
+        federation.create_payload(
+            replace(federation.open_round(), is_last_round_unread=True),
+            "site-5",
+            transform_result=lambda _, result: deltas.append(result.coefficients) or result,
+        )
+        assert count_spent_rounds(federation) == 3
+    assert deltas[0].any() and np.array_equal(*deltas)

@@ -63,6 +63,13 @@ _LARGE_MEMBER_COUNT = 100
 """Fewer members get proportionally more time, because each one's rows matter (journal/time-to-target.md)."""
 MINIMUM_HEAD_QUORUM = 2
 MAXIMUM_HEAD_QUORUM = 30
+_UNANSWERED_REASONS = (
+    RefusalReason.NO_ENCODER_QUORUM,
+    RefusalReason.BELOW_CLASS_MINIMUM,
+    RefusalReason.SUSPECT_UPDATE,
+    RefusalReason.FAULTY_SITE,
+)
+"""The key holders give no share in such a round. A key holder that counts as lost may still answer."""
 
 
 def select_label_counts(
@@ -284,6 +291,8 @@ def plan_round(
         untrained_tasks=idle_tasks,
         masking=masking,
         is_follow_up=previous_refusal in (RefusalReason.IMPLAUSIBLE_SUM, RefusalReason.SUSPECT_UPDATE),
+        is_last_round_unread=previous_refusal in _UNANSWERED_REASONS
+        or (previous_refusal is not None and masking is None),
     )
 
 
@@ -349,5 +358,6 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
             embedding_norm=plan.learning_state.embedding_norm or 1.0,
             validation_scopes={task: select_validation_scope(plan, task) for task in shares},
             shares_validation_noise=plan.masking is not None,
+            is_last_round_unread=plan.is_last_round_unread,
         ),
     )

@@ -117,6 +117,8 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """The default is the whole report."""
     shares_validation_noise: bool = False
     """It would protect no site in a round without masks."""
+    is_last_round_unread: bool = False
+    """See `RoundPlan`."""
 
     def get_task_state(self, task: str) -> TaskState:
         return self.task_states.get(task, TaskState())

@@ -96,6 +96,9 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     masking: MaskingTerms | None = None
     is_follow_up: bool = False
     """Whether the last round had a sum or an update out of range. Only then is such a site suspended."""
+    is_last_round_unread: bool = False
+    """Whether the last round was refused, and no sum of it can have been unmasked. Only then may a site with
+    a privacy budget repeat its noise, which would cancel in the difference of two sums."""
 
 
 class OutdatedPlanError(UnavailableError):

@@ -7,9 +7,11 @@ the subject counts, which were released earlier.
 import itertools
 import math
 from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor
 
 from mtfed.aggregation.heads import get_units
@@ -35,6 +37,7 @@ from mtfed.model.training.clipped_gradients import Block, PublicHeads, sanitize_
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.model.training.sampling import Rows
 from mtfed.model.training.trainer import LocalRound
+from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Definition, Subspace
 from mtfed.protocol.learning import TrainingDirective
 
@@ -58,6 +61,15 @@ _ENCODER_RATE_FACTOR = 12.0
 """The RMS of the encoder's delta, relative to its step scale and to the rate of all local steps."""
 
 
+@dataclass(frozen=True)
+class _Release:
+    query: bytes
+    """See `_encode_query`."""
+    round_number: int
+    """The last round whose update was made from it."""
+    noisy_sums: Doubles
+
+
 class PrivateTrainer:
     """`release_sums` adds noise of variance `1 / release_cost`. `subject_counts` must be free to publish."""
 
@@ -78,12 +90,13 @@ class PrivateTrainer:
         self._subject_counts = subject_counts
         self._release_sums = release_sums
         self._release_cost = release_cost
+        self._last_release: _Release | None = None
         self._is_builtin = isinstance(self._encoder.module, BuiltinEncoder)
         slices = {spec.name: indexes for spec, indexes in definition.layout.iterate_slices()}
         self._trained_indexes = slices["input_weight"] if self._is_builtin else slice(None)
 
     def train_round(self, inputs: LocalRound) -> TrainingResult:
-        """Spend one round of the budget. A validation round gets zeros, and spends nothing."""
+        """Spend one round of the budget, unless the round only validates or repeats an unread one."""
         encoder, directive, names = self._encoder, inputs.directive, list(inputs.directive.loss_weights)
         if inputs.subspace is None:
             tasks = {name: create_terms(None) for name in names}
@@ -95,14 +108,19 @@ class PrivateTrainer:
             heads=torch.from_numpy(stack_heads(encoder.layout, inputs.base, names)),
             loss_weights=loss_weights / (loss_weights.max() + 1e-12),
         )
-        head_sums, encoder_sum = self._sum_subjects(inputs, public, key)
         trains_encoder = bool(directive.training.step_count and (public.heads[:, :-1].T * loss_weights).any())
         fraction = _HEAD_COST_FRACTION if trains_encoder else 1.0
         head_factor = math.sqrt(fraction) / _get_joint_bound(len(names))
-        sums = torch.cat([head_factor * head_sums.flatten(), math.sqrt(1 - fraction) * encoder_sum])
-        noisy_heads, noisy_encoder = np.split(self._release_sums(sums.numpy()), [head_sums.numel()])
+        query = _encode_query(inputs)
+        if (noisy_sums := self._find_unread_release(inputs, query)) is None:
+            head_sums, encoder_sum = self._sum_subjects(inputs, public, key)
+            sums = torch.cat([head_factor * head_sums.flatten(), math.sqrt(1 - fraction) * encoder_sum])
+            noisy_sums = self._release_sums(sums.numpy())
+        self._last_release = _Release(query, inputs.round_number, noisy_sums)
 
         # From here on, no data is read.
+        encoder_size = len(range(encoder.layout.parameter_count)[self._trained_indexes])
+        noisy_heads, noisy_encoder = np.split(noisy_sums, [len(noisy_sums) - encoder_size])
         noisy_heads = noisy_heads.reshape(len(names), -1) / head_factor
         noise_scale = 1 / math.sqrt(self._release_cost) / head_factor
         return TrainingResult(
@@ -114,6 +132,18 @@ class PrivateTrainer:
                 directive, inputs.subspace, noisy_encoder * trains_encoder
             ),
             step_scales=encoder.get_step_scales(inputs.subspace),
+        )
+
+    def _find_unread_release(self, inputs: LocalRound, query: bytes) -> Doubles | None:
+        """Return the sums of the last round, if it was refused unread and had the same `query`.
+
+        They are already paid for, whatever the coordinator claims. See journal/budget-of-refused-rounds.md.
+        """
+        last = self._last_release
+        if last is None or not inputs.directive.is_last_round_unread:
+            return None
+        return (
+            last.noisy_sums if (last.query, last.round_number + 1) == (query, inputs.round_number) else None
         )
 
     def _sum_subjects(self, inputs: LocalRound, public: PublicHeads, key: bytes) -> tuple[Tensor, Tensor]:
@@ -233,6 +263,18 @@ class PrivateTrainer:
             part = HashedMatrix(tensor, spec, subspace).project_matrix(tensor) if is_hashed else tensor
             parts.append(-rate * scale * part.flatten())
         return torch.cat(parts).numpy()
+
+
+def _encode_query(inputs: LocalRound) -> bytes:
+    """Return what the released sums depend on, except for what changes with the other sites' counts."""
+    directive = replace(
+        inputs.directive,
+        loss_weights={task: float(weight > 0) for task, weight in inputs.directive.loss_weights.items()},
+        noise_site_counts={},
+        encoder_noise_variances={},
+        is_last_round_unread=False,
+    )
+    return encode([inputs.base_model_hash, list(directive.loss_weights), directive])
 
 
 def _get_joint_bound(task_count: int) -> float:
