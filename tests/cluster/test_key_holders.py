@@ -3,8 +3,6 @@
 import asyncio
 import shutil
 
-import pytest
-
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import Service
 from mtfed.protocol.errors import RefusalReason
@@ -197,15 +195,22 @@ async def test_a_site_whose_envelope_is_invalid_for_two_key_holders_stops_one_ro
     assert suspended == [sending_invalid_envelopes.SITE_ID]
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a key holder cannot prove that an envelope is invalid"
-)
 async def test_a_key_holder_is_not_avoided_for_a_sites_invalid_envelope(start_cluster):
     options = ClusterOptions(site_modules=[sending_one_invalid_envelope.__name__])
     cluster = await start_cluster(site_count=5, options=options, minimum_site_count=5, last_version=1)
     await cluster.wait_for_version(1)
     (replica,) = (await cluster.admin.get_status()).replicas
     assert not any("are avoided" in alert for alert in replica.alerts)
+
+    expected = f"sites sent invalid envelopes to several key holders: {sending_invalid_envelopes.SITE_ID}"
+    for version in range(2, 8):  # The second dispute replaces the key holder, and its successor agrees.
+        await train_until(cluster, version)
+        (replica,) = (await cluster.admin.get_status()).replicas
+        assert not any("are avoided" in alert for alert in replica.alerts)
+        if expected in replica.alerts:
+            break
+    assert expected in replica.alerts
+    assert (await cluster.admin.get_manifest(version)).round_number == version
 
 
 async def test_a_site_that_sends_masked_garbage_is_suspended_until_it_enrolls_again(start_cluster):

@@ -1,6 +1,8 @@
 import msgspec
+import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from mtfed.aggregation.answers import DisputedEnvelopeError
 from mtfed.coordinator.rounds.key_holders import (
     KeyHolderHistory,
     can_answer,
@@ -125,3 +127,29 @@ def test_the_answer_timeout_covers_the_key_holders_own_links():
         segments={"": SegmentTerms(bits=8, length=400_000, quorum=2)},
     )
     assert compute_answer_timeout(terms, receipts, 510) > 400_000 * 8 / 32_000
+
+
+@pytest.mark.parametrize(
+    ("disputes", "expected_holders", "expected_alert"),
+    [
+        (["ae"], "abc", "a site and a key holder disagree: round 1"),
+        (["ae", "ae"], "bcd", "a site and a key holder disagree: round 2"),
+        (["ae", "ae", "be"], "abc", "sites sent invalid envelopes to several key holders: e"),
+        (["ade"], "bcd", "key holders gave a wrong answer, and are avoided: a in round 1"),
+        (["ad", "ae"], "bcd", "key holders gave a wrong answer, and are avoided: a in round 2"),
+    ],
+)
+def test_disputed_envelopes_blame_the_side_that_they_have_in_common(
+    disputes, expected_holders, expected_alert
+):
+    """Each dispute has a key holder, and then the sites whose envelope it finds invalid."""
+    sites, stored = Sites(dict.fromkeys("abcde")), {}
+    for round_number, (holder_id, *site_ids) in enumerate(disputes, 1):
+        history = KeyHolderHistory()  # Each round has a new leader.
+        history.adopt_wrong_answers(stored)
+        for _ in range(2):
+            history.record_wrong_answer(holder_id, round_number, DisputedEnvelopeError(holder_id, site_ids))
+        stored = history.list_wrong_answers(round_number)
+    holders = sites.select_holders(refusal_counts=history.count_refusals(9))
+    assert "".join(holder.site_id for holder in holders) == expected_holders
+    assert history.describe_wrong_answers(9).startswith(expected_alert)

@@ -36,6 +36,7 @@ class DisputedEnvelopeError(RoundRefusedError):
     def __init__(self, holder_id: str, site_ids: Sequence[str]) -> None:
         message = f"only {holder_id} finds the envelopes of {format_names(site_ids)} invalid"
         super().__init__(RefusalReason.KEY_HOLDERS_LOST, f"{message}, so either side may be faulty")
+        self.site_ids = tuple(site_ids)
 
 
 @dataclass(frozen=True)

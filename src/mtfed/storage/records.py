@@ -96,6 +96,10 @@ class RoundState(enum.StrEnum):
 class WrongAnswer(Struct, frozen=True, kw_only=True):
     round_number: PositiveCount
     description: str
+    disputed_sites: tuple[Name, ...] = ()
+    """The sites whose envelope only this key holder has found invalid. Empty if its answer was wrong."""
+    is_repeated: bool = False
+    """Whether the key holder also has one in an earlier round."""
 
 
 class RoundRecord(Struct, frozen=True, kw_only=True):

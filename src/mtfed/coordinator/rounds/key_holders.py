@@ -4,6 +4,7 @@ import contextlib
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 
+from mtfed.aggregation.answers import DisputedEnvelopeError
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
 from mtfed.masking.envelopes import verify_key_holder
 from mtfed.masking.shares import get_share_size
@@ -23,6 +24,8 @@ from mtfed.storage.records import WrongAnswer
 _FAST_KILOBITS_PER_SECOND = 20_000
 """An answer takes 0.16 s at this rate. Faster links rank equally, so that the key holders seldom change."""
 _FAILOVER_SECONDS = 30.0
+_MAXIMUM_DISPUTED_COUNT = 8
+"""For each key holder, because the round's record stores them."""
 _AVOIDED_ROUND_COUNTS = {RefusalReason.KEY_HOLDERS_LOST: 1000, RefusalReason.IMPLAUSIBLE_SUM: 1000}
 """A wrong answer makes the sum implausible, and only a third answer shows which of the two it was."""
 ANSWER_REFUSAL_REASONS = tuple(_AVOIDED_ROUND_COUNTS)
@@ -41,7 +44,18 @@ class KeyHolderHistory:
         self._wrong_answers: dict[str, WrongAnswer] = {}
 
     def record_wrong_answer(self, site_id: str, round_number: int, error: RoundRefusedError) -> None:
-        self._wrong_answers[site_id] = WrongAnswer(round_number=round_number, description=str(error))
+        previous = self.list_wrong_answers(round_number).get(site_id)
+        if previous is not None and previous.round_number == round_number:
+            return  # The round is aggregated again.
+        disputed_sites: tuple[str, ...] = ()
+        if isinstance(error, DisputedEnvelopeError) and (previous is None or previous.disputed_sites):
+            disputed_sites = tuple(sorted({*error.site_ids, *(previous.disputed_sites if previous else ())}))
+        self._wrong_answers[site_id] = WrongAnswer(
+            round_number=round_number,
+            description=str(error),
+            disputed_sites=disputed_sites[:_MAXIMUM_DISPUTED_COUNT],
+            is_repeated=previous is not None,
+        )
 
     def adopt_wrong_answers(self, wrong_answers: Mapping[str, WrongAnswer]) -> None:
         """Add those that a leader has stored."""
@@ -50,7 +64,7 @@ class KeyHolderHistory:
                 self._wrong_answers[site_id] = answer
 
     def list_wrong_answers(self, round_number: int) -> dict[str, WrongAnswer]:
-        """Return those whose key holders the round `round_number` avoids."""
+        """Return those that the round `round_number` still takes into account."""
         first_round = round_number - _AVOIDED_ROUND_COUNTS[RefusalReason.IMPLAUSIBLE_SUM]
         return {
             site_id: answer
@@ -59,13 +73,22 @@ class KeyHolderHistory:
         }
 
     def describe_wrong_answers(self, round_number: int) -> str | None:
-        descriptions = [
-            f"{site_id} in round {answer.round_number} ({answer.description})"
-            for site_id, answer in self.list_wrong_answers(round_number).items()
-        ]
-        if not descriptions:
-            return None
-        return f"key holders gave a wrong answer, and are avoided: {format_names(descriptions)}"
+        answers = self.list_wrong_answers(round_number)
+        faulty_sites, wrong, undecided = _list_faulty_senders(answers), [], []
+        for site_id, answer in answers.items():
+            unexplained_count = len(set(answer.disputed_sites) - faulty_sites)
+            if not answer.disputed_sites or unexplained_count > 1:
+                wrong.append(f"{site_id} in round {answer.round_number} ({answer.description})")
+            elif unexplained_count:
+                undecided.append(f"round {answer.round_number} ({answer.description})")
+        findings = {
+            "key holders gave a wrong answer, and are avoided": wrong,
+            "sites sent invalid envelopes to several key holders": sorted(faulty_sites),
+            "a site and a key holder disagree": undecided,
+        }
+        return (
+            "; ".join(f"{text}: {format_names(items)}" for text, items in findings.items() if items) or None
+        )
 
     def record_outcome(self, round_number: int, reason: RefusalReason | None) -> None:
         terms, self.last_terms = self.last_terms, None
@@ -80,7 +103,23 @@ class KeyHolderHistory:
 
     def count_refusals(self, round_number: int) -> Counter[str]:
         self._suspects = [suspect for suspect in self._suspects if suspect[0] >= round_number]
-        return Counter([*(site_id for _, site_id in self._suspects), *self.list_wrong_answers(round_number)])
+        avoided_sites = _list_avoided_holders(self.list_wrong_answers(round_number))
+        return Counter([*(site_id for _, site_id in self._suspects), *avoided_sites])
+
+
+def _list_faulty_senders(answers: Mapping[str, WrongAnswer]) -> set[str]:
+    """Return the sites whose envelopes two key holders have found invalid. At most one of those is faulty."""
+    counts = Counter(site_id for answer in answers.values() for site_id in answer.disputed_sites)
+    return {site_id for site_id, count in counts.items() if count > 1}
+
+
+def _list_avoided_holders(answers: Mapping[str, WrongAnswer]) -> Iterator[str]:
+    """One disputed envelope blames nobody. If it recurs, another key holder shows which side is faulty."""
+    faulty_sites = _list_faulty_senders(answers)
+    for site_id, answer in answers.items():
+        unexplained_count = len(set(answer.disputed_sites) - faulty_sites)
+        if not answer.disputed_sites or unexplained_count > (0 if answer.is_repeated else 1):
+            yield site_id
 
 
 def select_key_holders(
