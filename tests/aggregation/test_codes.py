@@ -118,20 +118,23 @@ def test_an_overflow_refuses_the_round_and_the_next_one_commits(training):
 
 
 @pytest.mark.parametrize("factor", [1, 1000])
-def test_the_range_widens_until_the_sum_fits(factor):
+@pytest.mark.parametrize(
+    ("settings", "rms", "minimum_retry_count"), [({}, 1, 1), ({}, 2, 2), ({"clip_factor": 100}, 10, 2)]
+)
+def test_the_range_widens_until_the_sum_fits(factor, settings, rms, minimum_retry_count):
     federation = create_large_federation()
-    federation.settings = replace(federation.settings, aggregation=AggregationSettings(clip_factor=100))
+    federation.settings = replace(federation.settings, aggregation=AggregationSettings(**settings))
     for _ in range(6):
         commit_delta(federation, 0.1 / factor)
-    retry_rms, errors = (), []
+    retry_rms, retry_count, errors = (), 0, []
     while not errors:
         assert max(retry_rms, default=0) < 100
         try:
-            errors.append(commit_delta(federation, 10, retry_rms=retry_rms))
+            errors.append(commit_delta(federation, rms, retry_rms=retry_rms))
         except RoundRefusedError as error:
             assert error.retry_rms[0] > max(retry_rms[:1], default=0)
-            retry_rms = error.retry_rms
-    assert retry_rms and errors[0] < 0.2
+            retry_rms, retry_count = error.retry_rms, retry_count + 1
+    assert retry_count >= minimum_retry_count and errors[0] < 0.2
 
 
 @pytest.mark.parametrize("factor", [8, 1000])

@@ -3,11 +3,14 @@
 import asyncio
 import shutil
 
+from mtfed.masking.shares import get_share_size
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import Service
 from mtfed.protocol.errors import RefusalReason
 from mtfed.protocol.manifest import Refusal
-from mtfed.protocol.rounds import Update
+from mtfed.protocol.rounds import Update, decode_plan
+from mtfed.protocol.settings import CodecSettings
+from mtfed.protocol.site_api import SLOWEST_BYTES_PER_SECOND
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.cluster import ClusterOptions
 from mtfed.simulation.faults.specification import Fault, FaultKind
@@ -18,9 +21,9 @@ from mtfed.simulation.network.link import Link
 from mtfed.simulation.network.shaper import run_link_shaper
 from mtfed.simulation.runner import run_simulation
 from mtfed.simulation.scenario import Scenario
-from mtfed.storage.records import get_refusal_key
+from mtfed.storage.records import get_plan_key, get_refusal_key
 from tests.admin.commands import accept_epoch, run_command, run_replicas, train_until
-from tests.cluster import pooling_every_task
+from tests.cluster import pooling_every_task, short_failover
 from tests.cluster.broken_builds import (
     answering_wrongly,
     sending_garbage,
@@ -81,6 +84,33 @@ async def test_the_first_round_has_the_key_holders_with_the_fastest_links(start_
         await cluster.wait_for_version(1)
     answers = (await cluster.admin.get_manifest(1)).answers
     assert {answer.site_id for answer in answers} < {path.name for path in paths[3:]}
+
+
+async def test_a_round_waits_for_key_holders_on_links_below_100_kilobits(start_cluster, small_cohort):
+    options = ClusterOptions(replica_modules=[short_failover.__name__])
+    cluster = await start_cluster(
+        options=options, codec=CodecSettings(uplink_bits=2), minimum_site_count=3, last_version=1
+    )
+    paths = sorted((small_cohort / "sites").iterdir())[:5]
+    for path in paths:
+        await cluster.admin.invite_site(path.name)
+    async with run_link_shaper(
+        {path.name: Link(uplink_kilobits_per_second=48) for path in paths[:3]}
+    ) as shaper:
+        await cluster.add_sites(
+            {
+                path.name: SiteOptions(data_directory=path, proxy_url=shaper.proxy_urls[path.name])
+                for path in paths[:3]
+            }
+        )
+        while not (results := await cluster.admin.get_rounds(1)):
+            await asyncio.sleep(0.5)
+    if results[0].version is None:  # A first round can overflow, which only its answers show.
+        refusal = decode(await cluster.admin.get_blob(get_refusal_key(results[0])), Refusal)
+        assert "overflowed" in refusal.message
+    plan = decode_plan(await cluster.admin.get_blob(get_plan_key(results[0])))
+    share_size = sum(map(get_share_size, plan.masking.segments.values()))
+    assert results[0].seal_to_finish_seconds > 1 + share_size / SLOWEST_BYTES_PER_SECOND
 
 
 async def test_a_round_continues_without_a_paused_key_holder_before_it_counts_as_absent(start_cluster):

@@ -1,11 +1,14 @@
 """A site that runs the unchanged program on valid data is never flagged, suspected or suspended."""
 
+import dataclasses
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from mtfed.aggregation.terms import SUBJECT_BOUND
 from mtfed.model.training.heads import TrainingHeads
+from mtfed.model.training.optimizer import compute_largest_step_sum
 from mtfed.model.training.trainer import LocalTrainer
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import AggregationSettings, TrainingSettings
@@ -18,8 +21,8 @@ from tests.learning.cohort import TASKS, Cohort, create_federation
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
 
-def commit_versions(federation, version_count):
-    """Only an overflow may refuse a round, and every update must be committed without a flag."""
+def commit_versions(federation, version_count, *, flagged_sites=()):
+    """Only an overflow may refuse a round. All updates commit, with flags only at `flagged_sites`."""
     last_version, last_round = federation.manifest.version + version_count, 16 + 2 * version_count
     for _ in range(last_round):
         plan = federation.open_round()
@@ -30,7 +33,7 @@ def commit_versions(federation, version_count):
             assert error.reason in (RefusalReason.IMPLAUSIBLE_SUM, RefusalReason.BELOW_CLASS_MINIMUM), error
             continue
         assert len(manifest.receipts) == len(federation.label_counts)
-        assert not any(receipt.summary.is_scaled_down for receipt in manifest.receipts)
+        assert {item.site_id for item in manifest.receipts if item.summary.is_scaled_down} <= {*flagged_sites}
         if manifest.version == last_version:
             return
     raise AssertionError(f"version {last_version} was not committed")
@@ -113,3 +116,39 @@ def test_results_that_have_no_natural_bound_are_accepted_at_any_size(
         TrainingHeads, "draw_noise_gradient", lambda *values: get_factor() * draw_noise(*values)
     )
     commit_versions(federation, 2)
+
+
+@pytest.mark.parametrize("site_count", [4, 6], ids=["unmasked", "masked"])
+@pytest.mark.parametrize("bits", [8, 16])
+@pytest.mark.parametrize("factor", [30, 1e4, 1e12])
+def test_an_encoder_delta_is_accepted_at_any_size_and_flagged_only_beyond_any_training(
+    factor, bits, site_count, tmp_path, monkeypatch
+):
+    """The data and a custom encoder decide the gradients, but cannot take the steps beyond their bound."""
+    federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(site_count), policy=Policy())
+    federation.apply_settings(Settings(tasks=TASKS, codec=CodecSettings(uplink_bits=bits)))
+    commit_versions(federation, 1)
+    train_round, train_batch, trainers = LocalTrainer.train_round, TrainingHeads.train_batch, []
+    sizes = [tensor.size for tensor in federation.definition.layout.tensors]
+
+    def train_large_result(trainer, inputs):
+        trainers.append(trainer)
+        result = train_round(trainer, inputs)
+        if trainer is not trainers[0] or source == "gradients":
+            return result
+        scale = factor
+        if source == "bound":
+            rms = np.sqrt(np.mean(np.square(result.coefficients / np.repeat(result.step_scales, sizes))))
+            step_sum = min(compute_largest_step_sum(inputs.directive.training), result.largest_step_sum)
+            scale = (inputs.noise_limit + step_sum) / rms
+        return dataclasses.replace(result, coefficients=np.float32(scale) * result.coefficients)
+
+    def train_large_batch(*arguments):
+        return (factor if source == "gradients" and trainers[-1] is trainers[0] else 1) * train_batch(
+            *arguments
+        )
+
+    monkeypatch.setattr(LocalTrainer, "train_round", train_large_result)
+    monkeypatch.setattr(TrainingHeads, "train_batch", train_large_batch)
+    for source in ("gradients", "bound", "delta"):
+        commit_versions(federation, 2, flagged_sites=["site-0"] if source == "delta" else [])
