@@ -10,4 +10,4 @@
 
 **Cost.** A round waits longer for such a key holder that hangs.
 
-**Test.** `test_the_answer_timeout_covers_the_key_holders_own_links`.
+**Tests.** `test_a_round_waits_for_key_holders_on_links_below_100_kilobits` and `test_the_answer_timeout_covers_the_key_holders_own_links`.

@@ -3,6 +3,8 @@
 import asyncio
 import shutil
 
+import pytest
+
 from mtfed.masking.shares import get_share_size
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import Service
@@ -25,6 +27,7 @@ from mtfed.storage.records import get_plan_key, get_refusal_key
 from tests.admin.commands import accept_epoch, run_command, run_replicas, train_until
 from tests.cluster import pooling_every_task, short_failover
 from tests.cluster.broken_builds import (
+    answering_for_another_set,
     answering_wrongly,
     sending_garbage,
     sending_invalid_envelopes,
@@ -182,8 +185,9 @@ async def test_a_restore_repeats_no_round_and_the_running_key_holders_continue(s
     assert repeated.round_number > lost.round_number and repeated.model_hash != lost.model_hash
 
 
-async def test_a_wrong_answer_refuses_no_round_and_names_its_key_holder(start_cluster, small_cohort):
-    options = ClusterOptions(site_modules=[answering_wrongly.__name__])
+@pytest.mark.parametrize("build", [answering_wrongly, answering_for_another_set], ids=["share", "sealed_set"])
+async def test_a_wrong_answer_refuses_no_round_and_names_its_key_holder(build, start_cluster, small_cohort):
+    options = ClusterOptions(site_modules=[build.__name__])
     cluster = await start_cluster(options=options, minimum_site_count=3, last_version=1)
     paths = sorted((small_cohort / "sites").iterdir())[:5]
     for path in paths:

@@ -11,7 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import update_affinity
-from mtfed.aggregation.answers import Release, combine_answers
+from mtfed.aggregation.answers import Release, check_stored_answer, combine_answers
 from mtfed.aggregation.heads import FreshHead, measure_embedding_norm, update_heads
 from mtfed.aggregation.optimizer import Transform, compute_encoder_step, create_optimizer
 from mtfed.aggregation.planning import compute_quorums
@@ -78,7 +78,7 @@ def aggregate_round(
 ) -> Aggregate:
     """Aggregate the validated updates of `receipts`, or raise `RoundRefusedError`.
 
-    A masked round needs two validated `answers`. An `optimizer_state` of None resets the momentum.
+    A masked round needs two `answers`. An `optimizer_state` of None resets the momentum.
     `early_sum` saves time and does not change the result.
     """
     if (plan.base_version, plan.base_model_hash) != (parent_manifest.version, parent_manifest.model_hash):
@@ -90,7 +90,10 @@ def aggregate_round(
     tasks = [task for task, sites in task_sites.items() if len(sites) >= plan.quorums.heads[task]]
     release = Release()
     if plan.masking is not None:
-        release = combine_answers(plan.masking, list(map(read_payload, answers)), tasks)
+        payloads = list(map(read_payload, answers))
+        for answer, payload in zip(answers, payloads, strict=True):
+            check_stored_answer(plan.masking, receipts, site_id=answer.site_id, payload=payload)
+        release = combine_answers(plan.masking, payloads, tasks)
     if site_ids := sorted(update_sum.out_of_range_sites | release.out_of_range_sites):
         if plan.is_follow_up:
             raise FaultySiteError(site_ids, "the update is out of range")

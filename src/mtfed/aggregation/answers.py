@@ -28,6 +28,8 @@ from mtfed.protocol.rounds import Receipt, RoundPlan, Update, UpdateSummary
 
 _ANSWER_OVERHEAD = 4 * 1024**2
 """A bound on the names in an answer."""
+_MAXIMUM_CAUSE_LENGTH = 200
+"""A decoding error can quote the answer, and the round's record stores it."""
 
 
 class DisputedEnvelopeError(RoundRefusedError):
@@ -108,6 +110,27 @@ def validate_answer(
     except FormatError as error:
         raise RequestError(ErrorCode.INVALID_UPDATE, str(error)) from error
     return UpdateSummary(tasks=tuple(sorted(filter(None, answer.shares))))
+
+
+def summarize_answer(
+    terms: MaskingTerms, receipts: Collection[Receipt], *, site_id: str, payload: Buffer
+) -> UpdateSummary:
+    """Like `validate_answer`, but an invalid answer releases no task. Storing it lets the leader name it."""
+    try:
+        return validate_answer(terms, receipts, site_id=site_id, payload=payload)
+    except RequestError:
+        return UpdateSummary(tasks=())
+
+
+def check_stored_answer(
+    terms: MaskingTerms, receipts: Collection[Receipt], *, site_id: str, payload: Buffer
+) -> None:
+    """Raise `RoundRefusedError` if the answer is invalid, so that the other two are tried."""
+    try:
+        validate_answer(terms, receipts, site_id=site_id, payload=payload)
+    except RequestError as error:
+        message = f"the answer of {site_id} is invalid: {str(error)[:_MAXIMUM_CAUSE_LENGTH]}"
+        raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, message) from error
 
 
 def combine_answers(terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Collection[str]) -> Release:

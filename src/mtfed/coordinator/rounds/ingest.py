@@ -11,7 +11,7 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from mtfed.aggregation.answers import get_answer_size, get_held_terms, validate_answer
+from mtfed.aggregation.answers import get_answer_size, get_held_terms, summarize_answer
 from mtfed.aggregation.planning import get_member
 from mtfed.aggregation.updates import get_update_size, validate_update
 from mtfed.coordinator.blobs.history import History
@@ -299,4 +299,4 @@ class AnswerIngest(Ingest):
         if not self._is_open(plan.round_number):
             raise RequestError(ErrorCode.LATE, f"round {plan.round_number} has finished")
         terms, receipts = get_held_terms(plan, site_id), self._view.get_sorted_receipts()
-        return lambda payload: validate_answer(terms, receipts, site_id=site_id, payload=payload)
+        return lambda payload: summarize_answer(terms, receipts, site_id=site_id, payload=payload)
