@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from mtfed.aggregation.planning import create_assignment
 from mtfed.coordinator.api.site_status import list_encoder_alerts
 from mtfed.coordinator.api.status import _describe_cycle
+from mtfed.model.training.trainer import LocalTrainer
 from mtfed.protocol.learning import AggregationSettings, CycleReason
 from mtfed.protocol.settings import Settings
 from mtfed.site.configuration import Policy
@@ -56,12 +57,12 @@ def test_a_round_of_sites_with_only_untrained_tasks_is_committed(tmp_path):
     assert get_weights(manifest) == {"large": 0}
 
 
-def create_large_site_federation(directory):
-    """One site has 25 times the subjects of the four others together, and no count is capped."""
+def create_large_site_federation(directory, count_cap_factor=1000):
+    """One site has 25 times the subjects of the four others together."""
     sites = Cohort(600, seed=1).split_sites(4)
     sites["large"] = Cohort(15_000, seed=2).split_sites(1)["site-0"]
     federation = create_federation(directory, sites, tasks={"days": TASKS["days"]})
-    aggregation = AggregationSettings(count_cap_factor=1000)
+    aggregation = AggregationSettings(count_cap_factor=count_cap_factor)
     federation.apply_settings(Settings(tasks={"days": TASKS["days"]}, aggregation=aggregation))
     return federation
 
@@ -79,16 +80,24 @@ def test_the_cap_follows_the_sites_that_are_present(tmp_path):
     assert weights[1] == 0 and weights[2] == pytest.approx(10 / 11) and 0 < weights[3] < 10 / 11
 
 
-def test_a_capped_weight_does_not_lower_the_noise_that_covers_the_other_sites(tmp_path):
-    plan = create_large_site_federation(tmp_path).open_round()
-    subject_weights, variance = {}, 0
-    for site_id, member in plan.members.items():
+@pytest.mark.parametrize("count_cap_factor", [AggregationSettings().count_cap_factor, 1000])
+def test_a_capped_weight_does_not_lower_the_noise_that_covers_the_other_sites(
+    count_cap_factor, tmp_path, monkeypatch
+):
+    """The sum's noise is measured in events of a small site, from what each site's training uses."""
+    federation, tasks = create_large_site_federation(tmp_path, count_cap_factor), []
+    create_task = LocalTrainer._create_task
+    monkeypatch.setattr(
+        LocalTrainer, "_create_task", lambda *values: tasks.append(create_task(*values)) or tasks[-1]
+    )
+    plan, subject_weights, variance = federation.open_round(), {}, 0
+    for site_id in plan.members:
+        federation.create_payload(plan, site_id)
         assignment = create_assignment(plan, site_id, seconds_remaining=0)
-        count = member.label_counts["days"]
-        subject_weights[site_id] = assignment.task_shares["days"] / count
-        variance += (
-            subject_weights[site_id] ** 2 * count * assignment.directive.encoder_noise_variances["days"]
-        )
+        weight = assignment.task_shares["days"]
+        subject_weights[site_id] = weight / assignment.label_counts["days"]
+        noise_scale = tasks[-1].noise_scale / tasks[-1].error_limit / plan.settings.training.step_count
+        variance += (weight * noise_scale) ** 2
     assert subject_weights["large"] < subject_weights["site-0"] / 2
     assert variance / subject_weights["site-0"] ** 2 >= 0.999 * min(3 * plan.event_counts["days"], 600)
 

@@ -353,6 +353,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
             encoder_noise_variances={
                 task: plan.encoder_noise_variances[task] for task in shares if plan.code
             },
+            capped_counts={task: member.label_counts[task] for task in member.uncapped_counts},
             squared_errors=plan.learning_state.squared_errors,
             task_states={task: plan.learning_state.get_task(task) for task in shares if plan.code},
             embedding_norm=plan.learning_state.embedding_norm or 1.0,

@@ -110,6 +110,8 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """The number of sites among which each of those tasks' noise is divided."""
     encoder_noise_variances: dict[Name, NonNegative] = {}
     """The scale of the encoder's noise: a variance per subject, relative to its error limit's square."""
+    capped_counts: dict[Name, PositiveCount] = {}
+    """The counts that weigh the site's delta, where the cap has lowered them."""
     squared_errors: dict[Name, Positive] = {}
     task_states: dict[Name, TaskState] = {}
     embedding_norm: Positive = 1.0

@@ -272,6 +272,7 @@ def _encode_query(inputs: LocalRound) -> bytes:
         loss_weights={task: float(weight > 0) for task, weight in inputs.directive.loss_weights.items()},
         noise_site_counts={},
         encoder_noise_variances={},
+        capped_counts={},
         is_last_round_unread=False,
     )
     return encode([inputs.base_model_hash, list(directive.loss_weights), directive])

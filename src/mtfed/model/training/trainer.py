@@ -279,7 +279,9 @@ class LocalTrainer:
             return task
         directive = inputs.directive
         error_limit = get_units(directive.tasks[name], task.squared_error, TaskState())[0]
-        variance = directive.encoder_noise_variances.get(name, 0) / self._sampler.subject_counts[name]
+        # The noise of a mean over more subjects than the site's weight counts would be less than its share.
+        count = min(self._sampler.subject_counts[name], directive.capped_counts.get(name, math.inf))
+        variance = directive.encoder_noise_variances.get(name, 0) / count
         noise_scale = error_limit * math.sqrt(variance) * directive.training.step_count
         return replace(task, error_limit=error_limit, noise_scale=noise_scale)
 
