@@ -17,3 +17,13 @@ attempts each failed an independent test:
 **Cost.** A site that has ended its budget on purpose needs the key after the upgrade.
 
 **Test.** `test_a_budget_that_is_lost_with_site_toml_does_not_end_silently`, and `tests/site/test_budget_recovery.py`.
+
+## After a restore
+
+**Found by** a reading of that fix. After a restore from a backup that predates a site's first spending, a new state directory had the total 0 in every copy, so the site sent exact counts.
+
+**Fix.** A restore marks each site's total as outdated until the site sends counts or an update. A new state directory that enrolls before then needs a budget, or the operator's word: the old ledger, the deletion of the new one, or `allows_updates_without_budget`.
+
+**Cost.** A site that never had a budget needs that step too, because no record can tell the two apart.
+
+**Test.** `test_a_restore_and_a_new_state_directory_do_not_end_a_budget`.

@@ -1,5 +1,6 @@
 """The privacy budget after a site's files were lost, outdated or corrupt."""
 
+import asyncio
 import contextlib
 import shutil
 
@@ -7,8 +8,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from mtfed.admin.backup import create_backup, open_backup
+from mtfed.admin.restore import restore_cluster
+from mtfed.coordinator.replica import run_replica
 from mtfed.protocol import site_api
-from mtfed.protocol.errors import RequestError
+from mtfed.protocol.errors import RequestError, UnavailableError
+from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.site.activity import read_activity
 from mtfed.site.client import connect_site
 from mtfed.site.commands.data_check import check_data
@@ -121,3 +126,44 @@ async def test_site_check_fails_while_a_lost_budget_blocks_the_site(start_federa
     for has_consent in (False, True):
         set_policy(site, privacy_budget=None, allows_updates_without_budget=has_consent)
         assert any(result.status == "failed" for result in check_data(site, response)) is not has_consent
+
+
+async def test_a_restore_and_a_new_state_directory_do_not_end_a_budget(start_federation, tmp_path):
+    """The backup predates the site's first spending, so no copy of its total is left."""
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
+    await create_backup(federation.admin, tmp_path / "backup")
+    await run_until_version(federation, site, 1)
+    await cancel_tasks([federation.replica_task])
+    await restore_cluster(open_backup(tmp_path / "backup"), tmp_path / "admin", tmp_path / "restored")
+    federation.replica_task = replica = asyncio.create_task(run_replica(tmp_path / "restored" / "replica"))
+
+    def list_registrations():
+        return federation.proxy.select_exchanges(site_api.REGISTER_TASKS.path)
+
+    async def start_new_site():
+        shutil.rmtree(site.directory)
+        await federation.enroll_site()
+        federation.proxy.exchanges.clear()
+        federation.start_site(site)
+
+    try:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                await federation.admin.resume_training()
+                break
+            await asyncio.sleep(0.2)
+        await start_new_site()
+        await wait_until(lambda: read_activity(site).blocking_error or list_registrations())
+        assert not list_registrations()
+        assert "cannot tell whether the site has had one" in read_activity(site).blocking_error
+
+        site.ledger_path.unlink()  # The operator accepts the coordinator's total.
+        await federation.apply_settings(last_version=1)
+        await federation.wait_for_version(1)
+        await federation.stop_site(site)
+        await start_new_site()  # The coordinator's copy is current again.
+        await federation.apply_settings(last_version=2)
+        await federation.wait_for_version(2)
+    finally:
+        await cancel_tasks([replica])

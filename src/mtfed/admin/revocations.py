@@ -129,7 +129,8 @@ def reapply_revocations(admin: AdminDirectory, dump: MetadataDump) -> MetadataDu
                 dumped_sites.get(site_id, SiteRecord()), invitation.token_hash, generation
             )
     entries = {
-        SITE_PREFIX + site_id: encode(replace(site, has_registered=True)) for site_id, site in sites.items()
+        SITE_PREFIX + site_id: encode(replace(site, has_registered=True, is_spending_outdated=True))
+        for site_id, site in sites.items()
     }
     return MetadataDump(entries=dump.entries | entries)
 

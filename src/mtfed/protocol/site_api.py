@@ -178,6 +178,8 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     has_registered: bool = False
     """Whether the caller may ever have sent label counts, with any key."""
     budget_spending: BudgetSpending | None = None
+    is_spending_outdated: bool = False
+    """Whether a restore may have lost what the caller has spent, so that even None proves nothing."""
     tasks_hash: Digest | None = None
     """As in `PollResponse`."""
     is_suspended: bool = False

@@ -50,8 +50,13 @@ class Policy(Struct, frozen=True, kw_only=True):
         factor = directive.training.reduced_noise_factor if self.allows_reduced_encoder_noise else 1
         return {task: factor * variance for task, variance in directive.encoder_noise_variances.items()}
 
+    @property
+    def needs_budget_consent(self) -> bool:
+        """Whether a site that has had a budget must send nothing under this policy."""
+        return self.privacy_budget is None and not self.allows_updates_without_budget
+
     def check_budget(self, spent_cost: float) -> None:
-        if spent_cost and self.privacy_budget is None and not self.allows_updates_without_budget:
+        if spent_cost and self.needs_budget_consent:
             raise ConfigurationError(
                 "the site has had a privacy budget, but site.toml has none; set privacy_budget again, "
                 "or set allows_updates_without_budget = true under [policy]"

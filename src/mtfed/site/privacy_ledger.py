@@ -15,6 +15,7 @@ from mtfed.protocol import site_api
 from mtfed.protocol.base import NonNegative, Struct, encode
 from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.protocol.site_api import BudgetSpending, FederationResponse
+from mtfed.site.configuration import Policy
 from mtfed.site.egress_log import contains_field, read_records
 from mtfed.site.privacy_budget import PrivacyBudget, compute_epsilon
 from mtfed.site.records import RequestRecord, ResponseRecord, UpdateRecord
@@ -39,6 +40,8 @@ class LedgerRecord(StateFile, frozen=True, kw_only=True):
     """The budget under which `subject_counts` were released. A new budget has them released again."""
     is_incomplete: bool = False
     """The site has run from another state directory, so it may have spent any amount."""
+    is_copy_outdated: bool = False
+    """Whether the coordinator's total, from which an incomplete ledger starts, predates a restore."""
     has_uncovered_releases: bool | None = None
     """Whether the site has sent anything that `spent_cost` omits. If None, the egress log decides."""
 
@@ -46,6 +49,15 @@ class LedgerRecord(StateFile, frozen=True, kw_only=True):
     def spending(self) -> BudgetSpending:
         """What the coordinator keeps of the ledger. It does not depend on any subject."""
         return BudgetSpending(spent_cost=self.spent_cost, has_uncovered_releases=self.has_uncovered_releases)
+
+    def check_policy(self, policy: Policy) -> None:
+        """Raise `ConfigurationError` if `policy` lacks a budget that the site has had, or may have had."""
+        policy.check_budget(self.spent_cost)
+        if self.is_incomplete and self.is_copy_outdated and policy.needs_budget_consent:
+            raise ConfigurationError(
+                "site.toml has no privacy_budget, and the restored coordinator cannot tell whether the site "
+                f"has had one. If it has, set it again. In either case, {INCOMPLETE_LEDGER_MESSAGE}"
+            )
 
     def add_copy(self, spending: BudgetSpending | None) -> "LedgerRecord":
         merged = self.spending.merge_copy(spending)
@@ -180,6 +192,7 @@ def create_ledger(state: SiteState, federation: FederationResponse) -> None:
     if not state.ledger_path.exists():
         record = LedgerRecord(
             is_incomplete=federation.has_registered,
+            is_copy_outdated=federation.is_spending_outdated,
             has_uncovered_releases=None if federation.has_registered else False,
         )
         write_atomically(state.ledger_path, encode_file(record.add_copy(federation.budget_spending)))

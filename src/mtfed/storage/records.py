@@ -165,6 +165,8 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     has_registered: bool | None = None
     """Whether the site may ever have sent label counts. None before enrollment, and up to release 0.2.0."""
     budget_spending: BudgetSpending | None = None
+    is_spending_outdated: bool = False
+    """Whether the site has sent no counts or update since a restore, which may have lost its spending."""
     withdrawal_times: dict[Name, float] = {}
     """The Unix time at which the site stopped registering each former task. The time is for display only."""
     loss_generations: dict[Name, Count] = {}

@@ -173,6 +173,7 @@ class SiteRoutes:
             allows_reduced_encoder_noise=record.allows_reduced_encoder_noise,
             has_registered=bool(record.has_registered),
             budget_spending=record.budget_spending,
+            is_spending_outdated=record.is_spending_outdated,
             urls=self._peers.list_api_urls(),
             unix_time=time.time(),
             trust_chain=self._view.trust,

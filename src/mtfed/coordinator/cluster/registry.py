@@ -104,13 +104,13 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
 
 async def record_spending(view: ClusterView, site_id: str, spending: BudgetSpending | None) -> None:
     """Raise the copy of the site's spent privacy budget. It never falls, so an outdated view is safe."""
-    stored = view.sites[site_id].budget_spending
-    if spending is not None and spending.merge_copy(stored) != stored:
-        await _update_site(
-            view,
-            site_id,
-            lambda site: replace(site, budget_spending=spending.merge_copy(site.budget_spending)),
-        )
+
+    def add_spending(site: SiteRecord) -> SiteRecord:
+        merged = site.budget_spending if spending is None else spending.merge_copy(site.budget_spending)
+        return replace(site, budget_spending=merged, is_spending_outdated=False)
+
+    if add_spending(view.sites[site_id]) != view.sites[site_id]:
+        await _update_site(view, site_id, add_spending)
 
 
 async def _update_site(view: ClusterView, site_id: str, change: Callable[[SiteRecord], SiteRecord]) -> None:

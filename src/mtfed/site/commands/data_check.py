@@ -15,7 +15,7 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
     configuration, definition = state.read_configuration(), federation.get_latest_definition()
     ledger = LedgerFile(state.ledger_path, is_preview=True).record.add_copy(federation.budget_spending)
     try:
-        configuration.policy.check_budget(ledger.spent_cost)
+        ledger.check_policy(configuration.policy)
     except ConfigurationError as error:
         yield CheckResult("policy", "failed", str(error), "edit site.toml")
     try:

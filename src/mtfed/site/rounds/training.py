@@ -311,7 +311,7 @@ class TrainerCache:
         with translate_errors(DeclineReason.POLICY):
             configuration = self._state.read_configuration()
             budget, file = configuration.policy.privacy_budget, self._ledger_file
-            configuration.policy.check_budget(file.read_record().spent_cost)
+            file.read_record().check_policy(configuration.policy)
             has_budget = (
                 not budget or PrivacyLedger(budget, secret_seed=b"", file=file).count_remaining_rounds() > 0
             )
