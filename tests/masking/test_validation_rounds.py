@@ -4,10 +4,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.terms import flatten_terms
+from mtfed.aggregation.metrics import summarize_validation
+from mtfed.aggregation.terms import create_terms, flatten_terms
+from mtfed.model.training.validation import add_shared_noise
 from mtfed.protocol.learning import CycleReason
 from mtfed.site.configuration import Policy
-from tests.learning.cohort import Cohort, create_federation
+from tests.learning.cohort import TASKS, Cohort, create_federation
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
@@ -72,3 +74,27 @@ def test_the_other_sites_noise_stays_in_the_difference_of_two_sums_on_one_model(
         terms = collect_terms(federation, replace(plan, round_number=round_number))
         sums.append(sum(float(values[name]) for site_id, values in terms.items() if site_id != "site-2"))
     assert np.std(sums) > 6  # One site's constant offset is 4.
+
+
+def test_a_standard_error_covers_the_shared_noise_of_more_sites_than_the_quorum(tmp_path):
+    """Each of 24 sites adds all of the noise that a sum needs."""
+    task = replace(TASKS["days"], quorum=1)
+    federation = create_federation(tmp_path, Cohort(6000, seed=1).split_sites(24), tasks={"days": task})
+    federation.run_round()
+    total = create_terms(federation.definition.layout.head_size)
+
+    def add_terms(_site_id, result):
+        flatten_terms(total)[:] += flatten_terms(result.tasks["days"])
+        return result
+
+    stated_error = (
+        federation.run_round(transform_result=add_terms).heads["days"].parent_validation.score_standard_error
+    )
+    site_count, scores = federation.open_round().reporting_site_counts["days"], []
+    for draw in range(200):
+        terms = total.copy()
+        for site in range(24):
+            add_shared_noise(terms, task, "report", key=bytes([draw, site] * 16), site_count=site_count)
+        scores.append(summarize_validation(task, terms, coverage=1).score)
+    added_variance = stated_error**2 - summarize_validation(task, total, coverage=1).score_standard_error ** 2
+    assert np.var(scores) < added_variance < 4 * np.var(scores)

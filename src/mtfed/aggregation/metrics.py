@@ -21,13 +21,21 @@ _CLIPPED_SUBJECT_Z_LIMIT = 3.5
 _NEGLIGIBLE_CLIPPED_FRACTION = 1e-4
 """This fraction of the labels at 20 `std`, which training takes for the largest, has 4% of the variance."""
 _SHARED_NOISE_SITE_COUNT = 4
-"""The noise that the sites add to a masked sum in shares has about the variance of this many sites' own."""
+"""A full set of the shares of noise in a masked sum has about the variance of this many sites' own."""
 
 
 def summarize_validation(
-    task: TaskSettings, terms: Terms, *, coverage: float, is_masked: bool = False
+    task: TaskSettings,
+    terms: Terms,
+    *,
+    coverage: float,
+    is_masked: bool = False,
+    noise_site_count: int | None = None,
 ) -> ValidationSummary | None:
-    """Return the base version's metrics from a task's summed terms, or None if no site reported any."""
+    """Return the base version's metrics from a task's summed terms, or None if no site reported any.
+
+    If `is_masked`, each site has added the share of noise for `noise_site_count` sites. None means for all.
+    """
     sums = terms["validation"]
     counts = {name: max(round(float(sums[name])), 0) for name in COUNT_NAMES}
     if not counts["site_count"] or not counts["subject_count"]:
@@ -38,8 +46,9 @@ def summarize_validation(
         coverage=coverage,
         is_clipped=False,
     )
-    if is_masked and counts["perturbed_site_count"]:
-        counts["perturbed_site_count"] += _SHARED_NOISE_SITE_COUNT
+    if is_masked and (share_count := counts["perturbed_site_count"]):
+        shared_count = _SHARED_NOISE_SITE_COUNT * share_count / (noise_site_count or share_count)
+        counts["perturbed_site_count"] += math.ceil(shared_count)
     means = {name: float(sums[name]) / summary.subject_count for name in SUM_NAMES}
     if task.type == "binary":
         return _add_binary_metrics(summary, means, counts)

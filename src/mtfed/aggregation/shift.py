@@ -43,8 +43,13 @@ def advance_validations(
         delivered_fraction = delivered_fractions[task]
         if scope == "report":
             coverage = delivered_fraction * _compute_reporting_fraction(terms, subject_counts[task])
-            is_masked = plan.masking is not None
-            if summary := summarize_validation(settings, terms, coverage=coverage, is_masked=is_masked):
+            if summary := summarize_validation(
+                settings,
+                terms,
+                coverage=coverage,
+                is_masked=plan.masking is not None,
+                noise_site_count=plan.reporting_site_counts.get(task),
+            ):
                 state = states.get(task, TaskValidation(summary=summary))
                 states[task] = replace(state, summary=summary, delivered_fraction=delivered_fraction)
             continue
