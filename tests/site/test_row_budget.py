@@ -40,9 +40,11 @@ def run_rounds(
     definition, model = define_federation(directory)
     sites = Cohort(subject_count, seed=1).split_sites(2)
     settings = Settings(tasks=TASKS, pace=pace, training=training)
-    plan = InProcessFederation(definition, model, settings=settings, datasets=sites).open_round()
-    data = apply_policy(Policy(), sites["site-0"], TASKS, secret_seed=bytes(32))
     policy = Policy(allows_reduced_encoder_noise=True)
+    plan = InProcessFederation(
+        definition, model, settings=settings, datasets=sites, policy=policy
+    ).open_round()
+    data = apply_policy(Policy(), sites["site-0"], TASKS, secret_seed=bytes(32))
     trainer = SiteTrainer(SiteConfiguration(data_directory=directory, policy=policy), definition, data)
     assignment, rounds = replace(create_assignment(plan, "site-0", seconds_remaining=100), **changes), []
 
