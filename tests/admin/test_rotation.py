@@ -15,7 +15,7 @@ from mtfed.admin import certificates, rotation
 from mtfed.admin.backup import OfflineArchive, open_backup
 from mtfed.admin.certificates import CertificateAuthority
 from mtfed.admin.client import AdminClient
-from mtfed.admin.directory import AdminDirectory
+from mtfed.admin.directory import AdminDirectory, get_pending_path
 from mtfed.admin.restore import restore_cluster
 from mtfed.protocol import trust
 from mtfed.protocol.cluster import MetadataDump, ReplicaAddress, ReplicaPaths, Service
@@ -205,6 +205,24 @@ async def test_a_rotation_that_is_interrupted_after_any_change_is_finished_by_re
         assert (await cluster.admin.fetch_trust()).generation == 10
         assert not list(cluster.admin_directory.glob("*.new"))
         assert (await read_json("audit"))["rebuilt_version_count"] == 17
+
+
+async def test_the_pending_files_of_finished_rotations_put_no_retired_secret_in_force(start_training):
+    """A copy of the directory that `cp -a` refreshes keeps them."""
+    async with start_training(replica_count=1) as cluster:
+        admin = AdminDirectory(cluster.admin_directory)
+        for command, path in zip(COMMANDS, (admin.ca_key, admin.signing_key, admin.token), strict=True):
+            await run_command("coordinator", command)
+            retired_secret = path.read_bytes()
+            await run_command("coordinator", command)
+            get_pending_path(path).write_bytes(retired_secret)
+            assert admin.read_trusted_certificates() == admin.ca_certificate.read_bytes()
+            assert admin.read_newest_token() == admin.read_token()
+            generation = admin.read_trust_chain().generation
+            await run_command("coordinator", command)
+            assert admin.read_trust_chain().generation == generation + 1
+            assert path.read_bytes() != retired_secret
+        await run_command("audit")
 
 
 async def test_only_the_token_rotates_while_a_replica_is_down(start_training):

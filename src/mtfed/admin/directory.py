@@ -4,12 +4,14 @@ import secrets
 from pathlib import Path
 from typing import Literal
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
 from mtfed.admin.certificates import CertificateAuthority
-from mtfed.protocol.base import Digest, PositiveCount, Struct, decode, encode
+from mtfed.protocol.base import Digest, PositiveCount, Struct, decode, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataStoreKind, ReplicaAddress
 from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError, VerificationError
-from mtfed.protocol.trust import TrustChain, follow_chain
+from mtfed.protocol.trust import TrustChain, TrustRecord, follow_chain
 from mtfed.storage.files import write_atomically
 
 ADMIN_DIRECTORY_NAME = "admin"
@@ -18,6 +20,14 @@ ADMIN_DIRECTORY_NAME = "admin"
 def create_token() -> bytes:
     """Return the contents of a new token file."""
     return f"{secrets.token_urlsafe(32)}\n".encode()
+
+
+def hash_token(contents: bytes) -> Digest:
+    return hash_bytes(contents.decode("utf-8-sig").strip().encode())
+
+
+def derive_public_key(private_key: bytes) -> bytes:
+    return Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
 
 
 def get_pending_path(path: Path) -> Path:
@@ -80,16 +90,35 @@ class AdminDirectory:
 
     def read_newest_token(self) -> str:
         """Return the token of an unfinished rotation, or else the current one."""
+        token = self.read_pending_secret(self.token)
+        return self.read_token() if token is None else token.decode("ascii").strip()
+
+    def read_pending_secret(self, path: Path) -> bytes | None:
+        """Return the successor of the secret in `path`, if its rotation is unfinished.
+
+        A copy of the directory can keep the pending file of a finished rotation, whose secret is retired.
+        """
         try:
-            return get_pending_path(self.token).read_text(encoding="ascii").strip()
+            secret = get_pending_path(path).read_bytes()
         except FileNotFoundError:
-            return self.read_token()
+            return None
+        uses = [self.is_secret_in_force(path, secret, record) for record in self.read_trust_chain().records]
+        return None if any(uses) and not uses[-1] else secret
+
+    def is_secret_in_force(self, path: Path, secret: bytes, record: TrustRecord) -> bool:
+        """Return whether `record` names `secret`, which is a possible content of the file at `path`."""
+        if path == self.token:
+            return record.admin_token_hash == hash_token(secret)
+        if path == self.signing_key:
+            return record.public_key == derive_public_key(secret)
+        return (
+            record.ca_certificate.encode() == CertificateAuthority.parse_pem(secret).serialize_certificate()
+        )
 
     def list_authorities(self) -> list[CertificateAuthority]:
         """Return the CA, and its successor during a rotation."""
-        pending_path = get_pending_path(self.ca_key)
-        pending = [CertificateAuthority.parse_pem(pending_path.read_bytes())] if pending_path.exists() else []
-        return [self.read_authority(), *pending]
+        pem = self.read_pending_secret(self.ca_key)
+        return [self.read_authority(), *([] if pem is None else [CertificateAuthority.parse_pem(pem)])]
 
     def read_trusted_certificates(self) -> bytes:
         """Return the contents of a replica's ca.pem."""

@@ -16,7 +16,6 @@ from mtfed.admin.directory import (
     AdminConfiguration,
     AdminDirectory,
     create_token,
-    get_pending_path,
 )
 from mtfed.aggregation.aggregate import create_genesis_manifest
 from mtfed.protocol.base import hash_bytes
@@ -146,8 +145,8 @@ def write_replica_directory(
     write_atomically(paths.ca_certificate, admin.read_trusted_certificates(), mode=0o644)
     write_atomically(paths.certificate, authority.issue_certificate(address))
     write_atomically(paths.signing_key, admin.signing_key.read_bytes())
-    if (pending_key := get_pending_path(admin.signing_key)).exists():
-        write_atomically(paths.next_signing_key, pending_key.read_bytes())
+    if (pending_key := admin.read_pending_secret(admin.signing_key)) is not None:
+        write_atomically(paths.next_signing_key, pending_key)
 
 
 @contextmanager

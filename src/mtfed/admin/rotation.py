@@ -12,12 +12,17 @@ import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from mtfed.admin.certificates import CertificateAuthority
 from mtfed.admin.client import AdminClient
-from mtfed.admin.directory import AdminDirectory, create_token, get_pending_path
+from mtfed.admin.directory import (
+    AdminDirectory,
+    create_token,
+    derive_public_key,
+    get_pending_path,
+    hash_token,
+)
 from mtfed.admin.revocations import list_valid_invitations
 from mtfed.protocol import trust
 from mtfed.protocol.base import Digest, hash_bytes
@@ -43,8 +48,8 @@ async def rotate_token(admin_directory: Path) -> list[str]:
     site_ids = []
     async with _start_rotation(admin_directory) as rotation:
         path = rotation.admin.token
-        for token in _iterate_secrets(path, create_token):
-            if rotation.current.admin_token_hash != (token_hash := _hash_token(token)):
+        for token in _iterate_secrets(rotation.admin, path, create_token):
+            if rotation.current.admin_token_hash != (token_hash := hash_token(token)):
                 await rotation.publish_record(replace(rotation.current, admin_token_hash=token_hash))
             await rotation.synchronize_replicas()
             own_hashes = {invitation.token_hash for invitation in list_valid_invitations(rotation.admin)}
@@ -61,8 +66,8 @@ async def rotate_signing_key(admin_directory: Path) -> int:
     async with _start_rotation(admin_directory) as rotation:
         await rotation.require_all_replicas()
         path = rotation.admin.signing_key
-        for private_key in _iterate_secrets(path, lambda: secrets.token_bytes(32)):
-            if rotation.current.public_key != (public_key := _derive_public_key(private_key)):
+        for private_key in _iterate_secrets(rotation.admin, path, lambda: secrets.token_bytes(32)):
+            if rotation.current.public_key != (public_key := derive_public_key(private_key)):
                 for address in rotation.addresses:
                     await rotation.install_file(address, "next_signing_key", private_key)
                 await _publish_signing_key(rotation, public_key)
@@ -75,9 +80,9 @@ async def rotate_authority(
     admin_directory: Path, *, report_progress: ProgressCallback = ignore_progress
 ) -> None:
     """Replace the CA and every replica's certificate. Each replica restarts twice, one at a time."""
-    path = AdminDirectory(admin_directory).ca_key
+    admin = AdminDirectory(admin_directory)
     # Each CA needs a client of its own, which trusts it.
-    for _ in range(1 + get_pending_path(path).exists()):
+    for _ in range(1 + (admin.read_pending_secret(admin.ca_key) is not None)):
         await _rotate_authority_once(admin_directory, report_progress)
 
 
@@ -86,7 +91,9 @@ async def _rotate_authority_once(admin_directory: Path, report_progress: Progres
         await rotation.require_all_replicas()
         rotation.client.report_progress = report_progress
         admin = rotation.admin
-        pem = _prepare_secret(admin.ca_key, lambda: admin.read_authority().create_successor().serialize_pem())
+        pem = _prepare_secret(
+            admin, admin.ca_key, lambda: admin.read_authority().create_successor().serialize_pem()
+        )
         successor = CertificateAuthority.parse_pem(pem)
         certificate = successor.serialize_certificate()
         if rotation.current.ca_certificate != certificate.decode():
@@ -103,10 +110,11 @@ def finish_published_rotation(admin: AdminDirectory, chain: TrustChain, *, is_dr
     """Put the secrets of `chain` in force in `admin`, for a cluster that was lost during their rotation."""
     if (record := chain.latest) is None:
         return
-    tests = _create_secret_tests(admin, record)
-    outdated_paths = [path for path, is_in_force in tests.items() if not is_in_force(path.read_bytes())]
+    paths = [admin.signing_key, admin.ca_key, *([admin.token] if record.admin_token_hash else [])]
+    outdated_paths = [path for path in paths if not admin.is_secret_in_force(path, path.read_bytes(), record)]
     for path in outdated_paths:
-        if not (get_pending_path(path).exists() and tests[path](get_pending_path(path).read_bytes())):
+        secret = admin.read_pending_secret(path)
+        if secret is None or not admin.is_secret_in_force(path, secret, record):
             raise ConfigurationError(
                 f"{admin.root} has credentials that were rotated before the data was saved, such as "
                 f"{path.name}; use the administration directory that rotated them"
@@ -120,24 +128,6 @@ def finish_published_rotation(admin: AdminDirectory, chain: TrustChain, *, is_dr
             _install_pending_authority(admin, record.ca_certificate.encode())
         else:
             replace_durably(get_pending_path(path), path)
-    # A copy that was refreshed during an earlier rotation keeps its pending file, with a retired secret.
-    for earlier in () if is_drill else chain.records:
-        for path, is_in_force in _create_secret_tests(admin, earlier).items():
-            pending_path = get_pending_path(path)
-            is_named = path != admin.token or earlier.admin_token_hash is not None
-            if is_named and pending_path.exists() and is_in_force(pending_path.read_bytes()):
-                pending_path.unlink()
-
-
-def _create_secret_tests(admin: AdminDirectory, record: TrustRecord) -> dict[Path, Callable[[bytes], bool]]:
-    """Return, for the file of each secret, whether given contents are in force under `record`."""
-    return {
-        admin.token: lambda secret: record.admin_token_hash in (None, _hash_token(secret)),
-        admin.signing_key: lambda secret: record.public_key == _derive_public_key(secret),
-        admin.ca_key: lambda secret: (
-            record.ca_certificate.encode() == CertificateAuthority.parse_pem(secret).serialize_certificate()
-        ),
-    }
 
 
 def _install_pending_authority(admin: AdminDirectory, certificate: bytes) -> None:
@@ -146,26 +136,19 @@ def _install_pending_authority(admin: AdminDirectory, certificate: bytes) -> Non
     admin.write_dashboard_certificate()
 
 
-def _hash_token(contents: bytes) -> Digest:
-    return hash_bytes(contents.decode("utf-8-sig").strip().encode())
-
-
-def _derive_public_key(private_key: bytes) -> bytes:
-    return Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
-
-
-def _iterate_secrets(path: Path, create_secret: Callable[[], bytes]) -> Iterator[bytes]:
+def _iterate_secrets(
+    admin: AdminDirectory, path: Path, create_secret: Callable[[], bytes]
+) -> Iterator[bytes]:
     """Yield the secret of an interrupted rotation, if any, and then a new one. The caller installs each."""
-    for _ in range(1 + get_pending_path(path).exists()):
-        yield _prepare_secret(path, create_secret)
+    for _ in range(1 + (admin.read_pending_secret(path) is not None)):
+        yield _prepare_secret(admin, path, create_secret)
 
 
-def _prepare_secret(path: Path, create_secret: Callable[[], bytes]) -> bytes:
+def _prepare_secret(admin: AdminDirectory, path: Path, create_secret: Callable[[], bytes]) -> bytes:
     """Return the pending successor of the secret in `path`, which an interrupted rotation may have left."""
-    pending_path = get_pending_path(path)
-    if not pending_path.exists():
-        write_atomically(pending_path, create_secret())
-    return pending_path.read_bytes()
+    if (secret := admin.read_pending_secret(path)) is None:
+        write_atomically(get_pending_path(path), secret := create_secret())
+    return secret
 
 
 async def _publish_signing_key(rotation: "_Rotation", public_key: bytes) -> None:
