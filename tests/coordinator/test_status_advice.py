@@ -107,3 +107,15 @@ def test_a_stall_says_that_running_sites_decline():
     sites, _ = describe_federation(SITES)
     sites = [replace(site, outcome="declined", decline_reason=DeclineReason.TRAINING_ERROR) for site in sites]
     assert "Running sites decline (training_error)" in describe_missing_key_holders(sites)
+
+
+def test_sites_that_have_not_accepted_a_restore_are_not_said_to_rejoin_by_themselves():
+    sites, _ = describe_federation(SITES)
+    reason = DeclineReason.EPOCH_NOT_ACCEPTED
+    sites = [replace(site, outcome="declined", decline_reason=reason) for site in sites]
+    federation = Federation(Settings(tasks=TASKS), dict.fromkeys(SITES, SITE.label_counts))
+    advice = describe_task(
+        "rare", federation.settings, federation.manifest, sites, SITES, quorum=4, changed_at=None, now=NOW
+    ).advice
+    assert "mtfed site accept-epoch" in advice and "by itself" not in advice
+    assert "mtfed site accept-epoch" in describe_stall(sites, federation.plan_round(), 0, None)

@@ -144,11 +144,18 @@ def describe_missing_key_holders(sites: Sequence[SiteStatus]) -> str | None:
     )
 
 
+def describe_declines(sites: Sequence[SiteStatus]) -> str | None:
+    """Return the remedy for those of `sites` that decline, which do not rejoin until its cause is removed."""
+    reasons = sorted({str(site.decline_reason) for site in sites if site.outcome == "declined"})
+    remedies = ["check their logs and the settings"] * (reasons != [DeclineReason.EPOCH_NOT_ACCEPTED])
+    if DeclineReason.EPOCH_NOT_ACCEPTED in reasons:
+        remedies.insert(0, "after a restore, have each run `mtfed site accept-epoch`")
+    return f"Running sites decline ({', '.join(reasons)}); {', and '.join(remedies)}." if reasons else None
+
+
 def _describe_missing_sites(sites: Sequence[SiteStatus]) -> str:
     text = f"Missing: {format_names([site.site_id for site in sites])}. " if sites else ""
-    if reasons := sorted({str(site.decline_reason) for site in sites if site.outcome == "declined"}):
-        text += f"Running sites decline ({', '.join(reasons)}); check their logs and the settings. "
-    return text
+    return f"{text}{declines} " if (declines := describe_declines(sites)) else text
 
 
 def list_encoder_alerts(manifest: Manifest) -> list[str]:

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 from mtfed.aggregation.planning import MINIMUM_HEAD_QUORUM
+from mtfed.coordinator.api.site_status import describe_declines
 from mtfed.protocol.admin_api import MissingSite, SiteStatus, TaskStatus
 from mtfed.protocol.manifest import HeadRecord, Manifest
 from mtfed.protocol.settings import Settings
@@ -54,9 +55,10 @@ def describe_task(
         advice = _describe_remedies(task, settings, missing_sites, member_count=len(members), quorum=quorum)
     elif absent_count and (lacks_quorum or head.is_below_minimum):
         shortage = f"its quorum is {quorum}" if lacks_quorum else "they have too few subjects in one class"
+        declines = describe_declines(members)
         advice = (
             f"Only {len(members) - absent_count} of its {len(members)} sites take part, and {shortage}. "
-            "Contact the missing sites; each rejoins by itself."
+            f"Contact the missing sites{f'. {declines}' if declines else '; each rejoins by itself.'}"
         )
     elif head.is_below_minimum:
         advice = (
