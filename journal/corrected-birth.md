@@ -8,3 +8,7 @@
 undo the correction. Appending a subject's birth again repairs a stored pair.
 
 **Test.** `test_a_corrected_birth_replaces_the_stored_one`, `test_an_unknown_or_outdated_birth_replaces_none`.
+
+**An independent check of the fix** found that 1970-01-01 replaced a real birth, and that a local code such as `DOB` still kept both.
+That date is now skipped beside a stored birth, with a remark, and the mapping identifies births. Tests:
+`test_a_birth_on_the_epoch_replaces_none`, `test_a_birth_under_a_local_code_is_corrected`.

@@ -14,3 +14,6 @@ The cause was that the import forgot `--time-unit`. It now records `has_relative
 release 0.4.0 refuses. Stored directories lack it, so most subjects starting on one day of 1999 or 2000 also means offsets,
 except under a budget. A wider window was rejected, because it would bring the leak back.
 Tests: `test_imported_offsets_of_whole_days_may_start_at_any_time`, `test_stored_offsets_of_whole_days_may_share_a_late_start`.
+
+**A check of that fix** found that dates in Unix seconds, imported with `--time-unit seconds`, leaked with an AUROC of 1.00. The record
+now covers only subjects whose first offset is under 10 years. Test: `test_dates_in_unix_time_are_no_offsets`.

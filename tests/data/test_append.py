@@ -578,3 +578,17 @@ def test_a_first_export_does_not_store_a_plausible_cut_number(tmp_path, director
     with contextlib.suppress(DataError):
         import_csv([path], directory)
         assert read_values(directory)[-1] == (13, 135)
+
+
+def test_a_birth_under_a_local_code_is_corrected(append_rows, directory, tmp_path):
+    (path := tmp_path / "mapping.csv").write_text("local_code,code\nDOB,MEDS_BIRTH")
+    for text in ("1984-03-05", "05-MAR-24"):
+        append_rows(f"1,{text},DOB,\n1,2020-01-01 08:00,K,4", mapping_path=path)
+    assert MedsReader(directory).read_events().filter(code="MEDS_BIRTH")["time"].dt.year().to_list() == [1924]
+
+
+@pytest.mark.parametrize("year", [1940, 1998])
+def test_a_birth_on_the_epoch_replaces_none(append_rows, directory, year):
+    append_rows(f"1,{year}-03-05,MEDS_BIRTH,")
+    append_rows("1,1970-01-01,MEDS_BIRTH,\n2,1970-01-01,MEDS_BIRTH,")
+    assert MedsReader(directory).read_events()["time"].dt.year().to_list() == [year, 1970]

@@ -577,3 +577,13 @@ def test_a_birth_on_a_placeholder_date_gives_no_age(tmp_path, text):
         features = load_features(tmp_path / "meds", [FeatureSpec(code=code) for code in ("MEDS_BIRTH", "Y")])
     assert features[:, 0].any(axis=1).tolist() == [False, True, True]
     assert "placeholder date" in str(records[0].message)
+
+
+@pytest.mark.parametrize("isolates_subjects", [False, True])
+def test_dates_in_unix_time_are_no_offsets(tmp_path, isolates_subjects):
+    events = ["subject_id,time,code", *(f"{subject},{(19_800 + subject) * 86_400},X" for subject in range(9))]
+    import_texts(tmp_path, events, time_unit="seconds")
+    times = MedsReader(tmp_path / "meds", ReadPolicy(isolates_subjects=isolates_subjects)).read_events()[
+        "time"
+    ]
+    assert set(times.dt.hour()) == {23}

@@ -1,5 +1,7 @@
 """Results that are written as text."""
 
+import warnings
+
 import polars as pl
 import pytest
 
@@ -259,3 +261,34 @@ def test_a_diagnosis_with_four_digits_is_no_identifier(tmp_path, text, schema_te
     codes = [f"DIAGNOSIS//{schema_text}", "DIAGNOSIS//I10", "DIAGNOSIS"]
     features = load_features(directory, [FeatureSpec(code=code) for code in codes])
     assert (features[:, :2, LOG_COUNT] > 0).tolist() == [[True, False], [False, True]]
+
+
+@pytest.mark.parametrize(
+    ("scaling", "pair_count"), [({"mean": 0.3, "std": 0.46}, 1), ({"mean": 0, "std": 1}, 20), ({}, 20)]
+)
+def test_an_entry_error_leaves_the_words_of_a_flag_as_numbers(tmp_path, scaling, pair_count):
+    directory, features = (
+        import_results(tmp_path, ["yes", "no"] * pair_count),
+        [FeatureSpec(code="X", **scaling)],
+    )
+    expected = load_features(directory, features)[:2]
+    append_result(tmp_path, "37.2")
+    (joint_path := tmp_path / "joint").mkdir()
+    for path in (directory, import_results(joint_path, [*["yes", "no"] * pair_count, "37.2"])):
+        assert (load_features(path, features)[:2] == expected).all()
+
+
+@pytest.mark.parametrize(("mapping", "code"), [("", "X//POSITIVE"), ("X//positive,SEPSIS", "SEPSIS")])
+def test_a_word_with_a_number_also_gives_the_code_of_the_schema(tmp_path, mapping, code):
+    directory = import_results(tmp_path, ["positive", "negative"], mapping)
+    features = load_features(directory, [FeatureSpec(code=code), FeatureSpec(code="X", mean=0.5, std=0.5)])
+    assert (features[:, 0, LOG_COUNT] > 0).tolist() == [True, False]
+    assert features[:, 1, 0].tolist() == [1, -1]
+
+
+@pytest.mark.parametrize(("mapping", "mean"), [("", 95), ("X,X,0.011312", 1.07)])
+def test_a_bound_is_no_sentinel(tmp_path, mapping, mean):
+    directory = import_results(tmp_path, [">999", "999"], mapping)
+    with warnings.catch_warnings(action="ignore"):
+        features = load_features(directory, [FeatureSpec(code="X", mean=mean, std=0.4 * mean)])
+    assert features[:, 0, 0].tolist() == [5, 0]

@@ -50,7 +50,7 @@ from mtfed.data.result_words import (
 )
 from mtfed.data.spark_appends import has_naive_appends, list_clock_warnings
 from mtfed.data.stray_dates import SERIES_KEY, StrayDateSurvey
-from mtfed.data.text_results import derive_text_events
+from mtfed.data.text_results import derive_text_events, separate_bounds
 from mtfed.protocol.errors import DataError
 
 TIME_TYPE = pl.Datetime("us")
@@ -121,8 +121,9 @@ class MedsReader:
         rules = {name: mapping.find_rule(name) or MappingRule(code=name) for name in self._survey.codes}
         time = pl.col("time")
         offset_subject_ids = self.subject_spans.build_table().filter("has_offsets")["subject_id"].implode()
-        is_offset = is_relative(time) & pl.col("subject_id").is_in(offset_subject_ids)
-        is_offset |= bool(read_zone_record(self.directory).has_relative_times)
+        is_offset = (is_relative(time) | self._has_relative_times) & pl.col("subject_id").is_in(
+            offset_subject_ids
+        )
         for column, names in self._date_codes.items():
             codes = [name for name in names if not rules[name].has_verified_times]
             # A date that a database wrote as 00:00 UTC ends later at a hospital west of Greenwich.
@@ -154,10 +155,10 @@ class MedsReader:
                 events = apply_schema_to_words(
                     events, mapping, matcher, isolates_subjects=self.policy.isolates_subjects
                 )
-            events = self._convert_words(events, matcher)
+            events = separate_bounds(self._convert_words(events, matcher))
             yield apply_mapping(events.select(EVENT_SCHEMA.names()), mapping)
             if events["text_value"].count():
-                yield derive_text_events(events, mapping).select(EVENT_SCHEMA.names())
+                yield derive_text_events(events, mapping, matcher).select(EVENT_SCHEMA.names())
 
     def _select_stray_dates(self, rules: dict[str, MappingRule]) -> pl.Expr:
         series = self._stray_dates
@@ -351,7 +352,7 @@ class MedsReader:
 
     @functools.cached_property
     def _first_pass(self) -> tuple[TimeSurvey, SubjectSpans, StrayDateSurvey]:
-        spans, stray_dates = SubjectSpans(), StrayDateSurvey()
+        spans, stray_dates = SubjectSpans(has_relative_times=self._has_relative_times), StrayDateSurvey()
         batches = map(spans.observe_events, self._iterate_stored_events(has_values=False))
         if not self.policy.isolates_subjects:
             batches = map(stray_dates.observe_events, batches)
@@ -360,15 +361,12 @@ class MedsReader:
     @functools.cached_property
     def _stray_dates(self) -> pl.DataFrame:
         """`SERIES_KEY` of the subjects whose 00:00 is a date, although that of their code is not."""
-        survey = StrayDateSurvey() if self._has_offsets else self._first_pass[2]
+        survey = StrayDateSurvey() if self.subject_spans.has_common_offsets() else self._first_pass[2]
         return survey.find_series(lambda: self._iterate_stored_events(has_values=False))
 
     @functools.cached_property
-    def _has_offsets(self) -> bool:
-        return (
-            bool(read_zone_record(self.directory).has_relative_times)
-            or self.subject_spans.has_common_offsets()
-        )
+    def _has_relative_times(self) -> bool:
+        return bool(read_zone_record(self.directory).has_relative_times)
 
     @property
     def _survey(self) -> TimeSurvey:
@@ -379,7 +377,9 @@ class MedsReader:
         """For each column of local times, the codes whose 00:00 in that column stands for a date."""
         if self.policy.isolates_subjects:
             return dict.fromkeys(("local_time", "site_time", "daylight_time"), self._survey.codes)
-        if self._has_offsets and self._survey.has_only_whole_days:  # Hours 0, 24 and 48 are no dates.
+        if (
+            self.subject_spans.has_common_offsets() and self._survey.has_only_whole_days
+        ):  # Hours 0, 24 and 48 are no dates.
             return {}
         codes = {"local_time": self._survey.date_codes}
         has_offset = bool(read_utc_offset(self.directory))

@@ -59,7 +59,9 @@ class Placeholders:
 class SubjectSpans:
     """The time of each subject's first and last event, other than a birth."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, has_relative_times: bool = False) -> None:
+        """`has_relative_times` states that the times were imported as offsets."""
+        self._has_relative_times = has_relative_times
         time_type = pl.Datetime("us")
         times = {"first_time": time_type, "last_time": time_type}
         self._tables = [pl.DataFrame(schema={"subject_id": pl.Int64, **times, "has_offset_zero": pl.Boolean})]
@@ -78,6 +80,8 @@ class SubjectSpans:
     def build_table(self) -> pl.DataFrame:
         """`has_offsets` marks a subject whose times count from 2000-01-01, as those of `--time-unit` do."""
         has_offsets = pl.col("has_offset_zero").any() & (pl.max("last_time") < _OFFSET_LIMIT)
+        # An offset of decades is a date in Unix time or in a spreadsheet's days.
+        has_offsets |= (pl.min("first_time") < _OFFSET_LIMIT) & self._has_relative_times
         subjects = pl.concat(self._tables).group_by("subject_id")
         return subjects.agg(pl.min("first_time"), pl.max("last_time"), has_offsets=has_offsets)
 

@@ -1,5 +1,6 @@
 """Results such as `yes` and `negative`, which stand for 1 and 0."""
 
+import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
@@ -29,6 +30,9 @@ _SEX_CODE = re.compile(r"sex|gender|性别", re.IGNORECASE)
 _MAXIMUM_FLAG_STD = 0.6
 """A flag has at most 0.5, before rounding."""
 _MAXIMUM_FLAG_QUANTITY_COUNT = 3
+_FLAG_STD_TOLERANCE = 0.02
+_MINIMUM_MEASUREMENT_RATIO = 0.05
+"""Of quantities to words."""
 _MAXIMUM_SEX_RATIO = 4
 """Of F to M, for a code that `_SEX_CODE` does not match. A rarer M is the letter for a missing result."""
 
@@ -53,12 +57,18 @@ class ResultWords:
         self._words: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self._quantities: defaultdict[str, set[float]] = defaultdict(set)
         """For each code, enough of its distinct quantities to decide `has_measurements`."""
+        self._quantity_counts: Counter[str] = Counter()
 
     def has_quantities(self, code: str) -> bool:
         return code in self._quantities
 
     def has_measurements(self, code: str) -> bool:
-        """Tell measured quantities from the few integers of a flag, such as 9 for "unknown"."""
+        """Tell measured quantities from a flag's entry errors, and its integers such as 9 for "unknown"."""
+        word_count = self._words[code].total() if code in self._words else 0
+        is_common = self._quantity_counts[code] >= _MINIMUM_MEASUREMENT_RATIO * word_count
+        return is_common and self._has_varied_quantities(code)
+
+    def _has_varied_quantities(self, code: str) -> bool:
         quantities = self._quantities.get(code, set())
         return len(quantities) > _MAXIMUM_FLAG_QUANTITY_COUNT or any(number % 1 for number in quantities)
 
@@ -68,8 +78,9 @@ class ResultWords:
         results = batch.select(code, number=number.cast(pl.Float64), word=_normalize_word(text))
         quantities = results.filter(is_quantity(pl.col("number")))
         distinct = pl.col("number").unique().head(_MAXIMUM_FLAG_QUANTITY_COUNT + 1)
-        for name, numbers in quantities.group_by(code).agg(distinct).iter_rows():
-            if not self.has_measurements(name):
+        for name, numbers, count in quantities.group_by(code).agg(distinct, pl.len()).iter_rows():
+            self._quantity_counts[name] += count
+            if not self._has_varied_quantities(name):
                 self._quantities[name].update(numbers)
         words = results.filter(pl.col("word").is_in([*_RESULT_WORDS, "m"])).group_by(code, "word").len()
         for name, word, count in words.iter_rows():
@@ -154,13 +165,8 @@ def remove_word_quantities(
     def is_measurement(code: str) -> bool:
         rule, spec = _find_spec(code, mapping, matcher)
         if spec is None:
-            return get_words().has_quantities(code)
-        if spec.mean is None or spec.unit == BOOLEAN_UNIT:
-            return False
-        if _may_be_flag(spec):
             return get_words().has_measurements(code)
-        # A line with factor 1 may turn "no" and "yes" into a schema's 1 and 2.
-        return not (rule.is_conversion and rule.factor == 1) or get_words().has_quantities(code)
+        return spec.mean is not None and not _is_flag(code, rule, spec, get_words)
 
     value = pl.col("numeric_value")
     has_word_number = is_result_word(pl.col("text_value")) & ~is_quantity(value)
@@ -176,10 +182,11 @@ def restore_flag_numbers(
 
     def has_stray_quantity(code: str) -> bool:
         rule, spec = _find_spec(code, mapping, matcher)
-        if spec is None or (rule.factor, rule.offset) != (1, 0) or not get_words().has_quantities(code):
+        if spec is None or not get_words().has_quantities(code):
             return False
-        is_flag = spec.code not in matcher.categorical_codes if spec.mean is None else _may_be_flag(spec)
-        return spec.unit == BOOLEAN_UNIT or (is_flag and not get_words().has_measurements(code))
+        if spec.mean is None:
+            return spec.code not in matcher.categorical_codes and not get_words().has_measurements(code)
+        return _is_flag(code, rule, spec, get_words)
 
     value, text = pl.col("numeric_value"), pl.col("text_value")
     codes = list(
@@ -214,10 +221,17 @@ def _find_spec(
     return rule, matcher.features[index]
 
 
-def _may_be_flag(spec: FeatureSpec) -> bool:
+def _is_flag(code: str, rule: MappingRule, spec: FeatureSpec, get_words: Callable[[], ResultWords]) -> bool:
+    """Decide whether `spec` scales a 0 and a 1. The results of `code` decide only if it is unclear."""
     assert spec.mean is not None and spec.std is not None
-    is_wide = 0 < spec.mean < 1 and spec.std > _MAXIMUM_FLAG_STD and is_known_unit(spec.unit or "")
-    return 0 <= spec.mean <= 1 and not is_wide
+    if spec.unit == BOOLEAN_UNIT:
+        return True
+    mean = spec.mean - rule.offset  # A line may turn "no" and "yes" into a schema's 1 and 2.
+    has_unit = is_known_unit(spec.unit or "")
+    if rule.factor != 1 or not 0 <= mean <= 1 or (has_unit and 0 < mean < 1 and spec.std > _MAXIMUM_FLAG_STD):
+        return False
+    has_flag_std = abs(spec.std - math.sqrt(mean * (1 - mean))) < _FLAG_STD_TOLERANCE
+    return (has_flag_std and not has_unit) or not get_words().has_measurements(code)
 
 
 def apply_schema_to_words(

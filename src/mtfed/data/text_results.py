@@ -2,9 +2,11 @@
 
 import polars as pl
 
-from mtfed.data.codes import apply_mapping
+from mtfed.data.codes import CodeMatcher, apply_mapping
 from mtfed.data.csv_input.numbers import PAIR_PATTERN
 from mtfed.data.mapping import CodeMapping
+from mtfed.data.result_words import is_result_word
+from mtfed.data.scaling import SENTINELS
 
 SECOND_VALUE_SUFFIX = "//SECOND_VALUE"
 _MAXIMUM_CATEGORY_LENGTH = 128
@@ -13,13 +15,18 @@ _MEASUREMENT = r"^(?:[<>≤≥]=?\s*)?1\s*:\s*\d+$|^[<>≤≥]=?\s*\d+"
 """A titer or a colony count, whose digits are the result."""
 _TERMINOLOGY_CODE = r"^(?:[[:alnum:]]{4,7}|[[:alpha:]]\d[[:alnum:]]\.[[:alnum:]]{4}|\d{4,5}-\d)$"
 """A whole text that is a code of ICD, CPT or LOINC, such as I5023, H40.1131 or 2160-0."""
+_BOUND = r"[<>≤≥≦≧\uff1c\uff1e]"
+_BOUND_FACTOR = 1 + 1e-6
 _FINDING = r"^(positive|negative|not detected|detected|non-?reactive|reactive|阳性|阴性)(?:[\s\p{P}]|$)"
 
 
-def derive_text_events(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
+def derive_text_events(
+    events: pl.DataFrame, mapping: CodeMapping, matcher: CodeMatcher | None
+) -> pl.DataFrame:
     """Return `SEX//F` for a `SEX` of `F`, and the second number of a pair such as 120/80, after `mapping`.
 
-    A derived code without a line of its own follows the line of the code that it extends.
+    A derived code without a line of its own follows the line of the code that it extends. A word that
+    has a number gives its code only if the mapping or the schema of `matcher` has that code.
     """
     text, suffix = pl.col("text_value").str.strip_chars(), pl.col("suffix")
     second_value = text.str.extract(f"(?i)^{PAIR_PATTERN}$", 2).cast(pl.Float32, strict=False)
@@ -29,10 +36,12 @@ def derive_text_events(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFra
     # A longer text is a note, of which only a leading finding is kept.
     is_note = result.str.len_chars() > _MAXIMUM_CATEGORY_LENGTH
     category = pl.when(is_note).then(text.str.extract(f"(?i){_FINDING}")).otherwise(result)
-    is_category = pl.col("numeric_value").fill_nan(None).is_null() & (category != "")
+    has_number = pl.col("numeric_value").is_not_null()
+    is_category = (~has_number | is_result_word(text)) & (category != "")
     derived = (
         events.drop_nulls("text_value")
         .with_columns(
+            is_required=~has_number | second_value.is_not_null(),
             numeric_value=second_value,
             unit=pl.when(second_value.is_not_null()).then("unit"),
             suffix=pl.when(second_value.is_not_null())
@@ -46,7 +55,18 @@ def derive_text_events(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFra
     keys = derived.select(full_code, "unit").unique()
     has_line = full_code.is_in([code for code, unit in keys.iter_rows() if mapping.find_rule(code, unit)])
     derived = derived.with_columns(
+        is_required=pl.col("is_required") | has_line,
         code=pl.when(has_line).then(full_code).otherwise("code"),
         suffix=pl.when(has_line).then(pl.lit("")).otherwise(suffix),
     )
-    return apply_mapping(derived, mapping).with_columns(code=full_code).drop("suffix")
+    derived = apply_mapping(derived, mapping).with_columns(code=full_code)
+    optional_codes = derived.remove(pl.col("is_required"))["code"].unique()
+    codes = [code for code in optional_codes if matcher and matcher.find_index(code) is not None]
+    return derived.filter(pl.col("is_required") | pl.col("code").is_in(codes)).drop("suffix", "is_required")
+
+
+def separate_bounds(events: pl.DataFrame) -> pl.DataFrame:
+    """Move a result such as `>999` slightly off its number, which would otherwise be a sentinel."""
+    value = pl.col("numeric_value")
+    is_bound = value.is_in(list(map(float, SENTINELS))) & pl.col("text_value").str.contains(_BOUND)
+    return events.with_columns(pl.when(is_bound).then(value * _BOUND_FACTOR).otherwise(value))

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import polars as pl
 
-from mtfed.data.dates import is_birth, is_date, is_midnight, survey_times
+from mtfed.data.dates import is_date, is_midnight, survey_times
 from mtfed.data.mapping import CodeMapping, MappingRule
 from mtfed.data.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_spelling
@@ -16,7 +16,7 @@ _RESULT = pl.coalesce("text_value", pl.col("numeric_value").cast(pl.String))
 def create_event_key(
     stored: pl.DataFrame, rows: pl.DataFrame, mapping: CodeMapping, dated_results: str | None
 ) -> list[pl.Expr]:
-    """Return the key by which `rows` replace `stored` events. Both have `local_time`.
+    """Return the key by which `rows` replace `stored` events. Both have `local_time` and `is_birth`.
 
     A time identifies a result, but one date can have several. Raise `DataError` if a result may correct a
     stored one of its date or add to it, and `dated_results` does not say which.
@@ -33,7 +33,7 @@ def create_event_key(
     date_codes = [*kinds.filter("is_dated")["code"], *survey_times([events]).date_codes]
     is_dated = is_date(time) & code.is_in(date_codes)
     common_code = code.replace(_select_common_spellings(stored, rows, mapping))
-    has_time_key = ~is_birth("code") | _RESULT.is_not_null()  # A subject has one birth.
+    has_time_key = ~pl.col("is_birth") | _RESULT.is_not_null()  # A subject has one birth.
     key = [
         pl.col("subject_id"),
         common_code,

@@ -115,7 +115,9 @@ class EventImporter:
         has_other_offset = pl.col("local_time") != localize_times(rows["time"], zone, utc_offset)
         offset = (pl.col("local_time") - pl.col("time")).dt.total_seconds().cast(pl.Int32)
         rows = rows.with_columns(pl.when(has_other_offset).then(offset).alias(OFFSET_COLUMN))
-        rows = _complete_units(self._correct_births(rows, comparable), comparable)
+        rows, comparable = _mark_births(rows, mapping), _mark_births(comparable, mapping)
+        rows = self._skip_epoch_births(self._correct_births(rows, comparable), comparable)
+        rows = _complete_units(rows, comparable)
         rows = rows.with_columns(local_time=select_local_time(rows, zone, utc_offset))
         key = create_event_key(comparable, rows, mapping, self._options.dated_results)
         check_cut_corrections(rows, comparable, key, "numeric_value")
@@ -219,13 +221,25 @@ class EventImporter:
             batch = batch.join(assignments, on="identifier", maintain_order="left").drop("identifier")
             _write_batch(path, batch.sort("shard_index", maintain_order=True))
 
+    def _skip_epoch_births(self, rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:
+        """A birth on 1970-01-01 may be real, but beside another stored one it is a placeholder."""
+        subject_ids = stored.filter("is_birth", ~is_placeholder("time"))["subject_id"].implode()
+        is_skipped = (
+            pl.col("is_birth") & pl.col("subject_id").is_in(subject_ids) & is_placeholder("local_time")
+        )
+        is_skipped &= ~is_placeholder_birth(pl.col("time"))
+        for (batch_index,), group in rows.filter(is_skipped).group_by("batch_index"):
+            description = "skipped: placeholder date beside a stored birth"
+            record_remark(self._batches[batch_index][0].summary, description, group, "code")
+        return rows.remove(is_skipped)
+
     def _correct_births(self, rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:
         """Report births in the future or after most other events, and move those with a two-digit year."""
-        births = rows.with_row_index().filter(is_birth("code"))
+        births = rows.with_row_index().filter("is_birth")
         if not births.height:
             return rows
-        events = pl.concat([table.select(_COLUMNS[:3]) for table in (rows, stored)], how="vertical_relaxed")
-        events = events.filter(~is_birth("code"), ~is_placeholder("time"))
+        tables = [table.filter(is_birth=False).select(_COLUMNS[:3]) for table in (rows, stored)]
+        events = pl.concat(tables, how="vertical_relaxed").filter(~is_placeholder("time"))
         medians = events.group_by("subject_id").agg(median=pl.median("time"))
         is_late = pl.col("time") > pl.col("median") + timedelta(days=1)
         births = births.join(medians, "subject_id", "left").filter(
@@ -240,6 +254,16 @@ class EventImporter:
         return rows.with_columns(
             pl.when(is_moved).then(pl.col("time").dt.offset_by("-100y")).otherwise("time")
         )
+
+
+def _mark_births(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
+    """Add `is_birth`, which also covers the local codes that `mapping` renames to a birth."""
+    codes = events["code"].drop_nulls().unique()
+    mapped = pl.Series(
+        [mapping.renamed_codes.get(mapping.get_key(code), code) for code in codes], dtype=pl.String
+    )
+    birth_codes = pl.DataFrame({"code": codes, "mapped": mapped}).filter(is_birth("mapped"))["code"]
+    return events.with_columns(is_birth=pl.col("code").is_in(birth_codes.implode()).fill_null(False))
 
 
 def _write_batch(path: Path, batch: pl.DataFrame) -> None:

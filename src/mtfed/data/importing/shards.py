@@ -7,7 +7,7 @@ from pathlib import Path
 import polars as pl
 import pyarrow as pa
 
-from mtfed.data.dates import is_birth, select_event_date_time
+from mtfed.data.dates import select_event_date_time
 from mtfed.data.delta_log import LOG_DIRECTORY
 from mtfed.data.directory import list_parquet_files
 from mtfed.data.importing.records import ChangeCounts
@@ -21,7 +21,9 @@ from mtfed.protocol.errors import DataError
 SHARD_ROW_COUNT = 2_000_000
 
 _HAS_VALUE = pl.any_horizontal(pl.col("^.*_value$").is_not_null())
-_IS_KNOWN_BIRTH = is_birth("code") & ~is_placeholder_birth(pl.col("time")) & ~is_maximum_date(pl.col("time"))
+_IS_KNOWN_BIRTH = (
+    pl.col("is_birth") & ~is_placeholder_birth(pl.col("time")) & ~is_maximum_date(pl.col("time"))
+)
 _ASSIGNMENT_SCHEMA = pl.Schema({"subject_id": pl.Int64, "shard_index": pl.Int64})
 _NANOSECOND_RANGE = (datetime(1678, 1, 1), datetime(2262, 1, 1))
 
@@ -136,7 +138,7 @@ class ShardSet:
         row without a value, such as an order, corrects no value. The value of a birth is its time. Return the
         `rows` that correct a value.
         """
-        has_value = _HAS_VALUE | _IS_KNOWN_BIRTH.fill_null(False) if "code" in rows else _HAS_VALUE
+        has_value = _HAS_VALUE | _IS_KNOWN_BIRTH.fill_null(False) if "is_birth" in rows else _HAS_VALUE
         primary_rows = rows.filter("is_primary")
         added, replaced_indexes, corrections = (
             primary_rows,
