@@ -118,7 +118,6 @@ def train_without_first_site(stated_count):
     return federation
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the delivered fraction uses uncapped counts")
 def test_an_overstated_count_of_an_absent_site_does_not_stop_a_fresh_head():
     """Both counts exceed the cap of 10 times the median."""
     step_norms = []
@@ -130,7 +129,6 @@ def test_an_overstated_count_of_an_absent_site_does_not_stop_a_fresh_head():
     assert federation.manifest.heads["rare"].is_stale or step_norms[1] > 0.5 * step_norms[0]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="growth is measured on uncapped counts")
 def test_an_overstated_count_does_not_hide_the_growth_of_the_other_sites():
     federation = train_without_first_site(10**6)
     for site_id in RARE_SITE_IDS[1:]:
@@ -138,6 +136,15 @@ def test_an_overstated_count_does_not_hide_the_growth_of_the_other_sites():
     for _ in range(2):
         federation.commit_round(SITE_IDS[1:])
     assert federation.manifest.learning_state.cycle.reason is CycleReason.GROWTH
+
+
+def test_a_higher_cap_is_no_growth_of_a_large_site():
+    label_counts = {"large": dict.fromkeys(TASKS, 10**6), "small": dict.fromkeys(TASKS, 100)}
+    federation = Federation(label_counts=label_counts)
+    for count in (100, 150, 150, 150):
+        federation.label_counts["small"] = dict.fromkeys(TASKS, count)
+        federation.commit_round(list(label_counts))
+    assert federation.manifest.learning_state.cycle.reason is CycleReason.START
 
 
 @pytest.mark.parametrize("site_count", [3, 240])

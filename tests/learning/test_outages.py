@@ -10,6 +10,7 @@ from tests.learning.linear_sites import (
     create_rows,
     define_outcome,
     finish_cycle,
+    predict_means,
 )
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -35,3 +36,14 @@ def test_a_head_from_an_earlier_encoder_is_stale_until_its_sites_have_trained_it
     finish_cycle(federation)
     assert federation.manifest.heads["rare"].state == "converged"
     assert compute_skill(federation, "rare", create_rows(5000, LABELS, seed=1000)) > 0.09
+
+
+def test_a_head_does_not_follow_the_small_sites_while_a_site_far_above_the_cap_is_absent(tmp_path):
+    """The pooled risk is 0.11, and that of the small sites 0.30."""
+    large = create_rows(12_000, {"death": define_outcome(-2.5, 0)}, seed=0)
+    small = [create_rows(100, {"death": define_outcome(-1, 0)}, seed=seed) for seed in range(1, 7)]
+    federation = create_federation(tmp_path, {"death": BINARY}, [large, *small])
+    for _ in range(6):
+        federation.run_round()
+    finish_cycle(federation, absent_sites=["site-00"])
+    assert predict_means(federation, "death", large).mean() < 0.16

@@ -110,9 +110,14 @@ def aggregate_round(
         task: sum(counts[task].values()) / sum(_list_subject_counts(plan, task, plan.members).values())
         for task in counts
     }
+    confirmed_counts = _confirm_subject_counts(plan, parent_manifest, sums)
+    step_fractions = {
+        task: _compute_step_fraction(plan, task, counts[task], confirmed_counts.get(task, 0))
+        for task in counts
+    }
     step, state, fresh_heads = UNCHANGED_STEP, None, {}
     if plan.code is not None:
-        fresh_heads = update_heads(layout, plan, parent, sums.tasks, delivered)
+        fresh_heads = update_heads(layout, plan, parent, sums.tasks, step_fractions)
         encoder_step, state = compute_encoder_step(
             optimizer_factory(plan),
             layout=layout,
@@ -170,8 +175,10 @@ def aggregate_round(
             plan,
             validations,
             {task: sum(counts[task].values()) for task in counts},
+            step_fractions,
             is_encoder_withheld=_is_encoder_untrained(plan, sums),
         ),
+        confirmed_counts=confirmed_counts,
         class_margins=UNSET
         if release.robust_tasks is UNSET
         else {task: task in release.robust_tasks for task, sites in task_sites.items() if sites},
@@ -230,6 +237,34 @@ def _list_subject_counts(plan: RoundPlan, task: str, site_ids: Iterable[str]) ->
         for site_id, member in members.items()
         if task in member.label_counts
     }
+
+
+def _confirm_subject_counts(plan: RoundPlan, parent: Manifest, sums: RoundSums) -> dict[str, int]:
+    """Return the next `confirmed_counts`. Release 0.4.0 trained its heads for the registered counts."""
+    confirmed = dict(plan.learning_state.confirmed_counts or {})
+    for task, terms in sums.tasks.items() if plan.code else ():
+        if task not in confirmed and task in parent.heads and parent.heads[task].changed_version:
+            confirmed[task] = sum(_list_subject_counts(plan, task, plan.members).values())
+        count = min(round(float(terms["subject_count"])), MAXIMUM_LABEL_COUNT * len(plan.members))
+        confirmed[task] = max(confirmed.get(task, 0), count)
+    return confirmed
+
+
+def _compute_step_fraction(
+    plan: RoundPlan, task: str, delivered_counts: Mapping[str, int], confirmed_count: int
+) -> float:
+    """Return the delivered fraction of the task's subjects, which scales its head's step.
+
+    Absent sites count beyond the cap only up to `confirmed_count`, so no overstated count stops a head.
+    """
+    delivered_count = sum(delivered_counts.values())
+    capped_count = delivered_count + sum(
+        member.label_counts.get(task, 0)
+        for site_id, member in plan.members.items()
+        if site_id not in delivered_counts
+    )
+    registered_count = sum(_list_subject_counts(plan, task, plan.members).values())
+    return delivered_count / max(capped_count, min(registered_count, confirmed_count))
 
 
 def _list_changed_versions(manifest: Manifest, model: Model) -> dict[str, int]:

@@ -197,6 +197,8 @@ def plan_round(
         event_count=event_count,
         retraining_count=retraining_count,
         can_train_encoder=can_train_encoder(possible_trainers, base),
+        site_counts=label_counts,
+        capped_site_counts=capped_counts,
     )
     state = select_learning_state(base, cycle, warmup_round_count=WARMUP_ROUND_COUNT)
     rate, code = compute_rate(cycle, base.version, event_count), None

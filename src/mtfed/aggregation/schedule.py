@@ -14,7 +14,7 @@ from mtfed.aggregation.divergence import has_diverged, is_restart_pending
 from mtfed.aggregation.weights import estimate_event_counts
 from mtfed.codec import UNCHANGED_STEP_HASH
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.learning import AggregationSettings, Cycle, CycleReason, TaskSettings
+from mtfed.protocol.learning import AggregationSettings, CappedCount, Cycle, CycleReason, TaskSettings
 from mtfed.protocol.manifest import Manifest
 from mtfed.protocol.rounds import RoundPlan
 from mtfed.protocol.validation import TaskValidation
@@ -68,12 +68,16 @@ def plan_cycle(
     event_count: float,
     retraining_count: int,
     can_train_encoder: bool = True,
+    site_counts: Mapping[str, Mapping[str, int]] = {},
+    capped_site_counts: Mapping[str, Mapping[str, int]] = {},
 ) -> Cycle:
     """Return the cycle of the round on `base`. `label_counts` has the tasks that train the encoder.
 
     `can_train_encoder` is whether the key holders would release the encoder's sum of the sites of `base`.
+    `site_counts` has each site's registered label counts, and `capped_site_counts` the members' capped ones.
     """
     cycle = base.learning_state.cycle
+    capped_counts = _sum_capped_counts(site_counts, capped_site_counts)
     age = base.version - (cycle.base_version if cycle else 0)
     peak_rate = (cycle.peak_rate if cycle else not definition.is_pretrained) * _compute_annealing(
         age, event_count
@@ -82,7 +86,9 @@ def plan_cycle(
     if cycle is None or cycle.head_lags is UNSET:
         # The heads of an earlier release can be biased, or belong to an earlier encoder.
         reason, peak_rate = CycleReason.START, max(peak_rate, FINE_TUNING_PEAK_RATE)
-    elif reason := _find_restart_reason(cycle, base, label_counts, retraining_count, can_train_encoder):
+    elif reason := _find_restart_reason(
+        cycle, base, label_counts, site_counts, retraining_count, can_train_encoder
+    ):
         is_fine_tuning = (
             definition.is_pretrained and cycle.reason is CycleReason.START and not cycle.has_ended
         )
@@ -94,6 +100,7 @@ def plan_cycle(
             # A task that is removed, or has never met its quorum, starts a cycle when it trains again.
             label_counts={task: count for task, count in cycle.label_counts.items() if task in label_counts},
             has_ended=cycle.has_ended or _compute_annealing(age + 1, event_count) < FINAL_ANNEALING,
+            capped_counts=capped_counts if cycle.capped_counts is UNSET else cycle.capped_counts,
         )
     if has_diverged(definition, base, reason) or is_restart_pending(definition, base):
         reason, peak_rate = CycleReason.DIVERGENCE, 1.0
@@ -105,7 +112,23 @@ def plan_cycle(
         retraining_count=retraining_count,
         head_lags={},
         returned_counts=cycle.delivered_counts if cycle and reason is CycleReason.RETURN else UNSET,
+        capped_counts=capped_counts,
     )
+
+
+def _sum_capped_counts(
+    site_counts: Mapping[str, Mapping[str, int]], capped_site_counts: Mapping[str, Mapping[str, int]]
+) -> dict[str, CappedCount]:
+    caps = {
+        task: count
+        for site_id, counts in capped_site_counts.items()
+        for task, count in counts.items()
+        if count < site_counts[site_id][task]
+    }
+    return {
+        task: CappedCount(cap=cap, total=sum(counts.get(task, 0) for counts in capped_site_counts.values()))
+        for task, cap in caps.items()
+    }
 
 
 def compute_migration_rate(parent: Manifest) -> float:
@@ -149,6 +172,7 @@ def _find_restart_reason(
     cycle: Cycle,
     base: Manifest,
     label_counts: Mapping[str, int],
+    site_counts: Mapping[str, Mapping[str, int]],
     retraining_count: int,
     can_train_encoder: bool,
 ) -> CycleReason | None:
@@ -159,7 +183,11 @@ def _find_restart_reason(
     delivered = {
         task: count for task, count in (cycle.delivered_counts or {}).items() if task in label_counts
     }
-    if any(count > _GROWTH_FACTOR * cycle.label_counts[task] for task, count in delivered.items()):
+    if any(
+        count > _GROWTH_FACTOR * cycle.label_counts[task]
+        or _has_grown_below_cap(cycle, base, task, site_counts)
+        for task, count in delivered.items()
+    ):
         return CycleReason.GROWTH
     if cycle.is_encoder_incomplete and can_train_encoder:
         return CycleReason.RETURN
@@ -169,6 +197,16 @@ def _find_restart_reason(
     ):
         return CycleReason.RETURN
     return CycleReason.SHIFT if (cycle.shifted_round_count or 0) >= _SHIFT_ROUND_COUNT else None
+
+
+def _has_grown_below_cap(
+    cycle: Cycle, base: Manifest, task: str, site_counts: Mapping[str, Mapping[str, int]]
+) -> bool:
+    """Return whether the sites of `base` have grown under the cycle's cap, so no large count hides that."""
+    if (initial := (cycle.capped_counts or {}).get(task)) is None:
+        return False
+    counts = (site_counts.get(site_id, {}).get(task, 0) for site_id in base.heads[task].site_weights)
+    return sum(min(count, initial.cap) for count in counts) > _GROWTH_FACTOR * initial.total
 
 
 def _have_sites_returned(cycle: Cycle, task: str, delivered_count: int) -> bool:
@@ -184,10 +222,11 @@ def advance_cycle(
     plan: RoundPlan,
     validations: dict[str, TaskValidation],
     delivered_counts: dict[str, int],
+    step_fractions: Mapping[str, float],
     *,
     is_encoder_withheld: bool,
 ) -> Cycle:
-    """Record a round in its cycle. `delivered_counts` has the tasks that met their quorum."""
+    """Record a round in its cycle. Its counts and step fractions have the tasks that met their quorum."""
     assert plan.learning_state.cycle is not None
     cycle = replace(plan.learning_state.cycle, delivered_counts=delivered_counts)
     if cycle.has_ended:
@@ -216,8 +255,7 @@ def advance_cycle(
         if task in head_lags:
             head_lags[task] *= 1 - head_rate
         fitted_count = fitted_counts.get(task, count)
-        step_fraction = head_rate * count / max(cycle.label_counts.get(task, 0), count)
-        fitted_counts[task] = fitted_count + step_fraction * (count - fitted_count)
+        fitted_counts[task] = fitted_count + head_rate * step_fractions[task] * (count - fitted_count)
     return replace(
         cycle,
         rate_sum=rate_sum,

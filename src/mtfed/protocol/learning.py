@@ -141,6 +141,13 @@ class CycleReason(enum.StrEnum):
     """An upgrade or a request has found the model far worse than a constant, so training starts anew."""
 
 
+class CappedCount(Struct, frozen=True, kw_only=True):
+    """A task's cap on a site's label count, and the sum of its sites' capped counts."""
+
+    cap: PositiveCount
+    total: PositiveCount
+
+
 class Cycle(Struct, frozen=True, kw_only=True):
     """One rise and decay of the learning rate, and the validation rounds that follow it.
 
@@ -177,6 +184,8 @@ class Cycle(Struct, frozen=True, kw_only=True):
     """The part of `rate_sum` from the masked rounds that released no delta of the encoder."""
     returned_counts: dict[Name, Count] | UnsetType = UNSET
     """In a `return` cycle: the lower of the `delivered_counts` before it and just after its end."""
+    capped_counts: dict[Name, CappedCount] | UnsetType = UNSET
+    """For each task that had a site above the cap in the cycle's first round."""
 
     @property
     def withheld_fraction(self) -> float:
@@ -192,6 +201,8 @@ class LearningState(Struct, frozen=True, kw_only=True):
     """Derived values that a manifest passes to the next plan. They are not part of the model hash."""
 
     cycle: Cycle | None = None
+    confirmed_counts: dict[Name, Count] | UnsetType = UNSET
+    """For each task, the most subjects that a training round's sum has had."""
     squared_errors: dict[Name, Positive] = {}
     """The mean squared difference of each task's training head and its targets."""
     affinity: dict[Name, dict[Name, Finite]] = {}
