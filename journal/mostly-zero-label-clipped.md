@@ -11,3 +11,10 @@ No correct scaling has over 0.25%, by Chebyshev's inequality. A wider limit woul
 
 **Tests.** `test_a_label_that_is_mostly_zero_needs_its_mean_and_std`, and the mostly zero label in `tests/model/test_recalibration.py`. The latter found that
 `recalibrate` blamed too few subjects when it had skipped its only task. Its error now has each task's reason.
+
+**A review of the fix** suspected that it leaves out valid sites, and it did. Under the default scaling, 84% of sites with 400 of
+PhysioNet 2012's peak bilirubins left the task out, and 36% for troponin T. Training on them as before clips 9% off bilirubin's
+mean. The limit now also reaches twice the 99th percentile, if that is at most 200 and 5 distinct labels reach the percentile, which
+a code such as 99 for "missing" does not. No such site leaves the task out, and clipping takes 0.6%. Four real sites that had all
+left it out reached a held-out R² of .88 at version 20, in one run. A correct scaling keeps the limit of 20. AST still needs its `mean`
+and `std`. Test: `test_a_long_tail_fits_the_default_scaling`.

@@ -10,7 +10,7 @@ from mtfed.data.derivation import combine_summaries, derive_features
 from mtfed.data.directory import LABEL_UNIT_FILE, read_label_unit
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions, LabelSource
-from mtfed.data.label_scale import find_misscaled_tasks
+from mtfed.data.label_scale import compute_label_limit, find_misscaled_tasks
 from mtfed.data.schema import read_features, write_features
 from mtfed.data.summary import CodeSummary, SiteSummary, ValueSummary, read_summary, summarize_site
 from mtfed.data.unit_names import normalize_unit
@@ -295,3 +295,15 @@ def test_a_summary_with_a_small_factor_is_left_out_of_the_scaling():
     warnings, summaries = [], dict(zip("abc", map(create_summary, (1, 1, 0.62)), strict=True))
     assert combine_summaries(summaries, report_warning=warnings.append)[0].mean == 11
     assert "leaves out c" in warnings[0]
+
+
+@pytest.mark.parametrize(("sigma", "missing_count", "is_left_out"), [(1.5, 0, False), (0.5, 20, True)])
+def test_a_long_tail_fits_the_default_scaling(tmp_path, sigma, missing_count, is_left_out):
+    """Like bilirubin, 2% of the labels exceed 20. The invalid site has 99 for a missing label."""
+    values = np.random.default_rng(0).lognormal(0, sigma, 1000).clip(max=80)
+    values[:missing_count] = 99
+    tasks = {"stay": TaskSettings(type="regression")}
+    site = load_site_dataset(write_labelled_site(tmp_path, values), features=[UREA], tasks=tasks)
+    assert bool(find_misscaled_tasks(site.training, tasks)) == is_left_out
+    if not is_left_out:
+        assert values.clip(max=compute_label_limit(values)).mean() == pytest.approx(values.mean(), rel=0.02)

@@ -14,6 +14,8 @@ from mtfed.protocol.learning import TaskSettings
 STANDARDIZED_LABEL_LIMIT = 20.0
 """Training clips standardized labels to this magnitude, so that an impossible one does not destabilize it."""
 
+_MAXIMUM_LABEL_LIMIT = STANDARDIZED_LABEL_LIMIT**2 / 2
+"""The limit that the largest upper quartile gives."""
 _MAXIMUM_CLIPPED_FRACTION = 0.25
 _MAXIMUM_OUTLIER_FRACTION = 0.01
 """Of the labels beyond `compute_label_limit`. By Chebyshev's inequality, a correct scaling has 0.25%."""
@@ -28,11 +30,16 @@ def compute_label_limit(magnitudes: NDArray[np.floating]) -> float:
     """Return the magnitude to which a site clips its standardized labels, given all their `magnitudes`.
 
     Under the default `mean` and `std`, ordinary labels can exceed `STANDARDIZED_LABEL_LIMIT`. Standardized
-    ones have an upper quartile below 2, and keep it.
+    ones have an upper quartile below 2 and a 99th percentile below 10, and keep it.
     """
-    magnitudes = np.minimum(magnitudes, STANDARDIZED_LABEL_LIMIT)
-    quartile = float(np.quantile(magnitudes, 0.75)) if len(magnitudes) else 0.0
-    return STANDARDIZED_LABEL_LIMIT * max(quartile / 2, 1)
+    if not len(magnitudes):
+        return STANDARDIZED_LABEL_LIMIT
+    quartile = float(np.quantile(np.minimum(magnitudes, STANDARDIZED_LABEL_LIMIT), 0.75))
+    # A long tail, such as bilirubin's, has many distinct values. A code for "missing", such as 99, has one.
+    distinct = np.unique(magnitudes)[-_MINIMUM_OUTLIER_SUBJECT_COUNT:]
+    tail = min(float(np.quantile(magnitudes, 1 - _MAXIMUM_OUTLIER_FRACTION)), float(distinct[0]))
+    has_tail = len(distinct) == _MINIMUM_OUTLIER_SUBJECT_COUNT and 2 * tail <= _MAXIMUM_LABEL_LIMIT
+    return max(STANDARDIZED_LABEL_LIMIT * max(quartile / 2, 1), 2 * tail * has_tail)
 
 
 def has_clipped_mean(
