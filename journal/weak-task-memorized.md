@@ -1,18 +1,45 @@
-# A weak task of a small federation ends worse than a constant
+# A weak task ended worse than a constant
 
 **Found by** an independent test of the clients. With 760 stays of PhysioNet 2012, the length of stay had R² .08 at version 2, and was `converged` at -.04.
 
-**Cause.** A cycle lasts at least 14 rounds, in which the encoder memorizes the labels. The head is fitted on the same subjects, and no validation loss ends a cycle.
+**Cause.** There were two.
 
-**Not fixed.** Cells are the final R² of two seeds, on 1,700 generated subjects with 40 codes.
+1. The encoder's step was as long for a weak task as for a strong one, because a site divides its gradient by its RMS. In 14 rounds it fits about 100 degrees of freedom on PhysioNet, and 500 on 40 independent
+   codes, whatever the signal. So 6,000 subjects were too few as well.
+2. The head's prior was as wide for a weak task as for a strong one. That alone fits about 50 degrees of freedom.
 
-| Attempt | A weak task (at best .02) | A strong one (at best .5) |
-|---|---|---|
-| The defaults | -.289, -.312 | .409, .387 |
-| Three times the weight decay | -.162, -.181 | .450, .448 |
-| Half the cycle's length | -.041, -.044 | .458, .463 |
-| A tenth of `training.learning_rate` | -.013, -.014 | .474, .476 |
+**Fix.** The sums already have a head's gradient and its curvature along the head. From them the coordinator takes the variance that the head's direction explains, its *signal*. Sites send nothing new.
 
-None beats a constant. These labels are linear, which favors an encoder that hardly trains, and no attempt was checked on real data. A rate that falls further with the event count is the next one to try.
+- A task's weight in the encoder is limited by its events times its signal. What the limits remove shortens the encoder's step, and raises its privacy noise as a lower rate does.
+- A signal below 1 narrows the prior. A narrower prior lowers the measured signal, so the fixed point is James-Stein shrinkage.
 
-**Test.** The expected failure in `tests/learning/test_weak_tasks.py`.
+The signal is measured on the training subjects, so memorized labels raise it. The limit therefore applies from the first round, with an assumed signal, and falls with the square of a weak signal.
+
+## Attempts
+
+Cells are the skill on held-out subjects ×1,000: 1 minus the loss over a constant's. Each is the mean of two to four tuning seeds, at two uneven sites. Each row from the fifth on includes the last kept one.
+
+| Attempt | Generated weak task, 1,700 subjects | Generated strong task | PhysioNet 2012, 850 stays: length of stay | PhysioNet 2019, 1,500 stays: `record_over_48h` | The same, `aki_after_24h` among 7 tasks |
+|---|---|---|---|---|---|
+| Pooled linear model | | | 107 | 7 | |
+| Before | -291 | 436 | 8 | -55 | 148 |
+| 0.3 times the encoder's step | -26 | 493 | 76 | -3 | 115 |
+| A fifth of the prior's variance | -232 | 431 | 28 | -16 | 115 |
+| Weights limited by the variance of the head's outputs | -10 | 467 | 88 | 9 | 111 |
+| The prior narrowed by that variance | 14 | 467 | 91 | 4 | 115 |
+| The covariance with the labels as the signal, and a limit twice as high | -2 | 452 | 81 | 11 | 150 |
+| An addition for few events, and the square of a weak signal | 10 | 479 | 86 | 8 | 146 |
+| The prior no narrower than the head's own weights | 7 | | 85 | 9 | |
+| An assumed signal of 1, not 0.5 (not kept) | -30 | | 84 | 8 | |
+
+Three earlier attempts had failed on the generated task: three times the weight decay (-170), half the cycle (-42), and a tenth of the local rate (-13).
+
+- A fixed shorter step costs tasks that need the encoder: at 0.3, the hours until a stay ends fell from 102 to 34, and SOFA with 6,000 stays from 849 to 820.
+- The outputs' variance falls with the square of the prior, so heads collapsed: `sepsis_hourly` fell from 92 to 48. The covariance falls only in proportion.
+- Without the floor of its own weights, a head whose signal lies in directions of low variance left its pooled solution.
+- If no task gains the removed weight, a label without signal slows three strong ones by 30%, and sites with a budget then cost .006 of AUROC. A gain of up to 50% took `los_over_14d` among five tasks from 59 to 45, so it is 25%.
+- Calibrating each head on the validation subjects was not built. With 85 of them, the slope's own error would cost 1/85 of R² (calculated), which is all that `record_over_48h` has. It would also need a new sum of their labels.
+
+**Limits.** No held-out subject checks the result. A label without any signal ends at -1 to -4, like a pooled linear model. An encoder that has memorized under an earlier release keeps its high signal.
+
+**Tests.** `tests/learning/test_weak_tasks.py`.

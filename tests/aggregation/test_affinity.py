@@ -52,13 +52,12 @@ def test_affinity_is_unchanged_while_one_head_of_a_pair_is_stale():
     assert update_affinity(plan, create_heads(a=1)) == affinity
 
 
-def test_lenders_are_related_with_either_sign_and_have_many_more_labels():
+def test_lenders_are_related_with_either_sign_and_have_over_half_the_labels():
     affinity = {"scarce": {"scarce": 1, "related": 0.8, "negative": -0.6, "unrelated": 0.1, "small": 0.9}}
-    counts = {"scarce": 300, "related": 9000, "negative": 9000, "unrelated": 9000, "small": 400}
+    counts = {"scarce": 300, "related": 9000, "negative": 9000, "unrelated": 9000, "small": 150}
     assert select_lending_tasks("scarce", affinity, counts) == ("negative", "related")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a lender needs twice the borrower's events")
 def test_two_related_tasks_of_one_size_lend_each_other_strength():
     affinity = {"a": {"a": 1, "b": 0.9}, "b": {"a": 0.9, "b": 1}}
     lenders = [select_lending_tasks(task, affinity, {"a": 300, "b": 300}) for task in affinity]

@@ -30,7 +30,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "ee8eeae8d797a5f0f906c04b23201b01e609da3d9d99870da5485322124ea000"
+GOLDEN_MODEL_HASH = "dfd5429cacbce2d85f8846d0d2125c002a98f2b262b153604e94572e6b67c987"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 
@@ -132,6 +132,7 @@ def compute_golden_hash():
         plan = replace(
             federation.plan_round(),
             rate=0.75,
+            step_factor=0.5,
             weight_decay=0.125,
             whitening_damping=0.25,
             task_weights={"common": 0.75, "rare": 0.25},

@@ -1,5 +1,7 @@
 """Heads that are fitted from the sums of the sites' terms, on fixed embeddings."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 import torch
@@ -9,9 +11,10 @@ from scipy.special import expit, logit
 from sklearn.linear_model import LogisticRegression, Ridge
 from sklearn.metrics import roc_auc_score
 
+from mtfed.aggregation.heads import update_heads
 from mtfed.aggregation.lending import _WEIGHT_VARIANCE
 from mtfed.aggregation.planning import create_assignment
-from mtfed.aggregation.terms import create_terms
+from mtfed.aggregation.terms import NOISE_SCALE, create_terms, flatten_terms
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import get_head, get_training_head
 from mtfed.model.training.head_terms import HeadRows, add_head_terms
@@ -181,4 +184,39 @@ def test_lending_fades_as_the_label_count_grows():
         )
         return np.linalg.norm(lent - alone) / np.linalg.norm(alone)
 
-    assert measure_influence(1500) < measure_influence(60) / 3
+    # The lower limit shows that the task still has its lender.
+    assert 0.1 < measure_influence(6000) < measure_influence(60) / 3
+
+
+def test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task():
+    """Any 30 of the 180 sites add all of the noise, so the sum has 6 times its variance."""
+    embeddings, _ = draw_rows(BINARY, 1800, seed=1)
+    labels, ratios = np.float64(np.arange(1800) % 120 == 0), []
+    for seed in range(8):
+        federation, _ = create_federation({"task": BINARY}, [split_rows((embeddings, labels), 180)])
+        generator = np.random.default_rng(seed)
+        for _ in range(12):
+            plan = replace(federation.plan_round(), rate=0.1)
+            directive = create_assignment(plan, "0", seconds_remaining=1).directive
+            terms = create_site_terms(federation, directive, "task", embeddings, labels)
+            noise = flatten_terms(terms["head"])
+            noise += (
+                NOISE_SCALE
+                * (180 / plan.noise_site_counts["task"]) ** 0.5
+                * generator.normal(size=len(noise))
+            )
+            fresh = update_heads(federation.layout, plan, federation.model, {"task": terms}, {"task": 1.0})[
+                "task"
+            ]
+            federation.model = dataclasses.replace(
+                federation.model, heads={"task": fresh.head}, training_heads={"task": fresh.training_head}
+            )
+            state = replace(
+                plan.learning_state,
+                tasks={"task": fresh.state},
+                squared_errors={"task": fresh.squared_error},
+                embedding_norm=1.0,
+            )
+            federation.manifest = replace(federation.manifest, learning_state=state)
+        ratios.append(expit(embeddings @ fresh.head[:-1] + fresh.head[-1]).mean() / labels.mean())
+    assert np.sqrt(np.mean(np.square(np.log(ratios)))) < 0.4

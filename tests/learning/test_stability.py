@@ -122,17 +122,23 @@ def test_a_model_whose_weights_have_exploded_is_trained_anew(tmp_path, cause):
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="too few heads fail, and no norm is stored")
 def test_a_moderately_diverged_model_of_release_020_is_trained_anew(tmp_path):
+    for noise_scale in (0.4, 0.48):  # With a single scale, enough heads can fail by chance.
+        assert recover_from_weight_noise(tmp_path, noise_scale) > 0.75
+
+
+def recover_from_weight_noise(tmp_path, noise_scale):
+    """Return the lowest R² after an upgrade from release 0.2.0, whose encoder has noise of `noise_scale`."""
     federation = create_validating_sites(tmp_path)
     for _ in range(4):
         federation.run_round()
-    noise = np.random.default_rng(0).normal(0, 0.48, len(federation.model.encoder)).astype(np.float32)
+    noise = np.random.default_rng(0).normal(0, noise_scale, len(federation.model.encoder)).astype(np.float32)
     federation.model = dataclasses.replace(federation.model, encoder=federation.model.encoder + noise)
     finish_cycle(federation)
     state = federation.manifest.learning_state
     state = replace(state, embedding_norm=UNSET, cycle=replace(state.cycle, head_lags=UNSET))
     federation.manifest = replace(federation.manifest, learning_state=state)
     finish_cycle(federation)
-    assert compute_lowest_r2(federation) > 0.75
+    return compute_lowest_r2(federation)
 
 
 @pytest.mark.parametrize("round_count", [0, 1, 2])

@@ -1,25 +1,64 @@
 """A task that the codes hardly predict ends no worse than a constant."""
 
+import numpy as np
 import pytest
+from scipy.special import expit
 
 from tests.learning import linear_sites
 from tests.learning.linear_sites import (
+    BINARY,
     REGRESSION,
     compute_skill,
     create_federation,
     create_rows,
+    define_value,
     finish_cycle,
 )
 
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the encoder memorizes a weak task's labels")
-@pytest.mark.usefixtures("single_threaded_torch")
-def test_a_weak_task_of_a_small_federation_ends_no_worse_than_a_constant(tmp_path, monkeypatch):
+
+def draw_weak_value(values, generator):
+    """Its highest R² is 0.02."""
+    return 0.15 * values[:, 0] + generator.normal(size=len(values))
+
+
+def draw_weak_outcome(values, generator):
+    return generator.random(len(values)) < expit(-1 + 0.35 * values[:, 2])
+
+
+@pytest.fixture(autouse=True)
+def use_many_codes(monkeypatch):
     monkeypatch.setattr(linear_sites, "CODE_COUNT", 40)
-    labels = {"days": lambda values, generator: 0.15 * values[:, 0] + generator.normal(size=len(values))}
+
+
+def test_a_weak_task_of_a_small_federation_ends_no_worse_than_a_constant(tmp_path):
+    labels = {"days": draw_weak_value}
     holdout = create_rows(6000, labels, seed=1000)
     for seed in range(3):
         datasets = [create_rows(count, labels, seed=count + seed) for count in (1500, 200)]
         federation = create_federation(tmp_path, {"days": REGRESSION}, datasets, seed=seed)
         finish_cycle(federation)
         assert compute_skill(federation, "days", holdout) > -0.01
+
+
+def test_weak_tasks_beside_a_strong_one_beat_a_constant_at_uneven_masked_sites(tmp_path):
+    labels = {"days": draw_weak_value, "death": draw_weak_outcome, "level": define_value(1)}
+    tasks = {"days": REGRESSION, "death": BINARY, "level": REGRESSION}
+    counts = np.geomspace(40, 800, 8).astype(int)
+    federation = create_federation(tmp_path, tasks, [create_rows(n, labels, seed=n) for n in counts])
+    finish_cycle(federation)
+    holdout = create_rows(10_000, labels, seed=1000)
+    skills = [compute_skill(federation, task, holdout) for task in tasks]
+    np.testing.assert_array_less([0, 0, 0.75], skills)
+
+
+def test_a_weak_task_stays_better_than_a_constant_over_further_cycles(tmp_path):
+    labels = {"days": draw_weak_value}
+    datasets = [create_rows(count, labels, seed=count) for count in (4000, 1000)]
+    federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
+    holdout = create_rows(10_000, labels, seed=2000)
+    for _ in range(3):
+        finish_cycle(federation)
+        assert compute_skill(federation, "days", holdout) > 0
+        federation.retraining_count += 1

@@ -15,7 +15,7 @@ from mtfed.protocol.rounds import RoundPlan
 AFFINITY_RATE = 0.3
 """In each round, a pair's affinity moves this fraction of the way toward its measurement."""
 MINIMUM_LENDING_AFFINITY = 0.1
-MINIMUM_LENDER_COUNT_RATIO = 2
+MINIMUM_LENDER_COUNT_RATIO = 0.5
 DECLARATION_LABEL_COUNT = 1000
 """A declared relation has the weight of a measurement on tasks with this many labels."""
 UNDECLARED_LABEL_COUNT = 200
@@ -65,10 +65,12 @@ def get_declared_affinity(tasks: Mapping[str, TaskSettings], first: str, second:
 
 
 def select_lending_tasks(task: str, affinity: Affinity, event_counts: Mapping[str, float]) -> tuple[str, ...]:
-    """Return the tasks that lend to `task`: related, with either sign, and with many more events."""
+    """Return the tasks that lend to `task`: related, with either sign, and with over half its events."""
     minimum_count = MINIMUM_LENDER_COUNT_RATIO * event_counts.get(task, 0)
     return tuple(
         other
         for other, value in sorted(affinity.get(task, {}).items())
-        if abs(value) > MINIMUM_LENDING_AFFINITY and event_counts.get(other, 0) > minimum_count
+        if other != task
+        and abs(value) > MINIMUM_LENDING_AFFINITY
+        and event_counts.get(other, 0) > minimum_count
     )

@@ -12,6 +12,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.divergence import is_reset_round
@@ -49,12 +50,17 @@ _MINIMUM_SQUARED_ERROR = 1e-4
 _DAMPING = 0.03
 """The addition to the Hessian's diagonal, relative to its mean eigenvalue."""
 _NOISE_DAMPING = 2.0
-"""A further addition, relative to the noise in the gradient."""
+"""A further addition, relative to the noise in the gradient. It grows as a weak signal narrows the prior, so
+that the head still averages its noise over as many rounds."""
 _TRACE_FRACTION = 0.25
 """Outside the probes, no direction is assumed to have more than this fraction of the remaining curvature."""
 _MEAN_SHRINKAGE = 1.5
 _MAXIMUM_STEP_NORMS = {"binary": 2.0, "regression": 1.0}
 """The most that a step can change a row's logit or standardized output. Noisy curvature can be near zero."""
+_BIAS_ERROR_VARIANCES = {"binary": 0.1, "regression": 0.025}
+"""The expected square of a bias's error. With a dozen positives, its step has several times as much noise."""
+_ORDINARY_NOISE_VARIANCE = 1.5
+"""The constants here suit the noise of all of a task's sites, if two thirds of them add `NOISE_SCALE`."""
 _CLIPPED_NOISE_RATIO = 2.0
 """The target of a task's `clipped_sum`, relative to its noise."""
 _UNIT_CHANGE_RANGE = (0.9, 2.0)
@@ -107,6 +113,7 @@ def update_heads(
     """Return the next state of each head in `sums`. `delivered` has the fraction of each task's subjects."""
     if is_reset_round(plan):
         return dict.fromkeys(sums, _create_cleared_head(layout))
+    sums = {task: _add_surplus_noise(plan, task, terms, delivered[task]) for task, terms in sums.items()}
     pooled_row = sum(
         (sums[task]["head"]["bias_curvatures"] for task in sorted(sums)), np.zeros(layout.head_size)
     )
@@ -117,6 +124,17 @@ def update_heads(
         task: _update_head(layout, plan, parent, task, terms, pooled_mean, delivered[task], has_norm=has_norm)
         for task, terms in sums.items()
     }
+
+
+def _add_surplus_noise(plan: RoundPlan, task: str, terms: Terms, delivered_fraction: float) -> Terms:
+    """Return `terms` with the `excess_noise_variance` of the sites beyond the few that share the noise."""
+    site_count = sum(
+        task in member.label_counts and member.noise_scope != "none" for member in plan.members.values()
+    )
+    variance = delivered_fraction * site_count / plan.noise_site_counts[task]
+    terms = terms.copy()
+    terms["excess_noise_variance"] += max(variance / _ORDINARY_NOISE_VARIANCE - 1, 0)
+    return terms
 
 
 def _create_cleared_head(layout: Layout) -> FreshHead:
@@ -183,13 +201,16 @@ def _update_head(
         )
         state = replace(state, warmup_round_count=state.warmup_round_count - 1)
     elif state.row_ratio and has_norm:  # Else the terms had provisional units.
-        step, output_variance = _compute_step(
+        step, output_variance, signal = _compute_step(
             plan, task, head, get_training_head(layout, parent, task), terms, prior, pooled_mean
         )
         head = head + compute_head_rate(settings, plan.rate) * delivered_fraction * step
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
         steps = (direction, *state.steps)[: PROBE_COUNT - 2]
-        state = replace(state, steps=steps, output_variance=output_variance)
+        if settings.type == "regression":
+            signal /= plan.learning_state.squared_errors.get(task, 1)
+        signal = signal if state.signal is UNSET else (state.signal + signal) / 2
+        state = replace(state, steps=steps, output_variance=output_variance, signal=max(signal, 0.0))
     elif (cycle := plan.learning_state.cycle) and cycle.peak_rate > RESTART_PEAK_RATE:
         # The head would lag an encoder that still moves fast. Sites with a budget train no training head.
         head = training_head if training_head[:-1].any() else head
@@ -212,8 +233,8 @@ def _compute_step(
     task_terms: Terms,
     prior: Prior,
     pooled_mean: Doubles,
-) -> tuple[Doubles, float]:
-    """Return the whole step of `head`, and the variance of its outputs."""
+) -> tuple[Doubles, float, float]:
+    """Return the whole step of `head`, the variance of its outputs, and their covariance with the labels."""
     state, size = plan.learning_state, len(head) - 1
     terms, noise_scale = task_terms["head"], compute_noise_scale(task_terms)
     error_unit, curvature_unit = get_units(
@@ -232,14 +253,17 @@ def _compute_step(
     # Eliminating the bias centers the embeddings at that mean.
     bias_gradient = error_unit * float(terms["gradient"][-1]) / BIAS_INPUT
     gradient = error_unit * terms["gradient"][:-1] - mean * bias_gradient
+    residual_covariance = -compute_dot(weights, gradient) / curvature
     gradient += prior.apply_precision(weights - prior.mean)
     probed_mean, probed_gradient = multiply_arrays(probes, mean), multiply_arrays(probes, gradient)
     hessian = curvature_unit * (terms["probe_curvatures"] + terms["probe_curvatures"].T) / 2
     is_used = probes.any(axis=1)
     hessian = hessian * np.outer(is_used, is_used) - curvature * np.outer(probed_mean, probed_mean)
+    # The first probe is the head. Clipping would turn the noise of its curvature into a signal.
+    covariance = compute_dot(weights, weights) * float(hessian[0, 0]) / curvature + residual_covariance
     hessian = clip_eigenvalues(hessian)
 
-    damping = _DAMPING * curvature / size + _NOISE_DAMPING * noise_scale * error_unit
+    damping = _DAMPING * curvature / size + _NOISE_DAMPING * noise_scale * error_unit / prior.signal_factor
     damped = (
         hessian + multiply_arrays(probes, prior.apply_precision(probes.T)) + damping * np.eye(PROBE_COUNT)
     )
@@ -254,7 +278,18 @@ def _compute_step(
     output_variance = max(
         compute_dot(probed_weights, multiply_arrays(hessian, probed_weights)) / curvature, 0
     )
-    return np.append(step / norm, -bias_gradient / curvature - compute_dot(mean, step)), output_variance
+    bias_step = _shrink_bias_step(
+        -bias_gradient / curvature,
+        noise=noise_scale * error_unit / BIAS_INPUT / curvature,
+        variance=_BIAS_ERROR_VARIANCES[plan.settings.tasks[task].type],
+    )
+    return np.append(step / norm, bias_step - compute_dot(mean, step)), output_variance, covariance
+
+
+def _shrink_bias_step(step: float, *, noise: float, variance: float) -> float:
+    """Return the posterior mean of `step`, whose prior `variance` widens beyond 3 times its `noise`."""
+    variance += max(step * step - 9 * noise * noise, 0)
+    return step * variance / (variance + noise * noise)
 
 
 def _limit_step(step: Doubles, weights: Doubles, limit: float) -> Doubles:

@@ -10,16 +10,22 @@ import math
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec import UNSET
 
 from mtfed.aggregation.affinity import get_declared_affinity, select_lending_tasks
-from mtfed.aggregation.linear_algebra import invert_matrix, multiply_arrays
+from mtfed.aggregation.linear_algebra import compute_dot, invert_matrix, multiply_arrays
 from mtfed.aggregation.terms import Doubles
-from mtfed.codec import Model, get_training_head
+from mtfed.aggregation.weights import estimate_signal, normalize_weights
+from mtfed.codec import Model, get_head, get_training_head
 from mtfed.protocol.definition import Layout
 from mtfed.protocol.rounds import RoundPlan
 
 _WEIGHT_VARIANCE = 0.12
 """The prior variance of each weight of a head without lenders, where the embeddings have norm 1."""
+_MINIMUM_SIGNAL_FACTOR = 0.05
+"""The prior of a head without any signal stays this wide, so that the head can still find one."""
+_FITTED_FRACTION = 0.5
+"""The assumed fraction of a head's directions that its labels determine. The prior keeps the others at 0."""
 _TRAINING_HEAD_DEVIATION = 0.16
 """The prior's standard deviation along the task's training head, as a fraction of that head. The encoder
 puts a task's own features there, and an isotropic prior would suppress them."""
@@ -39,6 +45,8 @@ class Prior:
     mean: Doubles
     variance: float
     factors: Doubles
+    signal_factor: float
+    """The factor by which a weak signal has narrowed the covariance."""
 
     def apply_precision(self, values: Doubles) -> Doubles:
         """Multiply by the inverse of the covariance, using the Woodbury identity."""
@@ -58,25 +66,59 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
     )
     affinities = [min(max(state.affinity[task][name], -1), 1) for name in lenders]
     squares = [affinity * affinity for affinity in affinities]
+    event_ratios = [plan.event_counts[task] / plan.event_counts[name] for name in lenders]
+    # The fourth power gives most of the variance to the most related lenders.
+    shares = normalize_weights(
+        {
+            name: square * square / (1 + ratio)
+            for name, square, ratio in zip(lenders, squares, event_ratios, strict=True)
+        }
+    )
     mean, factors, reduction = (
         np.zeros(layout.head_size - 1),
         np.zeros((len(lenders), layout.head_size - 1)),
         0.0,
     )
-    for index, (name, affinity, square) in enumerate(zip(lenders, affinities, squares, strict=True)):
+    for index, (name, affinity, ratio) in enumerate(zip(lenders, affinities, event_ratios, strict=True)):
         deviation = math.sqrt(state.get_task(name).output_variance + _MINIMUM_OUTPUT_VARIANCE)
         direction = base.heads[name][:-1].astype(np.float64) * (state.embedding_norm or 1) / deviation
-        # The fourth power gives most of the variance to the most related lenders.
-        share = square * square / math.fsum(other * other for other in squares)
-        factors[index] = math.sqrt(strength * max(squares) * share) * direction
+        factors[index] = math.sqrt(strength * max(squares) * shares[name]) * direction
         if get_declared_affinity(tasks, task, name) is not None:
-            declared = min(strength, 1) * affinity
-            mean += share * declared * direction
+            # Two tasks of one size would pull each other in a loop.
+            declared = min(strength, 1) * affinity * max(1 - ratio, 0)
+            mean += shares[name] * declared * direction
             reduction = max(reduction, _MAXIMUM_VARIANCE_REDUCTION * declared * declared)
     reliability = plan.event_counts[task] / (plan.event_counts[task] + _HALF_RELIABLE_EVENT_COUNT)
     own = get_training_head(layout, base, task)[:-1].astype(np.float64) * (state.embedding_norm or 1)
-    factors = np.vstack([factors, _TRAINING_HEAD_DEVIATION * reliability * reliability * own])
     # A regression's gradient is that of errors with variance 1, which overstates the prior of a good fit.
     dispersion = state.squared_errors.get(task, 1) if tasks[task].type == "regression" else 1
-    variance = _WEIGHT_VARIANCE * (1 - reduction) / dispersion
-    return Prior(lending_tasks=lenders, mean=mean, variance=variance, factors=factors)
+    signal_factor = _compute_signal_factor(layout, plan, base, task, dispersion)
+    factors = np.vstack([factors, _TRAINING_HEAD_DEVIATION * reliability * reliability * own])
+    variance = _WEIGHT_VARIANCE * signal_factor * (1 - reduction) / dispersion
+    scale = math.sqrt(signal_factor)
+    return Prior(
+        lending_tasks=lenders,
+        mean=scale * mean,
+        variance=variance,
+        factors=scale * factors,
+        signal_factor=signal_factor,
+    )
+
+
+def _compute_signal_factor(
+    layout: Layout, plan: RoundPlan, base: Model, task: str, dispersion: float
+) -> float:
+    """Return the factor, at most 1, on the prior variance of a task whose signal is weak.
+
+    The signal falls with the prior, so the fixed point shrinks a head the more, the less it explains beyond
+    chance (empirical Bayes). The prior stays as wide as the head's own weights, which can be large in
+    directions of low variance.
+    """
+    state = plan.learning_state
+    if state.get_task(task).signal is UNSET:
+        return 1.0
+    weights = get_head(layout, base, task)[:-1].astype(np.float64) * (state.embedding_norm or 1)
+    fitted_count = _FITTED_FRACTION * len(weights)
+    weight_factor = compute_dot(weights, weights) / fitted_count / dispersion / _WEIGHT_VARIANCE
+    signal = estimate_signal(state.get_task(task), plan.event_counts[task])
+    return min(max(signal, weight_factor, _MINIMUM_SIGNAL_FACTOR), 1)

@@ -63,12 +63,10 @@ class Transform(Protocol):
 def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
     if is_reset_round(plan):
         return [Reset()]
-    settings = plan.settings.aggregation
+    settings, rate = plan.settings.aggregation, plan.rate * plan.step_factor
     return [
-        TrustRegion(
-            settings.learning_rate, rate=plan.rate, is_trained=bool(plan.learning_state.squared_errors)
-        ),
-        NesterovMomentum(settings.momentum, learning_rate=plan.rate),
+        TrustRegion(settings.learning_rate, rate=rate, is_trained=bool(plan.learning_state.squared_errors)),
+        NesterovMomentum(settings.momentum, learning_rate=rate),
         HashedGain(plan.hashed_gain),
         Whitening(settings.whitening_gain, fraction=plan.rate * plan.rate, damping=plan.whitening_damping),
         WeightDecay(plan.weight_decay),

@@ -39,6 +39,7 @@ from mtfed.aggregation.weights import (
     compute_task_weights,
     compute_weight_factors,
     estimate_event_counts,
+    limit_task_weights,
     normalize_weights,
     sum_training_shares,
 )
@@ -210,10 +211,17 @@ def plan_round(
             round_number=round_number,
             retry_rms=retry_rms,
         )
-    noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
-    noise_strength *= compute_noise_factor(cycle, base.version, event_count)
     quorums = compute_quorums(settings, capped_counts, previous_quorums)
     pooled_tasks, idle_tasks = robust_tasks if code else (), _list_idle_tasks(base, state)
+    task_weights, step_factor = limit_task_weights(
+        task_weights,
+        estimate_event_counts(settings.tasks, uncapped_totals, state.squared_errors),
+        state,
+        idle_tasks=idle_tasks,
+        code_count=len(definition.features),
+    )
+    noise_strength = max(settings.training.encoder_noise or 1, 1)  # See `Policy.select_noise_variances`.
+    noise_strength *= compute_noise_factor(cycle, base.version, event_count, step_factor)
     encoder_counts = select_encoder_counts(
         capped_counts, policies, pooled_tasks=pooled_tasks, untrained_tasks=idle_tasks
     )
@@ -287,6 +295,7 @@ def plan_round(
         ),
         learning_state=replace(state, cycle=cycle, affinity=plan_affinity(base, settings.tasks)),
         rate=rate,
+        step_factor=step_factor,
         weight_decay=compute_weight_decay(settings.aggregation, rate, event_count),
         hashed_gain=compute_hashed_gain(event_count),
         whitening_damping=compute_whitening_damping(event_count),

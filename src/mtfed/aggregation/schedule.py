@@ -275,14 +275,14 @@ def compute_rate(cycle: Cycle, base_version: int, event_count: float) -> float:
     return cycle.peak_rate * small_data_factor * warmup * _compute_annealing(age, event_count)
 
 
-def compute_noise_factor(cycle: Cycle, base_version: int, event_count: float) -> float:
+def compute_noise_factor(cycle: Cycle, base_version: int, event_count: float, step_factor: float) -> float:
     """Return the multiple of `compute_noise_variances` that the round on `base_version` has.
 
     It is the inverse of the rate. As the rate falls, the sums drift too little to hide an absent site, and
     noise hardly moves the model.
     """
     rate = cycle.peak_rate * _compute_annealing(base_version + 1 - cycle.base_version, event_count)
-    return 1 / max(rate, 1 / _MAXIMUM_NOISE_FACTOR)
+    return 1 / max(rate * step_factor, 1 / _MAXIMUM_NOISE_FACTOR)
 
 
 def compute_weight_decay(settings: AggregationSettings, rate: float, event_count: float) -> float:

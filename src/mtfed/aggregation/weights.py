@@ -7,7 +7,9 @@ import math
 from collections.abc import Collection, Iterable, Mapping
 from statistics import median_low
 
-from mtfed.protocol.learning import AggregationSettings, LearningState, TaskSettings
+from msgspec import UNSET
+
+from mtfed.protocol.learning import AggregationSettings, LearningState, TaskSettings, TaskState
 from mtfed.protocol.rounds import Receipt, RoundPlan
 
 MAXIMUM_LABEL_COUNT = 10**8
@@ -15,6 +17,20 @@ HALF_WEIGHT_EVENT_COUNT = 50
 """A task with this many events gets half of the weight that its label count implies."""
 EVENTS_PER_CODE = 0.7
 """With many codes it needs this many events for each, because rare codes single out its positives."""
+
+_ASSUMED_SIGNAL = 0.5
+"""The `TaskState.signal` of a head that has not measured it."""
+_HALF_ASSUMED_EVENT_COUNT = 100
+"""The prior holds a head with few events near zero, so its measured signal is too low. With this many, half
+of `_ASSUMED_SIGNAL` is added to it."""
+_FULL_WEIGHT_EVIDENCE_RATIO = 8
+"""A task can have all of the weight once its evidence is this multiple of the half-weight event count."""
+_MEMORIZED_EVIDENCE_RATIO = 3
+"""Memorized labels account for no more evidence than this multiple of that count."""
+_MAXIMUM_WEIGHT_GAIN = 1.25
+"""The weight that weak tasks give up raises another task's by at most this factor, lest it dominate."""
+_MINIMUM_EVIDENCE = 15
+"""Every task keeps the weight of this evidence, so that the encoder can find a signal that it lacks yet."""
 
 _NOISE_EVENT_COUNT = 600
 _NOISE_EVENT_RATIO = 3
@@ -90,13 +106,63 @@ def compute_task_weights(
 
     Such a task would make the encoder memorize them. Its head still learns from the other tasks' features.
     """
-    half_weight_count = max(HALF_WEIGHT_EVENT_COUNT, EVENTS_PER_CODE * code_count)
+    half_weight_count = _compute_half_weight_count(code_count)
     return normalize_weights(
         {
             task: math.pow(label_counts[task], exponent) / (1 + (half_weight_count / event_count) ** 2)
             for task, event_count in event_counts.items()
         }
     )
+
+
+def _compute_half_weight_count(code_count: int) -> float:
+    return max(HALF_WEIGHT_EVENT_COUNT, EVENTS_PER_CODE * code_count)
+
+
+def estimate_signal(state: TaskState, event_count: float) -> float:
+    """Return the variance that a task's features explain, in the units of `TaskState.signal`."""
+    if state.signal is UNSET:
+        return _ASSUMED_SIGNAL
+    return state.signal + _ASSUMED_SIGNAL / (1 + event_count / _HALF_ASSUMED_EVENT_COUNT)
+
+
+def limit_task_weights(
+    task_weights: Mapping[str, float],
+    event_counts: Mapping[str, float],
+    state: LearningState,
+    *,
+    idle_tasks: Collection[str],
+    code_count: int,
+) -> tuple[dict[str, float], float]:
+    """Return the weights limited by each task's evidence and normalized, and `RoundPlan.step_factor`.
+
+    The encoder memorizes a task's labels in proportion to its weight, whatever its signal. The weight that
+    the limits remove goes to tasks with spare evidence, and the rest shortens the step. See
+    journal/weak-task-memorized.md.
+    """
+    shares = normalize_weights({task: task_weights[task] for task in task_weights if task not in idle_tasks})
+    if not shares:
+        return dict(task_weights), 1.0
+    limits = {
+        task: _compute_weight_limit(state.get_task(task), event_counts[task], code_count) for task in shares
+    }
+    lowest = {task: min(share, limits[task]) for task, share in shares.items()}
+    ranges = {task: min(_MAXIMUM_WEIGHT_GAIN * shares[task], limits[task]) - lowest[task] for task in shares}
+    removed = math.fsum(shares[task] - lowest[task] for task in shares)
+    fraction = min(removed / (math.fsum(ranges.values()) or 1), 1)
+    limited = {task: lowest[task] + fraction * ranges[task] for task in shares}
+    total = math.fsum(task_weights[task] for task in shares)
+    weights = {**task_weights, **{task: total * share for task, share in limited.items()}}
+    return normalize_weights(weights), min(math.fsum(limited.values()), 1.0)
+
+
+def _compute_weight_limit(state: TaskState, event_count: float, code_count: int) -> float:
+    """Return the task's evidence, which is its events times its signal, as a share of the encoder's loss."""
+    half_weight_count, signal = _compute_half_weight_count(code_count), estimate_signal(state, event_count)
+    evidence = event_count * compute_row_gain(state.row_ratio) * signal
+    # Most of a signal below 1 can be memorized labels, unless it rests on many events.
+    evidence = max(evidence * min(signal, 1), evidence - _MEMORIZED_EVIDENCE_RATIO * half_weight_count)
+    return max(evidence, _MINIMUM_EVIDENCE) / (_FULL_WEIGHT_EVIDENCE_RATIO * half_weight_count)
 
 
 def compute_noise_variances(

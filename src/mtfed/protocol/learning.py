@@ -90,6 +90,9 @@ class TaskState(Struct, frozen=True, kw_only=True):
     steps: tuple[bytes, ...] = ()
     """The directions of the last steps of the weights, newest first, as int8 values."""
     output_variance: NonNegative = 0.0
+    signal: NonNegative | UnsetType = UNSET
+    """The running mean of the variance that the head's direction explains on the training rows: in logits,
+    or relative to a regression's squared error. It is unset until the head's first step."""
     warmup_round_count: Count = 0
     """The number of further rounds in which the head follows its training head."""
     unit_factor: Factor | UnsetType = UNSET

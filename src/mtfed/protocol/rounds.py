@@ -76,6 +76,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     learning_state: LearningState
     rate: Fraction = 1.0
     """The fraction of the full learning rate."""
+    step_factor: Fraction = 1.0
+    """A further factor on the encoder's step, below 1 if a task has too little signal for its weight."""
     weight_decay: Fraction = 0.0
     """The fraction of each of the encoder's matrices that the round removes."""
     hashed_gain: Positive = 1.0

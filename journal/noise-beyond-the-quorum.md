@@ -1,0 +1,13 @@
+# A rare head at 180 sites followed its noise
+
+**Found in** the project's own records. At 180 sites of 10 stays, `sepsis_next_12h` fell from an AUROC of .665 to .571 between 3ce46de and 69c315c. Later runs predicted 1.3 to 4 times its risk.
+
+**Cause.** Since ac5b36f, the sites of a head's quorum add all of its noise. That quorum is at most 30, so 162 sites add 5.4 times the variance, not 1.35 times. The coordinator still assumed the former noise in its damping,
+its floors and its widening of the bound. A bias's step had no damping at all, although its noise was 17 events against about 12 positives.
+
+**Fix.** The coordinator counts the noise of all delivering sites. A bias takes the posterior mean of its step, and all of a step that is far beyond the noise. With 15 positives at 180 sites,
+the RMS of the logarithm of predicted over observed fell from .78 to .29.
+
+**Not fixed.** The ranking of such a head stays limited by the noise, which is the price of ac5b36f. Sharing it among the sites that the encoder's quorum implies was rejected, because an update can omit a task.
+
+**Test.** `test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task`.
