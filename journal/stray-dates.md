@@ -14,3 +14,7 @@ delays 41,069 more of the demo's 916,166 events by a day, and changes 178 of its
 subject's own hourly series, and a lone 00:00 in a small batch, stay [ambiguous](ambiguous-inputs.md).
 
 **Test.** `test_a_few_dates_among_other_subjects_series_are_unknown_until_they_end`.
+
+**An independent check of the fix** found that one patient who was admitted at midnight lost all first results in hourly data. A code
+whose times are often whole hours now needs 4 such subjects, and the last hour of an export does not count. One date among hourly
+results is therefore open again. Test: `test_an_admission_at_midnight_keeps_its_first_results`.

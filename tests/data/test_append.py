@@ -592,3 +592,10 @@ def test_a_birth_on_the_epoch_replaces_none(append_rows, directory, year):
     append_rows(f"1,{year}-03-05,MEDS_BIRTH,")
     append_rows("1,1970-01-01,MEDS_BIRTH,\n2,1970-01-01,MEDS_BIRTH,")
     assert MedsReader(directory).read_events()["time"].dt.year().to_list() == [year, 1970]
+
+
+def test_an_appended_mapping_keeps_the_line_of_another_letter_case(append_rows, directory, tmp_path):
+    for code, name in (("Co", "COBALT"), ("CO", "CARDIAC_OUTPUT")):
+        (path := tmp_path / "mapping.csv").write_text(f"local_code,code\n{code},{name}\n")
+        append_rows(f"{len(name)},,{code},5", mapping_path=path)
+    assert MedsReader(directory).read_events()["code"].to_list() == ["COBALT", "CARDIAC_OUTPUT"]

@@ -56,3 +56,10 @@ def test_a_factor_near_1_without_a_stated_unit_is_refused(tmp_path):
     assert not load_first_code(
         tmp_path, events, [FeatureSpec(code="MG", mean=2, std=0.35, unit="mg/dL")]
     ).size
+
+
+@mark_known_issue("one date among hourly results equals an admission at midnight")
+def test_one_date_among_hourly_results_is_unknown_until_it_ends(tmp_path):
+    events = [(s, subtract_hours(hours), "X", None) for s in SUBJECTS[1:] for hours in range(24)]
+    events += [(0, subtract_hours(12), "X", None), (0, NOW, "Y", None)]
+    assert not load_features(write_meds(tmp_path, events, LABELS), FEATURES)[0, 0].any()

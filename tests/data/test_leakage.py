@@ -536,8 +536,7 @@ def test_notes_do_not_repeat_the_labels(tmp_path):
     assert not MedsReader(tmp_path).label_codes
 
 
-@pytest.mark.parametrize("date_count", [1, 9])
-@pytest.mark.parametrize("step_minutes", [60, 37])
+@pytest.mark.parametrize(("step_minutes", "date_count"), [(60, 4), (60, 9), (37, 1), (37, 9)])
 def test_a_few_dates_among_other_subjects_series_are_unknown_until_they_end(
     tmp_path, step_minutes, date_count
 ):
@@ -587,3 +586,19 @@ def test_dates_in_unix_time_are_no_offsets(tmp_path, isolates_subjects):
         "time"
     ]
     assert set(times.dt.hour()) == {23}
+
+
+@pytest.mark.parametrize(("admission_count", "last_hour"), [(1, 0), (9, 12)])
+def test_an_admission_at_midnight_keeps_its_first_results(tmp_path, admission_count, last_hour):
+    """One such subject is chance. If the export ends at 00:00, all who came in that hour have one result."""
+    events = [(s, subtract_hours(last_hour + hour), "X", None) for s in SUBJECTS[9:] for hour in range(48)]
+    events += [(subject, subtract_hours(12), "X", None) for subject in range(admission_count)]
+    assert list_known_subjects(tmp_path, events) == [*range(admission_count), *SUBJECTS[9:]]
+
+
+def test_the_age_100_is_no_placeholder_in_a_stay_that_starts_in_2000(tmp_path):
+    events = [(1, datetime(1900, 1, 1), "MEDS_BIRTH", None), (1, datetime(2000, 1, 1, 5), "Y", None)]
+    write_meds(tmp_path, events, {"death": create_labels([(1, datetime(2000, 1, 1, 8), True)])})
+    with warnings.catch_warnings(action="ignore"):
+        features = load_features(tmp_path, [FeatureSpec(code=code) for code in ("MEDS_BIRTH", "Y")])
+    assert features[0, 0, 0] == pytest.approx(2.5, abs=1e-3)

@@ -292,3 +292,29 @@ def test_a_bound_is_no_sentinel(tmp_path, mapping, mean):
     with warnings.catch_warnings(action="ignore"):
         features = load_features(directory, [FeatureSpec(code="X", mean=mean, std=0.4 * mean)])
     assert features[:, 0, 0].tolist() == [5, 0]
+
+
+@pytest.mark.parametrize("number", [0, 1])
+def test_an_append_keeps_another_tools_number_beside_a_word(tmp_path, number):
+    path = write_texts(tmp_path / "meds", ["None", "Mild", "Severe"]) / "data/0.parquet"
+    pl.read_parquet(path).with_columns(
+        numeric_value=pl.Series([number, 2.0, 4.0], dtype=pl.Float32)
+    ).write_parquet(path)
+    append_result(tmp_path, "3")
+    assert load_features(tmp_path / "meds", [FeatureSpec(code="X", mean=3, std=1)])[0, 0, 0] == number - 3
+
+
+@pytest.mark.parametrize(("factor", "offset", "mean"), [(3, 1, 3.2), (-1, 1, 0.3), (100, 0, 30)])
+def test_a_mapping_line_converts_the_numbers_of_words(tmp_path, factor, offset, mean):
+    directory = import_results(tmp_path, ["no", "yes"])
+    (directory / "metadata/code_mapping.csv").write_text(
+        f"local_code,code,factor,offset\nX,Y,{factor},{offset}"
+    )
+    values = load_features(directory, [FeatureSpec(code="Y", mean=mean, std=mean)])[:, 0, 0] * mean + mean
+    assert values == pytest.approx([offset, factor + offset], abs=1e-4)
+
+
+def test_a_marker_for_missing_is_no_bound(tmp_path):
+    path = write_texts(tmp_path, ["<NA>"]) / "data/0.parquet"
+    pl.read_parquet(path).with_columns(numeric_value=-1.0).write_parquet(path)
+    assert load_features(tmp_path, [FeatureSpec(code="X", mean=3, std=1)])[0, 0, 0] == 0

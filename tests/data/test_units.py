@@ -116,6 +116,7 @@ VALID_SITES = {
     "neonatal_pulse": (FeatureSpec(code="HR", mean=84, std=17), draw_values(150, 15), "bpm"),
     "pediatric_breathing": (FeatureSpec(code="RespRate", mean=18, std=4), draw_values(28, 6), None),
     "anaemia": (HEMOGLOBIN, draw_values(7, 0.3), None),
+    "normal_albumin": (FeatureSpec(code="ALBUMIN", mean=3, std=0.68), draw_values(4.5, 0.42), None),
     "normal_urea": (UREA, draw_values(10, 4), None),
     "low_troponin": (TROPONIN, LOW_TROPONINS, None),
 }

@@ -186,7 +186,7 @@ def _has_other_unit(code: str, site: ValueSummary, reference: ValueSummary) -> b
         return False
     variation = max(site.std / site.mean, reference.std / reference.mean)
     subject_count = 1 / (1 / site.subject_count + 1 / reference.subject_count)
-    if is_small_factor(code, high.mean / low.mean, variation, subject_count):
+    if is_small_factor(code, (site.mean, site.std), (reference.mean, reference.std), subject_count):
         return True
     if keeps_lower_quartile(estimate_lower_quartile(low.mean, low.std), high.mean, high.std):
         return False

@@ -5,8 +5,11 @@ from typing import Literal
 
 import msgspec
 
+from mtfed.data.directory import METADATA_FILE
 from mtfed.protocol.base import Struct, T
 from mtfed.protocol.errors import DataError
+
+ETL_NAME = "mtfed"
 
 
 class ZoneRecord(Struct, frozen=True, kw_only=True):
@@ -53,3 +56,16 @@ def read_record(path: Path, record_type: type[T]) -> T | None:
         return None
     except msgspec.DecodeError as error:
         raise DataError(f"cannot read {path}: {error}") from error
+
+
+class _DatasetMetadata(msgspec.Struct):
+    etl_name: str | None = None
+
+
+def has_own_origin(directory: Path) -> bool:
+    """Decide whether `mtfed` created `directory`. After an append, it may still hold another tool's rows."""
+    try:
+        record = read_record(directory / METADATA_FILE, _DatasetMetadata)
+    except DataError:
+        return False
+    return record is not None and record.etl_name == ETL_NAME

@@ -23,6 +23,7 @@ from mtfed.data.dates import (
     survey_times,
 )
 from mtfed.data.findings import format_codes
+from mtfed.data.import_records import has_own_origin
 from mtfed.data.label_codes import count_label_repeats, list_label_candidates
 from mtfed.data.local_times import (
     OFFSET_COLUMN,
@@ -139,9 +140,7 @@ class MedsReader:
         label_codes = [*self.label_codes, *self._list_untested_label_codes(rules, matcher)]
         if matcher:
             self._record_label_warnings(rules, matcher)
-        is_imported = any(
-            (self.directory / name).exists() for name in (layout.IMPORT_FILE, layout.EXPORTS_FILE)
-        )
+        is_imported = has_own_origin(self.directory)
         for events in self._iterate_stored_events(has_values=True):
             events = events.remove(code.is_in(label_codes)).with_columns(time=time)
             if events["text_value"].count() and not self.policy.isolates_subjects:

@@ -13,6 +13,7 @@ import pyarrow as pa
 from pyarrow import parquet
 
 from mtfed.data import directory as layout
+from mtfed.data.import_records import ETL_NAME
 from mtfed.data.meds import ROW_KEY
 from mtfed.data.parquet import insert_footer_checksum
 from mtfed.storage.files import translate_write_errors
@@ -77,5 +78,5 @@ def write_metadata(directory: Path, *, name: str, codes: pl.Series, splits: pl.D
     )
     write_table(directory / layout.CODES_FILE, code_table)
     write_table(directory / layout.SPLITS_FILE, splits)
-    metadata = {"dataset_name": name, "etl_name": "mtfed", "meds_version": MEDS_VERSION}
+    metadata = {"dataset_name": name, "etl_name": ETL_NAME, "meds_version": MEDS_VERSION}
     (directory / layout.METADATA_FILE).write_text(json.dumps(metadata, indent=2) + "\n", encoding="utf-8")

@@ -109,8 +109,10 @@ class EventProfiler:
         )
         # A maximum date, such as the end of an open stay, follows every prediction time anyway.
         time = pl.col("time")
+        # In a stay that starts on 2000-01-01, the age 100 is a birth on 1900-01-01.
+        has_offsets = pl.col("subject_id").is_in(spans.filter("has_offsets")["subject_id"].implode())
         self._is_placeholder = placeholders.match_times(time) & ~(
-            (self._is_birth & ~is_placeholder_birth(time))
+            (self._is_birth & (~is_placeholder_birth(time) | has_offsets))
             | code_index.is_in(self._literal_time_indexes)
             | is_maximum_date(time)
         )

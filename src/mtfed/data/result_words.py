@@ -169,7 +169,8 @@ def remove_word_quantities(
         return spec.mean is not None and not _is_flag(code, rule, spec, get_words)
 
     value = pl.col("numeric_value")
-    has_word_number = is_result_word(pl.col("text_value")) & ~is_quantity(value)
+    word = _normalize_word(pl.col("text_value"))
+    has_word_number = word.replace_strict(_RESULT_WORDS, default=None, return_dtype=pl.Float32) == value
     codes = list(filter(is_measurement, events.filter(has_word_number)["code"].unique()))
     is_category = has_word_number & pl.col("code").is_in(codes)
     return events.with_columns(numeric_value=pl.when(is_category).then(None).otherwise(value))
@@ -226,11 +227,13 @@ def _is_flag(code: str, rule: MappingRule, spec: FeatureSpec, get_words: Callabl
     assert spec.mean is not None and spec.std is not None
     if spec.unit == BOOLEAN_UNIT:
         return True
-    mean = spec.mean - rule.offset  # A line may turn "no" and "yes" into a schema's 1 and 2.
+    if rule.offset:  # Such a line turns "no" and "yes" into two values of a scale.
+        return not get_words().has_measurements(code)
+    mean, std = spec.mean / rule.factor, spec.std / abs(rule.factor)
     has_unit = is_known_unit(spec.unit or "")
-    if rule.factor != 1 or not 0 <= mean <= 1 or (has_unit and 0 < mean < 1 and spec.std > _MAXIMUM_FLAG_STD):
+    if not 0 <= mean <= 1 or (has_unit and 0 < mean < 1 and std > _MAXIMUM_FLAG_STD):
         return False
-    has_flag_std = abs(spec.std - math.sqrt(mean * (1 - mean))) < _FLAG_STD_TOLERANCE
+    has_flag_std = abs(std - math.sqrt(mean * (1 - mean))) < _FLAG_STD_TOLERANCE
     return (has_flag_std and not has_unit) or not get_words().has_measurements(code)
 
 

@@ -16,6 +16,7 @@ from mtfed.data.dates import (
 from mtfed.data.findings import COHORT_SUBJECT_COUNT
 
 SERIES_KEY = ["code", "subject_id"]
+_HOURLY_FRACTION = 0.05
 
 
 class StrayDateSurvey:
@@ -37,15 +38,12 @@ class StrayDateSurvey:
             .group_by(SERIES_KEY)
             .agg(time.max(), has_one_time=pl.min("clock") == pl.max("clock"))
         )
-        self._candidates.append(
-            series.filter("has_one_time", is_midnight(time), ~is_origin(time), ~is_birth("code")).select(
-                SERIES_KEY
-            )
-        )
+        candidates = series.filter("has_one_time", is_midnight(time), ~is_origin(time), ~is_birth("code"))
+        self._candidates.append(candidates.select(*SERIES_KEY, time))
         self._counts.append(
             series.remove(pl.col("has_one_time") & is_date(time))
             .group_by("code", hour=select_whole_hour(time))
-            .agg(subject_count=pl.len(), single_count=pl.sum("has_one_time"))
+            .agg(subject_count=pl.len(), single_count=pl.sum("has_one_time"), last_time=time.max())
         )
         return events
 
@@ -53,20 +51,30 @@ class StrayDateSurvey:
         """Return `SERIES_KEY` of the dates. `iterate_batches` repeats the observed events."""
         if not self._counts:
             return pl.DataFrame(schema={"code": pl.String, "subject_id": pl.Int64})
-        minute_count = pl.when(pl.col("hour").is_null()).then(OTHER_MINUTE_COUNT).otherwise(1)
+        is_whole_hour, subject_count = pl.col("hour").is_not_null(), pl.col("subject_count")
+        peak = (pl.col("single_count") / pl.when(is_whole_hour).then(1).otherwise(OTHER_MINUTE_COUNT)).max()
+        # Where times are often whole hours, any hour may have a subject with one result.
+        is_hourly = subject_count.filter(is_whole_hour).sum() > _HOURLY_FRACTION * subject_count.sum()
         limits = (
             pl.concat(self._counts)
             .group_by("code", "hour")
-            .sum()
+            .agg(pl.sum("subject_count", "single_count"), pl.max("last_time"))
             .group_by("code")
             .agg(
-                pl.sum("subject_count"),
-                limit=compute_peak_limit((pl.col("single_count") / minute_count).max()),
+                subject_count.sum(),
+                pl.max("last_time"),
+                limit=compute_peak_limit(pl.max_horizontal(peak, is_hourly)),
             )
-            .filter(pl.col("subject_count") >= COHORT_SUBJECT_COUNT)
+            .filter(subject_count >= COHORT_SUBJECT_COUNT)
         )
         is_peak = pl.len().over("code") > pl.col("limit")
-        series = pl.concat(self._candidates).unique().join(limits, "code").filter(is_peak)
+        # In an export that ends at 00:00, the subjects of that hour have had no time for a second result.
+        series = (
+            pl.concat(self._candidates)
+            .join(limits, "code")
+            .filter(pl.col("local_time") < pl.col("last_time"))
+        )
+        series = series.unique(SERIES_KEY).filter(is_peak)
         for batch in iterate_batches() if series.height else ():  # Another batch may have a time of day.
             timed = batch.filter(
                 pl.col("code").is_in(series["code"].unique().implode()), ~is_date(pl.col("local_time"))

@@ -15,7 +15,7 @@ _MEASUREMENT = r"^(?:[<>≤≥]=?\s*)?1\s*:\s*\d+$|^[<>≤≥]=?\s*\d+"
 """A titer or a colony count, whose digits are the result."""
 _TERMINOLOGY_CODE = r"^(?:[[:alnum:]]{4,7}|[[:alpha:]]\d[[:alnum:]]\.[[:alnum:]]{4}|\d{4,5}-\d)$"
 """A whole text that is a code of ICD, CPT or LOINC, such as I5023, H40.1131 or 2160-0."""
-_BOUND = r"[<>≤≥≦≧\uff1c\uff1e]"
+_BOUND = r"[<>≤≥≦≧\uff1c\uff1e]=?\s*-?\d"
 _BOUND_FACTOR = 1 + 1e-6
 _FINDING = r"^(positive|negative|not detected|detected|non-?reactive|reactive|阳性|阴性)(?:[\s\p{P}]|$)"
 

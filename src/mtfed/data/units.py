@@ -38,7 +38,7 @@ _VITAL_SIGN_CODE = re.compile(
 _SMALL_VARIATION = 0.25
 _SMALL_FACTOR_RATIOS = (1.2, 1.45, 3.0)
 """The ratio that a case mix reaches, and the range of the ratios that are refused."""
-_VARIATION_RATIO_LIMIT = 2.5
+_VARIATION_RATIOS = (0.55, 1.8)
 _MAXIMUM_AGE_YEARS = 120
 _QUARTILE_SCORE = 0.6745
 
@@ -156,22 +156,29 @@ def _is_rescaled(values: NDArray[np.float64], counts: NDArray[np.uint32], mean: 
 
 
 def _has_small_factor(code: str, values: NDArray[np.float64], mean: float, std: float) -> bool:
-    """A unit keeps the coefficient of variation. A selection of anaemic patients narrows it."""
     low, median, high = np.quantile(values, [0.25, 0.5, 0.75])
-    if len(values) < _MINIMUM_SAMPLE_SIZE or min(low, mean) <= 0:
+    scaling = median, (high - low) / (2 * _QUARTILE_SCORE)
+    return len(values) >= _MINIMUM_SAMPLE_SIZE and is_small_factor(code, scaling, (mean, std), len(values))
+
+
+def is_small_factor(
+    code: str, scaling: tuple[float, float], reference_scaling: tuple[float, float], subject_count: float
+) -> bool:
+    """Detect a factor such as haemoglobin's 1.61 in a quantity that varies little. A scaling is mean and std.
+
+    A unit keeps the coefficient of variation. A selection of anaemic or healthy patients narrows it.
+    """
+    (mean, std), (reference_mean, reference_std) = scaling, reference_scaling
+    if min(mean, reference_mean) <= 0 or _VITAL_SIGN_CODE.search(code):
         return False
-    variation_ratio = (high - low) / (2 * _QUARTILE_SCORE * median) / (std / mean)
-    return 1 / _VARIATION_RATIO_LIMIT < variation_ratio < _VARIATION_RATIO_LIMIT and is_small_factor(
-        code, max(median / mean, mean / median), std / mean, len(values)
-    )
-
-
-def is_small_factor(code: str, ratio: float, variation: float, subject_count: float) -> bool:
-    """Like `is_other_scale`, for a factor such as haemoglobin's 1.61 in a quantity that varies little."""
+    variation, ratio = reference_std / reference_mean, max(mean / reference_mean, reference_mean / mean)
     valid_ratio, low, high = _SMALL_FACTOR_RATIOS
-    if variation > _SMALL_VARIATION or _VITAL_SIGN_CODE.search(code) or not low < ratio < high:
-        return False
-    return math.log(ratio / valid_ratio) > _STANDARD_ERROR_LIMIT * variation / math.sqrt(subject_count)
+    return (
+        variation <= _SMALL_VARIATION
+        and low < ratio < high
+        and _VARIATION_RATIOS[0] * variation < std / mean < _VARIATION_RATIOS[1] * variation
+        and math.log(ratio / valid_ratio) > _STANDARD_ERROR_LIMIT * variation / math.sqrt(subject_count)
+    )
 
 
 def _is_indicator(series: pl.DataFrame, mean: float) -> bool:

@@ -36,16 +36,22 @@ def stage_mapping(
         read_mapping_lines(path),
         read_mapping_lines(stored_path) if stored_path.exists() else [],
     )
-    rules, stored_rules = create_mapping(lines).rules, create_mapping(stored_lines).rules
-    changed = [line for line in lines if repr(rules[line.key]) != repr(stored_rules.get(line.key))]
+    stored_by_key = {line.key: list[MappingLine]() for line in (*stored_lines, *lines)}
+    for line in stored_lines:
+        stored_by_key[line.key].append(line)
+    replaced = {line.number: _list_replaced_lines(line, stored_by_key[line.key]) for line in lines}
+    changed = [
+        line for line in lines if repr(line.rule) not in (repr(old.rule) for old in replaced[line.number])
+    ]
     time_ns = path.stat().st_mtime_ns
     stored_time_ns = stored_path.stat().st_mtime_ns if stored_path.exists() else 0
-    if (replacing := [line for line in changed if line.key in stored_rules]) and time_ns < stored_time_ns:
+    if (replacing := [line for line in changed if replaced[line.number]]) and time_ns < stored_time_ns:
         raise DataError(
             f"{replacing[0].location} maps {replacing[0].local_code!r} differently than {stored_path}, which "
             "was changed later. Make the two lines equal, or omit --mapping"
         )
-    kept_lines = [line for line in stored_lines if line.key not in rules]
+    replaced_numbers = {old.number for old_lines in replaced.values() for old in old_lines}
+    kept_lines = [line for line in stored_lines if line.number not in replaced_numbers]
     content = _merge_files([(stored_path, kept_lines), (path, lines)]) if kept_lines else path.read_bytes()
     if changed or not (kept_lines or (stored_path.exists() and stored_path.read_bytes() == content)):
         staged_path.write_bytes(content)
@@ -57,6 +63,14 @@ def stage_mapping(
         for line in kept_lines[:1]
     ]
     return create_mapping([*kept_lines, *lines]), warnings
+
+
+def _list_replaced_lines(line: MappingLine, stored_lines: Sequence[MappingLine]) -> list[MappingLine]:
+    """`stored_lines` have the key of `line`. Spellings such as `Co` and `CO` may be two measurements."""
+    equal_lines = [old for old in stored_lines if old.local_code == line.local_code]
+    return equal_lines or [
+        old for old in stored_lines if len(stored_lines) == 1 and old.rule.code == line.rule.code
+    ]
 
 
 def _merge_files(files: Sequence[tuple[Path, Sequence[MappingLine]]]) -> bytes:
