@@ -19,4 +19,4 @@ a higher median alone is no growth.
 **Limits.** A head that 0.4.0 trained takes the registered counts as confirmed, because a large site may be absent during the upgrade. While the site that overstates delivers, it still
 weighs in `coverage`, and hides the return of other sites. A site that also overstates the count in its update is not caught.
 
-**Tests.** The overstated counts of `tests/aggregation/test_planning.py`, and the last test of `tests/learning/test_outages.py`.
+**Tests.** The overstated counts of `tests/aggregation/test_planning.py`, and the last test of `tests/learning/test_outages.py`. The hidden return is an expected failure in `tests/aggregation/test_schedule.py`.

@@ -267,6 +267,14 @@ def test_a_site_that_crashes_in_the_cycle_of_its_return_starts_another():
     assert federation.run_rounds(2) + federation.finish_cycle() == [CycleReason.RETURN]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a return is measured on uncapped counts")
+def test_an_overstated_count_does_not_hide_the_return_of_other_sites():
+    federation = create_federation_with_two_large_sites()
+    federation.label_counts[SITE_IDS[6]]["common"] = 10**6
+    federation.finish_cycle(site_ids=SITE_IDS[2:7])
+    assert federation.run_rounds(2) == [CycleReason.RETURN]
+
+
 def test_a_large_site_that_validates_but_never_trains_starts_only_one_cycle():
     federation, reasons = create_federation_with_two_large_sites(), []
     for _ in range(MAXIMUM_CYCLE_LENGTH):
