@@ -18,3 +18,7 @@ mean. The limit now also reaches twice the 99th percentile, if that is at most 2
 a code such as 99 for "missing" does not. No such site leaves the task out, and clipping takes 0.6%. Four real sites that had all
 left it out reached a held-out R² of .88 at version 20, in one run. A correct scaling keeps the limit of 20. AST still needs its `mean`
 and `std`. Test: `test_a_long_tail_fits_the_default_scaling`.
+
+**An independent check of that** found that a site with 20% of its stays in hours raised its own limit, and the R² elsewhere fell to -8.8.
+The percentile now counts only under the default scaling, and only if at most 6% of the labels exceed the limit. Test:
+`test_labels_that_are_partly_in_hours_are_no_long_tail`.

@@ -307,4 +307,15 @@ def test_a_long_tail_fits_the_default_scaling(tmp_path, sigma, missing_count, is
     site = load_site_dataset(write_labelled_site(tmp_path, values), features=[UREA], tasks=tasks)
     assert bool(find_misscaled_tasks(site.training, tasks)) == is_left_out
     if not is_left_out:
-        assert values.clip(max=compute_label_limit(values)).mean() == pytest.approx(values.mean(), rel=0.02)
+        assert values.clip(max=compute_label_limit(values, tasks["stay"])).mean() == pytest.approx(
+            values.mean(), rel=0.02
+        )
+
+
+@pytest.mark.parametrize("scaling", [{"mean": 4.4, "std": 2.9}, {}])
+def test_labels_that_are_partly_in_hours_are_no_long_tail(tmp_path, scaling):
+    values = np.random.default_rng(0).lognormal(1.3 if scaling else 0.3, 0.5, 800)
+    values[:160] *= 24
+    tasks = {"stay": TaskSettings(type="regression", **scaling)}
+    site = load_site_dataset(write_labelled_site(tmp_path, values), features=[UREA], tasks=tasks)
+    assert find_misscaled_tasks(site.training, tasks)

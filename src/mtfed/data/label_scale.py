@@ -16,6 +16,7 @@ STANDARDIZED_LABEL_LIMIT = 20.0
 
 _MAXIMUM_LABEL_LIMIT = STANDARDIZED_LABEL_LIMIT**2 / 2
 """The limit that the largest upper quartile gives."""
+_MAXIMUM_TAIL_FRACTION = 0.06
 _MAXIMUM_CLIPPED_FRACTION = 0.25
 _MAXIMUM_OUTLIER_FRACTION = 0.01
 """Of the labels beyond `compute_label_limit`. By Chebyshev's inequality, a correct scaling has 0.25%."""
@@ -26,20 +27,24 @@ _OTHER_UNIT_RATIO = 4.5
 _STANDARD_ERROR_LIMIT = 3.0
 
 
-def compute_label_limit(magnitudes: NDArray[np.floating]) -> float:
+def compute_label_limit(magnitudes: NDArray[np.floating], task: TaskSettings) -> float:
     """Return the magnitude to which a site clips its standardized labels, given all their `magnitudes`.
 
     Under the default `mean` and `std`, ordinary labels can exceed `STANDARDIZED_LABEL_LIMIT`. Standardized
-    ones have an upper quartile below 2 and a 99th percentile below 10, and keep it.
+    ones have an upper quartile below 2, and keep it.
     """
     if not len(magnitudes):
         return STANDARDIZED_LABEL_LIMIT
     quartile = float(np.quantile(np.minimum(magnitudes, STANDARDIZED_LABEL_LIMIT), 0.75))
+    limit = STANDARDIZED_LABEL_LIMIT * max(quartile / 2, 1)
+    # Otherwise the large labels have another unit.
+    if (task.mean, task.std) != (0, 1) or np.mean(magnitudes > limit) > _MAXIMUM_TAIL_FRACTION:
+        return limit
     # A long tail, such as bilirubin's, has many distinct values. A code for "missing", such as 99, has one.
     distinct = np.unique(magnitudes)[-_MINIMUM_OUTLIER_SUBJECT_COUNT:]
     tail = min(float(np.quantile(magnitudes, 1 - _MAXIMUM_OUTLIER_FRACTION)), float(distinct[0]))
     has_tail = len(distinct) == _MINIMUM_OUTLIER_SUBJECT_COUNT and 2 * tail <= _MAXIMUM_LABEL_LIMIT
-    return max(STANDARDIZED_LABEL_LIMIT * max(quartile / 2, 1), 2 * tail * has_tail)
+    return max(limit, 2 * tail * has_tail)
 
 
 def has_clipped_mean(
@@ -47,7 +52,7 @@ def has_clipped_mean(
 ) -> bool:
     """Return whether more of `labels` exceed `compute_label_limit` than a few impossible values explain."""
     magnitudes = np.abs(labels - task.mean) / task.std
-    outlier_ids = subject_ids[magnitudes > compute_label_limit(magnitudes)]
+    outlier_ids = subject_ids[magnitudes > compute_label_limit(magnitudes, task)]
     return (
         len(outlier_ids) > _MAXIMUM_OUTLIER_FRACTION * len(labels)
         and len(np.unique(outlier_ids)) >= _MINIMUM_OUTLIER_SUBJECT_COUNT

@@ -142,7 +142,7 @@ class RegressionTask(TaskType):
 
     def scale_site_labels(self, labels: Tensor) -> Tensor:
         targets = (labels - self.settings.mean) / self.settings.std
-        limit = compute_label_limit(targets[~targets.isnan()].abs().numpy())
+        limit = compute_label_limit(targets[~targets.isnan()].abs().numpy(), self.settings)
         return targets.clamp(-limit, limit)
 
     def compute_means(self, outputs: Tensor) -> Tensor:
