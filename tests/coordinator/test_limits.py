@@ -13,6 +13,7 @@ from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import SiteSettings
 from mtfed.storage import records, sqlite
+from mtfed.storage.metadata import take_batch
 from tests.coordinator.clusters import apply_settings
 from tests.site.federation import wait_until
 from tests.storage.test_quota import QUOTA_OPTION, write_etcd_wrapper
@@ -56,6 +57,23 @@ async def test_exclude_absent_covers_more_sites_than_one_transaction_holds(start
     assert await cluster.admin.exclude_absent_sites() == site_ids
     task = (await cluster.admin.get_status()).tasks["mortality"]
     assert (task.site_count, task.quorum) == (0, 2)
+
+
+async def test_an_invitation_beyond_the_largest_number_of_sites_is_refused(start_cluster):
+    cluster = await start_cluster()
+    replica = cluster.replicas["replica-1"]
+    await replica.kill()
+    puts = ((f"{records.SITE_PREFIX}hospital-{index}", encode(records.SiteRecord())) for index in range(4094))
+    async with sqlite.SqliteStore(replica.paths.metadata_directory / sqlite.FILE_NAME) as store:
+        while batch := take_batch(puts):
+            await store.commit_transaction(conditions={}, puts=batch)
+    await replica.start()
+    invitations = (cluster.admin.invite_site(f"new-{index}") for index in range(5))
+    results = await asyncio.gather(*invitations, return_exceptions=True)
+    errors = [str(result) for result in results if isinstance(result, Exception)]
+    assert errors == ["a federation has at most 4096 sites"] * 3
+    await cluster.admin.invite_site("hospital-0")
+    assert len((await cluster.admin.get_status()).sites) == 4096
 
 
 async def test_a_body_that_only_trickles_is_not_awaited(monkeypatch):

@@ -228,6 +228,9 @@ class SiteRoutes:
         self, site: AuthenticatedSite, request: site_api.EnvelopesRequest
     ) -> site_api.EnvelopesResponse:
         self._monitor.watch_key_holder(site, request.round_number, is_serving=True)
+        if request.round_number == self._view.round.round_number:
+            batch_count = self._relay.count_received_batches(request)
+            self._monitor.table.record_envelope_progress(site.caller, request.round_number, batch_count)
         return await self._relay.list_envelopes(site.site_id, request)
 
     async def _receive_answer(

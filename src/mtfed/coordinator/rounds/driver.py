@@ -24,6 +24,7 @@ from mtfed.coordinator.rounds.key_holders import (
     KeyHolderHistory,
     can_answer,
     compute_answer_timeout,
+    count_received_batches,
     needs_answers,
     select_key_holders,
 )
@@ -72,6 +73,7 @@ class RoundDriver:
         self._refused_answers: list[Receipt] | None = None
         self._awaited_sites: set[str] = set()
         self._next_check_time = 0.0
+        self._envelope_progress, self._envelope_progress_at = (0, 0), 0.0
 
     async def drive_rounds(self) -> NoReturn:
         failing_since: float | None = None
@@ -215,7 +217,15 @@ class RoundDriver:
             self._holder_history.last_terms = terms = plan.masking
             self._holder_history.answered_sites = answered_sites = [answer.site_id for answer in answers]
             context = self._monitor.get_context()
-            waited_seconds = context.now - max(view.round_changed_at, context.outage_ended_at)
+            # The key holders' work grows with the number of sites, so the timeout starts when it ends.
+            progress = (
+                record.round_number,
+                count_received_batches(terms, self._monitor.table) if terms else 0,
+            )
+            if progress > self._envelope_progress:
+                self._envelope_progress, self._envelope_progress_at = progress, context.now
+            started_at = max(view.round_changed_at, context.outage_ended_at, self._envelope_progress_at)
+            waited_seconds = context.now - started_at
             if terms is not None and waited_seconds < compute_answer_timeout(
                 terms, receipts, plan.settings.deadline_seconds
             ):

@@ -54,6 +54,10 @@ class EnvelopeRelay:
             sealed_set_hash=hash_sealed_set(item.digest for item in receipts) if is_complete else None,
         )
 
+    def count_received_batches(self, request: EnvelopesRequest) -> int:
+        """The round's receipts bound it, so no key holder can extend the wait for its answer without end."""
+        return min(request.known_count, len(self._view.receipts)) // _MAXIMUM_BATCH_LENGTH
+
     def _require_unfinished(self, round_number: int) -> None:
         record = self._view.round
         if record.round_number != round_number or record.state is RoundState.FINISHED:

@@ -187,6 +187,17 @@ def compute_answer_timeout(
     return _FAILOVER_SECONDS + max([size / SLOWEST_BYTES_PER_SECOND, *transfer_seconds])
 
 
+def count_received_batches(terms: MaskingTerms, table: LivenessTable) -> int:
+    """Return how many batches of envelopes the round's key holders have received in all."""
+    instances = {(holder.site_id, holder.instance_id) for holder in terms.key_holders}
+    return sum(
+        process.envelope_progress[1]
+        for process in table.list_processes(terms.holder_ids)
+        if (process.site_id, process.instance_id) in instances
+        and process.envelope_progress[0] == terms.round_number
+    )
+
+
 def can_answer(
     holders: KeyHolders, answered_sites: Collection[str], table: LivenessTable, context: RoundContext
 ) -> bool:

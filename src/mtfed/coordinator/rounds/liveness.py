@@ -89,6 +89,8 @@ class ProcessRecord(Struct, frozen=True, kw_only=True, array_like=True):
     """The highest `Caller.uptime_seconds`."""
     delay_seconds: float = 0.0
     """The newest request was sent at least this long before `seen_at`."""
+    envelope_progress: tuple[int, int] = (0, 0)
+    """The last round in which the process was a key holder, and the full batches that it has received."""
 
     @property
     def sent_at(self) -> float:
@@ -211,6 +213,11 @@ class LivenessTable:
         if (previous := self._find_instance(caller)) and previous.delivered_round < round_number:
             self._change_process(previous, delivered_round=round_number)
 
+    def record_envelope_progress(self, caller: Caller, round_number: int, batch_count: int) -> None:
+        progress = (round_number, batch_count)
+        if (previous := self._find_instance(caller)) and previous.envelope_progress < progress:
+            self._change_process(previous, envelope_progress=progress)
+
     def record_decline(self, caller: Caller, round_number: int, reason: DeclineReason) -> None:
         if (previous := self._find_instance(caller)) and previous.declined_round <= round_number:
             self._change_process(previous, declined_round=round_number, decline_reason=reason)
@@ -324,6 +331,7 @@ class LivenessTable:
                 newer,
                 first_seen_at=min(own.first_seen_at, other.first_seen_at),
                 delivered_round=max(own.delivered_round, other.delivered_round),
+                envelope_progress=max(own.envelope_progress, other.envelope_progress),
                 key_offer=newer.key_offer or own.key_offer or other.key_offer,
                 declined_round=declined.declined_round,
                 decline_reason=declined.decline_reason,
