@@ -104,7 +104,7 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
 
 
 class OutdatedPlanError(UnavailableError):
-    """An earlier release planned the round. The leader refuses it, and opens another at once."""
+    """The round's plan is lost, or of an earlier release. The leader refuses it, and opens another."""
 
 
 class _PlanHeader(Struct, frozen=True, kw_only=True):

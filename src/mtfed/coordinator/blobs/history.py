@@ -59,7 +59,7 @@ class History:
         return await self._read_blob(records.get_plan_key(record), RoundPlan)
 
     async def find_plan(self, record: RoundRecord) -> RoundPlan | None:
-        """Return None if the round has no plan, or one of an earlier release."""
+        """Return None if the round has no plan, a lost one, or one of an earlier release."""
         with contextlib.suppress(OutdatedPlanError):
             return None if record.plan_hash is None else await self.get_plan(record)
         return None
@@ -131,5 +131,8 @@ class History:
         return cast(T, await self._decode_cached(key, value_type))
 
     async def _decode_blob(self, key: BlobKey, value_type: type[T]) -> T:
-        data = await self._replicator.read_required_blob(key)
-        return cast(T, decode_plan(data)) if value_type is RoundPlan else decode(data, value_type)
+        if value_type is not RoundPlan:
+            return decode(await self._replicator.read_required_blob(key), value_type)
+        if (data := await self._replicator.read_blob(key)) is None:
+            raise OutdatedPlanError(f"no reachable replica has blob {key}")
+        return cast(T, decode_plan(data))

@@ -6,7 +6,8 @@ exactly once, and no round spans two specifications.
 
 import asyncio
 import logging
-from dataclasses import dataclass
+import time
+from dataclasses import dataclass, field
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -22,11 +23,15 @@ from mtfed.coordinator.rounds.aggregator import Aggregator
 from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.protocol.admin_api import ApplyModelRequest
 from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.commands import CommandResult
-from mtfed.protocol.errors import ErrorCode, FormatError, RequestError
+from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, UnavailableError
 from mtfed.protocol.manifest import RoundResult
 from mtfed.storage import records
 from mtfed.storage.records import ROUND_KEY, SETTINGS_KEY, TRUST_KEY, RoundRecord
+
+_READ_RETRY_SECONDS = 60.0
+"""A read error can be transient, so a migration whose file exists is discarded only after this time."""
 
 _logger = logging.getLogger(__name__)
 
@@ -38,6 +43,7 @@ class Migrator:
     _replicator: Replicator
     _aggregator: Aggregator
     _committer: RoundCommitter
+    _read_failure_times: dict[BlobKey, float] = field(default_factory=dict)
 
     async def schedule_migration(self, request: ApplyModelRequest) -> Change:
         """Store the migration, and return the change that replaces the settings and any pending migration."""
@@ -68,7 +74,7 @@ class Migrator:
         assert migration_hash is not UNSET
         conditions = view.get_conditions(ROUND_KEY, SETTINGS_KEY, TRUST_KEY)
         settings = replace(view.settings, migration_hash=UNSET)
-        step = await self._replicator.read_blob(records.get_migration_key(migration_hash))
+        step = await self._read_step(records.get_migration_key(migration_hash))
         try:
             if step is None:
                 raise FormatError("no replica has its step")
@@ -91,6 +97,16 @@ class Migrator:
         ):
             details = {"version": aggregate.manifest.version}
             _logger.info("committed the migration of round %d", result.round_number, extra=details)
+
+    async def _read_step(self, key: BlobKey) -> bytes | None:
+        """Return None if the migration is lost, or raise `UnavailableError` while that is undecided."""
+        step = await self._replicator.read_blob(key)
+        if step is None and self._replicator.blobs.is_damaged(key):
+            failed_at = self._read_failure_times.setdefault(key, time.monotonic())
+            if time.monotonic() < failed_at + _READ_RETRY_SECONDS:
+                raise UnavailableError(f"cannot read the pending migration {key}")
+        self._read_failure_times.pop(key, None)
+        return step
 
     async def _create_version(self, previous: RoundRecord, step: bytes) -> Aggregate:
         manifest, model = await asyncio.to_thread(

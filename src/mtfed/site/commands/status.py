@@ -146,7 +146,7 @@ def _explain_refusal(reason: RefusalReason) -> str:
         case RefusalReason.RESTORED:
             return "the coordinator was restored from a backup"
         case RefusalReason.OUTDATED_PLAN:
-            return "the coordinator was upgraded during it"
+            return "the coordinator was upgraded during it, or lost its plan"
         case RefusalReason.UNKNOWN:
             return "of a condition that this release of mtfed does not know"
 
