@@ -213,7 +213,8 @@ async def test_the_pending_files_of_finished_rotations_put_no_retired_secret_in_
         admin = AdminDirectory(cluster.admin_directory)
         for command, path in zip(COMMANDS, (admin.ca_key, admin.signing_key, admin.token), strict=True):
             await run_command("coordinator", command)
-            retired_secret = path.read_bytes()
+            get_pending_path(path).write_bytes(retired_secret := path.read_bytes())
+            assert admin.read_trusted_certificates() == admin.ca_certificate.read_bytes()
             await run_command("coordinator", command)
             get_pending_path(path).write_bytes(retired_secret)
             assert admin.read_trusted_certificates() == admin.ca_certificate.read_bytes()

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.invitations import read_site_ids
-from mtfed.admin.revocations import reapply_revocations
+from mtfed.admin.revocations import Revocation, reapply_revocations, record_pending_revocation
 from mtfed.protocol.admin_api import REVOKE
 from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import MetadataDump
@@ -233,6 +233,23 @@ async def test_a_revocation_that_cannot_be_recorded_has_no_effect(cluster):
     assert not get_sites(await cluster.admin.dump_metadata())["alpha"].is_revoked
     blocking_file.unlink()
     await cluster.admin.revoke_site("alpha")
+    assert await is_revoked_by_restore(cluster, dump)
+
+
+async def test_a_corrupt_record_of_an_invitation_does_not_block_a_revocation(cluster):
+    await cluster.admin.invite_site("alpha")
+    (path,) = AdminDirectory(cluster.admin_directory).invitation_directory.iterdir()
+    path.write_bytes(bytes(100))
+    await cluster.admin.revoke_site("alpha")
+    assert get_sites(await cluster.admin.dump_metadata())["alpha"].is_revoked
+
+
+async def test_a_failed_revocation_keeps_the_record_of_a_concurrent_one(cluster):
+    await cluster.admin.invite_site("alpha")
+    dump, admin = await cluster.admin.dump_metadata(), AdminDirectory(cluster.admin_directory)
+    restore_record = record_pending_revocation(admin, Revocation(site_id="alpha", round_number=0))
+    await cluster.admin.revoke_site("alpha")
+    restore_record()
     assert await is_revoked_by_restore(cluster, dump)
 
 

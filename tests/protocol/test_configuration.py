@@ -50,3 +50,9 @@ def test_an_invisible_character_is_named(tmp_path):
     path.write_text("seed =\u00a07\n" + FEDERATION, encoding="utf-8")
     with pytest.raises(ConfigurationError, match=r"line 1, .*no-break space"):
         read_toml(path, FederationConfiguration)
+
+
+def test_a_path_in_an_unknown_users_home_is_read_as_a_relative_path(tmp_path):
+    path = tmp_path / "site.toml"
+    path.write_text('data_directory = "~unknown-user/meds"')
+    assert read_toml(path, SiteConfiguration).data_directory == tmp_path / "~unknown-user/meds"

@@ -96,14 +96,14 @@ class AdminDirectory:
     def read_pending_secret(self, path: Path) -> bytes | None:
         """Return the successor of the secret in `path`, if its rotation is unfinished.
 
-        A copy of the directory can keep the pending file of a finished rotation, whose secret is retired.
+        A copy of the directory can keep the pending file of a finished rotation.
         """
         try:
             secret = get_pending_path(path).read_bytes()
         except FileNotFoundError:
             return None
         uses = [self.is_secret_in_force(path, secret, record) for record in self.read_trust_chain().records]
-        return None if any(uses) and not uses[-1] else secret
+        return None if secret == path.read_bytes() or (any(uses) and not uses[-1]) else secret
 
     def is_secret_in_force(self, path: Path, secret: bytes, record: TrustRecord) -> bool:
         """Return whether `record` names `secret`, which is a possible content of the file at `path`."""

@@ -3,6 +3,7 @@
 Each may have invalidated a site's key, and a restore of an older backup must not undo that.
 """
 
+import contextlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Literal
@@ -13,6 +14,7 @@ from mtfed.admin.directory import AdminDirectory
 from mtfed.protocol.base import Count, Digest, Name, Struct, T, decode, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.configuration import format_toml, read_toml
+from mtfed.protocol.errors import ConfigurationError
 from mtfed.storage.files import synchronize_path, translate_write_errors, write_atomically
 from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, SettingsRecord, SiteRecord
 from mtfed.storage.seed import get_round, get_sites
@@ -54,7 +56,7 @@ def record_invitation(admin: AdminDirectory, invitation: IssuedInvitation) -> No
 def record_revocation(admin: AdminDirectory, revocation: Revocation) -> None:
     """The record alone voids the invitation, because a copy of the directory may keep a deleted file."""
     path = _get_record_path(admin.invitation_directory, revocation.site_id)
-    if path.exists():
+    with contextlib.suppress(ConfigurationError):  # A missing or corrupt record must block no revocation.
         revocation = replace(revocation, token_hash=read_toml(path, IssuedInvitation).token_hash)
     write_atomically(
         _get_record_path(admin.revocation_directory, revocation.site_id), format_toml(revocation)
@@ -67,8 +69,12 @@ def record_pending_revocation(admin: AdminDirectory, revocation: Revocation) -> 
     with translate_write_errors(path):
         earlier_record = path.read_bytes() if path.exists() else None
     record_revocation(admin, revocation)
+    pending_status = path.stat()
 
     def restore_record() -> None:
+        status = path.stat()
+        if (status.st_ino, status.st_mtime_ns) != (pending_status.st_ino, pending_status.st_mtime_ns):
+            return  # A concurrent revocation has replaced it.
         if earlier_record is not None:
             write_atomically(path, earlier_record)
             return

@@ -1,5 +1,6 @@
 """`mtfed data import`: converting CSV exports to MEDS."""
 
+import os
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -126,7 +127,7 @@ def _parse_label_source(entry: str) -> LabelSource:
     task, separator, path = entry.partition("=")
     if not separator or Path(entry).exists():
         return LabelSource(Path(entry))
-    return LabelSource(Path(path).expanduser(), task)
+    return LabelSource(Path(os.path.expanduser(path)), task)  # noqa: PTH111 (it never raises)
 
 
 def _print_import_summary(summary: ImportSummary) -> None:

@@ -1,6 +1,7 @@
 """Reading and writing TOML files, among them federation.toml."""
 
 import difflib
+import os
 import re
 import tomllib
 import unicodedata
@@ -69,7 +70,7 @@ def read_toml(path: Path, value_type: type[T]) -> T:
     def resolve_path(_: type, value: object) -> Path:
         if not isinstance(value, str):
             raise TypeError(f"Expected a path, got `{type(value).__name__}`")
-        return path.absolute().parent / Path(value).expanduser()
+        return path.absolute().parent / os.path.expanduser(value)  # noqa: PTH111 (it never raises)
 
     try:
         text = path.read_text(encoding="utf-8-sig")
