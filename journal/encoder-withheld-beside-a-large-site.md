@@ -17,6 +17,8 @@
 | They do not age the cycle | Rejected. A federation that can never release the encoder would release its heads and reports without end, so that their noise averages out, and the heads' rate would never fall |
 | **They age it, and a later cycle makes up for them** | Chosen |
 
+An independent test found that these cycles never ended if one of five small sites missed every third round: one full round started the next, and each lost 52%. Only one cycle now makes up for an incomplete one, and the alert then asks for `admin retrain`.
+
 **Result.** On three seeds of the test's federation, the AUROC is .761, .747 and .759, against .765, .760 and .765 without the five tasks. They still train the encoder in round 1 and count toward the schedule's events; the gap was not traced.
 
 **Cost.** A dominant site counts for less than its data. After an absence that makes a site dominant, one round is withheld before the cap follows. Plans and cycles have a new field each.

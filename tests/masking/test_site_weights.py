@@ -143,3 +143,18 @@ def test_a_cycle_in_which_no_site_can_train_the_encoder_is_incomplete(tmp_path):
         manifest = federation.run_round()
     (alert,) = list_encoder_alerts(manifest)
     assert alert.startswith("the encoder has not converged: it missed 100%")
+
+
+def test_recurring_absences_start_only_one_more_cycle(tmp_path):
+    """Each absence removes the class margin, so that no site trains the encoder in the next round."""
+    sites = Cohort(1500, seed=1).split_sites(5)
+    for site in sites.values():
+        labels = site.training.labels["common"]
+        labels[np.flatnonzero(labels == 1)[4:]] = 0
+    federation = create_federation(tmp_path, sites, tasks=COMMON_TASK, policy=Policy())
+    manifests = [
+        federation.run_round(absent_sites={"site-0"} if index % 3 == 2 else ()) for index in range(42)
+    ]
+    assert len({manifest.learning_state.cycle.base_version for manifest in manifests}) == 2
+    (alert,) = list_encoder_alerts(manifests[-1])
+    assert "mtfed admin retrain" in alert

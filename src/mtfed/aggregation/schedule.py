@@ -104,6 +104,12 @@ def plan_cycle(
         )
     if has_diverged(definition, base, reason) or is_restart_pending(definition, base):
         reason, peak_rate = CycleReason.DIVERGENCE, 1.0
+    is_encoder_retry = (
+        reason is CycleReason.RETURN
+        and cycle is not None
+        and cycle.is_encoder_incomplete
+        and can_train_encoder
+    )
     return Cycle(
         base_version=base.version,
         peak_rate=peak_rate,
@@ -113,6 +119,7 @@ def plan_cycle(
         head_lags={},
         returned_counts=cycle.delivered_counts if cycle and reason is CycleReason.RETURN else UNSET,
         capped_counts=capped_counts,
+        is_encoder_retry=is_encoder_retry or UNSET,
     )
 
 
@@ -189,7 +196,7 @@ def _find_restart_reason(
         for task, count in delivered.items()
     ):
         return CycleReason.GROWTH
-    if cycle.is_encoder_incomplete and can_train_encoder:
+    if cycle.is_encoder_incomplete and can_train_encoder and not cycle.is_encoder_retry:
         return CycleReason.RETURN
     if cycle.has_ended and any(
         base.heads[task].is_outdated or _have_sites_returned(cycle, task, count)

@@ -92,7 +92,9 @@ def _describe_cycle(cycle: CycleStatus) -> str:
     if cycle.state == "training":
         description = f"Training: the cycle {origin}"
     elif cycle.state == "incomplete":
-        description = f"Incomplete: rounds only validate until more sites can train. The last cycle {origin}"
+        description = (
+            f"Incomplete: the encoder missed rounds, and rounds now only validate. The last cycle {origin}"
+        )
     else:
         description = f"Converged: rounds only validate. The last cycle {origin}"
     return description + " The next round starts a new cycle, as requested." * cycle.has_pending_request

@@ -185,6 +185,8 @@ class Cycle(Struct, frozen=True, kw_only=True):
     """It is set after the cycle's end."""
     withheld_rate_sum: NonNegative | UnsetType = UNSET
     """The part of `rate_sum` from the masked rounds that released no delta of the encoder."""
+    is_encoder_retry: bool | UnsetType = UNSET
+    """Whether the cycle makes up for an incomplete one. If it is incomplete too, no other follows it."""
     returned_counts: dict[Name, Count] | UnsetType = UNSET
     """In a `return` cycle: the lower of the `delivered_counts` before it and just after its end."""
     capped_counts: dict[Name, CappedCount] | UnsetType = UNSET

@@ -162,9 +162,10 @@ def list_encoder_alerts(manifest: Manifest) -> list[str]:
     """In the first round, small sites and those with a privacy budget often train only the heads."""
     cycle = manifest.learning_state.cycle
     if cycle is not None and cycle.is_encoder_incomplete:
+        remedy = "Run `mtfed admin retrain`" if cycle.is_encoder_retry else "A cycle starts"
         return [
             f"the encoder has not converged: it missed {cycle.withheld_fraction:.0%} of the last cycle's "
-            f"training, {_WITHHOLDING_CAUSE}. A cycle starts once enough sites can train it"
+            f"training, {_WITHHOLDING_CAUSE}. {remedy} once enough sites can train it"
         ]
     is_masked_training = manifest.answers and cycle is not None and not cycle.has_ended
     if manifest.version <= 1 or not is_masked_training or any(update.weight for update in manifest.updates):
