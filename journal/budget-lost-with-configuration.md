@@ -24,6 +24,8 @@ attempts each failed an independent test:
 
 **Fix.** A restore marks each site's total as outdated until the site sends counts or an update. A new state directory that enrolls before then needs a budget, or the operator's word: the old ledger, the deletion of the new one, or `allows_updates_without_budget`.
 
+At first any registration cleared the mark. An independent test cleared it with the empty one of a blocked site, and then enrolled again.
+
 **Cost.** A site that never had a budget needs that step too, because no record can tell the two apart.
 
 **Test.** `test_a_restore_and_a_new_state_directory_do_not_end_a_budget`.

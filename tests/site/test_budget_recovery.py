@@ -141,9 +141,12 @@ async def test_a_restore_and_a_new_state_directory_do_not_end_a_budget(start_fed
     def list_registrations():
         return federation.proxy.select_exchanges(site_api.REGISTER_TASKS.path)
 
-    async def start_new_site():
+    async def has_excluded_tasks():
+        return (await federation.admin.get_status()).sites[0].excluded_tasks
+
+    async def start_new_site(**options):
         shutil.rmtree(site.directory)
-        await federation.enroll_site()
+        await federation.enroll_site(**options)
         federation.proxy.exchanges.clear()
         federation.start_site(site)
 
@@ -153,6 +156,9 @@ async def test_a_restore_and_a_new_state_directory_do_not_end_a_budget(start_fed
                 await federation.admin.resume_training()
                 break
             await asyncio.sleep(0.2)
+        await start_new_site(policy=Policy(privacy_budget=BUDGET))
+        await wait_until(has_excluded_tasks)  # That registration has no counts.
+        await federation.stop_site(site)
         await start_new_site()
         await wait_until(lambda: read_activity(site).blocking_error or list_registrations())
         assert not list_registrations()

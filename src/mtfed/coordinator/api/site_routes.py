@@ -189,7 +189,9 @@ class SiteRoutes:
             and not self._view.sites[site.site_id].label_counts
         )
         self._monitor.record_request(site, Phase.CONNECTING)
-        await registry.record_spending(self._view, site.site_id, request.budget_spending)
+        # A site whose ledger is incomplete registers neither, which says nothing about its spending.
+        if request.label_counts or request.budget_spending:
+            await registry.record_spending(self._view, site.site_id, request.budget_spending)
         if not would_raise_quorums and not self._monitor.table.is_copy(site.caller, time.monotonic()):
             await registry.register_tasks(self._view, site.site_id, request)
         return Empty()
