@@ -26,9 +26,16 @@ Writing the test showed a worse case. If the fault passes the checksums, the lea
 
 On three replicas with two sites and no operator, all three had the right value 53 s after the link returned, and training continued. Most of that is the wait for the leader's periodic comparison.
 
-**Cost.** The supervisors' message has version 3, so replicas of 0.4.0 and 0.4.1 form no cluster. An outvoted member stops 2 s later. If the copy was right and the third database wrong in a way that no checksum shows,
+An independent test found two regressions in the first version of this fix:
+
+| How it showed | Correction |
+|---|---|
+| A corrupt database with a truncated log, beside an empty disk, rolled back three versions where 0.4.0 halts | A log from a faulty disk is used only if every replica reports a log. A deleted copy or an unflushed snapshot is no fault of the disk |
+| A correct copy stayed unconfirmed while the third replica was down. That one returned with a flipped `create_revision`, so the copy was deleted and the cluster halted | A copy is confirmed if the current keys, values and their revisions are equal |
+
+**Cost.** The supervisors' message has version 3, so replicas of 0.4.0 and 0.4.1 form no cluster. An outvoted member stops 2 s later. If the copy is right and the third database has a wrong record with a valid checksum,
 the cluster now halts for the operator, as for any dispute between two databases.
 
 **What remains.** A marker file keeps a copy unconfirmed across a restart, but is written up to a second after the receipt. A crash within that second, together with a fault that passes the checksums, can still let the copy vote.
 
-**Tests.** The two tests of a reconnected member and `test_one_intact_database_and_a_second_log_restart_the_cluster` in `tests/storage/test_corrupt_database.py`, and `tests/storage/test_decisions.py`.
+**Tests.** The two tests of a reconnected member, `test_a_correct_copy_is_kept_...` and `test_two_corrupt_databases_are_repaired_...` in `tests/storage/test_corrupt_database.py`, and `tests/storage/test_decisions.py`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import re
 import shutil
 
 import pytest
@@ -119,7 +120,7 @@ async def test_a_bit_that_flips_in_a_running_leader_is_neither_read_nor_copied(c
     assert not wiped.disk.etcd_directory.exists()
 
 
-async def send_snapshot(cluster, corrupt_database):
+async def send_snapshot(cluster, corrupt_database, *, stops_follower=False):
     """Reconnect a far lagging member just after the leader's database has turned corrupt.
 
     Return the leader, the intact follower, and that member.
@@ -133,6 +134,8 @@ async def send_snapshot(cluster, corrupt_database):
         status = await others[0].fetch_status()
         leader, intact = others if status.leader == status.header.member_id else others[::-1]
         corrupt_database(leader)
+        if stops_follower:
+            intact.kill()
     await cluster.wait_until(isolated.disk.find_snapshot_index)
     return leader, intact, isolated
 
@@ -170,16 +173,38 @@ async def test_the_copy_of_a_reconnected_member_does_not_outvote_the_intact_data
     await start_and_verify(cluster, intact)
 
 
-@pytest.mark.parametrize("is_intact_member_behind", [True, False])
-async def test_one_intact_database_and_a_second_log_restart_the_cluster(cluster, is_intact_member_behind):
-    intact, receiver, wiped = cluster.replicas
-    (intact if is_intact_member_behind else receiver).kill()
-    await cluster.write_keys(wiped)
-    await flush_databases(receiver if is_intact_member_behind else intact)
+async def test_a_correct_copy_is_kept_if_a_returning_member_differs_only_in_unused_fields(cluster):
+    def flip_create_revision(replica):
+        path = replica.disk.database_path
+        data = path.read_bytes()
+        for match in re.finditer(b"\x0a\x06" + KEY.encode() + b"\x10", data):
+            overwrite_bytes(path, match.end(), bytes([data[match.end()] ^ 1]))
+
+    _, returning, receiver = await send_snapshot(cluster, lambda _: None, stops_follower=True)
+    await cluster.wait_until(receiver.disk.copy_marker.exists)
+    flip_create_revision(returning)
+    returning.start()
+    await cluster.wait_until(lambda: returning.is_ready or "and was deleted" in receiver.read_log())
+    assert returning.is_ready and "differs from that of a majority" in returning.read_log()
+    await cluster.verify_writes()
+
+
+@pytest.mark.parametrize("is_third_disk_empty", [False, True])
+async def test_two_corrupt_databases_are_repaired_only_if_every_log_is_known(cluster, is_third_disk_empty):
+    intact, second, third = cluster.replicas
+    intact.kill()
+    await cluster.write_keys(second)
     cluster.kill_all()
-    flip_bit(receiver)
-    wiped.wipe_disk()
-    await start_and_verify(cluster, intact)
+    flip_bit(second)
+    if not is_third_disk_empty:
+        flip_bit(third)
+        await start_and_verify(cluster, intact)
+        return
+    third.wipe_disk()  # The second disk is faulty too, so its log may lack writes that only the third had.
+    for replica in cluster.replicas:
+        replica.start()
+    await cluster.wait_until(lambda: intact.is_ready or "halted: the disks of" in intact.read_log())
+    assert not intact.is_ready
 
 
 async def test_a_power_loss_that_removes_a_received_database_loses_no_write(cluster):

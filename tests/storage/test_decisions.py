@@ -141,8 +141,8 @@ def test_a_lagging_member_replaces_a_failing_one_that_confirms_the_database(witn
         (create_log(2, 20), create_log(2, 19), "b"),
         (replace(create_log(2, 20), snapshot_index=16), create_log(2, 9), "c"),
         (create_log(2, 25), replace(create_log(2, 30), snapshot_index=16), None),
-        (create_log(2, 25), replace(create_log(9, 30), cluster_id=1), "b"),
-        (create_log(2, 25), None, "b"),
+        (create_log(2, 25), replace(create_log(9, 30), cluster_id=1), None),
+        (create_log(2, 25), None, None),
         (None, None, None),
     ],
 )

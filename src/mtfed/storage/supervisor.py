@@ -177,7 +177,7 @@ class EtcdSupervisor:
 
     def _examine_disk(self, attempt: Attempt) -> Attempt:
         """Return `attempt` with the usable parts of the disk."""
-        log = None
+        log = database = None
         try:
             if (log := self._disk.read_log()) is None:
                 return attempt
@@ -185,7 +185,10 @@ class EtcdSupervisor:
             self._disk.verify_snapshot(log, database)
         except FormatError as error:
             self._log_state(f"the disk is corrupt: {error}", logging.WARNING)
-            return replace(attempt, log_without_database=log)
+            # An intact database from before the snapshot is what a power loss leaves of an unflushed one.
+            is_outdated = database is not None and database.applied_index > 0
+            is_trusted = is_outdated or self._disk.has_marker(self._disk.copy_marker)
+            return replace(attempt, log_without_database=log, is_log_trusted=is_trusted)
         applied_index, epoch = database.applied_index, database.epoch
         if epoch is not None and epoch < self._configuration.epoch:
             message = f"the disk is of epoch {epoch}, but the replica of epoch {self._configuration.epoch}"

@@ -5,13 +5,15 @@ import enum
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import get_majority
 from mtfed.protocol.errors import UnavailableError
 from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.storage.checksums import CorruptRecordError
 from mtfed.storage.etcd.gateway import Gateway, Message
 from mtfed.storage.etcd.maintenance import fetch_status
 from mtfed.storage.etcd.store import EtcdStore
-from mtfed.storage.metadata import verify_entries
+from mtfed.storage.metadata import iterate_pages, verify_entries
 
 _HASH_TIMEOUT_SECONDS = 30.0
 _MINIMUM_HASHED_BYTES_PER_SECOND = 10 * 1024**2
@@ -53,13 +55,20 @@ class Comparison:
 
 
 async def compare_databases(
-    gateway: Gateway, peers: Sequence[Gateway], *, waits_for_all: bool = False
+    gateway: Gateway, peers: Sequence[Gateway], *, waits_for_all: bool = False, ignores_history: bool = False
 ) -> Comparison:
-    """Compare the member at `gateway` with all others. Stop once that is decided, unless `waits_for_all`."""
+    """Compare the member at `gateway` with all others. Stop once that is decided, unless `waits_for_all`.
+
+    With `ignores_history`, databases are equal if they differ only in what no replica reads: superseded
+    values, and etcd's own fields of a record.
+    """
     revision = await _read_revision(gateway)
     own_hash = await _fetch_hash(gateway, revision)
     comparison = Comparison(len(peers) + 1)
-    tasks = [asyncio.create_task(_compare_peer(gateway, peer, revision, own_hash)) for peer in peers]
+    tasks = [
+        asyncio.create_task(_compare_peer(gateway, peer, revision, own_hash, ignores_history))
+        for peer in peers
+    ]
     try:
         for task in asyncio.as_completed(tasks):
             result = await task
@@ -72,7 +81,9 @@ async def compare_databases(
     return comparison
 
 
-async def _compare_peer(gateway: Gateway, peer: Gateway, revision: int, own_hash: _Hash) -> _Result:
+async def _compare_peer(
+    gateway: Gateway, peer: Gateway, revision: int, own_hash: _Hash, ignores_history: bool
+) -> _Result:
     """A peer that is down, at another compaction, or corrupt by its own checksums is not counted."""
     try:
         # Linearizable reads of equal databases return ascending revisions.
@@ -82,10 +93,26 @@ async def _compare_peer(gateway: Gateway, peer: Gateway, revision: int, own_hash
                 return _Result.UNKNOWN
             if peer_hash.hash == own_hash.hash:
                 return _Result.EQUAL
+            if ignores_history and await _has_equal_entries(gateway, peer, revision):
+                return _Result.EQUAL
         await verify_entries(EtcdStore(peer))
     except UnavailableError:
         return _Result.UNKNOWN
     return _Result.DIFFERENT
+
+
+async def _has_equal_entries(gateway: Gateway, peer: Gateway, revision: int) -> bool:
+    """A corrupt record of the peer raises `UnavailableError`, and one of the member is a difference."""
+
+    async def hash_pages(member: Gateway) -> list[str]:
+        pages = iterate_pages(EtcdStore(member, read_revision=revision))
+        return [hash_bytes(encode(page)) async for page in pages]
+
+    peer_hashes = await hash_pages(peer)
+    try:
+        return peer_hashes == await hash_pages(gateway)
+    except CorruptRecordError:
+        return False
 
 
 async def _read_revision(gateway: Gateway) -> int:

@@ -40,6 +40,8 @@ class Attempt(Struct, frozen=True, kw_only=True):
     """`DatabaseState.digests`, at its own revision and those of the peers' earlier attempts."""
     log_without_database: LogState | None = None
     """The log of a disk whose only known fault is a corrupt database. `log` is then None."""
+    is_log_trusted: bool = False
+    """Whether `log_without_database` lost its database through a snapshot, and not by a fault of its disk."""
 
     @property
     def is_unused(self) -> bool:
@@ -167,10 +169,13 @@ def plan_database_copy(reports: Sequence[ReplicaReport]) -> DatabaseCopy | None:
     }
     if len(logs) + len(receivers) < get_majority(len(reports)):
         return None
+    # A faulty disk may also have lost the end of its log, which only the other logs can make up for.
+    has_all_logs = len(logs) + len(receivers) == len(reports)
+    trusted_names = {attempt.name for attempt in attempts if has_all_logs or attempt.is_log_trusted}
     newest_position = max(log.position for log in receivers.values())
     for name, log in receivers.items():
         # Any of the disks may be the faulty one, so no log that is left out may be newer than all others.
-        if max(log.position, newest_log.position) >= newest_position:
+        if name in trusted_names and max(log.position, newest_log.position) >= newest_position:
             for source in attempts:
                 if source.name in logs and max(log.snapshot_index, 1) <= source.applied_index:
                     return DatabaseCopy(source, name)

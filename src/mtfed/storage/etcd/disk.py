@@ -36,7 +36,7 @@ class MemberDisk:
         self.fence_marker = self._directory / "fenced"
         """Exists once this directory has run as a copy of a running replica."""
         self.copy_marker = self._directory / "unconfirmed-copy"
-        """Exists from a voter's receipt of the leader's database until that is confirmed or deleted."""
+        """Exists from a voter's receipt of the leader's database until that is confirmed or replaced."""
         self._token_path = self._directory / "token"
         self._token: bytes | None = None
 
@@ -77,7 +77,6 @@ class MemberDisk:
         with translate_write_errors(self.database_path):
             self.database_path.unlink(missing_ok=True)
             synchronize_path(self.database_path.parent)
-        self.unmark_copy()
 
     def find_snapshot_index(self) -> int:
         try:

@@ -168,7 +168,9 @@ class RunningMember:
         while True:
             with contextlib.suppress(UnavailableError):
                 peers = self._exchange.list_peer_gateways()
-                comparison = await compare_databases(self._gateway, peers, waits_for_all=True)
+                comparison = await compare_databases(
+                    self._gateway, peers, waits_for_all=True, ignores_history=True
+                )
                 if comparison.is_confirmed_by_peers:
                     await asyncio.to_thread(self._disk.unmark_copy)
                     return True

@@ -59,6 +59,7 @@ class DatabaseRepair:
             if (state.applied_index, state.digests) != (source.applied_index, digests):
                 raise FormatError("it differs from the one that the replica has reported")
             await asyncio.to_thread(replace_durably, path, self._disk.database_path)
+            await asyncio.to_thread(self._disk.unmark_copy)
         except (FormatError, RequestError, OSError) as error:
             raise UnavailableError(f"cannot copy the database of {source.name}: {error}") from error
         finally:

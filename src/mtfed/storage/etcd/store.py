@@ -44,13 +44,20 @@ class EtcdStore:
     """A `MetadataStore` that sends every request to one etcd member, and verifies each value's checksum."""
 
     def __init__(
-        self, gateway: Gateway, report_corruption: Callable[[CorruptRecordError], None] = lambda _: None
+        self,
+        gateway: Gateway,
+        report_corruption: Callable[[CorruptRecordError], None] = lambda _: None,
+        *,
+        read_revision: int = 0,
     ) -> None:
+        """`get_range` returns the entries as of `read_revision`, or the current ones if it is 0."""
+        self._read_revision = read_revision
         self._gateway = gateway
         self._report_corruption = report_corruption
 
     async def get_range(self, prefix: str, *, first_key: str | None = None, limit: int = 0) -> Listing:
-        response = await self._read_range({**_describe_range(prefix, first_key), "limit": limit})
+        request = {**_describe_range(prefix, first_key), "limit": limit, "revision": self._read_revision}
+        response = await self._read_range(request)
         return Listing(list(map(self._parse_entry, response.kvs)), response.header.revision)
 
     async def fetch_position(self) -> MetadataPosition:
