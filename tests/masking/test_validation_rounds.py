@@ -1,12 +1,14 @@
 """The difference of two validation sums is not the report of a site that has missed one of them."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from mtfed.aggregation.metrics import summarize_validation
 from mtfed.aggregation.terms import create_terms, flatten_terms
-from mtfed.model.training.validation import add_shared_noise
+from mtfed.model.training.validation import NOISE_SCALES, add_shared_noise
 from mtfed.protocol.learning import CycleReason
 from mtfed.site.configuration import Policy
 from tests.learning.cohort import TASKS, Cohort, create_federation
@@ -98,3 +100,27 @@ def test_a_standard_error_covers_the_shared_noise_of_more_sites_than_the_quorum(
         scores.append(summarize_validation(task, terms, coverage=1).score)
     added_variance = stated_error**2 - summarize_validation(task, total, coverage=1).score_standard_error ** 2
     assert np.var(scores) < added_variance < 4 * np.var(scores)
+
+
+@pytest.mark.parametrize("cause", ["long_tail", "no_validation_subjects"])
+def test_a_site_without_a_report_adds_its_share_of_the_noise(cause, sites, tmp_path):
+    site = sites["site-1"]
+    if cause == "long_tail":
+        labels = site.training.labels["days"]
+        labels[np.flatnonzero(~np.isnan(labels))[:40]] = 5.5
+    else:
+        sites["site-1"] = dataclasses.replace(
+            site, validation=dataclasses.replace(site.validation, labels={})
+        )
+    federation, reports = create_federation(tmp_path, sites, tasks={"days": TASKS["days"]}), []
+    federation.run_round()
+    for _ in range(30):
+        plan = federation.open_round()
+        federation.create_payload(
+            plan,
+            "site-1",
+            transform_result=lambda _, result: reports.append(result.tasks["days"]["validation"]) or result,
+        )
+    assert not any(report["site_count"] for report in reports)
+    noise = [report[name] / scale for report in reports for name, scale in NOISE_SCALES["regression"].items()]
+    assert np.std(noise) == pytest.approx(2 / np.sqrt(plan.reporting_site_counts["days"]), rel=0.3)

@@ -30,11 +30,11 @@ def summarize_validation(
     *,
     coverage: float,
     is_masked: bool = False,
-    noise_site_count: int | None = None,
+    noise_ratio: float = 1.0,
 ) -> ValidationSummary | None:
     """Return the base version's metrics from a task's summed terms, or None if no site reported any.
 
-    If `is_masked`, each site has added the share of noise for `noise_site_count` sites. None means for all.
+    If `is_masked`, the sum has `noise_ratio` full sets of the sites' shares of noise.
     """
     sums = terms["validation"]
     counts = {name: max(round(float(sums[name])), 0) for name in COUNT_NAMES}
@@ -46,9 +46,8 @@ def summarize_validation(
         coverage=coverage,
         is_clipped=False,
     )
-    if is_masked and (share_count := counts["perturbed_site_count"]):
-        shared_count = _SHARED_NOISE_SITE_COUNT * share_count / (noise_site_count or share_count)
-        counts["perturbed_site_count"] += math.ceil(shared_count)
+    if is_masked:
+        counts["perturbed_site_count"] += math.ceil(_SHARED_NOISE_SITE_COUNT * noise_ratio)
     means = {name: float(sums[name]) / summary.subject_count for name in SUM_NAMES}
     if task.type == "binary":
         return _add_binary_metrics(summary, means, counts)

@@ -43,12 +43,13 @@ def advance_validations(
         delivered_fraction = delivered_fractions[task]
         if scope == "report":
             coverage = delivered_fraction * _compute_reporting_fraction(terms, subject_counts[task])
+            share_count = sum(plan.members[site_id].noise_scope == "all" for site_id in subject_counts[task])
             if summary := summarize_validation(
                 settings,
                 terms,
                 coverage=coverage,
                 is_masked=plan.masking is not None,
-                noise_site_count=plan.reporting_site_counts.get(task),
+                noise_ratio=share_count / plan.reporting_site_counts[task],
             ):
                 state = states.get(task, TaskValidation(summary=summary))
                 states[task] = replace(state, summary=summary, delivered_fraction=delivered_fraction)

@@ -223,11 +223,12 @@ class LocalTrainer:
                 sums["clipped_subject_sum"] += count_clipped_subjects(
                     self._dataset.training, name, inputs.directive.tasks[name]
                 )
-            if report.is_perturbed and inputs.directive.shares_validation_noise:
+        if self._minimum_subject_count and inputs.directive.shares_validation_noise:
+            for name, terms in tasks.items():  # The plan also counts on the share of a task without a report.
                 add_shared_noise(
-                    tasks[name],
+                    terms,
                     inputs.directive.tasks[name],
-                    scope,
+                    inputs.directive.validation_scopes.get(name, "report"),
                     key=derive_key(key, "validation", name),
                     site_count=inputs.directive.noise_site_counts[name],
                 )
