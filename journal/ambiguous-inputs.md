@@ -7,6 +7,8 @@ readings, so no rule is right for both. Where a refusal would hit ordinary valid
 |---|---|---|---|
 | In hourly data, a code has as many events at 00:00 as at 06:00 | Times | Some are dates | A CSV date, or the type DATE |
 | One patient is scored, whose only event of a code is at 00:00 | A date | A time, as other patients may show | `verified` = `times` |
+| A CSV file has `4280` only in `text_value`, and there is no schema yet | A measurement | A diagnosis | The diagnosis in `code` |
+| Another tool's directory has 1 beside `positive` | That tool's value | An appended word | The result in `code` |
 | A later export has only another result of a stored time | A correction | A second result | Exporting both |
 | A code has only 00:00, beside times of day | Dates | A drug that is due at midnight | `verified` = `times` |
 | All times are UTC, and a code has only 16:00 | A daily event | Dates at +08:00 | `metadata/import.json` |

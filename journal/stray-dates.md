@@ -6,8 +6,7 @@ scored alone and a time among 600 others.
 **Cause.** The peak at 00:00 was compared with all events at other hours, so hourly series drowned it.
 
 **Fix.** The reader also compares the subjects that have a code only at 00:00 with those that have it only at one other time. If
-they exceed chance in a code of 20 subjects, only their events become dates. On the open data sets that moves 1 event, the end of
-a procedure in the MIMIC-IV demo, which is probably a real time.
+they exceed chance in a code of 20 subjects, only their events become dates. No event of the open data sets moves.
 
 **Failed attempt.** Reading every 00:00 as a date, as under a budget, makes each subject independent and stops every such leak. It
 delays 41,069 more of the demo's 916,166 events by a day, and changes 178 of its 245 rows at hour 24. So a date within a
@@ -15,6 +14,6 @@ subject's own hourly series, and a lone 00:00 in a small batch, stay [ambiguous]
 
 **Test.** `test_a_few_dates_among_other_subjects_series_are_unknown_until_they_end`.
 
-**An independent check of the fix** found that one patient who was admitted at midnight lost all first results in hourly data. A code
-whose times are often whole hours now needs 4 such subjects, and the last hour of an export does not count. One date among hourly
-results is therefore open again. Test: `test_an_admission_at_midnight_keeps_its_first_results`.
+**An independent check of the fix** found that one patient who was admitted at midnight lost all first results. With times in
+minutes, a real 00:00 was delayed at 2 of 93 real sites. A code now needs 4 such subjects, and the last hour of an export does not count. Fewer
+dates, and the patient who is scored alone, are therefore open again. Test: `test_an_admission_at_midnight_keeps_its_first_results`.

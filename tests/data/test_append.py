@@ -599,3 +599,23 @@ def test_an_appended_mapping_keeps_the_line_of_another_letter_case(append_rows, 
         (path := tmp_path / "mapping.csv").write_text(f"local_code,code\n{code},{name}\n")
         append_rows(f"{len(name)},,{code},5", mapping_path=path)
     assert MedsReader(directory).read_events()["code"].to_list() == ["COBALT", "CARDIAC_OUTPUT"]
+
+
+def test_an_appended_mapping_corrects_a_line_in_another_letter_case(append_rows, directory, tmp_path):
+    for line in ("eye,GCS_EYES", "EYE,GCS_EYE"):
+        (path := tmp_path / "mapping.csv").write_text(f"local_code,code\n{line}\n")
+        append_rows("1,,Eye,4", mapping_path=path)
+    assert MedsReader(directory).read_events()["code"].to_list() == ["GCS_EYE"]
+
+
+@pytest.mark.parametrize("text", ["4280", "None"])
+def test_a_dated_result_that_was_stored_without_its_text_may_be_repeated(tmp_path, directory, text):
+    """Release 0.4.0 stored only the number of these results."""
+    rows = f"1,2024-01-01,X,,{text}\n" + "2,2024-01-01,X,,present\n" * (text == "None")
+    (path := tmp_path / "events.csv").write_text("subject_id,time,code,numeric_value,text_value\n" + rows)
+    import_csv([path], directory)
+    expected, shard_path = pl.read_parquet(directory / "data"), directory / "data/0.parquet"
+    write_table(shard_path, expected.with_columns(pl.col("text_value").replace(text, None)))
+    with contextlib.suppress(DataError):
+        import_csv([path], directory, options=ImportOptions(is_append=True))
+    assert pl.read_parquet(shard_path).equals(expected)

@@ -1,8 +1,15 @@
 """Inputs that are still misread. journal/ambiguous-inputs.md gives the other valid reading of each."""
 
+from datetime import datetime
+
 import numpy as np
 import pytest
 
+from mtfed.data.derivation import derive_features
+from mtfed.data.importing.importer import import_csv
+from mtfed.data.importing.records import ImportOptions
+from mtfed.data.meds import MedsReader
+from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
 from tests.data.samples import NOW, create_labels, load_features, subtract_hours, write_meds
@@ -63,3 +70,34 @@ def test_one_date_among_hourly_results_is_unknown_until_it_ends(tmp_path):
     events = [(s, subtract_hours(hours), "X", None) for s in SUBJECTS[1:] for hours in range(24)]
     events += [(0, subtract_hours(12), "X", None), (0, NOW, "Y", None)]
     assert not load_features(write_meds(tmp_path, events, LABELS), FEATURES)[0, 0].any()
+
+
+def import_rows(directory, rows):
+    (path := directory / "events.csv").write_text(
+        "\n".join(["subject_id,time,code,numeric_value,text_value", *rows, ""])
+    )
+    import_csv([path], directory / "meds", options=ImportOptions(is_append=True))
+    return directory / "meds"
+
+
+@mark_known_issue("a diagnosis of only digits equals a measurement in text_value")
+def test_a_derived_schema_has_an_imported_diagnosis_of_only_digits(tmp_path):
+    directory = import_rows(tmp_path, [f"{s},2024-06-01 06:10,DIAGNOSIS,,4280" for s in SUBJECTS])
+    assert "DIAGNOSIS//4280" in [spec.code for spec in derive_features(directory)]
+
+
+@mark_known_issue("an appended number beside a word equals that of the other tool")
+def test_a_word_that_is_appended_to_another_tools_directory_is_no_quantity(tmp_path):
+    write_meds(tmp_path / "meds", [(1, NOW, "Y", None)])
+    directory = import_rows(tmp_path, ["1,2024-06-01 06:10,X,positive,"])
+    assert (
+        load_features(directory, [FeatureSpec(code="X", mean=40, std=18), FeatureSpec(code="Y")])[0, 0, 0]
+        == 0
+    )
+
+
+@mark_known_issue("in UTC, 23:00 without daylight saving time equals a date with it")
+def test_23_in_summer_is_a_time_of_day_under_a_budget(tmp_path):
+    directory = import_rows(tmp_path, ["1,2024-06-01 23:00Z,X,,"])
+    events = MedsReader(directory, ReadPolicy(isolates_subjects=True)).read_events()
+    assert events["time"].to_list() == [datetime(2024, 6, 1, 23)]

@@ -536,7 +536,7 @@ def test_notes_do_not_repeat_the_labels(tmp_path):
     assert not MedsReader(tmp_path).label_codes
 
 
-@pytest.mark.parametrize(("step_minutes", "date_count"), [(60, 4), (60, 9), (37, 1), (37, 9)])
+@pytest.mark.parametrize(("step_minutes", "date_count"), [(60, 4), (60, 9), (37, 4), (37, 9)])
 def test_a_few_dates_among_other_subjects_series_are_unknown_until_they_end(
     tmp_path, step_minutes, date_count
 ):
@@ -602,3 +602,8 @@ def test_the_age_100_is_no_placeholder_in_a_stay_that_starts_in_2000(tmp_path):
     with warnings.catch_warnings(action="ignore"):
         features = load_features(tmp_path, [FeatureSpec(code=code) for code in ("MEDS_BIRTH", "Y")])
     assert features[0, 0, 0] == pytest.approx(2.5, abs=1e-3)
+
+
+def test_one_result_at_midnight_among_times_with_minutes_is_chance(tmp_path):
+    events = [(subject, subtract_hours(12 - subject / 60), "X", None) for subject in SUBJECTS]
+    assert list_known_subjects(tmp_path, events) == list(SUBJECTS)

@@ -12,7 +12,15 @@ from mtfed.data.importing.records import ImportOptions, LabelSource
 from mtfed.data.meds import MedsReader
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataMismatchError
-from tests.data.samples import NOW, create_events, create_labels, load_features, subtract_hours, write_meds
+from tests.data.samples import (
+    NOW,
+    create_events,
+    create_labels,
+    load_features,
+    subtract_hours,
+    write_meds,
+    write_parquet,
+)
 
 
 def import_results(tmp_path, cells, mapping=None):
@@ -318,3 +326,14 @@ def test_a_marker_for_missing_is_no_bound(tmp_path):
     path = write_texts(tmp_path, ["<NA>"]) / "data/0.parquet"
     pl.read_parquet(path).with_columns(numeric_value=-1.0).write_parquet(path)
     assert load_features(tmp_path, [FeatureSpec(code="X", mean=3, std=1)])[0, 0, 0] == 0
+
+
+@pytest.mark.parametrize("text", ["4280", "428.0", "25000"])
+def test_an_imported_diagnosis_of_only_digits_gives_the_code_of_the_schema(tmp_path, text):
+    rows = f"1,2024-06-01 06:10,DIAGNOSIS,,{text}\n1,2024-06-01 06:10,NA,,140\n"
+    (path := tmp_path / "events.csv").write_text("subject_id,time,code,numeric_value,text_value\n" + rows)
+    import_csv([path], tmp_path / "meds")
+    write_parquet(tmp_path / "meds/labels/death/0.parquet", create_labels([(1, NOW, True)]))
+    features = [FeatureSpec(code=f"DIAGNOSIS//{text}"), FeatureSpec(code="NA", mean=135, std=5)]
+    channels = load_features(tmp_path / "meds", features)[0]
+    assert channels[0, LOG_COUNT] > 0 and channels[1, 0] == 1

@@ -16,7 +16,6 @@ from mtfed.data.dates import (
 from mtfed.data.findings import COHORT_SUBJECT_COUNT
 
 SERIES_KEY = ["code", "subject_id"]
-_HOURLY_FRACTION = 0.05
 
 
 class StrayDateSurvey:
@@ -53,8 +52,6 @@ class StrayDateSurvey:
             return pl.DataFrame(schema={"code": pl.String, "subject_id": pl.Int64})
         is_whole_hour, subject_count = pl.col("hour").is_not_null(), pl.col("subject_count")
         peak = (pl.col("single_count") / pl.when(is_whole_hour).then(1).otherwise(OTHER_MINUTE_COUNT)).max()
-        # Where times are often whole hours, any hour may have a subject with one result.
-        is_hourly = subject_count.filter(is_whole_hour).sum() > _HOURLY_FRACTION * subject_count.sum()
         limits = (
             pl.concat(self._counts)
             .group_by("code", "hour")
@@ -63,7 +60,7 @@ class StrayDateSurvey:
             .agg(
                 subject_count.sum(),
                 pl.max("last_time"),
-                limit=compute_peak_limit(pl.max_horizontal(peak, is_hourly)),
+                limit=compute_peak_limit(pl.max_horizontal(peak, 1)),  # Any time may have one subject.
             )
             .filter(subject_count >= COHORT_SUBJECT_COUNT)
         )

@@ -15,6 +15,8 @@ _MEASUREMENT = r"^(?:[<>≤≥]=?\s*)?1\s*:\s*\d+$|^[<>≤≥]=?\s*\d+"
 """A titer or a colony count, whose digits are the result."""
 _TERMINOLOGY_CODE = r"^(?:[[:alnum:]]{4,7}|[[:alpha:]]\d[[:alnum:]]\.[[:alnum:]]{4}|\d{4,5}-\d)$"
 """A whole text that is a code of ICD, CPT or LOINC, such as I5023, H40.1131 or 2160-0."""
+NUMERIC_CODE_PATTERN = r"^\d{3}(?:\.?\d{1,2})?$"
+"""A diagnosis of ICD-9 or a CPT code, which the import also reads as a number."""
 _BOUND = r"[<>≤≥≦≧\uff1c\uff1e]=?\s*-?\d"
 _BOUND_FACTOR = 1 + 1e-6
 _FINDING = r"^(positive|negative|not detected|detected|non-?reactive|reactive|阳性|阴性)(?:[\s\p{P}]|$)"
@@ -25,7 +27,7 @@ def derive_text_events(
 ) -> pl.DataFrame:
     """Return `SEX//F` for a `SEX` of `F`, and the second number of a pair such as 120/80, after `mapping`.
 
-    A derived code without a line of its own follows the line of the code that it extends. A word that
+    A derived code without a line of its own follows the line of the code that it extends. A text that
     has a number gives its code only if the mapping or the schema of `matcher` has that code.
     """
     text, suffix = pl.col("text_value").str.strip_chars(), pl.col("suffix")
@@ -37,7 +39,13 @@ def derive_text_events(
     is_note = result.str.len_chars() > _MAXIMUM_CATEGORY_LENGTH
     category = pl.when(is_note).then(text.str.extract(f"(?i){_FINDING}")).otherwise(result)
     has_number = pl.col("numeric_value").is_not_null()
-    is_category = (~has_number | is_result_word(text)) & (category != "")
+    categorical_codes = [
+        code
+        for code in events["code"].unique()
+        if matcher and mapping.renamed_codes.get(mapping.get_key(code), code) in matcher.categorical_codes
+    ]
+    is_numeric_code = pl.col("code").is_in(categorical_codes) & text.str.contains(NUMERIC_CODE_PATTERN)
+    is_category = (~has_number | is_result_word(text) | is_numeric_code) & (category != "")
     derived = (
         events.drop_nulls("text_value")
         .with_columns(

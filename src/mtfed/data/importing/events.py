@@ -22,6 +22,7 @@ from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import TIME_TYPE
 from mtfed.data.placeholders import SubjectSpans, is_placeholder_birth
 from mtfed.data.result_words import ResultWords, select_word_number
+from mtfed.data.text_results import NUMERIC_CODE_PATTERN
 from mtfed.data.unit_names import is_volume_unit
 from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.errors import DataError
@@ -185,6 +186,7 @@ class EventImporter:
             pl.col("value_unit").is_not_null(),
             pl.col("value").str.contains("/"),
             pl.coalesce("number_0", "number_1").is_null(),
+            (pl.col("value_column") == "text_value") & pl.col("value").str.contains(NUMERIC_CODE_PATTERN),
             is_text,
         ) & ~is_missing("value")
         numbers = self._words.list_numbers()

@@ -46,13 +46,13 @@ def import_csv(
         elif not options.is_append:
             check_empty(output_directory, "choose a new one, or pass --append")
         (staging / layout.METADATA_FILE).parent.mkdir()
-        mapping, warnings = stage_mapping(output_directory, staging, options.mapping_path)
         shards = ShardSet(
             events_directory,
             staging / layout.EVENTS_DIRECTORY,
             "time",
             is_int96_naive=has_naive_appends(output_directory),
         )
+        mapping, warnings = stage_mapping(output_directory, staging, options.mapping_path, shards)
         zones, history = ZoneTracker(output_directory, shards), ExportHistory(output_directory)
 
         label_importer = LabelImporter(output_directory, options, zones, history)

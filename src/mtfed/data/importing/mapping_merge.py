@@ -7,9 +7,11 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
+import polars as pl
 
 from mtfed.data.csv_input.table import open_table
 from mtfed.data.directory import MAPPING_FILE
+from mtfed.data.importing.shards import ShardSet
 from mtfed.data.mapping import (
     OPTIONAL_COLUMNS,
     REQUIRED_COLUMNS,
@@ -23,7 +25,7 @@ from mtfed.protocol.errors import DataError
 
 
 def stage_mapping(
-    directory: Path, staging_directory: Path, path: Path | None
+    directory: Path, staging_directory: Path, path: Path | None, shards: ShardSet
 ) -> tuple[CodeMapping, list[str]]:
     """Return the mapping that `directory` has after the import of the one at `path`, and the warnings.
 
@@ -39,7 +41,7 @@ def stage_mapping(
     stored_by_key = {line.key: list[MappingLine]() for line in (*stored_lines, *lines)}
     for line in stored_lines:
         stored_by_key[line.key].append(line)
-    replaced = {line.number: _list_replaced_lines(line, stored_by_key[line.key]) for line in lines}
+    replaced = {line.number: _list_replaced_lines(line, stored_by_key[line.key], shards) for line in lines}
     changed = [
         line for line in lines if repr(line.rule) not in (repr(old.rule) for old in replaced[line.number])
     ]
@@ -65,12 +67,19 @@ def stage_mapping(
     return create_mapping([*kept_lines, *lines]), warnings
 
 
-def _list_replaced_lines(line: MappingLine, stored_lines: Sequence[MappingLine]) -> list[MappingLine]:
+def _list_replaced_lines(
+    line: MappingLine, stored_lines: Sequence[MappingLine], shards: ShardSet
+) -> list[MappingLine]:
     """`stored_lines` have the key of `line`. Spellings such as `Co` and `CO` may be two measurements."""
-    equal_lines = [old for old in stored_lines if old.local_code == line.local_code]
-    return equal_lines or [
-        old for old in stored_lines if len(stored_lines) == 1 and old.rule.code == line.rule.code
-    ]
+    if len(stored_lines) != 1:
+        return [old for old in stored_lines if old.local_code == line.local_code]
+    (old,) = stored_lines
+    is_other_measurement = (
+        old.local_code != line.local_code
+        and old.rule.code != line.rule.code
+        and any(old.local_code in batch["code"].cast(pl.String) for batch in shards.iterate_batches(["code"]))
+    )
+    return [] if is_other_measurement else [old]
 
 
 def _merge_files(files: Sequence[tuple[Path, Sequence[MappingLine]]]) -> bytes:

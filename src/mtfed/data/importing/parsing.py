@@ -148,7 +148,10 @@ class FileParser:
             first_number = pl.col("text").str.extract(f"(?i)^{PAIR_PATTERN}$", 1).cast(pl.Float64)
             is_pair = (first_number == pl.col("value").cast(pl.Float64, strict=False)).fill_null(False)
             has_text = (is_missing("value") & (pl.col("text") != "")) | is_pair
-            batch = batch.with_columns(value=pl.when(has_text).then("text").otherwise("value"))
+            batch = batch.with_columns(
+                value=pl.when(has_text).then("text").otherwise("value"),
+                value_column=pl.when(has_text).then(pl.lit("text_value")).otherwise("value_column"),
+            )
         conditions = {
             "identifier": pl.col("identifier").str.to_lowercase().is_in(_MISSING_IDENTIFIERS),
             "name": pl.col("name").is_in(["", "NULL", "\\N"]),
