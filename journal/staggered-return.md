@@ -8,6 +8,12 @@ two returned after it and started nothing. The head was `converged`, and predict
 **Fix.** The cycle records `returned_counts`. Only labels that were delivered both just before the cycle and in its first validation round
 are discounted. A cycle of 0.4.0 has no such record, so the upgrade repairs its head. The case now predicts 395 of 391.
 
+A test of this fix found endless cycles beside a site on a slow link, which was still catching up in each first validation round. So labels
+that two `return` cycles in a row have missed start no third.
+
+**Limit.** A site that crashes in both of those cycles needs `admin retrain`, unless it has half of the task's labels. Its rounds look like the slow site's.
+
 **Cost.** One cycle for each late return that adds a quarter of a task's labels.
 
 **Test.** `test_sites_that_return_one_after_another_each_start_a_cycle` and `test_a_site_that_crashes_in_the_cycle_of_its_return_starts_another`.
+`test_slow_sites_that_miss_the_first_validation_too_start_no_endless_cycles`.

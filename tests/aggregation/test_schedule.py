@@ -282,6 +282,19 @@ def test_a_large_site_that_validates_but_never_trains_starts_only_one_cycle():
     assert reasons == [CycleReason.START, CycleReason.RETURN]
 
 
+@pytest.mark.parametrize("slow_indexes", [(0,), (0, 1)])
+def test_slow_sites_that_miss_the_first_validation_too_start_no_endless_cycles(slow_indexes):
+    """Two slow sites take turns in the validation rounds."""
+    federation, reasons = create_federation_with_two_large_sites(), []
+    for round_index in range(3 * MAXIMUM_CYCLE_LENGTH):
+        cycle = federation.manifest.learning_state.cycle
+        site_ids = [site_id for index, site_id in enumerate(SITE_IDS[:7]) if index not in slow_indexes]
+        if cycle and cycle.has_ended and not federation.plan_round().code:
+            site_ids.append(SITE_IDS[slow_indexes[round_index % len(slow_indexes)]])
+        reasons += federation.run_rounds(1, site_ids=site_ids)
+    assert reasons.count(CycleReason.RETURN) == 2
+
+
 def test_the_last_cycle_of_an_earlier_release_is_followed_by_one_that_trains_every_head(federation):
     state = federation.manifest.learning_state
     state = replace(state, cycle=replace(state.cycle, head_lags=UNSET))

@@ -110,6 +110,9 @@ def plan_cycle(
         and cycle.is_encoder_incomplete
         and can_train_encoder
     )
+    returned_counts, attempted_counts = (
+        _count_returned_labels(cycle) if cycle and reason is CycleReason.RETURN else (UNSET, UNSET)
+    )
     return Cycle(
         base_version=base.version,
         peak_rate=peak_rate,
@@ -117,10 +120,22 @@ def plan_cycle(
         reason=reason,
         retraining_count=retraining_count,
         head_lags={},
-        returned_counts=cycle.delivered_counts if cycle and reason is CycleReason.RETURN else UNSET,
+        returned_counts=returned_counts,
+        attempted_counts=attempted_counts,
         capped_counts=capped_counts,
         is_encoder_retry=is_encoder_retry or UNSET,
     )
+
+
+def _count_returned_labels(previous: Cycle) -> tuple[dict[str, int], dict[str, int]]:
+    """Return `returned_counts` and `attempted_counts` for a `return` cycle after `previous`."""
+    delivered, trained = previous.delivered_counts or {}, previous.trained_counts or {}
+    missed_counts = {
+        task: max(count, delivered.get(task, 0))
+        for task, count in (previous.returned_counts or {}).items()
+        if count > _HEAD_RETURN_FACTOR * trained.get(task, 0)
+    }
+    return delivered | missed_counts, missed_counts
 
 
 def _sum_capped_counts(
@@ -220,7 +235,8 @@ def _have_sites_returned(cycle: Cycle, task: str, delivered_count: int) -> bool:
     """Return whether the encoder or the head was trained on far fewer labels than `delivered_count`."""
     trained_count = (cycle.trained_counts or {}).get(task, 0)
     # A site that validates around a `return` cycle but misses its training must not start one after another.
-    count = delivered_count - max((cycle.returned_counts or {}).get(task, 0) - trained_count, 0)
+    attempted_count = (cycle.attempted_counts or {}).get(task, (cycle.returned_counts or {}).get(task, 0))
+    count = delivered_count - max(attempted_count - trained_count, 0)
     fitted_count = (cycle.fitted_counts or {}).get(task, count)
     return delivered_count > _RETURN_FACTOR * trained_count or count > _HEAD_RETURN_FACTOR * fitted_count
 
@@ -242,7 +258,7 @@ def advance_cycle(
                 task: min(count, delivered_counts.get(task, 0))
                 for task, count in cycle.returned_counts.items()
             }
-            cycle = replace(cycle, returned_counts=counts)
+            cycle = replace(cycle, attempted_counts=counts | (cycle.attempted_counts or {}))
         shifted_count = max((state.shifted_count for state in validations.values()), default=0)
         return replace(cycle, validations=validations, shifted_round_count=shifted_count)
     if is_encoder_withheld:

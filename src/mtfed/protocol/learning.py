@@ -188,7 +188,10 @@ class Cycle(Struct, frozen=True, kw_only=True):
     is_encoder_retry: bool | UnsetType = UNSET
     """Whether the cycle makes up for an incomplete one. If it is incomplete too, no other follows it."""
     returned_counts: dict[Name, Count] | UnsetType = UNSET
-    """In a `return` cycle: the lower of the `delivered_counts` before it and just after its end."""
+    """In a `return` cycle: the `delivered_counts` before it."""
+    attempted_counts: dict[Name, Count] | UnsetType = UNSET
+    """Those of them that start no further cycle: the ones delivered just after its end, or all of them if the
+    previous cycle has missed them too."""
     capped_counts: dict[Name, CappedCount] | UnsetType = UNSET
     """For each task that had a site above the cap in the cycle's first round."""
 
