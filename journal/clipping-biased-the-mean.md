@@ -9,6 +9,17 @@ and so does a long tail.
 while the sum is above twice its noise, by at most a factor of 2 in a round and 8 in all, and narrows it again otherwise. The bias of the clipping then stays near the size of the noise. A wider unit
 makes every subject's term smaller against the same noise. A fixed wider unit was not an option: it would triple the noise of an hourly task that is positive for only a few hours.
 
-**What remains.** A small federation cannot tell a few clipped subjects from the noise. An unmasked round also makes each site's 11 largest regression errors equal.
+**A small federation** cannot tell a few clipped subjects from the noise, so the unit stayed narrow. A regression's sum of excesses is therefore signed, reaches 9 standard deviations, and corrects the bias directly.
+A subject adds no more to it than before. Cells are predicted over observed for a log-normal label at 10 sites of 50 subjects, over 8 to 12 seeds.
 
-**Tests.** In `tests/learning/test_pooled_fixed_point.py`, the hourly outcome and the skewed label.
+| Attempt | Mean | Standard deviation |
+|---|---|---|
+| Before | .81 | .06 |
+| Widening at a third or a quarter of the former target | .91, 1.06 | .17, .12 |
+| The signed excess, up to 5 error units | .90 | .05 |
+| The same up to 2.5 units, with a unit of at least 2.5 standard deviations. It would add noise to every well-fitted head | .97 | .04 |
+| **The signed excess, up to 9 standard deviations** | .93 | .07 |
+
+**What remains.** One subject of these 500 can be 8% of the mean, and the noise must hide that subject. So an error under 5% with every seed stays an expected failure. An unmasked round also makes each site's 11 largest regression errors equal.
+
+**Tests.** In `tests/learning/test_pooled_fixed_point.py`, the hourly outcome the skewed label, and the long tail on average.

@@ -37,8 +37,19 @@ Three earlier attempts had failed on the generated task: three times the weight 
 - A fixed shorter step costs tasks that need the encoder: at 0.3, the hours until a stay ends fell from 102 to 34, and SOFA with 6,000 stays from 849 to 820.
 - The outputs' variance falls with the square of the prior, so heads collapsed: `sepsis_hourly` fell from 92 to 48. The covariance falls only in proportion.
 - Without the floor of its own weights, a head whose signal lies in directions of low variance left its pooled solution.
-- If no task gains the removed weight, a label without signal slows three strong ones by 30%, and sites with a budget then cost .006 of AUROC. A gain of up to 50% took `los_over_14d` among five tasks from 59 to 45, so it is 25%.
+- Giving strong tasks the removed weight took `los_over_14d` among five tasks from 59 to 45, and a generated strong task from 468 to 421.
 - Calibrating each head on the validation subjects was not built. With 85 of them, the slope's own error would cost 1/85 of R² (calculated), which is all that `record_over_48h` has. It would also need a new sum of their labels.
+
+## What the first fix broke or missed
+
+| Case | First fix | Correction | After it |
+|---|---|---|---|
+| 60 subjects, 3 codes and a perfect predictor, at version 5. CI also failed on 4 codes | AUROC .81 to .94 | The full weight needs at most 10 of evidence per code | 1.00 |
+| A weak label that 30 rows of a stay share: a regression, and an outcome | -389, -101 | The prior is divided by the rows' design effect, and an outcome's rows add no evidence | 4, 5 |
+| The hours until a stay ends, alone at 30 sites | 1 | Below 2,400 subjects, that effect rises to the rows per subject to the power 1.5 | 17 |
+| One sample of `record_over_48h` among seven tasks | -28 | A quarter of the floor from the head's own weights | -11 |
+
+The power 1.5 at any size took a generated task of 3,000 subjects from 81 to 27, and the power 1 left the hours at -22 with one seed.
 
 **Limits.** No held-out subject checks the result. A label without any signal ends at -1 to -4, like a pooled linear model. An encoder that has memorized under an earlier release keeps its high signal.
 

@@ -30,7 +30,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "dfd5429cacbce2d85f8846d0d2125c002a98f2b262b153604e94572e6b67c987"
+GOLDEN_MODEL_HASH = "d1b33606508df923bde07b3f357c2875abf3a0c5a46aff2c92a2c9ab48509a79"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

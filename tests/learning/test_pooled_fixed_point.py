@@ -70,10 +70,8 @@ def test_the_mean_of_a_skewed_label_is_predicted(tmp_path):
     assert compute_mean_ratio(federation, "cost", datasets) == pytest.approx(1, abs=0.05)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the noise hides the few subjects that are clipped"
-)
-def test_a_small_federation_predicts_the_mean_of_a_label_with_a_long_tail(tmp_path):
+def iterate_long_tail_ratios(directory):
+    """Yield the mean prediction over the mean label, for six federations of 500 subjects."""
     labels = {
         "cost": lambda values, generator: np.exp(
             0.3 * values[:, 0] + 1.3 * generator.normal(size=len(values))
@@ -82,9 +80,21 @@ def test_a_small_federation_predicts_the_mean_of_a_label_with_a_long_tail(tmp_pa
     tasks = {"cost": TaskSettings(type="regression", mean=2.4, std=5.4)}
     for seed in range(6):  # A single draw of the noise can pass.
         datasets = [create_rows(50, labels, seed=10 * seed + index) for index in range(10)]
-        federation = create_federation(tmp_path, tasks, datasets, seed=seed)
+        federation = create_federation(directory, tasks, datasets, seed=seed)
         finish_cycle(federation)
-        assert compute_mean_ratio(federation, "cost", datasets) == pytest.approx(1, abs=0.05), seed
+        yield compute_mean_ratio(federation, "cost", datasets)
+
+
+def test_small_federations_predict_the_mean_of_a_label_with_a_long_tail_on_average(tmp_path):
+    assert np.mean(list(iterate_long_tail_ratios(tmp_path))) == pytest.approx(1, abs=0.12)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the noise hides the few subjects that are clipped"
+)
+def test_a_small_federation_predicts_the_mean_of_a_label_with_a_long_tail(tmp_path):
+    for ratio in iterate_long_tail_ratios(tmp_path):
+        assert ratio == pytest.approx(1, abs=0.05)
 
 
 def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):

@@ -62,3 +62,11 @@ def test_a_weak_task_stays_better_than_a_constant_over_further_cycles(tmp_path):
         finish_cycle(federation)
         assert compute_skill(federation, "days", holdout) > 0
         federation.retraining_count += 1
+
+
+def test_weak_labels_that_all_rows_of_a_stay_share_end_no_worse_than_a_constant(tmp_path):
+    labels = {"days": draw_weak_value}
+    datasets = [create_rows(250, labels, seed=seed, rows_per_subject=30) for seed in range(6)]
+    federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
+    finish_cycle(federation)
+    assert compute_skill(federation, "days", create_rows(6000, labels, seed=1000)) > -0.01

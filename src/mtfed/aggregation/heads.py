@@ -27,6 +27,7 @@ from mtfed.aggregation.linear_algebra import (
 from mtfed.aggregation.schedule import RESTART_PEAK_RATE, compute_head_rate
 from mtfed.aggregation.terms import (
     BIAS_INPUT,
+    CLIPPED_FACTOR,
     ERROR_LIMIT,
     NOISE_SCALE,
     NORM_FACTOR,
@@ -57,8 +58,12 @@ _TRACE_FRACTION = 0.25
 _MEAN_SHRINKAGE = 1.5
 _MAXIMUM_STEP_NORMS = {"binary": 2.0, "regression": 1.0}
 """The most that a step can change a row's logit or standardized output. Noisy curvature can be near zero."""
-_BIAS_ERROR_VARIANCES = {"binary": 0.1, "regression": 0.025}
+_BIAS_ERROR_VARIANCES = {"binary": 0.1, "regression": 0.01}
 """The expected square of a bias's error. With a dozen positives, its step has several times as much noise."""
+_EXCESS_ERROR_LIMIT = 9.0
+"""In standardized labels. A higher one adds more noise to a small federation's mean than it removes bias."""
+_MAXIMUM_CURVATURE_RATIO = 1.5
+"""Of all of a regression's subjects to their bounded terms, unless the head is far from its labels."""
 _ORDINARY_NOISE_VARIANCE = 1.5
 """The constants here suit the noise of all of a task's sites, if two thirds of them add `NOISE_SCALE`."""
 _CLIPPED_NOISE_RATIO = 2.0
@@ -92,6 +97,14 @@ def get_units(task: TaskSettings, squared_error: float | None, state: TaskState)
     root = math.sqrt(max(state.row_ratio, 1))
     factor *= root * math.sqrt(root)
     return ERROR_LIMIT * math.sqrt(squared_error or 1) * factor, 4 * factor
+
+
+def get_excess_limit(squared_error: float | None) -> float:
+    """Return the largest error beyond a regression's bound that counts toward its bias, in error units.
+
+    `squared_error` is that of clipped errors, so a long tail has a low one, and needs more units.
+    """
+    return min(max(_EXCESS_ERROR_LIMIT / ERROR_LIMIT / math.sqrt(squared_error or 1), 2.5), 12)
 
 
 def create_probes(head: Vector | Doubles, training_head: Vector, state: TaskState) -> Doubles:
@@ -163,7 +176,8 @@ def _adapt_unit_factor(settings: TaskSettings, state: TaskState, terms: Terms) -
     A binary error is at most 1, so only a subject with several rows can exceed the bound.
     """
     target = _CLIPPED_NOISE_RATIO * compute_noise_scale(terms)
-    change = math.sqrt(math.sqrt(max(float(terms["clipped_sum"]), 0) / target))
+    excess = float(terms["clipped_sum"])
+    change = math.sqrt(math.sqrt((max(excess, 0) if settings.type == "binary" else abs(excess)) / target))
     factor = (state.unit_factor or 1.0) * min(max(change, _UNIT_CHANGE_RANGE[0]), _UNIT_CHANGE_RANGE[1])
     limit = min(state.row_ratio, _MAXIMUM_UNIT_FACTOR) if settings.type == "binary" else _MAXIMUM_UNIT_FACTOR
     return max(min(factor, limit), 1.0)
@@ -278,18 +292,32 @@ def _compute_step(
     output_variance = max(
         compute_dot(probed_weights, multiply_arrays(hessian, probed_weights)) / curvature, 0
     )
-    bias_step = _shrink_bias_step(
-        -bias_gradient / curvature,
-        noise=noise_scale * error_unit / BIAS_INPUT / curvature,
-        variance=_BIAS_ERROR_VARIANCES[plan.settings.tasks[task].type],
-    )
+    bias_step = _compute_bias_step(plan, task, task_terms, error_unit=error_unit, curvature=curvature)
     return np.append(step / norm, bias_step - compute_dot(mean, step)), output_variance, covariance
 
 
-def _shrink_bias_step(step: float, *, noise: float, variance: float) -> float:
-    """Return the posterior mean of `step`, whose prior `variance` widens beyond 3 times its `noise`."""
-    variance += max(step * step - 9 * noise * noise, 0)
-    return step * variance / (variance + noise * noise)
+def _compute_bias_step(
+    plan: RoundPlan, task: str, terms: Terms, *, error_unit: float, curvature: float
+) -> float:
+    """Return the posterior mean of the step that removes the mean error."""
+    task_type, excess_gain = plan.settings.tasks[task].type, 0.0
+    if task_type == "regression":
+        row_gain = math.sqrt(math.sqrt(plan.learning_state.get_task(task).row_ratio))  # About, but bit-exact.
+        full_curvature = max(row_gain * float(terms["subject_count"]), curvature)
+        excess_gain = (
+            error_unit
+            * get_excess_limit(plan.learning_state.squared_errors.get(task))
+            / CLIPPED_FACTOR
+            / full_curvature
+        )
+        # Both parts of the error need one divisor. Only a head that clips most subjects keeps its lower one.
+        curvature = min(full_curvature, _MAXIMUM_CURVATURE_RATIO * curvature)
+    gain, noise_scale = error_unit / BIAS_INPUT / curvature, compute_noise_scale(terms)
+    step = -gain * float(terms["head"]["gradient"][-1]) - excess_gain * float(terms["clipped_sum"])
+    noise_variance = (gain * gain + excess_gain * excess_gain) * noise_scale * noise_scale
+    # An error beyond 3 standard deviations of the noise widens its own prior.
+    variance = _BIAS_ERROR_VARIANCES[task_type] + max(step * step - 9 * noise_variance, 0)
+    return step * variance / (variance + noise_variance)
 
 
 def _limit_step(step: Doubles, weights: Doubles, limit: float) -> Doubles:

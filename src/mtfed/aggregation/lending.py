@@ -24,8 +24,10 @@ _WEIGHT_VARIANCE = 0.12
 """The prior variance of each weight of a head without lenders, where the embeddings have norm 1."""
 _MINIMUM_SIGNAL_FACTOR = 0.05
 """The prior of a head without any signal stays this wide, so that the head can still find one."""
-_FITTED_FRACTION = 0.5
-"""The assumed fraction of a head's directions that its labels determine. The prior keeps the others at 0."""
+_MINIMUM_WEIGHT_FRACTION = 0.5
+"""No signal narrows the prior's variance below this fraction of the mean square of the head's weights."""
+_LONG_STAY_EVENT_COUNT = 600
+"""Beyond this event count, which is 2,400 subjects, single long stays soon stop deciding a regression."""
 _TRAINING_HEAD_DEVIATION = 0.16
 """The prior's standard deviation along the task's training head, as a fraction of that head. The encoder
 puts a task's own features there, and an isotropic prior would suppress them."""
@@ -94,31 +96,46 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
     dispersion = state.squared_errors.get(task, 1) if tasks[task].type == "regression" else 1
     signal_factor = _compute_signal_factor(layout, plan, base, task, dispersion)
     factors = np.vstack([factors, _TRAINING_HEAD_DEVIATION * reliability * reliability * own])
-    variance = _WEIGHT_VARIANCE * signal_factor * (1 - reduction) / dispersion
-    scale = math.sqrt(signal_factor)
+    variance_factor = min(signal_factor / _compute_design_effect(plan, task, signal_factor), 1)
+    variance = _WEIGHT_VARIANCE * variance_factor * (1 - reduction) / dispersion
+    scale = math.sqrt(variance_factor)
     return Prior(
         lending_tasks=lenders,
         mean=scale * mean,
         variance=variance,
         factors=scale * factors,
-        signal_factor=signal_factor,
+        signal_factor=min(signal_factor, 1),
     )
 
 
 def _compute_signal_factor(
     layout: Layout, plan: RoundPlan, base: Model, task: str, dispersion: float
 ) -> float:
-    """Return the factor, at most 1, on the prior variance of a task whose signal is weak.
+    """Return the factor on the prior variance that the task's signal calls for. Only one below 1 applies.
 
     The signal falls with the prior, so the fixed point shrinks a head the more, the less it explains beyond
-    chance (empirical Bayes). The prior stays as wide as the head's own weights, which can be large in
+    chance (empirical Bayes). The prior stays about as wide as the head's own weights, which can be large in
     directions of low variance.
     """
     state = plan.learning_state
     if state.get_task(task).signal is UNSET:
         return 1.0
     weights = get_head(layout, base, task)[:-1].astype(np.float64) * (state.embedding_norm or 1)
-    fitted_count = _FITTED_FRACTION * len(weights)
-    weight_factor = compute_dot(weights, weights) / fitted_count / dispersion / _WEIGHT_VARIANCE
+    mean_square = compute_dot(weights, weights) / len(weights)
+    weight_factor = _MINIMUM_WEIGHT_FRACTION * mean_square / dispersion / _WEIGHT_VARIANCE
     signal = estimate_signal(state.get_task(task), plan.event_counts[task])
-    return min(max(signal, weight_factor, _MINIMUM_SIGNAL_FACTOR), 1)
+    return max(signal, weight_factor, _MINIMUM_SIGNAL_FACTOR)
+
+
+def _compute_design_effect(plan: RoundPlan, task: str, signal_factor: float) -> float:
+    """Return the factor by which the correlated rows of a subject overstate the task's signal.
+
+    For an outcome, the widened unit shows that correlation. A regression's rows of one stay err in one
+    direction, and in a small federation a few long stays can account for all of a weak signal.
+    """
+    state = plan.learning_state.get_task(task)
+    if plan.settings.tasks[task].type == "binary":
+        return state.unit_factor or 1.0
+    row_ratio, size = max(state.row_ratio, 1), plan.event_counts[task] / _LONG_STAY_EVENT_COUNT
+    long_stay_share = max(1 - signal_factor, 0) / (1 + size * size * size * size)
+    return row_ratio * (1 + long_stay_share * (math.sqrt(row_ratio) - 1))

@@ -217,6 +217,7 @@ def plan_round(
         task_weights,
         estimate_event_counts(settings.tasks, uncapped_totals, state.squared_errors),
         state,
+        tasks=settings.tasks,
         idle_tasks=idle_tasks,
         code_count=len(definition.features),
     )

@@ -28,7 +28,8 @@ NOISE_SCALE = 2 * SUBJECT_BOUND
 """The standard deviation of the noise in each value of a task's summed `head` field."""
 CLIPPED_FACTOR = 0.5
 """A subject adds this multiple of its gradient's relative excess over the bound to `clipped_sum`, for an
-excess of up to 1."""
+excess of up to 1. A regression's excess is the signed error that the gradient omits, over `get_excess_limit`.
+The bias is corrected by it, because the largest errors of a long tail all have one sign."""
 ERROR_LIMIT = 2.5
 """A regression error of this many times the task's RMS error counts like a binary error of 1."""
 COUNT_NAMES = (

@@ -25,10 +25,10 @@ _HALF_ASSUMED_EVENT_COUNT = 100
 of `_ASSUMED_SIGNAL` is added to it."""
 _FULL_WEIGHT_EVIDENCE_RATIO = 8
 """A task can have all of the weight once its evidence is this multiple of the half-weight event count."""
+_FULL_EVIDENCE_PER_CODE = 10
+"""Or once it is this much for each code, because few codes memorize little."""
 _MEMORIZED_EVIDENCE_RATIO = 3
-"""Memorized labels account for no more evidence than this multiple of that count."""
-_MAXIMUM_WEIGHT_GAIN = 1.25
-"""The weight that weak tasks give up raises another task's by at most this factor, lest it dominate."""
+"""Memorized labels account for no more evidence than this multiple of the half-weight event count."""
 _MINIMUM_EVIDENCE = 15
 """Every task keeps the weight of this evidence, so that the encoder can find a signal that it lacks yet."""
 
@@ -131,38 +131,33 @@ def limit_task_weights(
     event_counts: Mapping[str, float],
     state: LearningState,
     *,
+    tasks: Mapping[str, TaskSettings],
     idle_tasks: Collection[str],
     code_count: int,
 ) -> tuple[dict[str, float], float]:
     """Return the weights limited by each task's evidence and normalized, and `RoundPlan.step_factor`.
 
-    The encoder memorizes a task's labels in proportion to its weight, whatever its signal. The weight that
-    the limits remove goes to tasks with spare evidence, and the rest shortens the step. See
-    journal/weak-task-memorized.md.
+    The encoder memorizes a task's labels in proportion to its weight, whatever its signal. So the weight that
+    a limit removes goes to no other task, and shortens the step. See journal/weak-task-memorized.md.
     """
-    shares = normalize_weights({task: task_weights[task] for task in task_weights if task not in idle_tasks})
-    if not shares:
-        return dict(task_weights), 1.0
-    limits = {
-        task: _compute_weight_limit(state.get_task(task), event_counts[task], code_count) for task in shares
-    }
-    lowest = {task: min(share, limits[task]) for task, share in shares.items()}
-    ranges = {task: min(_MAXIMUM_WEIGHT_GAIN * shares[task], limits[task]) - lowest[task] for task in shares}
-    removed = math.fsum(shares[task] - lowest[task] for task in shares)
-    fraction = min(removed / (math.fsum(ranges.values()) or 1), 1)
-    limited = {task: lowest[task] + fraction * ranges[task] for task in shares}
-    total = math.fsum(task_weights[task] for task in shares)
-    weights = {**task_weights, **{task: total * share for task, share in limited.items()}}
-    return normalize_weights(weights), min(math.fsum(limited.values()), 1.0)
+    trained_tasks = [task for task in task_weights if task not in idle_tasks]
+    total, weights = math.fsum(task_weights[task] for task in trained_tasks), dict(task_weights)
+    for task in trained_tasks:
+        limit = _compute_weight_limit(tasks[task], state.get_task(task), event_counts[task], code_count)
+        weights[task] = min(weights[task], total * limit)
+    step_factor = math.fsum(weights[task] for task in trained_tasks) / total if total else 1.0
+    return normalize_weights(weights), step_factor
 
 
-def _compute_weight_limit(state: TaskState, event_count: float, code_count: int) -> float:
+def _compute_weight_limit(task: TaskSettings, state: TaskState, event_count: float, code_count: int) -> float:
     """Return the task's evidence, which is its events times its signal, as a share of the encoder's loss."""
     half_weight_count, signal = _compute_half_weight_count(code_count), estimate_signal(state, event_count)
-    evidence = event_count * compute_row_gain(state.row_ratio) * signal
+    # All rows of a subject can have one label. Only a regression's prior has lowered the signal for that.
+    evidence = event_count * signal * (compute_row_gain(state.row_ratio) if task.type == "regression" else 1)
     # Most of a signal below 1 can be memorized labels, unless it rests on many events.
     evidence = max(evidence * min(signal, 1), evidence - _MEMORIZED_EVIDENCE_RATIO * half_weight_count)
-    return max(evidence, _MINIMUM_EVIDENCE) / (_FULL_WEIGHT_EVIDENCE_RATIO * half_weight_count)
+    full_evidence = min(_FULL_WEIGHT_EVIDENCE_RATIO * half_weight_count, _FULL_EVIDENCE_PER_CODE * code_count)
+    return max(evidence, _MINIMUM_EVIDENCE) / full_evidence
 
 
 def compute_noise_variances(

@@ -11,7 +11,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.aggregation.heads import create_probes, get_units
+from mtfed.aggregation.heads import create_probes, get_excess_limit, get_units
 from mtfed.aggregation.terms import (
     BIAS_INPUT,
     CLIPPED_FACTOR,
@@ -80,11 +80,12 @@ def compute_subject_terms(
         @ torch.from_numpy(create_probes(head, base.training_heads.get(task, head), state)).float().T
     )
     # A long embedding gets a lower weight. That ignores the label, so the fixed point stays calibrated.
-    errors = task_type.compute_gradients(outputs, rows.targets)[:, None] / error_unit / norms.clamp(min=1)
+    errors = task_type.compute_gradients(outputs, rows.targets)[:, None] / error_unit
     curvatures = curvatures[:, None] / curvature_unit / norms.clamp(min=1)
     row_terms = torch.cat(
         [
-            errors * inputs,
+            errors,
+            errors / norms.clamp(min=1) * inputs,
             curvatures * inputs,
             ((curvatures * probed)[:, :, None] * probed[:, None]).flatten(1),
             NORM_FACTOR / compute_row_gain(state.row_ratio) * norms.clamp(max=_MAXIMUM_NORM),
@@ -94,11 +95,17 @@ def compute_subject_terms(
     weights = rows.weights * compute_row_gain(state.row_ratio)
     subject_terms = torch.zeros(int(rows.subject_indexes.max()) + 1, row_terms.shape[1])
     subject_terms.index_add_(0, torch.from_numpy(rows.subject_indexes), weights[:, None] * row_terms)
-    return _bound_subject_terms(*subject_terms.tensor_split([inputs.shape[1], -1], dim=1))
+    errors, *parts = subject_terms.tensor_split([1, 1 + inputs.shape[1], -1], dim=1)
+    bounded_terms, excesses = _bound_subject_terms(*parts)
+    if task_type.settings.type == "regression":
+        excesses = (errors - bounded_terms[:, embeddings.shape[1], None] / BIAS_INPUT) / get_excess_limit(
+            squared_error
+        )
+    return bounded_terms, CLIPPED_FACTOR * excesses.clamp(-1, 1)
 
 
 def _bound_subject_terms(gradients: Tensor, curvatures: Tensor, norms: Tensor) -> tuple[Tensor, Tensor]:
-    """Return the bounded terms, and the `clipped_sum` term of each gradient's excess over its bound.
+    """Return the bounded terms, and each gradient's relative excess over its bound.
 
     The curvatures get what the others leave of the bound: a clipped gradient biases the head, and a clipped
     norm the next round's units. They also get the gradient's factor, as in iteratively reweighted least
@@ -108,6 +115,4 @@ def _bound_subject_terms(gradients: Tensor, curvatures: Tensor, norms: Tensor) -
     gradients, norms = gradients / ratios, norms.clamp(max=_NORM_BOUND)
     limits = (SUBJECT_BOUND**2 - gradients.square().sum(1, keepdim=True) - norms.square()).sqrt()
     divisors = ratios.maximum(curvatures.norm(dim=1, keepdim=True) / limits)
-    return torch.cat([gradients, curvatures / divisors, norms], dim=1), CLIPPED_FACTOR * (ratios - 1).clamp(
-        max=1
-    )
+    return torch.cat([gradients, curvatures / divisors, norms], dim=1), ratios - 1

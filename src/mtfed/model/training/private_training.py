@@ -227,7 +227,7 @@ class PrivateTrainer:
         if row_sum > threshold:
             terms["row_count"] = weight * count + row_ratio * row_sum / _ROW_COUNT_FACTOR
         terms["clipped_sum"] = share * draw_normal_vector(derive_key(key, name, "clipped"), 1)[0]
-        terms["clipped_sum"] += clipped_sum * (clipped_sum > threshold)
+        terms["clipped_sum"] += clipped_sum * (abs(clipped_sum) > threshold)
         terms["squared_error_sum"] = squared_error_sum * error_limit**2 / _SQUARED_ERROR_FACTOR
         flatten_terms(terms["head"])[:] = sums[:-_SCALAR_COUNT]
         if name not in inputs.base.heads or state.warmup_round_count:
