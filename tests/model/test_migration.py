@@ -284,3 +284,14 @@ def test_an_inconsistent_migration_is_refused(tmp_path):
             codec.apply_step(layout, parent, encode_migration(invalid))
     with pytest.raises(FormatError, match="another layout"):
         codec.apply_step(layout, federation.model, encode_migration(migration))
+
+
+def test_a_small_encoder_is_migrated_on_one_thread(tmp_path):
+    """A thread per core makes each small operation wait for all of them, on a busy machine for seconds."""
+    federation, thread_counts = Federation(tmp_path, "small"), set()
+    torch.set_num_threads(8)
+    with torch.nn.modules.module.register_module_forward_hook(
+        lambda *_: thread_counts.add(torch.get_num_threads())
+    ):
+        federation.migrate_model("abcdex")
+    assert (thread_counts, torch.get_num_threads()) == ({1}, 8)

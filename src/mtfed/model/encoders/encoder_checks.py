@@ -6,6 +6,7 @@ from torch import Tensor
 from mtfed.codec import Vector
 from mtfed.model.encoders.encoder import Encoder, load_encoder, seed_generators
 from mtfed.model.encoders.random_rows import create_random_rows
+from mtfed.model.evaluation import limit_threads
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
 from mtfed.protocol.errors import ConfigurationError
 
@@ -20,7 +21,7 @@ def check_initial_encoder(definition: Definition, values: Vector) -> None:
     if definition.encoder in BUILTIN_ENCODERS:
         return
     encoder = load_encoder(definition, device="cpu")
-    with seed_generators(0, encoder.device):
+    with limit_threads(encoder.layout), seed_generators(0, encoder.device):
         rows, weights = create_random_rows(len(definition.features)), torch.tensor(values)
         _check_finite_outputs(encoder, definition.encoder, weights, rows)
         # A layer that starts at zero would hide what precedes it until it is trained.
@@ -33,7 +34,7 @@ def check_trained_encoder(definition: Definition, values: Vector) -> None:
     if definition.encoder in BUILTIN_ENCODERS:
         return
     encoder = load_encoder(definition, device="cpu")
-    with seed_generators(0, encoder.device):
+    with limit_threads(encoder.layout), seed_generators(0, encoder.device):
         rows = create_random_rows(len(definition.features))[:-1]  # The data may have no row without events.
         _check_row_independence(encoder, definition.encoder, torch.tensor(values), rows)
 

@@ -22,6 +22,7 @@ from mtfed.model.definition import create_definition
 from mtfed.model.encoders.encoder import load_encoder, seed_generators
 from mtfed.model.encoders.encoder_checks import get_tolerance
 from mtfed.model.encoders.random_rows import create_random_rows
+from mtfed.model.evaluation import limit_threads
 from mtfed.model.migration.tensor_mappings import EMBEDDING, CodePairs, pair_codes
 from mtfed.model.migration.weight_transfer import ReferenceBatch, TensorChoice, WeightTransfer
 from mtfed.protocol.base import hash_bytes
@@ -54,7 +55,7 @@ def plan_migration(
     target, initial_values = _create_target(configuration, source)
     codes = pair_codes(source.features, target.features)
     encoder = load_encoder(target, device="cpu")
-    with seed_generators(0, encoder.device):
+    with limit_threads(target.layout), seed_generators(0, encoder.device):
         sources, reference = _evaluate_source(source, model, codes)
         if not target.constants:  # The factory must reproduce constants that the specification lacks.
             sources = {key: sources[key] for key in sources.keys() - encoder.get_constants().keys()}
