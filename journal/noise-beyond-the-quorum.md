@@ -10,4 +10,6 @@ the RMS of the logarithm of predicted over observed fell from .78 to .29.
 
 **Not fixed.** The ranking of such a head stays limited by the noise, which is the price of ac5b36f. Sharing it among the sites that the encoder's quorum implies was rejected, because an update can omit a task.
 
+At 3 sites, a head with 30 positives still falls by up to .018 from its best, with two of six seeds by over the .01 of the expected failure in `tests/learning/test_targets.py`. Before the damping of a weak signal and of the bias, it fell by up to .05.
+
 **Test.** `test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task`.

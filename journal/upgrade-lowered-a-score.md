@@ -17,6 +17,8 @@ Cells are the largest fall of a task in the next versions, after that state was 
 
 Treating such a head as a new one, with its shrinkage, was worse (-.19), because the shrinkage needs the norm. Adding only the training head's change to the head lost .19 in one case. After version 10 the fall is at most .005 either way. The remaining fall is an expected failure in the test.
 
+Stopping the encoder until the heads can step only moved the fall: it was at most .036 in the next four versions, and up to .079 later, when the momentum of the stopped rounds arrived. Without that, it is .026 to .056 at b411226.
+
 **Settings.** A stored `learning_rate` of 1.4 or `task_weight_exponent` of 0.85 is still replaced. Release 0.2.0 stored every key, so a file that sets them and one that does not give the same record. The next
 `admin apply` of a file that sets them restores them.
 

@@ -49,6 +49,9 @@ Three earlier attempts had failed on the generated task: three times the weight 
 | The hours until a stay ends, alone at 30 sites | 1 | Below 2,400 subjects, that effect rises to the rows per subject to the power 1.5 | 17 |
 | One sample of `record_over_48h` among seven tasks | -28 | A quarter of the floor from the head's own weights | -11 |
 
+An independent test also found that a task stayed weak after its labels were corrected: mortality ended at an AUROC of .81, where release 0.4.0 has .845. A cycle now starts with a signal of at least 1, which gives .835.
+A signal of 2 gives .844, but took a weak task to -7 within three cycles on unchanged data, against 4.
+
 The power 1.5 at any size took a generated task of 3,000 subjects from 81 to 27, and the power 1 left the hours at -22 with one seed.
 
 **Limits.** No held-out subject checks the result. A label without any signal ends at -1 to -4, like a pooled linear model. An encoder that has memorized under an earlier release keeps its high signal.

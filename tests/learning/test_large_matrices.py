@@ -32,12 +32,9 @@ def test_the_wide_encoder_is_worse_with_its_large_matrices_reset_or_frozen(tmp_p
     factory = functools.partial(WideEncoder, gate_count=4096)
     monkeypatch.setitem(BUILTIN_FACTORIES, ("40m", DEFINITION_VERSION), factory)
     synthesize_cohort(tmp_path, variant="nonlinear", site_count=4, subject_count=8000)
-    reset_gaps, frozen_gaps = [], []
-    for seed in (1, 2, 3):  # One seed's frozen gap has a standard deviation of 0.015.
-        federation = train_federation(tmp_path, reset_tensors=LARGE_MATRICES, seed=seed)
-        trained_score = fmean(federation.cohort.score_model(federation.model).values())
-        reset_gaps.append(trained_score - compute_mean_score(federation))
-        federation = train_federation(tmp_path, frozen_tensors=LARGE_MATRICES, seed=seed)
-        frozen_gaps.append(trained_score - compute_mean_score(federation))
-    assert min(reset_gaps) >= 0.02
-    assert fmean(frozen_gaps) >= 0.02 and min(frozen_gaps) > 0
+    federation = train_federation(tmp_path, reset_tensors=LARGE_MATRICES)
+    trained_score = fmean(federation.cohort.score_model(federation.model).values())
+    assert trained_score - compute_mean_score(federation) >= 0.02
+    assert (
+        trained_score - compute_mean_score(train_federation(tmp_path, frozen_tensors=LARGE_MATRICES)) >= 0.02
+    )

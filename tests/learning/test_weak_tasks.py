@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from mtfed.data.dataset import SiteDataset
 from tests.learning import linear_sites
 from tests.learning.linear_sites import (
     BINARY,
@@ -70,3 +71,37 @@ def test_weak_labels_that_all_rows_of_a_stay_share_end_no_worse_than_a_constant(
     federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
     finish_cycle(federation)
     assert compute_skill(federation, "days", create_rows(6000, labels, seed=1000)) > -0.01
+
+
+def test_a_task_whose_labels_are_corrected_is_no_longer_held_back_as_weak(tmp_path):
+    def draw_product(values, generator):
+        return (values[:, 0] + values[:, 1] * values[:, 2] + 0.5 * generator.normal(size=len(values))) / 1.5
+
+    noise = {"days": lambda values, generator: generator.normal(size=len(values))}
+    labels = {"days": draw_product}
+    federation = create_federation(
+        tmp_path, {"days": REGRESSION}, [create_rows(2000, noise, seed=seed) for seed in range(2)]
+    )
+    finish_cycle(federation)
+    for seed in range(2):
+        federation.set_dataset(
+            f"site-{seed:02}", SiteDataset.split_at(create_rows(2000, labels, seed=seed), 2000)
+        )
+    federation.retraining_count += 1
+    finish_cycle(federation)
+    assert compute_skill(federation, "days", create_rows(6000, labels, seed=1000)) > 0.5
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="each cycle fits the same subjects more closely"
+)
+def test_further_cycles_on_unchanged_data_keep_the_score(tmp_path):
+    labels = {"days": lambda values, generator: 0.7 * (values[:, 0] + generator.normal(size=len(values)))}
+    datasets = [create_rows(1500, labels, seed=seed) for seed in range(2)]
+    federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
+    holdout, skills = create_rows(6000, labels, seed=1000), []
+    for _ in range(4):
+        finish_cycle(federation)
+        skills.append(compute_skill(federation, "days", holdout))
+        federation.retraining_count += 1
+    assert skills[-1] > skills[0] - 0.01, skills

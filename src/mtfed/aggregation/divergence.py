@@ -22,6 +22,9 @@ _DIVERGED_LOG_LOSS = math.log(2)
 """No constant that a head could have learned has a higher one."""
 _DIVERGED_RISK_RATIO = 0.05
 """A head that predicts no risk for a rare outcome can have a lower log loss, because logits are clipped."""
+_RESTART_SIGNAL = 1.0
+"""A cycle starts with at least this signal, because the labels may have changed. A weak task's running mean
+falls back within the rounds in which the rate still rises."""
 _STANDARD_ERROR_COUNT = 3
 _LOG_LOSS_NOISE_SCALE = 10
 """A bound on the standard deviation of the noise in a summed log loss, per root of its site count."""
@@ -109,9 +112,15 @@ def select_learning_state(base: Manifest, cycle: Cycle, *, warmup_round_count: i
             if age and 0 < head.changed_version <= cycle.base_version:
                 tasks[task] = TaskState(is_diverged=True)
         return replace(state, squared_errors={}, tasks=tasks, embedding_norm=UNSET, expected_rms=UNSET)
-    if cycle.base_version == base.version and (failed_tasks := _list_failed_tasks(base, 0.0)):
-        return replace(state, tasks=(state.tasks or {}) | dict.fromkeys(failed_tasks, new_task))
-    return state
+    if cycle.base_version != base.version:
+        return state
+    has_ended = state.cycle is not None and state.cycle.has_ended  # Else the rate can still be high.
+    tasks = {
+        task: replace(task_state, signal=max(task_state.signal, _RESTART_SIGNAL))
+        for task, task_state in (state.tasks or {}).items()
+        if has_ended and task_state.signal is not UNSET and task not in base.stale_tasks
+    } | dict.fromkeys(_list_failed_tasks(base, 0.0), new_task)
+    return replace(state, tasks=(state.tasks or {}) | tasks) if tasks else state
 
 
 def _get_restart_age(cycle: Cycle | None, base_version: int) -> int | None:

@@ -1,0 +1,10 @@
+# Each further cycle on unchanged data lowers the scores
+
+**Found by** an independent test of the core. Over eight `admin retrain` commands on PhysioNet 2019, `aki_after_24h` fell from an AUROC of .834 to .813.
+
+**Cause.** Every cycle trains the encoder on the same subjects, and no held-out subject stops it. A generated task with 3,000 subjects has R² .464, .451, .440 and .436 after one to four cycles.
+
+**Not fixed.** A peak of 0.08 in place of 0.25 kept that fall under .01, but a task with corrected labels then reached R² .42, not .68. A request looks the same in both cases, because corrected labels have the same counts.
+Choosing the peak by the sites' flags of changed validation data is the next attempt.
+
+**Test.** The expected failure in `tests/learning/test_weak_tasks.py`.
