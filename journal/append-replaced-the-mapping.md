@@ -10,3 +10,7 @@ than an edit of the stored one may not undo that edit. The cost: a line is remov
 warning says.
 
 **Test.** `test_an_appended_mapping_keeps_the_other_stored_lines`, `test_a_repeated_mapping_does_not_undo_an_edit`.
+
+**An independent check of the fix** found that a line for `CO` dropped that of `Co`, that an invalid stored mapping could not be replaced, and
+that a copied directory counted as edited. Another spelling now stays if stored events have it, an invalid file is kept beside its replacement,
+and `metadata/exports.json` has the time of an unedited mapping.

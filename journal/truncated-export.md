@@ -15,3 +15,4 @@ shorter than 10 or more others of one length. Of 600 complete exports of 100 to 
 line break, it refused none. Of 397 first imports that lost the last digit of an integer, it refused 262. The others give a number
 that the code could have. Tests: `test_an_export_that_ends_within_its_last_column_replaces_nothing`,
 `test_a_first_export_that_ends_within_its_last_cell_is_refused`.
+The cost: a complete file without a final line break is refused if it corrects 720 to 72, or ends in an unusually small value.

@@ -18,6 +18,7 @@ from mtfed.data.identifiers import read_original_identifiers
 from mtfed.data.importing import shards
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ChangeCounts, ImportOptions, LabelSource
+from mtfed.data.local_times import read_zone_record
 from mtfed.data.meds import MedsReader
 from mtfed.data.meds_writer import write_table
 from mtfed.protocol.errors import ConfigurationError, DataError, StorageError
@@ -619,3 +620,39 @@ def test_a_dated_result_that_was_stored_without_its_text_may_be_repeated(tmp_pat
     with contextlib.suppress(DataError):
         import_csv([path], directory, options=ImportOptions(is_append=True))
     assert pl.read_parquet(shard_path).equals(expected)
+
+
+def test_a_mapping_replaces_an_invalid_stored_one(append_rows, directory, tmp_path):
+    (path := tmp_path / "mapping.csv").write_text("local_code,code\nK,POTASSIUM\n")
+    append_rows("1,,K,4")
+    (directory / "metadata/code_mapping.csv").write_text(invalid := "local_code,code,factor\nK,K,#N/A\n")
+    with contextlib.suppress(DataError):
+        append_rows("2,,K,4", mapping_path=path)
+    assert (directory / "metadata/code_mapping.csv").read_text() == path.read_text()
+    assert (directory / "metadata/code_mapping.invalid.csv").read_text() == invalid
+
+
+def test_a_copied_mapping_is_no_edit(append_rows, directory, tmp_path):
+    path, stored_path = tmp_path / "mapping.csv", directory / "metadata/code_mapping.csv"
+    path.write_text("local_code,code\nK,KALIUM\n")
+    append_rows("1,,K,4", mapping_path=path)
+    path.write_text("local_code,code\nK,POTASSIUM\n")
+    os.utime(stored_path, ns=(path.stat().st_mtime_ns + 10**9,) * 2)
+    with contextlib.suppress(DataError):
+        append_rows("2,,K,4", mapping_path=path)
+    assert stored_path.read_text() == path.read_text()
+
+
+@pytest.mark.parametrize(("time", "version"), [("2024-01-01 08:00", 1), ("2024-01-01 08:00+08:00", 2)])
+def test_only_a_record_with_a_new_field_has_a_new_format(append_rows, directory, time, version):
+    append_rows(f"1,{time},K,4")
+    assert read_zone_record(directory).format_version == version
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a correction of 720 to 72 equals a cut number")
+def test_a_correction_without_a_final_line_break_may_start_the_stored_number(tmp_path, directory):
+    for value in (720, 72):
+        (path := tmp_path / "events.csv").write_text(f"subject_id,time,code,numeric_value\n1,,WEIGHT,{value}")
+        with contextlib.suppress(DataError):
+            import_csv([path], directory, options=ImportOptions(is_append=True))
+    assert read_values(directory) == [(1, 72)]

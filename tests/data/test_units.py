@@ -117,6 +117,7 @@ VALID_SITES = {
     "pediatric_breathing": (FeatureSpec(code="RespRate", mean=18, std=4), draw_values(28, 6), None),
     "anaemia": (HEMOGLOBIN, draw_values(7, 0.3), None),
     "normal_albumin": (FeatureSpec(code="ALBUMIN", mean=3, std=0.68), draw_values(4.5, 0.42), None),
+    "few_low_calciums": (FeatureSpec(code="CALCIUM", mean=8.3, std=0.8), [4.2, 4.5, 4.8, 5, 5.3, 5.6], None),
     "normal_urea": (UREA, draw_values(10, 4), None),
     "low_troponin": (TROPONIN, LOW_TROPONINS, None),
 }

@@ -15,7 +15,8 @@ ETL_NAME = "mtfed"
 class ZoneRecord(Struct, frozen=True, kw_only=True):
     """The content of `IMPORT_FILE`. MEDS timestamps do not show whether they were converted to UTC."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1
+    """2 if a field other than `utc_offset_seconds` is set."""
     utc_offset_seconds: int | None
     """The offset of the hospital's local time, or None for times without a zone."""
     has_relative_times: bool | msgspec.UnsetType = msgspec.UNSET
@@ -43,7 +44,8 @@ class ExportRecord(Struct, frozen=True, kw_only=True):
 
     format_version: Literal[1] = 1
     modification_times_ns: dict[str, int]
-    """By the hash of a file's content, its modification time when it was first imported."""
+    """By the hash of a file's content, its modification time when it was first imported. For a stored
+    mapping, that of its latest source."""
     codes: dict[str, ExportAge]
     tasks: dict[str, ExportAge]
     """By name, the maximum of each field over the files that had rows of the code or task."""

@@ -35,6 +35,7 @@ _VITAL_SIGN_CODE = re.compile(
     r"resp|heart|pulse|pressure|[心脉][率搏]|呼吸|(?<![a-z])(?:hr|rr|[sdm]?bp|map)(?![a-z])", re.IGNORECASE
 )
 """Children have other vital signs, and no unit of those has a small factor."""
+_SMALL_FACTOR_SAMPLE_SIZE = 10
 _SMALL_VARIATION = 0.25
 _SMALL_FACTOR_RATIOS = (1.2, 1.45, 3.0)
 """The ratio that a case mix reaches, and the range of the ratios that are refused."""
@@ -158,7 +159,9 @@ def _is_rescaled(values: NDArray[np.float64], counts: NDArray[np.uint32], mean: 
 def _has_small_factor(code: str, values: NDArray[np.float64], mean: float, std: float) -> bool:
     low, median, high = np.quantile(values, [0.25, 0.5, 0.75])
     scaling = median, (high - low) / (2 * _QUARTILE_SCORE)
-    return len(values) >= _MINIMUM_SAMPLE_SIZE and is_small_factor(code, scaling, (mean, std), len(values))
+    return len(values) >= _SMALL_FACTOR_SAMPLE_SIZE and is_small_factor(
+        code, scaling, (mean, std), len(values)
+    )
 
 
 def is_small_factor(

@@ -49,6 +49,14 @@ class ExportHistory:
             )
         return outdated_names
 
+    def add_mapping(self, content: bytes, modification_time_ns: int) -> None:
+        self._record.modification_times_ns[blake3(content).hexdigest()] = modification_time_ns
+
+    def find_mapping_time(self, path: Path) -> int:
+        """Return when the stored mapping at `path` last changed. Copying a directory is no change."""
+        content_hash = blake3(path.read_bytes()).hexdigest()
+        return self._record.modification_times_ns.get(content_hash, path.stat().st_mtime_ns)
+
     def check_corrections(self, rows: pl.DataFrame) -> None:
         """`rows` replace stored ones, and have `path`, `line` and `is_outdated`."""
         if (outdated := rows.filter("is_outdated")).height:

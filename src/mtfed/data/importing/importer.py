@@ -52,8 +52,8 @@ def import_csv(
             "time",
             is_int96_naive=has_naive_appends(output_directory),
         )
-        mapping, warnings = stage_mapping(output_directory, staging, options.mapping_path, shards)
         zones, history = ZoneTracker(output_directory, shards), ExportHistory(output_directory)
+        mapping, warnings = stage_mapping(output_directory, staging, options.mapping_path, shards, history)
 
         label_importer = LabelImporter(output_directory, options, zones, history)
         files = [label_importer.read_file(source) for source in labels]  # Small, so their errors come early.

@@ -2,7 +2,6 @@
 
 import csv
 import io
-import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -11,6 +10,7 @@ import polars as pl
 
 from mtfed.data.csv_input.table import open_table
 from mtfed.data.directory import MAPPING_FILE
+from mtfed.data.importing.exports import ExportHistory
 from mtfed.data.importing.shards import ShardSet
 from mtfed.data.mapping import (
     OPTIONAL_COLUMNS,
@@ -19,13 +19,14 @@ from mtfed.data.mapping import (
     MappingLine,
     create_mapping,
     read_directory_mapping,
+    read_mapping,
     read_mapping_lines,
 )
 from mtfed.protocol.errors import DataError
 
 
 def stage_mapping(
-    directory: Path, staging_directory: Path, path: Path | None, shards: ShardSet
+    directory: Path, staging_directory: Path, path: Path | None, shards: ShardSet, history: ExportHistory
 ) -> tuple[CodeMapping, list[str]]:
     """Return the mapping that `directory` has after the import of the one at `path`, and the warnings.
 
@@ -34,10 +35,14 @@ def stage_mapping(
     if path is None:
         return read_directory_mapping(directory), []
     stored_path, staged_path = directory / MAPPING_FILE, staging_directory / MAPPING_FILE
-    lines, stored_lines = (
-        read_mapping_lines(path),
-        read_mapping_lines(stored_path) if stored_path.exists() else [],
-    )
+    lines, stored_lines, warnings = read_mapping_lines(path), list[MappingLine](), []
+    if stored_path.exists():
+        try:
+            read_mapping(stored_path)
+            stored_lines = read_mapping_lines(stored_path)
+        except DataError as error:
+            (backup_path := staged_path.with_suffix(".invalid.csv")).write_bytes(stored_path.read_bytes())
+            warnings.append(f"{error}. {path} replaces all of that file, which is now {backup_path.name}")
     stored_by_key = {line.key: list[MappingLine]() for line in (*stored_lines, *lines)}
     for line in stored_lines:
         stored_by_key[line.key].append(line)
@@ -46,7 +51,7 @@ def stage_mapping(
         line for line in lines if repr(line.rule) not in (repr(old.rule) for old in replaced[line.number])
     ]
     time_ns = path.stat().st_mtime_ns
-    stored_time_ns = stored_path.stat().st_mtime_ns if stored_path.exists() else 0
+    stored_time_ns = history.find_mapping_time(stored_path) if stored_lines else 0
     if (replacing := [line for line in changed if replaced[line.number]]) and time_ns < stored_time_ns:
         raise DataError(
             f"{replacing[0].location} maps {replacing[0].local_code!r} differently than {stored_path}, which "
@@ -57,9 +62,8 @@ def stage_mapping(
     content = _merge_files([(stored_path, kept_lines), (path, lines)]) if kept_lines else path.read_bytes()
     if changed or not (kept_lines or (stored_path.exists() and stored_path.read_bytes() == content)):
         staged_path.write_bytes(content)
-        # Only an edit makes the stored file newer than its source.
-        os.utime(staged_path, ns=(max(time_ns, stored_time_ns + 1),) * 2)
-    warnings = [
+        history.add_mapping(content, max(time_ns, stored_time_ns))
+    warnings += [
         f"{stored_path} keeps {len(kept_lines)} lines that {path} lacks, such as that of "
         f"{line.local_code!r}; to remove a line, delete it there"
         for line in kept_lines[:1]

@@ -105,6 +105,7 @@ class ZoneTracker(TimeZoneCheck):
         # Another tool, or a release up to 0.3.1, may have stored times without their offsets.
         has_local_offsets = stored.has_local_offsets if self._shards.has_times else bool(seconds) or UNSET
         record = ZoneRecord(
+            format_version=2 if has_relative_times or stored.has_relative_times or has_local_offsets else 1,
             utc_offset_seconds=seconds,
             has_relative_times=has_relative_times or stored.has_relative_times,
             has_local_offsets=has_local_offsets,
