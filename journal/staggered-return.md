@@ -11,7 +11,10 @@ are discounted. A cycle of 0.4.0 has no such record, so the upgrade repairs its 
 A test of this fix found endless cycles beside a site on a slow link, which was still catching up in each first validation round. So labels
 that two `return` cycles in a row have missed start no third.
 
-**Limit.** A site that crashes in both of those cycles needs `admin retrain`, unless it has half of the task's labels. Its rounds look like the slow site's.
+That also holds for a site with over half of the labels, which started endless cycles in 0.4.0 too.
+
+**Open, with expected failures.** A site that crashes in both of those cycles needs `admin retrain`, because its rounds look like the slow site's.
+A task whose quorum needs such a slow site still starts cycles without end. No fix of that was attempted.
 
 **Cost.** One cycle for each late return that adds a quarter of a task's labels.
 

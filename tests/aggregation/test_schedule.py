@@ -295,6 +295,30 @@ def test_slow_sites_that_miss_the_first_validation_too_start_no_endless_cycles(s
     assert reasons.count(CycleReason.RETURN) == 2
 
 
+def test_a_site_with_most_labels_that_only_validates_starts_only_one_cycle():
+    federation, reasons = create_federation_with_two_large_sites(), []
+    federation.label_counts[SITE_IDS[0]]["common"] = 20_000
+    for _ in range(MAXIMUM_CYCLE_LENGTH):
+        reasons += federation.run_rounds(1, site_ids=SITE_IDS[bool(federation.plan_round().code) : 7])
+    assert reasons == [CycleReason.START, CycleReason.RETURN]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it looks like a site that only validates")
+def test_a_site_that_crashes_in_two_cycles_of_its_return_starts_a_third():
+    federation = create_federation_with_two_large_sites()
+    for _ in range(3):
+        federation.finish_cycle(site_ids=SITE_IDS[1:7])
+        assert federation.run_rounds(2) == [CycleReason.RETURN]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a quorum in any round starts a cycle")
+def test_a_task_that_has_its_quorum_only_in_validation_rounds_starts_no_endless_cycles():
+    federation, reasons = ValidatingFederation(), []
+    for _ in range(2 * MAXIMUM_CYCLE_LENGTH):
+        reasons += federation.run_rounds(1, site_ids=SITE_IDS[3 * bool(federation.plan_round().code) :])
+    assert len(reasons) <= 3
+
+
 def test_the_last_cycle_of_an_earlier_release_is_followed_by_one_that_trains_every_head(federation):
     state = federation.manifest.learning_state
     state = replace(state, cycle=replace(state.cycle, head_lags=UNSET))
