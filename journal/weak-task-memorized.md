@@ -46,6 +46,7 @@ Three earlier attempts had failed on the generated task: three times the weight 
 |---|---|---|---|
 | 60 subjects, 3 codes and a perfect predictor, at version 5. CI also failed on 4 codes | AUROC .81 to .94 | The full weight needs at most 10 of evidence per code | 1.00 |
 | A weak label that 30 rows of a stay share: a regression, and an outcome | -389, -101 | The prior is divided by the rows' design effect, and an outcome's rows add no evidence | 4, 5 |
+| `sepsis_hourly` alone with 2,900 stays, whose AUROC had been .742 | .712, after the last row's correction | An outcome's rows add evidence again, unless its unit has widened | .747 |
 | The hours until a stay ends, alone at 30 sites | 1 | Below 2,400 subjects, that effect rises to the rows per subject to the power 1.5 | 17 |
 | One sample of `record_over_48h` among seven tasks | -28 | A quarter of the floor from the head's own weights | -11 |
 
@@ -54,6 +55,7 @@ A signal of 2 gives .844, but took a weak task to -7 within three cycles on unch
 
 The power 1.5 at any size took a generated task of 3,000 subjects from 81 to 27, and the power 1 left the hours at -22 with one seed.
 
-**Limits.** No held-out subject checks the result. A label without any signal ends at -1 to -4, like a pooled linear model. An encoder that has memorized under an earlier release keeps its high signal.
+**Limits.** No held-out subject checks the result. A label without any signal ends at -1 to -4, like a pooled linear model. With 500 more codes that have no signal, memorized labels raise the signal and lift both limits: `los_over_14d` ends at -3 to -36,
+against -420 before and 103 for a pooled linear model. That is an expected failure in the test, and held-out subjects are the next attempt. An encoder that has memorized under an earlier release keeps its high signal.
 
 **Tests.** `tests/learning/test_weak_tasks.py`.

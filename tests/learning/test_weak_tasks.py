@@ -12,6 +12,7 @@ from tests.learning.linear_sites import (
     compute_skill,
     create_federation,
     create_rows,
+    define_outcome,
     define_value,
     finish_cycle,
 )
@@ -105,3 +106,27 @@ def test_further_cycles_on_unchanged_data_keep_the_score(tmp_path):
         skills.append(compute_skill(federation, "days", holdout))
         federation.retraining_count += 1
     assert skills[-1] > skills[0] - 0.01, skills
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="memorized labels count as signal")
+def test_a_weak_task_with_hundreds_of_codes_ends_no_worse_than_a_constant(tmp_path, monkeypatch):
+    monkeypatch.setattr(linear_sites, "CODE_COUNT", 600)
+    labels = {"days": draw_weak_value}
+    datasets = [create_rows(count, labels, seed=count) for count in (1500, 200)]
+    federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
+    finish_cycle(federation)
+    assert compute_skill(federation, "days", create_rows(3000, labels, seed=1000)) > -0.01
+
+
+def test_an_outcome_that_lasts_a_few_hours_is_not_held_back_as_weak(tmp_path):
+    """A tenth of the subjects is positive, each in a fifth of its rows."""
+    datasets = [
+        create_rows(1000, {"sepsis": define_outcome(-2.5, 0)}, seed=seed, rows_per_subject=30)
+        for seed in range(3)
+    ]
+    for dataset in datasets:
+        dataset.labels["sepsis"][np.arange(dataset.row_count) % 30 < 24] = 0
+    federation = create_federation(tmp_path, {"sepsis": BINARY}, datasets)
+    for _ in range(5):
+        federation.run_round()
+    assert federation.open_round().step_factor > 0.15  # It is 0.04 if a subject counts as one row.

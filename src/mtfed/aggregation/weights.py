@@ -152,8 +152,12 @@ def limit_task_weights(
 def _compute_weight_limit(task: TaskSettings, state: TaskState, event_count: float, code_count: int) -> float:
     """Return the task's evidence, which is its events times its signal, as a share of the encoder's loss."""
     half_weight_count, signal = _compute_half_weight_count(code_count), estimate_signal(state, event_count)
-    # All rows of a subject can have one label. Only a regression's prior has lowered the signal for that.
-    evidence = event_count * signal * (compute_row_gain(state.row_ratio) if task.type == "regression" else 1)
+    row_gain = compute_row_gain(state.row_ratio)
+    if task.type == "binary":
+        # An outcome that lasts a few hours has more positive subjects than events. One that all rows of a
+        # subject share has not, and has widened its unit by the time that its signal is measured.
+        row_gain = 1 if state.signal is UNSET else max(row_gain / (state.unit_factor or 1), 1) ** 2
+    evidence = event_count * row_gain * signal
     # Most of a signal below 1 can be memorized labels, unless it rests on many events.
     evidence = max(evidence * min(signal, 1), evidence - _MEMORIZED_EVIDENCE_RATIO * half_weight_count)
     full_evidence = min(_FULL_WEIGHT_EVIDENCE_RATIO * half_weight_count, _FULL_EVIDENCE_PER_CODE * code_count)
