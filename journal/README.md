@@ -86,46 +86,63 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 
 Each entry says who found a bug, how it showed, its cause, the fix or the failed attempts, the cost and the test.
 
-- [Adaptation on ten subjects worsens a correct head (open)](adaptation-on-ten-subjects.md)
+- [Adaptation on ten subjects worsens a correct head](adaptation-on-ten-subjects.md)
+- [After a restore, the status said that the sites rejoin by themselves](advice-after-a-restore.md)
 - [Inputs with two valid readings](ambiguous-inputs.md)
 - [An append changed the zone and the types of stored times](append-changed-column-types.md)
 - [A correction at 00:00, or of a dated result, left both values](append-corrections-of-dates.md)
 - [An append crashed from 16,384 stored events on](append-crash-on-large-shards.md)
 - [An older export undid corrections](append-of-an-older-export.md)
+- [`--append --mapping` deleted the stored mapping](append-replaced-the-mapping.md)
 - [A directory from Spark was refused after an append](appended-spark-directories.md)
+- [Appended subjects never validated](appended-subjects-never-validated.md)
+- [`admin apply` took 40 s on a busy machine](apply-on-a-busy-machine.md)
 - [The audit passed versions that it had not recomputed](audit-recomputation.md)
 - [`backup` exited 0 on a corrupt history](backup-of-corrupt-history.md)
 - [`audit` and `export` accepted a backup with a foreign signature](backup-trust.md)
 - [After a shift, the best version was the obsolete one](best-version-across-a-shift.md)
+- [`>999` was dropped as a sentinel](bound-taken-for-a-sentinel.md)
 - [A spent budget ended without consent although the egress log had it](budget-known-only-to-the-log.md)
 - [A privacy budget ended without notice when site.toml was lost](budget-lost-with-configuration.md)
+- [Refused rounds spent a privacy budget](budget-of-refused-rounds.md)
 - [A spent privacy budget started again](budget-restart.md)
 - [A killed site left patient data in `cache/`](cache-file-of-a-killed-writer.md)
 - [`predict` failed under the caller's PyTorch settings](callers-precision-settings.md)
 - [`admin apply` ignored other `initial_weights`](changed-initial-weights-ignored.md)
+- [An independent reading of the changed tests](changed-tests-review.md)
 - [The bound on a subject's term biased a head's mean](clipping-biased-the-mean.md)
 - [A change of the codes altered a custom encoder's predictions](code-changes-of-custom-encoders.md)
+- [`site compare` tested on training subjects under a privacy budget](comparison-on-training-subjects.md)
+- [A member that reconnected copied a running leader's corrupt database](copied-corrupt-database.md)
 - [Correct sites were flagged and suspended](correct-sites-named-as-faulty.md)
+- [A corrected date of birth was stored beside the wrong one](corrected-birth.md)
 - [One corrupt etcd database spread to every replica](corrupt-database-spread.md)
+- [`coverage` is too high beside sites with a privacy budget](coverage-beside-budgets.md)
 - [A crash just after a commit reset the optimizer](crash-reset-optimizer.md)
 - [Dates were taken for offsets if records started in 2000](dates-in-2000.md)
 - [A same-day outcome was a feature if every time was 00:00](dates-without-any-time-of-day.md)
 - [A day ended at another file's UTC offset](day-ends-at-another-offset.md)
-- [A site that declined every round undid `exclude-absent` (open)](declining-site-undid-exclusion.md)
+- [A site that declined every round undid `exclude-absent`](declining-site-undid-exclusion.md)
 - [A delayed administrative request undid a later command](delayed-admin-commands.md)
+- [Held-out subjects of a Delta Lake table were trained on](delta-split-partitions.md)
 - [The stated ranges of the dependencies were not tested ones](dependency-ranges.md)
+- [A diagnosis with four digits was dropped as an identifier](diagnosis-taken-for-an-identifier.md)
 - [A disk that was exchanged under a running replica](disk-exchanged-while-running.md)
+- [A key holder was blamed for a site's invalid envelope](disputed-envelopes.md)
 - [Training diverged at small sites, and ended as `converged`](diverging-encoder-step.md)
 - [A divided audit skipped the refused rounds between its ranges](divided-audit.md)
 - [The backup from before an upgrade could not be restored with 0.3.1](downgrade-needs-the-admin-directory.md)
 - [`admin apply` printed "Applied", and dropped its settings](dropped-apply.md)
 - [The administrator could turn off a site's encoder noise](encoder-noise-consent.md)
+- [The encoder was withheld beside a large site, and the cycle converged](encoder-withheld-beside-a-large-site.md)
+- [Standard errors assumed a constant shared noise](errors-assumed-constant-noise.md)
 - [Two bugs of etcd before 3.5.36](etcd-before-3.5.36.md)
 - [Labels outside `allowed_tasks` were read](excluded-labels-were-read.md)
 - [Loading an export ran any installed function that it named](export-encoder-consent.md)
 - [A version of 0.1.0 was exported with a wrong `manifest_hash`](export-manifest-hash.md)
 - [An `admin invite` that failed had voided the earlier invitation](failed-invitation.md)
 - [Failures within the documented limits](failures-within-the-limits.md)
+- [Changing absences hid a falling score](fall-hidden-by-absences.md)
 - [A repeated request raised the alert "two processes"](false-duplicate-alert.md)
 - [`site status` reported releases outside a budget that had none](false-uncovered-releases.md)
 - [A faulty site's updates were sometimes committed](faulty-updates-committed.md)
@@ -140,30 +157,40 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [An export's weights were loaded onto other codes](initial-weights-on-other-codes.md)
 - [An interrupted rotation blocked `restore` and `recover`](interrupted-rotation-restore.md)
 - [A key holder never answered after its disk had been full](key-holder-with-a-full-disk.md)
+- [With 4,096 sites, every round was refused](key-holders-behind-the-seal.md)
 - [A killed first import could not be completed](killed-first-import.md)
+- [One subject could remove a code that is named like a task](label-code-from-few-subjects.md)
 - [A daily table's label column was a feature](label-column-of-a-daily-table.md)
 - [Label files that differ after a dot were one task](label-file-names-with-a-dot.md)
-- [A full disk and a lagging member halt a cold start (open)](lagging-member-and-full-disk.md)
+- [A full disk and a lagging member halted a cold start](lagging-member-and-full-disk.md)
 - [Local steps that were 50 times too large were not flagged](large-steps-without-a-flag.md)
 - [A leader that could not work kept its role](leader-that-cannot-work.md)
+- [Tasks of one size lent each other nothing](lending-between-equal-tasks.md)
 - [Lending seemed to gain nothing, and to harm an unrelated task](lending-measured-with-paired-noise.md)
 - [A link to a Delta Lake partition had its removed files](linked-delta-partition.md)
 - [Masks that turned off silently](masks-turned-off.md)
 - [Wrong metrics and recalibration for labels far from `mean` and `std`](metrics-under-default-scaling.md)
+- [A migration forgot the cycle that it interrupted](migration-replaced-the-cycle.md)
 - [Held-out subjects were trained on](misassigned-splits.md)
 - [Cells that the import misread](misread-cells.md)
 - [A label that is mostly 0 was predicted at 5% of its mean](mostly-zero-label-clipped.md)
+- [NaN kept `yes` and `no` from being read](nan-beside-a-word.md)
 - [Sites of negligible weight released one site's delta](negligible-second-site.md)
+- [A rare head at 180 sites followed its noise](noise-beyond-the-quorum.md)
+- [A capped site lowered the encoder's noise](noise-of-capped-sites.md)
+- [Sites without a report added no share of the noise](noise-of-sites-without-a-report.md)
 - [A site with one class sent a huge first delta](one-class-site-delta.md)
 - [One old or empty disk blocked a start](one-disk-blocked-start.md)
 - [Under a privacy budget, one subject changed how all others were read](one-subject-changed-the-reading.md)
 - [Current inpatients were scored in the year 9999](open-stays-scored-in-9999.md)
 - [A head from an earlier encoder was called `converged`](outdated-head-called-converged.md)
 - [An outdated ledger was not repaired from the egress log](outdated-ledger-and-log.md)
+- [One overstated label count stopped a head and hid growth](overstated-count-uncapped.md)
 - [A flipped bit in a Parquet footer was read silently](parquet-footer-checksum.md)
 - [A partition by ward was taken for the unit](partition-by-ward.md)
 - [Partition columns and mapped columns were not read](partitioned-and-delta-tables.md)
 - [A pending migration was discarded while a replica had it](pending-migration-discarded.md)
+- [A birth on 1900-01-01 was the highest age](placeholder-birth.md)
 - [One label on a placeholder date turned off the placeholder filter](placeholder-labels.md)
 - [An update left after its task was forbidden](policy-at-upload.md)
 - [A site trained forbidden tasks after site.toml was lost](policy-lost-with-configuration.md)
@@ -176,18 +203,23 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`recover` preferred a stale survivor](recover-preferred-stale-data.md)
 - [`recover` stopped a running majority, or never ended](recover-stopped-running-majority.md)
 - [`site status` ended in a `KeyError` after a refused masked round](refusal-explanations.md)
+- [Each further cycle on unchanged data lowers the scores](repeated-cycles-overfit.md)
 - [A replica trusted its seed and its address file](replica-files-without-checksums.md)
 - [Four restarting sites stopped all versions](restarting-key-holders.md)
 - [A restore undid a revocation](restore-revocations.md)
 - [A used invitation worked again after a restore](restore-used-invitation.md)
 - [A restore dropped valid site keys](restore-valid-keys.md)
+- [A leftover `ca.key.new` locked everybody out](retired-pending-secret.md)
+- [`admin retrain` after a change of labels erased the other tasks](retrain-erased-healthy-heads.md)
 - [A site that returned missed about 100 rounds](returning-site-stays-late.md)
 - [A reused address evicted a healthy replica](reused-address-evicted-replica.md)
+- [A revoked site cannot audit](revoked-site-audit.md)
 - [A rotation installed a secret that copies of `admin/` had](rotation-copied-secret.md)
 - [Uploads through a round-robin gateway repeated their bytes](round-robin-uploads.md)
 - [`predict` left out the rows whose outcome is unknown](rows-without-an-outcome-not-scored.md)
 - [`exclude-absent` excluded running sites](running-sites-excluded.md)
 - [A sample of 4,096 subjects was taken for the whole site](sample-taken-for-the-site.md)
+- [`--append` takes a second result of one time for a correction](second-result-of-one-time.md)
 - [A sentinel was a real, clipped value](sentinels-as-values.md)
 - [Rows without events were unmarked, and `recalibrate` fitted another unit](silent-scores-of-faulty-data.md)
 - [The coordinator saw single sites under masks](single-sites-under-masks.md)
@@ -198,32 +230,46 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A running site never recovered from a deleted `models/` or `retained/`](site-lost-directories.md)
 - [`site status` showed no problem for a site that could not take part](site-status-problems.md)
 - [Key holders on very slow links counted as lost](slow-key-holders.md)
+- [Haemoglobin in mmol/L passed for g/dL](small-unit-factor.md)
 - [A new site downloaded 159 MB for a model of 0.8 MB](snapshot-size-after-migration.md)
 - [Spark's timestamps were read as local time](spark-timestamps.md)
 - [Another spelling escaped its mapping line and its correction](spellings-in-mappings-and-corrections.md)
 - [Equal spellings became separate features](spellings-of-one-code.md)
+- [One failed flush in SQLite stopped the single replica](sqlite-failed-commit.md)
 - [A flipped bit in SQLite's WAL rolled back committed versions](sqlite-wal-rollback.md)
 - [A single replica served an altered record](sqlite-without-checksums.md)
+- [Sites that returned one after another never reached the head](staggered-return.md)
 - [A head that missed the reset round ruined the new model](stale-head-missed-the-reset.md)
 - [One subject changed the others' static events and words](static-codes-under-a-budget.md)
+- [An outcome that never has a time leaked as a static code](static-outcomes.md)
 - [A thief's invitation survived every rotation](stolen-invitations.md)
 - [Sites trained a stored encoder that mixes rows](stored-encoder-that-mixes-rows.md)
 - [A stored text refused every append](stored-text-in-liters.md)
+- [A few dates at 00:00 hid among other subjects' results](stray-dates.md)
+- [One 9 made `yes` and `no` the same event](stray-number-in-a-flag.md)
 - [A summer date in UTC was known from its start](summer-dates-in-utc.md)
+- [A suspension for the encoder's delta also removes the site's head terms](suspension-removes-head-terms.md)
 - [A task's new `unit` never reached a running site](task-settings-at-running-sites.md)
 - [Task `pe` trained on the labels of `PE`](tasks-that-differ-in-case.md)
 - [Four learning tests rested on one draw of the noise](tests-on-one-draw-of-noise.md)
 - [A truncated export overwrote a result](truncated-export.md)
+- [A member restarted on a truncated log](truncated-log-after-election.md)
 - [One accepted setting ended every replica, at every start](undecodable-plan.md)
+- [`~unknown-user/` in site.toml ended a running site](unknown-home-directory.md)
 - [Results of unknown time were features at a large site](unknown-times-at-large-sites.md)
 - [A site answered a plain round after masked ones](unmasked-round-consent.md)
 - [An unreadable or full disk kept the others from a cold start](unreadable-disk-blocked-cold-start.md)
+- [One replica dropped a migration after a read error, and halted on a lost plan](unreadable-migration-and-plan.md)
+- [A restore revived a key whose revocation had ended in an error](unrecorded-revocation.md)
 - [A replacement that never started evicted a healthy replica](unstarted-replacement-evicted-replica.md)
 - [An early upgrade from 0.2.0 lowered the scores](upgrade-lowered-a-score.md)
 - [One patient's value decided whether mEq/L is mmol/L](valence-from-one-patient.md)
 - [A large site always validated on the same prediction time](validation-stride.md)
 - [`verified` turned off the protection against leaks](verified-turned-off-leak-checks.md)
-- [A weak task of a small federation ends worse than a constant](weak-task-memorized.md)
+- [The version before a migration had no metrics (partly open)](version-before-a-migration.md)
+- [A weak task ended worse than a constant](weak-task-memorized.md)
+- [`CULTURE//POSITIVE` never occurred in imported data](word-code-after-an-import.md)
+- [`positive` was the quantity 1](words-read-as-quantities.md)
 - [Wrapped sums were committed, and others refused for ever](wrapped-sums.md)
 - [Wrong answers of one key holder](wrong-answers.md)
 - [The status and the dashboard gave wrong states and advice](wrong-status-advice.md)
