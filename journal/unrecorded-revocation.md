@@ -9,6 +9,7 @@ showed the site as revoked, and after a restore of an earlier backup its updates
 writable `admin/` nothing is revoked, and the error says so. Revoking anyway with a warning was tried first, and left the restore wrong.
 An invitation needs no such record: after an error nobody has its token. A reader of this fix found that a corrupt record of the
 invitation blocked the revocation, and that a failed command took back the record of a concurrent one. Both have a test beside those below.
+Ignoring that record then let a restore revive a site that was invited in the same round, so such a revocation counts as one round later.
 
 **Cost.** A revocation that was interrupted before it was sent takes effect at a restore.
 

@@ -239,9 +239,12 @@ async def test_a_revocation_that_cannot_be_recorded_has_no_effect(cluster):
 async def test_a_corrupt_record_of_an_invitation_does_not_block_a_revocation(cluster):
     await cluster.admin.invite_site("alpha")
     (path,) = AdminDirectory(cluster.admin_directory).invitation_directory.iterdir()
+    record, dump = path.read_bytes(), await cluster.admin.dump_metadata()
     path.write_bytes(bytes(100))
     await cluster.admin.revoke_site("alpha")
     assert get_sites(await cluster.admin.dump_metadata())["alpha"].is_revoked
+    path.write_bytes(record)
+    assert await is_revoked_by_restore(cluster, dump)
 
 
 async def test_a_failed_revocation_keeps_the_record_of_a_concurrent_one(cluster):

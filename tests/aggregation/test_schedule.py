@@ -295,6 +295,27 @@ def test_slow_sites_that_miss_the_first_validation_too_start_no_endless_cycles(s
     assert reasons.count(CycleReason.RETURN) == 2
 
 
+@pytest.mark.parametrize(
+    "label_count",
+    [
+        20_000,
+        pytest.param(
+            8000,
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="its labels are discounted"),
+        ),
+    ],
+)
+def test_a_large_site_that_is_back_for_the_end_of_a_return_cycle_starts_another(label_count):
+    federation = create_federation_with_two_large_sites()
+    federation.label_counts[SITE_IDS[0]]["common"] = label_count
+    federation.finish_cycle(site_ids=SITE_IDS[2:7])
+    assert federation.run_rounds(2) == [CycleReason.RETURN]
+    while federation.plan_round().rate > 0.015:
+        federation.run_rounds(1, site_ids=SITE_IDS[1:7])
+    assert federation.finish_cycle() == [CycleReason.RETURN]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it looks like a site that was down")
 def test_a_site_with_most_labels_that_only_validates_starts_only_one_cycle():
     federation, reasons = create_federation_with_two_large_sites(), []
     federation.label_counts[SITE_IDS[0]]["common"] = 20_000

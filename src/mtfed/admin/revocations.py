@@ -3,7 +3,6 @@
 Each may have invalidated a site's key, and a restore of an older backup must not undo that.
 """
 
-import contextlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Literal
@@ -56,8 +55,11 @@ def record_invitation(admin: AdminDirectory, invitation: IssuedInvitation) -> No
 def record_revocation(admin: AdminDirectory, revocation: Revocation) -> None:
     """The record alone voids the invitation, because a copy of the directory may keep a deleted file."""
     path = _get_record_path(admin.invitation_directory, revocation.site_id)
-    with contextlib.suppress(ConfigurationError):  # A missing or corrupt record must block no revocation.
-        revocation = replace(revocation, token_hash=read_toml(path, IssuedInvitation).token_hash)
+    if path.exists():
+        try:
+            revocation = replace(revocation, token_hash=read_toml(path, IssuedInvitation).token_hash)
+        except ConfigurationError:  # Without the hash, it must follow every invitation of its round.
+            revocation = replace(revocation, round_number=revocation.round_number + 1)
     write_atomically(
         _get_record_path(admin.revocation_directory, revocation.site_id), format_toml(revocation)
     )

@@ -238,7 +238,7 @@ def _have_sites_returned(cycle: Cycle, task: str, delivered_count: int) -> bool:
     attempted_count = (cycle.attempted_counts or {}).get(task, (cycle.returned_counts or {}).get(task, 0))
     count = delivered_count - max(attempted_count - trained_count, 0)
     fitted_count = (cycle.fitted_counts or {}).get(task, count)
-    return count > _RETURN_FACTOR * trained_count or count > _HEAD_RETURN_FACTOR * fitted_count
+    return delivered_count > _RETURN_FACTOR * trained_count or count > _HEAD_RETURN_FACTOR * fitted_count
 
 
 def advance_cycle(
