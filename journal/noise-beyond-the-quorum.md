@@ -8,7 +8,9 @@ its floors and its widening of the bound. A bias's step had no damping at all, a
 **Fix.** The coordinator counts the noise of all delivering sites. A bias takes the posterior mean of its step, and all of a step that is far beyond the noise. With 15 positives at 180 sites,
 the RMS of the logarithm of predicted over observed fell from .78 to .29.
 
-**Not fixed.** The ranking of such a head stays limited by the noise, which is the price of ac5b36f. Sharing it among the sites that the encoder's quorum implies was rejected, because an update can omit a task.
+**Cost.** At those 180 sites, predicted over observed for `aki_after_24h` fell from .85 to .68, where a pooled model has .82. The bias's damping is the suspect.
+
+**Not fixed.** With seeds 7 to 9, `sepsis_next_12h` has a mean AUROC of .56 (before: .53), and predicts 1.1 to 2.1 times its test risk (before: 1.3 to 4.0; pooled: 1.3). The ranking of such a head stays limited by the noise, which is the price of ac5b36f. Sharing it among the sites that the encoder's quorum implies was rejected, because an update can omit a task.
 
 At 3 sites, a head with 30 positives still falls by up to .018 from its best, with two of six seeds by over the .01 of the expected failure in `tests/learning/test_targets.py`. Before the damping of a weak signal and of the bias, it fell by up to .05.
 

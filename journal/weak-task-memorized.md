@@ -55,6 +55,31 @@ A signal of 2 gives .844, but took a weak task to -7 within three cycles on unch
 
 The power 1.5 at any size took a generated task of 3,000 subjects from 81 to 27, and the power 1 left the hours at -22 with one seed.
 
+## Gain and cost
+
+These runs are of 6bc43e6, on seeds that no constant was tuned on. Cells are the mean and the lowest skill ×1,000 over three seeds, or two at 120 sites. The sites are uneven, with default settings.
+
+| Task | 2 sites | 20 sites | 120 sites | Pooled linear, at 2 and 20 sites |
+|---|---|---|---|---|
+| PhysioNet 2012: length of stay alone (850 stays; 1,700 at 120 sites) | 89, 80 | 89, 86 | 104, 102 | 101 |
+| The weakest of five tasks, `los_over_14d` (850; 1,800) | 61, 45 | 76, 62 | 96, 91 | 98 |
+| PhysioNet 2019: `record_over_48h` alone (1,500) | 10, 9 | 10, 8 | | 14 |
+| The same among seven tasks (1,500; 1,800) | 4, **-11** | 10, 5 | 4, 1 | 7 |
+| The hours until a stay ends, among those | 80, 68 | 44, 40 | 10, 7 | 98 |
+| `sepsis_next_12h`, among those | No head | 20, 16 | -7, -13 | -84; -30 at 120 sites |
+
+So in these 30 runs, `record_over_48h` at 2 sites is the only task that fell below a constant where the pooled linear model was better. The experiments of docs/quality.md compare 8ff714e with 6bc43e6. They also ran
+once before the last correction.
+
+| Cohort | Before | After |
+|---|---|---|
+| 240 sites: mean score on `default`, `hospital` and `hospital-holdout` | .813, .823, .786 | .813, .824, .785 |
+| 12 natural sites: mean score; `record_over_48h` | .737; .599 | .736; .591 |
+| 120 natural sites: mean score | .746 | .748 |
+| 180 sites: the hours until a stay ends; `sepsis_hourly` | -.084; .686 | -.022; .657 |
+
+With 400 to 500 stays, an independent test found a strong regression .01 to .05 of R² lower than before.
+
 **Limits.** No held-out subject checks the result. A label without any signal ends at -1 to -4, like a pooled linear model. With 500 more codes that have no signal, memorized labels raise the signal and lift both limits: `los_over_14d` ends at -3 to -36,
 against -420 before and 103 for a pooled linear model. That is an expected failure in the test, and held-out subjects are the next attempt. An encoder that has memorized under an earlier release keeps its high signal.
 
