@@ -164,6 +164,20 @@ async def test_a_member_that_reconnects_keeps_no_copy_of_a_running_corrupt_leade
     assert not any(ALTERED_VALUE in replica.disk.database_path.read_bytes() for replica in cluster.replicas)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the stop races with the marker of the copy")
+async def test_a_member_that_stops_just_after_a_corrupt_copy_survives_the_loss_of_its_source(cluster):
+    leader, intact, receiver = await send_snapshot(cluster, flip_bit)
+    await cluster.wait_until(
+        lambda: (
+            receiver.disk.copy_marker.exists() or ALTERED_VALUE in receiver.disk.database_path.read_bytes()
+        )
+    )
+    receiver.kill()
+    cluster.kill_all()
+    leader.wipe_disk()
+    await start_and_verify(cluster, intact)
+
+
 async def test_the_copy_of_a_reconnected_member_does_not_outvote_the_intact_database(cluster):
     leader, intact, _ = await send_snapshot(cluster, alter_with_valid_checksum)
     intact.start()  # It is compared with the two others at once.
