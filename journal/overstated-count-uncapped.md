@@ -16,7 +16,7 @@ a higher median alone is no growth.
 | It is absent from version 4 on | .127 to .138 | .228 to .246 | .127 to .138 |
 | The squared error that the head removes, with an absent site of 300 that states 10⁶. With its true count: .149 to .159 | .138 to .148 | | .148 to .158 |
 
-**Limits.** A head that 0.4.0 trained takes the registered counts as confirmed, because a large site may be absent during the upgrade. While the site that overstates delivers, it still
-weighs in `coverage`, and hides the return of other sites. A site that also overstates the count in its update is not caught.
+**Limits.** A head that 0.4.0 trained takes the registered counts as confirmed, because a large site may be absent during the upgrade. While the site that overstates delivered, it
+weighed in `coverage` and hid the return of other sites, until a [later fix](overstated-count-hid-returns.md). A site that also overstates the count in its update is not caught.
 
-**Tests.** The overstated counts of `tests/aggregation/test_planning.py`, and the last test of `tests/learning/test_outages.py`. The hidden return is an expected failure in `tests/aggregation/test_schedule.py`.
+**Tests.** The overstated counts of `tests/aggregation/test_planning.py`, and the last test of `tests/learning/test_outages.py`.

@@ -11,12 +11,9 @@ are discounted. A cycle of 0.4.0 has no such record, so the upgrade repairs its 
 A test of this fix found endless cycles beside a site on a slow link, which was still catching up in each first validation round. So labels
 that two `return` cycles in a row have missed start no third.
 
-A site with over half of the labels still starts endless cycles, as in 0.4.0. Discounting it too (02e979c) was undone: after one outage within
+A site with over half of the labels still started endless cycles, as in 0.4.0. Discounting it too (02e979c) was undone: after one outage within
 another site's `return` cycle, the head was `converged` on 1,922 of 4,376 labels, and predicted .75 of that site's positives against .88.
-The next attempt should exempt labels that the last training round had.
-
-**Open, with expected failures.** A site that crashes in both of those cycles needs `admin retrain`, because its rounds look like the slow site's.
-A task whose quorum needs such a slow site still starts cycles without end. No fix of that was attempted.
+[Return attempts](return-attempts.md) have since replaced the discount, and fixed both cases.
 
 **Cost.** One cycle for each late return that adds a quarter of a task's labels.
 

@@ -267,7 +267,6 @@ def test_a_site_that_crashes_in_the_cycle_of_its_return_starts_another():
     assert federation.run_rounds(2) + federation.finish_cycle() == [CycleReason.RETURN]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a return is measured on uncapped counts")
 def test_an_overstated_count_does_not_hide_the_return_of_other_sites():
     federation = create_federation_with_two_large_sites()
     federation.label_counts[SITE_IDS[6]]["common"] = 10**6
@@ -295,16 +294,7 @@ def test_slow_sites_that_miss_the_first_validation_too_start_no_endless_cycles(s
     assert reasons.count(CycleReason.RETURN) == 2
 
 
-@pytest.mark.parametrize(
-    "label_count",
-    [
-        20_000,
-        pytest.param(
-            8000,
-            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="its labels are discounted"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("label_count", [20_000, 8000])
 def test_a_large_site_that_is_back_for_the_end_of_a_return_cycle_starts_another(label_count):
     federation = create_federation_with_two_large_sites()
     federation.label_counts[SITE_IDS[0]]["common"] = label_count
@@ -315,7 +305,6 @@ def test_a_large_site_that_is_back_for_the_end_of_a_return_cycle_starts_another(
     assert federation.finish_cycle() == [CycleReason.RETURN]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it looks like a site that was down")
 def test_a_site_with_most_labels_that_only_validates_starts_only_one_cycle():
     federation, reasons = create_federation_with_two_large_sites(), []
     federation.label_counts[SITE_IDS[0]]["common"] = 20_000
@@ -324,7 +313,6 @@ def test_a_site_with_most_labels_that_only_validates_starts_only_one_cycle():
     assert reasons == [CycleReason.START, CycleReason.RETURN]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it looks like a site that only validates")
 def test_a_site_that_crashes_in_two_cycles_of_its_return_starts_a_third():
     federation = create_federation_with_two_large_sites()
     for _ in range(3):
@@ -332,12 +320,94 @@ def test_a_site_that_crashes_in_two_cycles_of_its_return_starts_a_third():
         assert federation.run_rounds(2) == [CycleReason.RETURN]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a quorum in any round starts a cycle")
 def test_a_task_that_has_its_quorum_only_in_validation_rounds_starts_no_endless_cycles():
     federation, reasons = ValidatingFederation(), []
     for _ in range(2 * MAXIMUM_CYCLE_LENGTH):
         reasons += federation.run_rounds(1, site_ids=SITE_IDS[3 * bool(federation.plan_round().code) :])
     assert len(reasons) <= 3
+
+
+def run_with_slow_sites(federation, round_count, slow_sites, *, absent_sites=(), trained_round_count=0):
+    """Of each cycle's training rounds, `slow_sites` deliver only the first `trained_round_count`."""
+    reasons = []
+    for _ in range(round_count):
+        plan = federation.plan_round()
+        age = plan.base_version - plan.learning_state.cycle.base_version
+        missing_sites = {*absent_sites, *(slow_sites if plan.code and age >= trained_round_count else ())}
+        reasons += federation.run_rounds(1, site_ids=sorted(plan.members.keys() - missing_sites))
+    return reasons
+
+
+@pytest.mark.parametrize(("trained_round_count", "cycle_count"), [(0, 1), (1, 3)])
+def test_an_outdated_head_with_slow_sites_starts_no_endless_cycles(trained_round_count, cycle_count):
+    federation = ValidatingFederation()
+    federation.run_rounds(2)
+    reasons = run_with_slow_sites(federation, 160, SITE_IDS[:3], trained_round_count=trained_round_count)
+    assert reasons == [CycleReason.RETURN] * cycle_count
+    assert federation.manifest.heads["rare"].state == "stale"
+
+
+@pytest.mark.parametrize(
+    ("changes", "slow_sites"),
+    [
+        ({"round_seconds": 1200.0}, ()),
+        ({"tasks": TASKS | {"rare": TaskSettings(type="binary", quorum=4)}}, SITE_IDS[:3]),
+    ],
+)
+def test_a_setting_that_lets_a_task_train_ends_its_deferral(changes, slow_sites):
+    federation = ValidatingFederation()
+    assert run_with_slow_sites(federation, 70, SITE_IDS[:3]) == [CycleReason.START, CycleReason.NEW_TASK]
+    federation.settings = replace(federation.settings, **changes)
+    assert run_with_slow_sites(federation, 40, slow_sites) == [CycleReason.NEW_TASK]
+    assert federation.manifest.heads["rare"].state == "converged"
+
+
+def test_a_slow_site_with_most_labels_hides_neither_the_return_nor_the_crash_of_another():
+    federation, slow_sites, other_sites = (
+        create_federation_with_two_large_sites(),
+        SITE_IDS[:1],
+        SITE_IDS[1:2],
+    )
+    federation.label_counts[SITE_IDS[0]]["common"] = 15_000
+    reasons = run_with_slow_sites(federation, 70, slow_sites, absent_sites=other_sites)
+    assert reasons == [CycleReason.START, CycleReason.RETURN]
+    assert run_with_slow_sites(federation, 3, slow_sites) == [CycleReason.RETURN]
+    assert run_with_slow_sites(federation, 35, slow_sites, absent_sites=other_sites) == []
+    assert run_with_slow_sites(federation, 70, slow_sites) == [CycleReason.RETURN]
+
+
+def test_the_slow_sites_of_two_tasks_do_not_start_cycles_in_turn():
+    counts = {site_id: dict.fromkeys(TASKS, 100) for site_id in SITE_IDS[2:7]}
+    counts |= {SITE_IDS[0]: {"common": 1000}, SITE_IDS[1]: {"rare": 1000}}
+    federation, reasons = ValidatingFederation(label_counts=counts), []
+    for index in range(8):
+        federation.finish_cycle(site_ids=SITE_IDS[2:7])
+        reasons += federation.run_rounds(1, site_ids=[SITE_IDS[index % 2], *SITE_IDS[2:7]])
+        reasons += federation.run_rounds(1, site_ids=SITE_IDS[2:7])
+    assert reasons == [CycleReason.RETURN] * 4
+
+
+def test_a_deferred_cycle_starts_after_a_growing_backoff(monkeypatch):
+    monkeypatch.setattr("mtfed.aggregation.returns._MINIMUM_BACKOFF_VERSION_COUNT", 40)
+    federation = create_federation_with_two_large_sites()
+    federation.finish_cycle(site_ids=SITE_IDS[1:7])
+    indexes = [index for index in range(150) if run_with_slow_sites(federation, 1, SITE_IDS[:1])]
+    indexes += [index for index in range(150, 250) if federation.run_rounds(1)]  # The site is repaired.
+    assert indexes == [1, 41, 161]
+
+
+@pytest.mark.parametrize("stated_count", [9000, 10**6])
+def test_an_overstated_count_neither_skews_coverage_nor_hides_a_return(stated_count):
+    class EqualSitesFederation(ValidatingFederation):
+        def create_result(self, plan, site_id):
+            member = replace(plan.members[site_id], label_counts={"common": 1000})
+            return super().create_result(replace(plan, members={site_id: member}), site_id)
+
+    federation = EqualSitesFederation(label_counts={site_id: {"common": 1000} for site_id in SITE_IDS[:7]})
+    federation.label_counts[SITE_IDS[6]]["common"] = stated_count
+    assert federation.finish_cycle(site_ids=SITE_IDS[2:7]) == [CycleReason.START]
+    assert federation.manifest.heads["common"].parent_validation.coverage == pytest.approx(5 / 7)
+    assert federation.run_rounds(2) + federation.finish_cycle() == [CycleReason.RETURN]
 
 
 def test_the_last_cycle_of_an_earlier_release_is_followed_by_one_that_trains_every_head(federation):

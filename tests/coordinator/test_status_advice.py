@@ -20,9 +20,11 @@ SITE = SiteRecord(public_key=bytes(32), label_counts={"rare": 50}, masked_only_t
 SITES = dict.fromkeys("abcdef", SITE)
 
 
-def describe_federation(records, *, absent_sites="", outage_ended_at=0, head_changes=None, **setting_changes):
+def describe_federation(
+    records, *, absent_sites="", outage_ended_at=0, head_changes=None, manifest=None, **setting_changes
+):
     """Return the sites' statuses and that of task `rare`. The absent sites were last seen 100 s ago."""
-    manifest = Federation().commit_round().manifest
+    manifest = manifest or Federation().commit_round().manifest
     manifest = replace(manifest, heads={"rare": replace(manifest.heads["rare"], **(head_changes or {}))})
     settings, table = replace(manifest.settings, **setting_changes), LivenessTable(1)
     context = RoundContext(NOW, 2, NOW - 200, 1, -math.inf, outage_ended_at)
@@ -50,6 +52,14 @@ def describe_federation(records, *, absent_sites="", outage_ended_at=0, head_cha
     return sites, describe_task(
         "rare", settings, manifest, sites, records, quorum=4, changed_at=None, now=NOW
     )
+
+
+def test_a_task_names_the_sites_that_only_validate():
+    federation = Federation(label_counts={site_id: {"rare": 50} for site_id in SITES})
+    for _ in range(40):
+        federation.commit_round("def" if federation.plan_round().code else None)
+    _, task = describe_federation(SITES, manifest=federation.manifest)
+    assert "miss training rounds: a, b, c. Raise `round_seconds`" in (task.advice or "")
 
 
 def test_a_suspended_site_does_not_contribute():

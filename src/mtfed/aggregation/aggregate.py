@@ -4,7 +4,7 @@ The step, the model and the optimizer state use only `+ - * / sqrt`, exactly or 
 are bit-exact on any CPU. `exp`, `log` and vectorized sums affect only the learning state and the metrics.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec import UNSET
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.affinity import update_affinity
 from mtfed.aggregation.answers import Release, check_stored_answer, combine_answers
+from mtfed.aggregation.counts import compute_count_limits, limit_counts, list_subject_counts
 from mtfed.aggregation.heads import FreshHead, measure_embedding_norm, update_heads
 from mtfed.aggregation.optimizer import Transform, compute_encoder_step, create_optimizer
 from mtfed.aggregation.planning import compute_quorums
@@ -105,9 +106,11 @@ def aggregate_round(
         updates = tuple(replace(update, weight=0.0) for update in updates)
 
     # From here on, no site's values are read. The label counts are those that the plan has published.
-    counts = {task: _list_subject_counts(plan, task, task_sites[task]) for task in sums.tasks}
-    delivered = {
-        task: sum(counts[task].values()) / sum(_list_subject_counts(plan, task, plan.members).values())
+    counts = {task: list_subject_counts(plan, task, task_sites[task]) for task in sums.tasks}
+    summed_counts = {task: float(terms["subject_count"]) for task, terms in sums.tasks.items() if plan.code}
+    count_limits = compute_count_limits(plan, task_sites, summed_counts)
+    member_counts = {
+        task: limit_counts(list_subject_counts(plan, task, plan.members), count_limits.get(task, {}))
         for task in counts
     }
     confirmed_counts = _confirm_subject_counts(plan, parent_manifest, sums)
@@ -141,7 +144,7 @@ def aggregate_round(
     model = apply_step(layout, parent, step, thread_count=thread_count)
 
     changed_versions = _list_changed_versions(parent_manifest, parent)
-    head_records, validations = {}, advance_validations(plan, sums.tasks, counts, delivered)
+    head_records, validations = {}, advance_validations(plan, sums.tasks, task_sites, member_counts)
     outdated_tasks = list_outdated_tasks(plan, parent_manifest)
     for task, site_ids in task_sites.items():
         record = HeadRecord(
@@ -174,11 +177,13 @@ def aggregate_round(
         cycle=advance_cycle(
             plan,
             validations,
-            {task: sum(counts[task].values()) for task in counts},
+            task_sites,
+            member_counts,
             step_fractions,
             is_encoder_withheld=_is_encoder_untrained(plan, sums),
         ),
         confirmed_counts=confirmed_counts,
+        count_limits=count_limits or UNSET,
         class_margins=UNSET
         if release.robust_tasks is UNSET
         else {task: task in release.robust_tasks for task, sites in task_sites.items() if sites},
@@ -229,22 +234,12 @@ def _is_encoder_untrained(plan: RoundPlan, sums: RoundSums) -> bool:
     return plan.masking is not None and plan.settings.training.step_count > 0 and not sums.mean_delta.any()
 
 
-def _list_subject_counts(plan: RoundPlan, task: str, site_ids: Iterable[str]) -> dict[str, int]:
-    """Return the uncapped count of those of `site_ids` that train `task`. A head's sum has every subject."""
-    members = {site_id: plan.members[site_id] for site_id in site_ids}
-    return {
-        site_id: min(member.uncapped_counts.get(task, member.label_counts[task]), MAXIMUM_LABEL_COUNT)
-        for site_id, member in members.items()
-        if task in member.label_counts
-    }
-
-
 def _confirm_subject_counts(plan: RoundPlan, parent: Manifest, sums: RoundSums) -> dict[str, int]:
     """Return the next `confirmed_counts`. Release 0.4.0 trained its heads for the registered counts."""
     confirmed = dict(plan.learning_state.confirmed_counts or {})
     for task, terms in sums.tasks.items() if plan.code else ():
         if task not in confirmed and task in parent.heads and parent.heads[task].changed_version:
-            confirmed[task] = sum(_list_subject_counts(plan, task, plan.members).values())
+            confirmed[task] = sum(list_subject_counts(plan, task, plan.members).values())
         count = min(round(float(terms["subject_count"])), MAXIMUM_LABEL_COUNT * len(plan.members))
         confirmed[task] = max(confirmed.get(task, 0), count)
     return confirmed
@@ -263,7 +258,7 @@ def _compute_step_fraction(
         for site_id, member in plan.members.items()
         if site_id not in delivered_counts
     )
-    registered_count = sum(_list_subject_counts(plan, task, plan.members).values())
+    registered_count = sum(list_subject_counts(plan, task, plan.members).values())
     return delivered_count / max(capped_count, min(registered_count, confirmed_count))
 
 

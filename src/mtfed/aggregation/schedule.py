@@ -5,12 +5,14 @@ only validate, until the data gives a reason for another cycle.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from mtfed.aggregation.counts import list_subject_counts
 from mtfed.aggregation.divergence import has_diverged, is_restart_pending
+from mtfed.aggregation.returns import TaskReturn, advance_attempts
 from mtfed.aggregation.weights import estimate_event_counts
 from mtfed.codec import UNCHANGED_STEP_HASH
 from mtfed.protocol.definition import Definition
@@ -50,10 +52,6 @@ _HASHED_GAIN_RANGE = (0.6, 1.8)
 """See journal/additive-code.md."""
 _GROWTH_FACTOR = 1.2
 """A cycle starts when a task delivers this multiple of the count that it had at the last start."""
-_RETURN_FACTOR = 2
-"""A cycle starts when a task delivers this multiple of the mean count that the last cycle trained on."""
-_HEAD_RETURN_FACTOR = 1.25
-"""Or this multiple of the count that its head was fitted to. Random absences of a tenth stay below it."""
 _MAXIMUM_HEAD_LAG = 0.1
 """A head that ends a cycle with a longer lag, relative to the peak rate, is outdated."""
 _SHIFT_ROUND_COUNT = 3
@@ -82,12 +80,13 @@ def plan_cycle(
     peak_rate = (cycle.peak_rate if cycle else not definition.is_pretrained) * _compute_annealing(
         age, event_count
     )
+    returns = {task: TaskReturn(base, task, site_counts) for task in base.heads if cycle}
     reason: CycleReason | None
     if cycle is None or cycle.head_lags is UNSET:
         # The heads of an earlier release can be biased, or belong to an earlier encoder.
         reason, peak_rate = CycleReason.START, max(peak_rate, FINE_TUNING_PEAK_RATE)
     elif reason := _find_restart_reason(
-        cycle, base, label_counts, site_counts, retraining_count, can_train_encoder
+        cycle, base, label_counts, site_counts, returns, retraining_count, can_train_encoder
     ):
         is_fine_tuning = (
             definition.is_pretrained and cycle.reason is CycleReason.START and not cycle.has_ended
@@ -102,6 +101,8 @@ def plan_cycle(
             has_ended=cycle.has_ended or _compute_annealing(age + 1, event_count) < FINAL_ANNEALING,
             capped_counts=capped_counts if cycle.capped_counts is UNSET else cycle.capped_counts,
         )
+    keeps_failures = reason in (CycleReason.RETURN, CycleReason.NEW_TASK)
+    attempts = {task: item.create_attempt(keeps_failures=keeps_failures) for task, item in returns.items()}
     if has_diverged(definition, base, reason) or is_restart_pending(definition, base):
         reason, peak_rate = CycleReason.DIVERGENCE, 1.0
     is_encoder_retry = (
@@ -110,9 +111,6 @@ def plan_cycle(
         and cycle.is_encoder_incomplete
         and can_train_encoder
     )
-    returned_counts, attempted_counts = (
-        _count_returned_labels(cycle) if cycle and reason is CycleReason.RETURN else (UNSET, UNSET)
-    )
     return Cycle(
         base_version=base.version,
         peak_rate=peak_rate,
@@ -120,22 +118,10 @@ def plan_cycle(
         reason=reason,
         retraining_count=retraining_count,
         head_lags={},
-        returned_counts=returned_counts,
-        attempted_counts=attempted_counts,
+        return_attempts={task: attempt for task, attempt in attempts.items() if attempt} or UNSET,
         capped_counts=capped_counts,
         is_encoder_retry=is_encoder_retry or UNSET,
     )
-
-
-def _count_returned_labels(previous: Cycle) -> tuple[dict[str, int], dict[str, int]]:
-    """Return `returned_counts` and `attempted_counts` for a `return` cycle after `previous`."""
-    delivered, trained = previous.delivered_counts or {}, previous.trained_counts or {}
-    missed_counts = {
-        task: max(count, delivered.get(task, 0))
-        for task, count in (previous.returned_counts or {}).items()
-        if count > _HEAD_RETURN_FACTOR * trained.get(task, 0)
-    }
-    return delivered | missed_counts, missed_counts
 
 
 def _sum_capped_counts(
@@ -195,15 +181,19 @@ def _find_restart_reason(
     base: Manifest,
     label_counts: Mapping[str, int],
     site_counts: Mapping[str, Mapping[str, int]],
+    returns: Mapping[str, TaskReturn],
     retraining_count: int,
     can_train_encoder: bool,
 ) -> CycleReason | None:
     if retraining_count != (cycle.retraining_count or 0):
         return CycleReason.REQUEST
-    if not label_counts.keys() <= cycle.label_counts.keys():
+    deferred_tasks = {task for task, item in returns.items() if item.is_deferred}
+    if label_counts.keys() - cycle.label_counts.keys() - deferred_tasks:
         return CycleReason.NEW_TASK
     delivered = {
-        task: count for task, count in (cycle.delivered_counts or {}).items() if task in label_counts
+        task: count
+        for task, count in (cycle.delivered_counts or {}).items()
+        if task in label_counts and task in cycle.label_counts
     }
     if any(
         count > _GROWTH_FACTOR * cycle.label_counts[task]
@@ -213,10 +203,7 @@ def _find_restart_reason(
         return CycleReason.GROWTH
     if cycle.is_encoder_incomplete and can_train_encoder and not cycle.is_encoder_retry:
         return CycleReason.RETURN
-    if cycle.has_ended and any(
-        base.heads[task].is_outdated or _have_sites_returned(cycle, task, count)
-        for task, count in delivered.items()
-    ):
+    if any(returns[task].is_due for task in delivered):
         return CycleReason.RETURN
     return CycleReason.SHIFT if (cycle.shifted_round_count or 0) >= _SHIFT_ROUND_COUNT else None
 
@@ -231,38 +218,32 @@ def _has_grown_below_cap(
     return sum(min(count, initial.cap) for count in counts) > _GROWTH_FACTOR * initial.total
 
 
-def _have_sites_returned(cycle: Cycle, task: str, delivered_count: int) -> bool:
-    """Return whether the encoder or the head was trained on far fewer labels than `delivered_count`."""
-    trained_count = (cycle.trained_counts or {}).get(task, 0)
-    # A site that validates around a `return` cycle but misses its training must not start one after another.
-    attempted_count = (cycle.attempted_counts or {}).get(task, (cycle.returned_counts or {}).get(task, 0))
-    count = delivered_count - max(attempted_count - trained_count, 0)
-    fitted_count = (cycle.fitted_counts or {}).get(task, count)
-    return delivered_count > _RETURN_FACTOR * trained_count or count > _HEAD_RETURN_FACTOR * fitted_count
-
-
 def advance_cycle(
     plan: RoundPlan,
     validations: dict[str, TaskValidation],
-    delivered_counts: dict[str, int],
+    task_sites: Mapping[str, Collection[str]],
+    member_counts: Mapping[str, Mapping[str, int]],
     step_fractions: Mapping[str, float],
     *,
     is_encoder_withheld: bool,
 ) -> Cycle:
-    """Record a round in its cycle. Its counts and step fractions have the tasks that met their quorum."""
+    """Record a round in its cycle. `member_counts` and `step_fractions` have the tasks with a quorum."""
     assert plan.learning_state.cycle is not None
-    cycle = replace(plan.learning_state.cycle, delivered_counts=delivered_counts)
+    cycle = replace(
+        plan.learning_state.cycle,
+        delivered_counts={
+            task: sum(list_subject_counts(plan, task, task_sites[task]).values()) for task in member_counts
+        },
+        return_attempts=advance_attempts(plan.learning_state.cycle, task_sites) or UNSET,
+    )
     if cycle.has_ended:
-        if cycle.returned_counts and cycle.validations is UNSET:
-            counts = {
-                task: min(count, delivered_counts.get(task, 0))
-                for task, count in cycle.returned_counts.items()
-            }
-            cycle = replace(cycle, attempted_counts=counts | (cycle.attempted_counts or {}))
         shifted_count = max((state.shifted_count for state in validations.values()), default=0)
         return replace(cycle, validations=validations, shifted_round_count=shifted_count)
     if is_encoder_withheld:
         cycle = replace(cycle, withheld_rate_sum=(cycle.withheld_rate_sum or 0) + plan.rate)
+    delivered_counts = {
+        task: sum(counts[site_id] for site_id in task_sites[task]) for task, counts in member_counts.items()
+    }
     rate_sum, previous = (cycle.rate_sum or 0) + plan.rate, cycle.trained_counts or {}
     trained_counts = {
         task: previous.get(task, 0)

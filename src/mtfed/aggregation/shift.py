@@ -5,7 +5,7 @@ cycle's last model, and later only the change of their loss. See journal/validat
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -30,20 +30,21 @@ def select_validation_scope(plan: RoundPlan, task: str) -> ValidationScope:
 def advance_validations(
     plan: RoundPlan,
     sums: Mapping[str, Terms],
-    subject_counts: Mapping[str, Mapping[str, int]],
-    delivered_fractions: Mapping[str, float],
+    task_sites: Mapping[str, Iterable[str]],
+    member_counts: Mapping[str, Mapping[str, int]],
 ) -> dict[str, TaskValidation]:
     """Return the state of each task that has a report on the base version's model.
 
-    `subject_counts` has, for each task, the registered count of each site that delivered an update.
+    For each task, `task_sites` has the sites that delivered it, and `member_counts` each member's subjects.
     """
     states = dict(_get_validations(plan))
     for task, terms in sums.items():
         scope, settings = select_validation_scope(plan, task), plan.settings.tasks[task]
-        delivered_fraction = delivered_fractions[task]
+        subject_counts = {site_id: member_counts[task][site_id] for site_id in task_sites[task]}
+        delivered_fraction = sum(subject_counts.values()) / sum(member_counts[task].values())
         if scope == "report":
-            coverage = delivered_fraction * _compute_reporting_fraction(terms, subject_counts[task])
-            share_count = sum(plan.members[site_id].noise_scope == "all" for site_id in subject_counts[task])
+            coverage = delivered_fraction * _compute_reporting_fraction(terms, subject_counts)
+            share_count = sum(plan.members[site_id].noise_scope == "all" for site_id in subject_counts)
             if summary := summarize_validation(
                 settings,
                 terms,

@@ -151,6 +151,28 @@ class CappedCount(Struct, frozen=True, kw_only=True):
     total: PositiveCount
 
 
+class ReturnAttempt(Struct, frozen=True, kw_only=True):
+    """Consecutive cycles that were to train a task on labels which validation rounds had delivered."""
+
+    first_version: Count
+    """The base version of the first of those cycles."""
+    deadline_seconds: NonNegative
+    """That of the rounds when the last one started."""
+    site_ids: tuple[Name, ...]
+    """The sites that delivered the task just before any of them."""
+    untrained_sites: tuple[Name, ...]
+    """Those of `site_ids` that have delivered it in no training round since."""
+    offline_sites: tuple[Name, ...] = ()
+    """Those of `untrained_sites` that also missed the first cycle's first validation round."""
+    retry_count: Count = 0
+    """The number of those cycles that needed no site beyond the ones of the earlier cycles."""
+
+    @property
+    def unable_sites(self) -> set[str]:
+        """The sites that seem to deliver in validation rounds only."""
+        return set(self.untrained_sites).difference(self.offline_sites)
+
+
 class Cycle(Struct, frozen=True, kw_only=True):
     """One rise and decay of the learning rate, and the validation rounds that follow it.
 
@@ -174,7 +196,7 @@ class Cycle(Struct, frozen=True, kw_only=True):
     delivered_counts: dict[Name, Count] | UnsetType = UNSET
     """The label counts of the last round's updates, for each task that met its quorum."""
     trained_counts: dict[Name, NonNegative] | UnsetType = UNSET
-    """The mean of those counts over the cycle's rounds, weighted by their rates."""
+    """The mean of those counts over the cycle's rounds, under `count_limits` and weighted by the rates."""
     fitted_counts: dict[Name, NonNegative] | UnsetType = UNSET
     """Their mean weighted by each round's share in the head, which is largest for the last rounds."""
     rate_sum: NonNegative | UnsetType = UNSET
@@ -187,11 +209,8 @@ class Cycle(Struct, frozen=True, kw_only=True):
     """The part of `rate_sum` from the masked rounds that released no delta of the encoder."""
     is_encoder_retry: bool | UnsetType = UNSET
     """Whether the cycle makes up for an incomplete one. If it is incomplete too, no other follows it."""
-    returned_counts: dict[Name, Count] | UnsetType = UNSET
-    """In a `return` cycle: the `delivered_counts` before it."""
-    attempted_counts: dict[Name, Count] | UnsetType = UNSET
-    """Those of them that start no further cycle: the ones delivered just after its end, or all of them if the
-    previous cycle has missed them too."""
+    return_attempts: dict[Name, ReturnAttempt] | UnsetType = UNSET
+    """For each task whose sites had labels that the model lacked when the cycle started."""
     capped_counts: dict[Name, CappedCount] | UnsetType = UNSET
     """For each task that had a site above the cap in the cycle's first round."""
 
@@ -211,6 +230,8 @@ class LearningState(Struct, frozen=True, kw_only=True):
     cycle: Cycle | None = None
     confirmed_counts: dict[Name, Count] | UnsetType = UNSET
     """For each task, the most subjects that a training round's sum has had."""
+    count_limits: dict[Name, dict[Name, PositiveCount]] | UnsetType = UNSET
+    """By task and site: the subjects that the site's last sum had room for, if it registered more."""
     squared_errors: dict[Name, Positive] = {}
     """The mean squared difference of each task's training head and its targets."""
     affinity: dict[Name, dict[Name, Finite]] = {}

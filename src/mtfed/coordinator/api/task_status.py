@@ -3,8 +3,9 @@
 from collections.abc import Mapping, Sequence
 
 from mtfed.aggregation.planning import MINIMUM_HEAD_QUORUM
+from mtfed.aggregation.returns import TaskReturn
 from mtfed.coordinator.api.site_status import describe_declines
-from mtfed.protocol.admin_api import MissingSite, SiteStatus, TaskStatus
+from mtfed.protocol.admin_api import MissingSite, SiteStatus, TaskStatus, format_names
 from mtfed.protocol.manifest import HeadRecord, Manifest
 from mtfed.protocol.settings import Settings
 from mtfed.protocol.site_api import ExclusionReason
@@ -65,6 +66,9 @@ def describe_task(
             "Without the site that has the most, its sites have too few subjects in one class. To train it, "
             "add a site that has such subjects, or have the sites lower `minimum_subject_count`."
         )
+    elif task in manifest.heads and manifest.learning_state.cycle:
+        site_counts = {site.site_id: site.label_counts for site in members}
+        advice = _describe_deferral(TaskReturn(manifest, task, site_counts))
     return TaskStatus(
         state=head.state,
         changed_version=head.changed_version,
@@ -73,6 +77,17 @@ def describe_task(
         quorum=quorum,
         missing_sites=tuple(missing_sites),
         advice=advice,
+    )
+
+
+def _describe_deferral(task_return: TaskReturn) -> str | None:
+    if not task_return.is_deferred:
+        return None
+    names = format_names(task_return.list_unable_sites())
+    return (
+        f"Its head lacks the labels of sites that validate but miss training rounds{names and f': {names}'}. "
+        "Raise `round_seconds`, or repair those sites and run `mtfed admin retrain`. Otherwise the next "
+        f"attempt follows version {task_return.retry_version}."
     )
 
 
