@@ -7,7 +7,7 @@ from mtfed.data.dataset import load_site_dataset
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
-from tests.data.samples import NOW, TASKS, create_labels, load_features, write_meds
+from tests.data.samples import NOW, TASKS, create_labels, load_features, subtract_hours, write_meds
 
 SUBJECTS = range(200)
 STAYS = np.random.default_rng(0).lognormal(1, 1, len(SUBJECTS))
@@ -33,6 +33,8 @@ OUTCOMES = {
     "flag": (dict(enumerate(IS_POSITIVE.astype(float))), DEATH),
     "days_until_death": ({s: 1.0 + s % 9 for s in np.flatnonzero(IS_POSITIVE)}, DEATH),
     "threshold": (dict(enumerate(STAYS)), DEATH),
+    "rounded_days": (dict(enumerate(STAYS.round())), DEATH),
+    "entry_errors": (dict(enumerate(STAYS)) | {STAYS.argmin(): 30.0, STAYS.argmax(): 1.0}, DEATH),
     "hours": (dict(enumerate(24 * STAYS)), STAY),
 }
 PREDICTORS = {
@@ -61,3 +63,29 @@ def test_an_outcome_without_a_time_is_refused(tmp_path, values, labels):
 def test_a_strong_static_predictor_is_a_feature(tmp_path, values, labels):
     features = write_static_code(tmp_path, values, labels)
     assert load_features(tmp_path, features)[:, 0].any(axis=1).sum() == len(values)
+
+
+@pytest.mark.parametrize("decimal_count", [0, 1])
+def test_a_gestational_age_that_predicts_nearly_all_labels_is_a_feature(tmp_path, decimal_count):
+    generator = np.random.default_rng(0)
+    weeks = generator.uniform(24, 42, 2000)
+    is_long_stay = weeks + generator.logistic(0, 0.8, len(weeks)) < 33
+    events = [(s, None, "WEEKS", value) for s, value in enumerate(weeks.round(decimal_count))]
+    labels = create_labels([(s, NOW, bool(label)) for s, label in enumerate(is_long_stay)])
+    write_meds(tmp_path, events, {"death": labels})
+    site = load_site_dataset(tmp_path, features=[FeatureSpec(code="WEEKS", mean=33, std=5)], tasks=TASKS)
+    assert site.training.features[:].any(axis=2).all() and "predicts the labels" in site.warnings[0]
+
+
+@pytest.mark.parametrize("age_hours", [5, 500_005])
+def test_an_event_at_the_birth_is_static_unless_the_subject_is_an_infant(tmp_path, age_hours):
+    birth_time = subtract_hours(age_hours)
+    events = [(s, birth_time, "MEDS_BIRTH", None) for s in SUBJECTS]
+    events += [(s, birth_time, "PRETERM", None) for s in SUBJECTS if IS_POSITIVE[s]]
+    write_meds(tmp_path, events, DEATH)
+    features = [FeatureSpec(code="PRETERM"), FeatureSpec(code="MEDS_BIRTH")]
+    try:
+        is_used = (load_features(tmp_path, features)[:, 0].any(axis=1) == IS_POSITIVE).all()
+    except DataMismatchError:
+        is_used = False
+    assert is_used == (age_hours == 5)
