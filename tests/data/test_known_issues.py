@@ -5,7 +5,6 @@ from datetime import datetime
 import numpy as np
 import pytest
 
-from mtfed.data.derivation import derive_features
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions
 from mtfed.data.meds import MedsReader
@@ -78,22 +77,6 @@ def import_rows(directory, rows):
     )
     import_csv([path], directory / "meds", options=ImportOptions(is_append=True))
     return directory / "meds"
-
-
-@mark_known_issue("a diagnosis of only digits equals a measurement in text_value")
-def test_a_derived_schema_has_an_imported_diagnosis_of_only_digits(tmp_path):
-    directory = import_rows(tmp_path, [f"{s},2024-06-01 06:10,DIAGNOSIS,,4280" for s in SUBJECTS])
-    assert "DIAGNOSIS//4280" in [spec.code for spec in derive_features(directory)]
-
-
-@mark_known_issue("an appended number beside a word equals that of the other tool")
-def test_a_word_that_is_appended_to_another_tools_directory_is_no_quantity(tmp_path):
-    write_meds(tmp_path / "meds", [(1, NOW, "Y", None)])
-    directory = import_rows(tmp_path, ["1,2024-06-01 06:10,X,positive,"])
-    assert (
-        load_features(directory, [FeatureSpec(code="X", mean=40, std=18), FeatureSpec(code="Y")])[0, 0, 0]
-        == 0
-    )
 
 
 @mark_known_issue("in UTC, 23:00 without daylight saving time equals a date with it")

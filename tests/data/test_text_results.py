@@ -337,3 +337,62 @@ def test_an_imported_diagnosis_of_only_digits_gives_the_code_of_the_schema(tmp_p
     features = [FeatureSpec(code=f"DIAGNOSIS//{text}"), FeatureSpec(code="NA", mean=135, std=5)]
     channels = load_features(tmp_path / "meds", features)[0]
     assert channels[0, LOG_COUNT] > 0 and channels[1, 0] == 1
+
+
+def append_rows(directory, rows):
+    (path := directory / "events.csv").write_text(
+        "\n".join(["subject_id,time,code,numeric_value,text_value", *rows, ""]), encoding="utf-8"
+    )
+    import_csv([path], directory / "meds", options=ImportOptions(is_append=True))
+    return directory / "meds"
+
+
+@pytest.mark.parametrize(
+    ("code", "cells"),
+    [("DIAGNOSIS", ",4280"), ("ICD9_CODE", ",428.0"), ("diag_1", "038.9,"), ("手术编码", ",96.04")],
+)
+def test_a_derived_schema_has_an_imported_diagnosis_of_only_digits(tmp_path, code, cells):
+    rows = [f"{s},2024-06-01 06:10,{code},{cells if s % 2 else ',4019'}" for s in range(48)]
+    directory = append_rows(tmp_path, rows)
+    spec = FeatureSpec(code=f"{code}//{cells.strip(',')}")
+    assert {(item.code, item.mean) for item in derive_features(directory)} == {
+        (name, None) for name in (code, spec.code, f"{code}//4019")
+    }
+    write_parquet(directory / "labels/death/0.parquet", create_labels([(0, NOW, False), (1, NOW, True)]))
+    assert load_features(directory, [spec, FeatureSpec(code=code)])[:, 0].any(axis=1).tolist() == [
+        False,
+        True,
+    ]
+
+
+@pytest.mark.parametrize(
+    "code", ["SODIUM", "DAYS_SINCE_DIAGNOSIS", "ICD_IMPEDANCE", "PROCEDURE", "CPT//99213", "ICD9//96.04"]
+)
+def test_a_derived_schema_has_a_measurement_in_the_form_of_a_diagnosis(tmp_path, code):
+    directory = append_rows(tmp_path, [f"{s},2024-06-01 06:10,{code},,140" for s in range(48)])
+    assert [(spec.code, spec.mean) for spec in derive_features(directory)] == [(code, 140)]
+
+
+def test_a_stored_schema_keeps_a_diagnosis_as_a_measurement(tmp_path):
+    directory = import_results(tmp_path, ["428.0"], "X,DIAGNOSIS")
+    assert load_features(directory, [FeatureSpec(code="DIAGNOSIS", mean=328, std=100)])[0, 0, 0] == 1
+
+
+@pytest.mark.parametrize(("mean", "std", "expected"), [(40, 18, 0), (0.5, 0.5, 1)])
+def test_a_word_that_is_appended_to_another_tools_directory_is_no_quantity(tmp_path, mean, std, expected):
+    write_meds(
+        tmp_path / "meds", create_events([(1, NOW, "Y", 0)]).with_columns(text_value=pl.lit("negative"))
+    )
+    append_rows(tmp_path, ["1,2024-06-01 06:10,X,positive,"])
+    directory = append_rows(tmp_path, ["2,2024-06-01 06:10,X,37,", "2,2024-06-01 06:10,Z,no,"])
+    features = [FeatureSpec(code="X", mean=mean, std=std), FeatureSpec(code="Y", mean=20, std=20)]
+    assert load_features(directory, features)[0, :, 0].tolist() == [expected, -1]
+
+
+@pytest.mark.parametrize(("mapping", "code"), [("X,problem", "PROBLEM//428.0"), ("X,DX\nX//428.0,HF", "HF")])
+def test_a_diagnosis_of_only_digits_follows_spellings_and_the_mapping(tmp_path, mapping, code):
+    directory = append_rows(tmp_path, ["1,2024-06-01 06:10,X,,428.0", "1,2024-06-01 06:10,Y,,"])
+    (directory / "metadata/code_mapping.csv").write_text(f"local_code,code\n{mapping}\n")
+    write_parquet(directory / "labels/death/0.parquet", create_labels([(1, NOW, True)]))
+    features = [FeatureSpec(code=name) for name in (code, "PROBLEM", "DX", "Y")]
+    assert load_features(directory, features)[0, 0].any()

@@ -21,6 +21,7 @@ IDENTIFIERS_FILE = "metadata/subject_identifiers.parquet"
 MAPPING_FILE = "metadata/code_mapping.csv"
 """Not part of MEDS: the hospital's mapping of its local codes and units to the schema."""
 IMPORT_FILE = "metadata/import.json"
+WORD_CODES_FILE = "metadata/word_codes.json"
 LABEL_COLUMNS_FILE = "metadata/label_columns.json"
 EXPORTS_FILE = "metadata/exports.json"
 """None of these is part of MEDS: see `mtfed.data.import_records`."""
@@ -155,7 +156,10 @@ def select_labelled_tasks(
 def compute_fingerprint(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> str:
     """Hash the name, size and modification time of each file that features or labels depend on."""
     paths = list_event_files(directory) + list_all_label_files(directory, policy)
-    other_paths = [directory / name for name in (SPLITS_FILE, MAPPING_FILE, IMPORT_FILE, LABEL_COLUMNS_FILE)]
+    other_paths = [
+        directory / name
+        for name in (SPLITS_FILE, MAPPING_FILE, IMPORT_FILE, LABEL_COLUMNS_FILE, WORD_CODES_FILE)
+    ]
     other_paths += [path / LABEL_UNIT_FILE for path in list_task_directories(directory, policy)]
     entries = [(os.fsencode(name), 0, 0) for name in list_excluded_tasks(directory, policy)]
     for path in paths + list(filter(Path.exists, other_paths)):

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from mtfed.data.directory import METADATA_FILE
+from mtfed.data.directory import METADATA_FILE, WORD_CODES_FILE
 from mtfed.protocol.base import Struct, T
 from mtfed.protocol.errors import DataError
 
@@ -33,6 +33,14 @@ class LabelColumnRecord(Struct, frozen=True, kw_only=True):
     """By task, the names of the CSV columns that held its labels."""
 
 
+class WordCodeRecord(Struct, frozen=True, kw_only=True):
+    """The content of `WORD_CODES_FILE`, which only another tool's directory has."""
+
+    format_version: Literal[1] = 1
+    codes: list[str]
+    """The codes that had no quantity when an append stored 1 or 0 for their words, such as `positive`."""
+
+
 class ExportAge(Struct, frozen=True, kw_only=True):
     modification_time_ns: int
     latest_time_us: int
@@ -58,6 +66,11 @@ def read_record(path: Path, record_type: type[T]) -> T | None:
         return None
     except msgspec.DecodeError as error:
         raise DataError(f"cannot read {path}: {error}") from error
+
+
+def read_word_codes(directory: Path) -> list[str]:
+    record = read_record(directory / WORD_CODES_FILE, WordCodeRecord)
+    return record.codes if record else []
 
 
 class _DatasetMetadata(msgspec.Struct):

@@ -23,7 +23,7 @@ from mtfed.data.dates import (
     survey_times,
 )
 from mtfed.data.findings import format_codes
-from mtfed.data.import_records import has_own_origin
+from mtfed.data.import_records import has_own_origin, read_word_codes
 from mtfed.data.label_codes import count_label_repeats, list_label_candidates
 from mtfed.data.local_times import (
     OFFSET_COLUMN,
@@ -51,7 +51,7 @@ from mtfed.data.result_words import (
 )
 from mtfed.data.spark_appends import has_naive_appends, list_clock_warnings
 from mtfed.data.stray_dates import SERIES_KEY, StrayDateSurvey
-from mtfed.data.text_results import derive_text_events, separate_bounds
+from mtfed.data.text_results import derive_text_events, remove_terminology_numbers, separate_bounds
 from mtfed.protocol.errors import DataError
 
 TIME_TYPE = pl.Datetime("us")
@@ -140,16 +140,19 @@ class MedsReader:
         label_codes = [*self.label_codes, *self._list_untested_label_codes(rules, matcher)]
         if matcher:
             self._record_label_warnings(rules, matcher)
-        is_imported = has_own_origin(self.directory)
+        # Another tool's 0 beside "negative" is that tool's statement.
+        word_codes = self._survey.codes if has_own_origin(self.directory) else read_word_codes(self.directory)
         for events in self._iterate_stored_events(has_values=True):
             events = events.remove(code.is_in(label_codes)).with_columns(time=time)
             if events["text_value"].count() and not self.policy.isolates_subjects:
-                if is_imported:  # Another tool's 0 beside "negative" is that tool's statement.
-                    events = remove_word_quantities(events, mapping, matcher, lambda: self._words)
+                if word_codes:
+                    events = remove_word_quantities(events, word_codes, mapping, matcher, lambda: self._words)
                 if matcher:
                     events = restore_flag_numbers(events, mapping, matcher, lambda: self._words)
-            if matcher and is_imported and self.policy.isolates_subjects:
-                events = remove_none_numbers(events, mapping, matcher)
+                else:  # A stored schema may have such a code as a measurement.
+                    events = remove_terminology_numbers(events, mapping)
+            if matcher and word_codes and self.policy.isolates_subjects:
+                events = remove_none_numbers(events, word_codes, mapping, matcher)
             if matcher and events["text_value"].count():
                 events = apply_schema_to_words(
                     events, mapping, matcher, isolates_subjects=self.policy.isolates_subjects

@@ -156,11 +156,15 @@ def is_read_as_number(
 
 def remove_word_quantities(
     events: pl.DataFrame,
+    word_codes: list[str],
     mapping: CodeMapping,
     matcher: CodeMatcher | None,
     get_words: Callable[[], ResultWords],
 ) -> pl.DataFrame:
-    """Remove the 1 or 0 that an import gave to a word because that import had no measurement of its code."""
+    """Remove the 1 or 0 that an import gave to a word because that import had no measurement of its code.
+
+    Only the words of `word_codes` may have their numbers from an import.
+    """
 
     def is_measurement(code: str) -> bool:
         rule, spec = _find_spec(code, mapping, matcher)
@@ -171,6 +175,7 @@ def remove_word_quantities(
     value = pl.col("numeric_value")
     word = _normalize_word(pl.col("text_value"))
     has_word_number = word.replace_strict(_RESULT_WORDS, default=None, return_dtype=pl.Float32) == value
+    has_word_number &= pl.col("code").is_in(word_codes)
     codes = list(filter(is_measurement, events.filter(has_word_number)["code"].unique()))
     is_category = has_word_number & pl.col("code").is_in(codes)
     return events.with_columns(numeric_value=pl.when(is_category).then(None).otherwise(value))
@@ -199,9 +204,12 @@ def restore_flag_numbers(
     return events.with_columns(numeric_value=pl.coalesce(value, number))
 
 
-def remove_none_numbers(events: pl.DataFrame, mapping: CodeMapping, matcher: CodeMatcher) -> pl.DataFrame:
+def remove_none_numbers(
+    events: pl.DataFrame, word_codes: list[str], mapping: CodeMapping, matcher: CodeMatcher
+) -> pl.DataFrame:
     """Make `None` a missing value, also where an import made it 0 because of other subjects' results."""
     is_zero = ((pl.col("text_value") == "None") & (pl.col("numeric_value") == 0)).fill_null(False)
+    is_zero &= pl.col("code").is_in(word_codes)
     for code in sorted(events.filter(is_zero)["code"].unique()):
         if (spec := _find_spec(code, mapping, matcher)[1]) and spec.mean is None:
             raise DataMismatchError(

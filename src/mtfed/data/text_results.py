@@ -1,5 +1,8 @@
 """Turning the results that MEDS stores only as `text_value` into events with codes of their own."""
 
+import re
+from collections.abc import Iterable
+
 import polars as pl
 
 from mtfed.data.codes import CodeMatcher, apply_mapping
@@ -7,6 +10,7 @@ from mtfed.data.csv_input.numbers import PAIR_PATTERN
 from mtfed.data.mapping import CodeMapping
 from mtfed.data.result_words import is_result_word
 from mtfed.data.scaling import SENTINELS
+from mtfed.data.vocabulary import normalize_code, normalize_spelling
 
 SECOND_VALUE_SUFFIX = "//SECOND_VALUE"
 _MAXIMUM_CATEGORY_LENGTH = 128
@@ -15,11 +19,40 @@ _MEASUREMENT = r"^(?:[<>≤≥]=?\s*)?1\s*:\s*\d+$|^[<>≤≥]=?\s*\d+"
 """A titer or a colony count, whose digits are the result."""
 _TERMINOLOGY_CODE = r"^(?:[[:alnum:]]{4,7}|[[:alpha:]]\d[[:alnum:]]\.[[:alnum:]]{4}|\d{4,5}-\d)$"
 """A whole text that is a code of ICD, CPT or LOINC, such as I5023, H40.1131 or 2160-0."""
-NUMERIC_CODE_PATTERN = r"^\d{3}(?:\.?\d{1,2})?$"
-"""A diagnosis of ICD-9 or a CPT code, which the import also reads as a number."""
+NUMERIC_CODE_PATTERN = r"^(?:\d{3,5}|\d{2,3}\.\d{1,2})$"
+"""A code of ICD-9 or CPT, which the import also reads as a number."""
+_TERMINOLOGY_WORD = (
+    r"diagnos[ie]s|diag|dx|icd|cpt|hcpcs|drg|proc(?:edure)?[\W_]?code|诊断|(?:手术|疾病)[编代]码"
+)
+_QUALIFIER = (
+    r"[\W_]|(?<![\d.])\d\d?(?!\d)|code|cd|cm|proc(?:edure)?|primary|principal|secondary|main|other|final"
+    r"|admi(?:t|tting|ssion)|discharge|hospital|主要|次要|其他|入院|出院|[编代]码"
+)
+_TERMINOLOGY_FIELD = re.compile(rf"(?=.*(?:{_TERMINOLOGY_WORD}))(?:{_TERMINOLOGY_WORD}|{_QUALIFIER}){{1,16}}")
 _BOUND = r"[<>≤≥≦≧\uff1c\uff1e]=?\s*-?\d"
 _BOUND_FACTOR = 1 + 1e-6
 _FINDING = r"^(positive|negative|not detected|detected|non-?reactive|reactive|阳性|阴性)(?:[\s\p{P}]|$)"
+
+
+def list_terminology_fields(codes: Iterable[str], mapping: CodeMapping) -> list[str]:
+    """List the local `codes` whose mapped name, such as `DIAGNOSIS` or `icd9_code`, names no quantity."""
+    return [
+        code
+        for code in codes
+        if _TERMINOLOGY_FIELD.fullmatch(normalize_code(_get_mapped_code(code, mapping)))
+    ]
+
+
+def _get_mapped_code(code: str, mapping: CodeMapping) -> str:
+    return mapping.renamed_codes.get(mapping.get_key(code), code) or ""
+
+
+def remove_terminology_numbers(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
+    """Remove the number of a result such as a `DIAGNOSIS` of 428.0, which then gives its own code."""
+    is_numeric_code = pl.col("text_value").str.contains(NUMERIC_CODE_PATTERN) & pl.col("unit").is_null()
+    codes = list_terminology_fields(events.filter(is_numeric_code)["code"].unique(), mapping)
+    is_category = is_numeric_code & pl.col("code").is_in(codes)
+    return events.with_columns(numeric_value=pl.when(is_category).then(None).otherwise("numeric_value"))
 
 
 def derive_text_events(
@@ -39,10 +72,10 @@ def derive_text_events(
     is_note = result.str.len_chars() > _MAXIMUM_CATEGORY_LENGTH
     category = pl.when(is_note).then(text.str.extract(f"(?i){_FINDING}")).otherwise(result)
     has_number = pl.col("numeric_value").is_not_null()
-    categorical_codes = [
-        code
-        for code in events["code"].unique()
-        if matcher and mapping.renamed_codes.get(mapping.get_key(code), code) in matcher.categorical_codes
+    local_codes = events.drop_nulls("text_value")["code"].unique()
+    spellings = set(map(normalize_spelling, matcher.categorical_codes if matcher else ()))
+    categorical_codes = list_terminology_fields(local_codes, mapping) + [
+        code for code in local_codes if normalize_spelling(_get_mapped_code(code, mapping)) in spellings
     ]
     is_numeric_code = pl.col("code").is_in(categorical_codes) & text.str.contains(NUMERIC_CODE_PATTERN)
     is_category = (~has_number | is_result_word(text) | is_numeric_code) & (category != "")

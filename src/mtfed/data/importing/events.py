@@ -22,7 +22,7 @@ from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import TIME_TYPE
 from mtfed.data.placeholders import SubjectSpans, is_placeholder_birth
 from mtfed.data.result_words import ResultWords, select_word_number
-from mtfed.data.text_results import NUMERIC_CODE_PATTERN
+from mtfed.data.text_results import NUMERIC_CODE_PATTERN, list_terminology_fields
 from mtfed.data.unit_names import is_volume_unit
 from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.errors import DataError
@@ -55,6 +55,8 @@ class EventImporter:
         """Where each code first has a result such as `1.5 L`, which is in liters or flagged as low."""
         self._liter_codes: list[str] = []
         self.codes: set[str] = set()
+        self.word_codes: set[str] = set()
+        """The codes for whose words `write_shards` has stored a number."""
         self.unit_locations: dict[tuple[str, str], str] = {}
         """Where each code first has a number in each unit. An empty unit stands for none."""
 
@@ -86,7 +88,7 @@ class EventImporter:
             self._words.observe_results(batch, "code", pl.col("numeric_value"), pl.lit(""))
         for batch in shards.iterate_batches(["code", "text_value"]):
             self._words.observe_results(batch, "code", pl.lit(None), pl.col("text_value").cast(pl.String))
-        self._resolve_batches(subjects.join(assignments, on="subject_id"))
+        self._resolve_batches(subjects.join(assignments, on="subject_id"), mapping)
         indexes = assignments["shard_index"].unique()
         for completed_count, index in enumerate(indexes, 1):
             rows = self._scan_batches().filter(shard_index=index).collect()
@@ -176,9 +178,11 @@ class EventImporter:
         record_remark(summary, "no time of day, read as the end of that day", dates, "time")
         record_remark(summary, "placeholder date, which stands for an unknown time", placeholders, "time")
 
-    def _resolve_batches(self, assignments: pl.DataFrame) -> None:
+    def _resolve_batches(self, assignments: pl.DataFrame, mapping: CodeMapping) -> None:
         """Rewrite each batch with its final values, sorted by shard so that a shard reads few row groups."""
         is_text = pl.col("numeric_value").is_null() & ~is_missing("value")
+        is_terminology_field = pl.col("name").is_in(list_terminology_fields(self.codes, mapping))
+        may_be_code = (pl.col("value_column") == "text_value") | is_terminology_field
         # The text is kept unless the number says all of it.
         has_text = pl.any_horizontal(
             "is_bound",
@@ -186,7 +190,7 @@ class EventImporter:
             pl.col("value_unit").is_not_null(),
             pl.col("value").str.contains("/"),
             pl.coalesce("number_0", "number_1").is_null(),
-            (pl.col("value_column") == "text_value") & pl.col("value").str.contains(NUMERIC_CODE_PATTERN),
+            may_be_code & pl.col("value").str.contains(NUMERIC_CODE_PATTERN),
             is_text,
         ) & ~is_missing("value")
         numbers = self._words.list_numbers()
@@ -201,6 +205,7 @@ class EventImporter:
         for batch_index, (parser, path) in enumerate(self._batches):
             number = pl.coalesce(parser.select_number(), boolean)
             batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=number)
+            self.word_codes.update(batch.filter(boolean.is_not_null())["name"].unique())
             is_in_liters = _MAY_BE_LITERS & pl.col("name").is_in(self._liter_codes)
             batch = batch.with_columns(unit=pl.when(is_in_liters).then(pl.lit("L")).otherwise("unit"))
             description = "value is not a number, kept only as text_value"

@@ -10,6 +10,7 @@ import polars as pl
 from mtfed.data import directory as layout
 from mtfed.data.assembly import VALIDATION_FRACTION, hash_subjects
 from mtfed.data.identifiers import read_original_identifiers
+from mtfed.data.import_records import WordCodeRecord, has_own_origin, read_word_codes
 from mtfed.data.importing.events import EventImporter
 from mtfed.data.importing.exports import ExportHistory
 from mtfed.data.importing.labels import LabelImporter
@@ -25,6 +26,7 @@ from mtfed.data.meds_writer import write_metadata, write_table
 from mtfed.data.output import check_empty, stage_update
 from mtfed.data.parquet import ParquetReader, translate_errors
 from mtfed.data.spark_appends import has_naive_appends
+from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
 
@@ -82,6 +84,8 @@ def import_csv(
         mapped_count = _write_identifiers(staging, subjects)
         zones.write_record(staging, has_relative_times=options.time_unit is not None)
         history.write_record(staging)
+        if events_directory.exists() and not has_own_origin(output_directory):
+            _write_word_codes(output_directory, staging, event_importer.word_codes)
     with contextlib.suppress(DataError):  # The import is committed, even if other stored files are invalid.
         if list_label_candidates(output_directory, list(codes), layout.list_tasks(output_directory)):
             warnings += [
@@ -148,6 +152,12 @@ def _write_metadata(
                 added = rows.join(stored, on=rows.columns[0], how="anti", maintain_order="left")
             if added.height:
                 write_table(staging_directory / name, pl.concat([stored, added], how="diagonal_relaxed"))
+
+
+def _write_word_codes(directory: Path, staging_directory: Path, codes: set[str]) -> None:
+    if not codes.issubset(stored_codes := read_word_codes(directory)):
+        record = WordCodeRecord(codes=sorted(codes.union(stored_codes)))
+        (staging_directory / layout.WORD_CODES_FILE).write_bytes(format_json(record))
 
 
 def _write_identifiers(staging_directory: Path, subjects: pl.DataFrame) -> int:
