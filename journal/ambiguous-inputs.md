@@ -7,9 +7,8 @@ readings, so no rule is right for both. Where a refusal would hit ordinary valid
 |---|---|---|---|
 | In hourly data, a code has as many events at 00:00 as at 06:00 | Times | Some are dates | A CSV date, or the type DATE |
 | One patient is scored, whose only event of a code is at 00:00 | A date | A time, as other patients may show | `verified` = `times` |
-| A CSV file has `4280` only in `text_value`, and there is no schema yet | A measurement | A diagnosis | The diagnosis in `code` |
-| Another tool's directory has 1 beside `positive` | That tool's value | An appended word | The result in `code` |
-| A later export has only another result of a stored time | A correction | A second result | Exporting both |
+| Code `X1` has the result `4280`, and there is no schema yet | A measurement, such as a birth weight | A diagnosis | A mapping line to `DIAGNOSIS` |
+| `K,50` is stored, and a later export has only `K,5` for that subject and minute | A correction | A second result | Exporting both |
 | A code has only 00:00, beside times of day | Dates | A drug that is due at midnight | `verified` = `times` |
 | All times are UTC, and a code has only 16:00 | A daily event | Dates at +08:00 | `metadata/import.json` |
 | Under a budget, an event in UTC is at 23:00 of the standard offset in summer | A date with daylight saving time | A time of day | Times with their offset, or `verified` = `times` |
@@ -35,6 +34,7 @@ These are refused, with both remedies in the message:
 | A static code selects the positives | An outcome; a perfect predictor | Its times, or `verified` = `times` |
 | Few labels at a fifth of the task's mean | Short stays; another unit | `unit.txt` |
 | 3 subjects share a time 5 years before the rest | A study's start; a placeholder | `verified` = `times` |
+| `WEIGHT,720` is stored, and a file ends in `WEIGHT,72` for that subject and time, without a line break | A correction; the stored row, cut by one byte | A final line break. That the source never writes one does not show that this copy is complete |
 | A file whose only date is `03.04.2024` | 3 April; 4 March | `--date-order`. Remembering an earlier file's order would misread a second source |
 | `no` only in `text_value`, under an older schema | 0; an event, as the model was trained | A mapping line |
 

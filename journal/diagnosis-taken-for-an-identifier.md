@@ -10,5 +10,5 @@ no schema or summary has, because only one subject does. Longer codes, such as S
 **Test.** `test_a_diagnosis_with_four_digits_is_no_identifier`.
 
 **The same loss** hit an ICD-9 code of only digits in a CSV file's `text_value`, which the import stored only as a number. It now keeps the
-text too, and that gives its code if the schema has it. A schema that is derived from such an import still takes `4280` for a measurement,
-because a sodium of `140` in that column has the same form. Test: `test_an_imported_diagnosis_of_only_digits_gives_the_code_of_the_schema`.
+text too, and that gives its code if the schema has it. A derived schema
+needed [another fix](diagnosis-taken-for-a-measurement.md). Test: `test_an_imported_diagnosis_of_only_digits_gives_the_code_of_the_schema`.

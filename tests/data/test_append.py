@@ -656,3 +656,24 @@ def test_a_correction_without_a_final_line_break_may_start_the_stored_number(tmp
         with contextlib.suppress(DataError):
             import_csv([path], directory, options=ImportOptions(is_append=True))
     assert read_values(directory) == [(1, 72)]
+
+
+@pytest.mark.parametrize("edited_line", ["CREA,CREATININE\n", "CREA,CREAT\n", ""])
+@pytest.mark.parametrize("added_line", ["", "NA,SODIUM\n"])
+def test_a_rewritten_mapping_does_not_undo_an_edit(append_rows, directory, tmp_path, edited_line, added_line):
+    path, stored_path = tmp_path / "mapping.csv", directory / "metadata/code_mapping.csv"
+    header = "local_code,code\nK,POTASSIUM\n"
+
+    def append_mapping(lines):
+        path.write_text(header + lines)
+        append_rows("1,,CREA,88", mapping_path=path)
+
+    append_mapping("CREA,CREATININE\n")
+    append_mapping("CREA,LACTATE\n")
+    stored_path.write_text(header + edited_line)
+    with contextlib.suppress(DataError):
+        append_mapping("CREA,LACTATE\n" + added_line)
+    assert stored_path.read_text() == header + edited_line
+    append_mapping(edited_line + added_line)
+    append_mapping("CREA,CR\n" + added_line)
+    assert stored_path.read_text() == path.read_text()

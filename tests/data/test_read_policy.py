@@ -9,6 +9,7 @@ import pytest
 from mtfed.data.dataset import compute_fingerprint, load_site_dataset
 from mtfed.data.features import LOG_COUNT
 from mtfed.data.importing.importer import import_csv
+from mtfed.data.meds import MedsReader
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataMismatchError
@@ -169,3 +170,25 @@ def test_an_imported_none_is_no_occurrence_under_a_budget(tmp_path):
     write_parquet(tmp_path / "meds/labels/death/0.parquet", LABELS)
     with pytest.raises(DataMismatchError, match="export 'no' or 0"):
         load_site(tmp_path / "meds", ReadPolicy(isolates_subjects=True), FeatureSpec(code="X"))
+
+
+def read_mapped_events(directory, code, line, policy):
+    """Read two results of `code` at 00:00, in umol/L and in mg/dL, under the mapping `line`."""
+    events = create_events([(subject, subtract_hours(12), code, 1) for subject in (1, 2)])
+    write_meds(directory, events.with_columns(unit=pl.Series(["umol/L", "mg/dL"])))
+    (directory / "metadata").mkdir()
+    (directory / "metadata/code_mapping.csv").write_text(f"local_code,unit,code,verified\n{line}\n")
+    return MedsReader(directory, policy).read_events()
+
+
+@pytest.mark.parametrize("isolates_subjects", [False, True])
+def test_a_line_with_a_unit_verifies_the_times_of_that_unit(tmp_path, isolates_subjects):
+    events = read_mapped_events(
+        tmp_path, "X", "X,umol/L,X,times", ReadPolicy(isolates_subjects=isolates_subjects)
+    )
+    assert events["time"].dt.hour().to_list() == [0, 23]
+
+
+def test_a_line_with_a_unit_verifies_a_code_that_is_named_like_a_task(tmp_path):
+    policy = ReadPolicy(isolates_subjects=True)
+    assert read_mapped_events(tmp_path, "death", "death,umol/L,death,yes", policy).height

@@ -50,13 +50,16 @@ class ExportAge(Struct, frozen=True, kw_only=True):
 class ExportRecord(Struct, frozen=True, kw_only=True):
     """The content of `EXPORTS_FILE`."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1
+    """2 if `mapping_lines` is set."""
     modification_times_ns: dict[str, int]
     """By the hash of a file's content, its modification time when it was first imported. For a stored
     mapping, that of its latest source."""
     codes: dict[str, ExportAge]
     tasks: dict[str, ExportAge]
     """By name, the maximum of each field over the files that had rows of the code or task."""
+    mapping_lines: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+    """By local code and unit, the rule that `--mapping` last gave. Both are JSON arrays."""
 
 
 def read_record(path: Path, record_type: type[T]) -> T | None:

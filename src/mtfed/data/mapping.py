@@ -3,7 +3,7 @@
 import difflib
 import functools
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, open_table
@@ -70,6 +70,13 @@ class CodeMapping:
             if rule := spellings.get(local_code.strip()):
                 return rule
         return None
+
+    def merge_rules(self, local_code: str) -> MappingRule:
+        """Return the rule of `local_code` without a unit, which is verified if the line of any unit is."""
+        key = self.get_key(local_code)
+        rule = self.find_rule(local_code) or MappingRule(code=self.renamed_codes.get(key, local_code))
+        others = (other for (name, _), rules in self.rules.items() if name == key for other in rules.values())
+        return replace(rule, is_verified=any(other.is_verified for other in others))
 
     def get_key(self, local_code: str) -> str:
         """Return the normalized local code whose rules apply to `local_code`.

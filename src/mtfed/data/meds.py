@@ -33,7 +33,7 @@ from mtfed.data.local_times import (
     read_zone_record,
     select_local_time,
 )
-from mtfed.data.mapping import MappingRule, read_directory_mapping
+from mtfed.data.mapping import CodeMapping, read_directory_mapping
 from mtfed.data.parquet import ParquetReader, read_table, translate_errors
 from mtfed.data.placeholders import Placeholders, SubjectSpans
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
@@ -119,31 +119,32 @@ class MedsReader:
         `matcher` has the schema, if there is one already.
         """
         mapping, code = read_directory_mapping(self.directory), pl.col("code")
-        rules = {name: mapping.find_rule(name) or MappingRule(code=name) for name in self._survey.codes}
         time = pl.col("time")
         offset_subject_ids = self.subject_spans.build_table().filter("has_offsets")["subject_id"].implode()
         is_offset = (is_relative(time) | self._has_relative_times) & pl.col("subject_id").is_in(
             offset_subject_ids
         )
-        for column, names in self._date_codes.items():
-            codes = [name for name in names if not rules[name].has_verified_times]
+        for column, codes in self._date_codes.items():
             # A date that a database wrote as 00:00 UTC ends later at a hospital west of Greenwich.
             delay = (pl.col(column) - pl.col("site_time")).clip(lower_bound=pl.duration())
             delay = delay if column == "local_time" else pl.duration()
             has_only_date = code.is_in(codes)
             if column == "local_time":
-                has_only_date |= self._select_stray_dates(rules)
+                has_only_date |= self._select_stray_dates()
             has_only_date &= is_midnight(pl.col(column))
             if self.policy.isolates_subjects:
                 has_only_date &= ~is_origin(pl.col(column)) & ~is_offset & ~is_birth("code")
             time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
-        label_codes = [*self.label_codes, *self._list_untested_label_codes(rules, matcher)]
+        label_codes = [*self.label_codes, *self._list_untested_label_codes(mapping, matcher)]
         if matcher:
-            self._record_label_warnings(rules, matcher)
+            self._record_label_warnings(mapping, matcher)
         # Another tool's 0 beside "negative" is that tool's statement.
         word_codes = self._survey.codes if has_own_origin(self.directory) else read_word_codes(self.directory)
         for events in self._iterate_stored_events(has_values=True):
-            events = events.remove(code.is_in(label_codes)).with_columns(time=time)
+            events = events.remove(code.is_in(label_codes))
+            events = events.with_columns(
+                pl.when(_has_verified_time(events, mapping)).then("time").otherwise(time)
+            )
             if events["text_value"].count() and not self.policy.isolates_subjects:
                 if word_codes:
                     events = remove_word_quantities(events, word_codes, mapping, matcher, lambda: self._words)
@@ -162,11 +163,9 @@ class MedsReader:
             if events["text_value"].count():
                 yield derive_text_events(events, mapping, matcher).select(EVENT_SCHEMA.names())
 
-    def _select_stray_dates(self, rules: dict[str, MappingRule]) -> pl.Expr:
-        series = self._stray_dates
-        codes = [name for name in series["code"].unique() if not rules[name].has_verified_times]
-        keys = series.filter(pl.col("code").is_in(codes)).select(pl.struct(SERIES_KEY)).to_series()
-        return pl.struct(SERIES_KEY).is_in(keys.implode()) if codes else pl.lit(False)
+    def _select_stray_dates(self) -> pl.Expr:
+        keys = self._stray_dates.select(pl.struct(SERIES_KEY)).to_series()
+        return pl.struct(SERIES_KEY).is_in(keys.implode()) if len(keys) else pl.lit(False)
 
     @functools.cached_property
     def label_codes(self) -> dict[str, str]:
@@ -187,27 +186,27 @@ class MedsReader:
                     repeats[code] = max(repeats.get(code, (0, "")), (count, task))
         return repeats
 
-    def _record_label_warnings(self, rules: dict[str, MappingRule], matcher: CodeMatcher) -> None:
+    def _record_label_warnings(self, mapping: CodeMapping, matcher: CodeMatcher) -> None:
         for code, (count, task) in self._label_repeats.items():
-            if matcher.find_index(rules[code].code or "") is None:
+            rule = mapping.merge_rules(code)
+            if matcher.find_index(rule.code or "") is None:
                 continue
             message = f"code {code!r} repeats the labels of task {task} in {count} subjects"
             if code in self.label_codes:
                 self.warnings.append(f"{message}, so its events are ignored")
-            elif not rules[code].is_verified:
+            elif not rule.is_verified:
                 self.warnings.append(
                     f"{message}. It is used, because so few may agree by chance; if it holds the labels, "
                     f"discard it in {layout.MAPPING_FILE}"
                 )
 
-    def _list_untested_label_codes(
-        self, rules: dict[str, MappingRule], matcher: CodeMatcher | None
-    ) -> list[str]:
+    def _list_untested_label_codes(self, mapping: CodeMapping, matcher: CodeMatcher | None) -> list[str]:
         """List the codes that are named like a task whose labels the policy keeps from deciding."""
         tasks = layout.list_excluded_tasks(self.directory, self.policy)
         tasks += layout.list_tasks(self.directory, self.policy) if self.policy.isolates_subjects else []
-        pairs = list_label_candidates(self.directory, list(rules), tasks)
-        codes = sorted({code for code, _ in pairs if not rules[code].is_verified})
+        pairs = list_label_candidates(self.directory, self._survey.codes, tasks)
+        rules = {code: mapping.merge_rules(code) for code, _ in pairs}
+        codes = sorted(code for code, rule in rules.items() if not rule.is_verified)
         if used := [
             code for code in codes if matcher and matcher.find_index(rules[code].code or "") is not None
         ]:
@@ -463,6 +462,17 @@ class MedsReader:
         if not (times.dtype == pl.Date and file.has_instants):  # Spark has no date with a zone.
             self._zone_check.observe_column(f"column {times.name} of {file.path}", has_zone=has_zone)
         return (times if times.dtype == pl.Datetime("ns") else times.clip(*_TIME_RANGE)).cast(TIME_TYPE)
+
+
+def _has_verified_time(events: pl.DataFrame, mapping: CodeMapping) -> pl.Expr:
+    """Select the `events` whose own line, by local code and unit, verifies their times."""
+    if not mapping.list_verified_codes(has_times=True):
+        return pl.lit(False)
+    keys = events.select("code", "unit").unique()
+    rules = (mapping.find_rule(code, unit) for code, unit in keys.iter_rows())
+    flags = pl.Series("flag", [bool(rule and rule.has_verified_times) for rule in rules], pl.Boolean)
+    joined = events.join(keys.with_columns(flags), keys.columns, nulls_equal=True, maintain_order="left")
+    return pl.lit(joined["flag"])
 
 
 def _list_value_columns(file: ParquetReader) -> list[str]:

@@ -255,11 +255,9 @@ def apply_schema_to_words(
     value, text = pl.col("numeric_value"), pl.col("text_value")
     numbers, quantity_codes = {}, []
     for code in events.filter(is_result_word(text))["code"].unique():
-        rule = mapping.find_rule(code) or MappingRule(code=code)
-        index = matcher.find_index(rule.code or "")
-        if index is None or rule.is_verified or (rule.factor, rule.offset) != (1, 0):
+        rule, spec = _find_spec(code, mapping, matcher)
+        if spec is None or rule.is_verified or (rule.factor, rule.offset) != (1, 0):
             continue
-        spec = matcher.features[index]
         if spec.mean is not None and not (
             0 <= spec.mean <= 1 and (spec.unit or BOOLEAN_UNIT) == BOOLEAN_UNIT
         ):

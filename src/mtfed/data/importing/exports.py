@@ -1,14 +1,18 @@
 """Recognizing an export that is older than one that was imported, whose corrections it would undo."""
 
+import json
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
+from dataclasses import astuple
 from pathlib import Path
 
 import polars as pl
 from blake3 import blake3
+from msgspec.structs import replace
 
 from mtfed.data.directory import EXPORTS_FILE
 from mtfed.data.import_records import ExportAge, ExportRecord, read_record
+from mtfed.data.mapping import MappingLine
 from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import DataError
 
@@ -18,7 +22,8 @@ class ExportHistory:
         self._path = directory / EXPORTS_FILE
         empty = ExportRecord(modification_times_ns={}, codes={}, tasks={})
         self._stored = stored = read_record(self._path, ExportRecord) or empty
-        self._record = ExportRecord(
+        self._record = replace(
+            stored,
             modification_times_ns=dict(stored.modification_times_ns),
             codes=dict(stored.codes),
             tasks=dict(stored.tasks),
@@ -52,6 +57,14 @@ class ExportHistory:
     def add_mapping(self, content: bytes, modification_time_ns: int) -> None:
         self._record.modification_times_ns[blake3(content).hexdigest()] = modification_time_ns
 
+    def add_mapping_lines(self, lines: Iterable[MappingLine]) -> None:
+        if rules := (self._record.mapping_lines or {}) | dict(map(_encode_line, lines)):
+            self._record = replace(self._record, format_version=2, mapping_lines=rules)
+
+    def is_repeated_line(self, line: MappingLine) -> bool:
+        """Decide whether the last `--mapping` with the local code and unit of `line` had the same rule."""
+        return _encode_line(line) in (self._stored.mapping_lines or {}).items()
+
     def find_mapping_time(self, path: Path) -> int:
         """Return when the stored mapping at `path` last changed. Copying a directory is no change."""
         content_hash = blake3(path.read_bytes()).hexdigest()
@@ -70,6 +83,10 @@ class ExportHistory:
     def write_record(self, staging_directory: Path) -> None:
         if self._record != self._stored:
             (staging_directory / EXPORTS_FILE).write_bytes(format_json(self._record))
+
+
+def _encode_line(line: MappingLine) -> tuple[str, str]:
+    return json.dumps([line.local_code, line.key[1]]), json.dumps(astuple(line.rule))
 
 
 def _is_older(age: ExportAge, other: ExportAge) -> bool:

@@ -52,11 +52,14 @@ def stage_mapping(
     ]
     time_ns = path.stat().st_mtime_ns
     stored_time_ns = history.find_mapping_time(stored_path) if stored_lines else 0
-    if (replacing := [line for line in changed if replaced[line.number]]) and time_ns < stored_time_ns:
-        raise DataError(
-            f"{replacing[0].location} maps {replacing[0].local_code!r} differently than {stored_path}, which "
-            "was changed later. Make the two lines equal, or omit --mapping"
-        )
+    for line in changed if stored_lines else ():
+        # A repeated line differs only if the stored one was edited or deleted, whatever the files' times.
+        if history.is_repeated_line(line) or (replaced[line.number] and time_ns < stored_time_ns):
+            raise DataError(
+                f"{line.location} maps {line.local_code!r} differently than {stored_path}, which was "
+                "changed later. Make that line equal in both files, or omit --mapping"
+            )
+    history.add_mapping_lines(lines)
     replaced_numbers = {old.number for old_lines in replaced.values() for old in old_lines}
     kept_lines = [line for line in stored_lines if line.number not in replaced_numbers]
     content = _merge_files([(stored_path, kept_lines), (path, lines)]) if kept_lines else path.read_bytes()

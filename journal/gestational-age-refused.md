@@ -1,0 +1,27 @@
+# A gestational age was refused as an outcome
+
+**Found by** a review of [the check for static outcomes](static-outcomes.md). A gestational age selects the long stays of a neonatal
+unit with a precision and recall above 90%, so the site was refused. Giving it the time of the birth did not help.
+
+**Cause.** The check assumed that no fact from before a stay predicts that well, and that every event at a birth is a static one.
+
+**Fix.** A predictor has its errors next to the threshold, whereas a label that was computed from the value has a step there. A value is
+refused only if 90% of the nearest subjects agree too, and otherwise gives a warning. An event at the birth has a real time if the subject
+has a row within a year of it.
+
+| Refused, of 40 generated sites with 60, 200, 1,000 and 10,000 subjects | Before | After |
+|---|---|---|
+| Gestational age in weeks, odds ratio 2.3 per week | 13, 10, 14, 35 | 7, 1, 0, 0 |
+| Odds ratio 3.5 | 33, 35, 40, 40 | 23, 5, 0, 0 |
+| Odds ratio 7.4 | 38, 39, 40, 40 | 33, 18, 7, 0 |
+| Length of stay, under a label of over 7 days | 40, 40, 40, 40 | The same |
+| In calendar days | 35, 34, 35, 35 | The same |
+| With 8% wrong values | 24, 34, 40, 40 | 22, 32, 38, 40 |
+| A flag, or a numeric discharge status, with 2% wrong values | 35 to 40 | The same |
+
+PhysioNet 2012's own `Length_of_stay` and `In-hospital_death` are still refused. The cost: an outcome that is only closely related to the
+label now gives a warning. A small site whose predictor separates its subjects by chance, or a label that a protocol derives from it, has the
+[same table](ambiguous-inputs.md) as an outcome, and is still refused until the code is verified.
+
+**Test.** `test_a_gestational_age_that_predicts_nearly_all_labels_is_a_feature`,
+`test_an_event_at_the_birth_is_static_unless_the_subject_is_an_infant`.
