@@ -25,10 +25,11 @@ from mtfed.simulation.runner import run_simulation
 from mtfed.simulation.scenario import Scenario
 from mtfed.storage.records import get_plan_key, get_refusal_key
 from tests.admin.commands import accept_epoch, run_command, run_replicas, train_until
-from tests.cluster import pooling_every_task, short_failover
+from tests.cluster import awaiting_third_answer, narrow_first_range, pooling_every_task, short_failover
 from tests.cluster.broken_builds import (
     answering_for_another_set,
     answering_wrongly,
+    answering_wrongly_last,
     sending_garbage,
     sending_invalid_envelopes,
     sending_one_invalid_envelope,
@@ -200,6 +201,38 @@ async def test_a_wrong_answer_refuses_no_round_and_names_its_key_holder(build, s
     (replica,) = (await cluster.admin.get_status()).replicas
     (alert,) = replica.alerts
     assert f"wrong answer, and are avoided: {answering_wrongly.SITE_ID} in round 1" in alert
+
+
+async def start_three_key_holders(start_cluster, cohort, *, site_build, replica_build):
+    options = ClusterOptions(site_modules=[site_build.__name__], replica_modules=[replica_build.__name__])
+    cluster = await start_cluster(options=options, minimum_site_count=3, last_version=1)
+    paths = sorted((cohort / "sites").iterdir())[:5]
+    for path in paths:
+        await cluster.admin.invite_site(path.name)
+    await cluster.add_sites({path.name: path for path in paths[:3]})
+    return cluster
+
+
+async def test_a_wrong_answer_does_not_hide_an_overflow(start_cluster, small_cohort):
+    cluster = await start_three_key_holders(
+        start_cluster, small_cohort, site_build=answering_wrongly, replica_build=narrow_first_range
+    )
+    while not (results := await cluster.admin.get_rounds(1)):
+        await asyncio.sleep(0.2)
+    refusal = decode(await cluster.admin.get_blob(get_refusal_key(results[0])), Refusal)
+    assert "overflowed" in refusal.message
+    (replica,) = (await cluster.admin.get_status()).replicas
+    assert any(f"are avoided: {answering_wrongly.SITE_ID} in round" in alert for alert in replica.alerts)
+    await cluster.wait_for_version(1)
+
+
+async def test_a_wrong_answer_that_the_round_does_not_need_names_its_key_holder(start_cluster, small_cohort):
+    cluster = await start_three_key_holders(
+        start_cluster, small_cohort, site_build=answering_wrongly_last, replica_build=awaiting_third_answer
+    )
+    await cluster.wait_for_version(1)
+    (replica,) = (await cluster.admin.get_status()).replicas
+    assert any(f"are avoided: {answering_wrongly.SITE_ID} in round 1" in alert for alert in replica.alerts)
 
 
 async def test_a_new_leader_avoids_the_key_holder_of_a_wrong_answer(start_cluster, small_cohort):

@@ -113,6 +113,27 @@ def test_the_key_holders_that_were_lost_stay_avoided_and_those_that_answered_do_
     assert names == ["abc", "cde"] + ["cfg"] * 6
 
 
+def test_a_wrong_answer_outweighs_earlier_refusals_but_not_later_ones():
+    sites, history = Sites(dict.fromkeys("abcde")), KeyHolderHistory()
+
+    def lose_key_holders(round_numbers):
+        for round_number in round_numbers:
+            history.last_terms = MaskingTerms(
+                round_number=round_number,
+                base_model_hash=hash_bytes(b""),
+                key_holders=sites.select_holders(refusal_counts={"a": 1, "b": 1}),
+                segments={},
+            )
+            history.answered_sites = {"c"}
+            history.record_outcome(round_number, RefusalReason.KEY_HOLDERS_LOST)
+
+    lose_key_holders([1, 2])
+    history.adopt_wrong_answers({"a": WrongAnswer(round_number=3, description="")})
+    assert sites.select_names(refusal_counts=history.count_refusals(4)) == "bcd"
+    lose_key_holders([4, 5])
+    assert sites.select_names(refusal_counts=history.count_refusals(6)) == "bca"
+
+
 def test_the_answer_timeout_covers_the_key_holders_own_links():
     federation = Federation(label_counts={site_id: {"common": 100} for site_id in "abc"})
     plan = federation.plan_round()

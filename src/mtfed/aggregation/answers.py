@@ -177,6 +177,16 @@ def combine_answers(terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Coll
     )
 
 
+def check_third_answer(terms: MaskingTerms, first: Buffer, second: Buffer, third: Buffer) -> None:
+    """Raise `RoundRefusedError` unless the validated `third` could replace one of two correct answers."""
+    tasks = decode(first, Answer).shares.keys() & decode(second, Answer).shares.keys()
+    expected, actual = (combine_answers(terms, (first, other), tasks).mask_sums for other in (second, third))
+    for name, mask_sum in expected.items():
+        if not np.array_equal(actual[name], mask_sum):
+            message = f"the answer does not remove the masks of {name or 'the encoder'}"
+            raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, message)
+
+
 def _get_verdicts(answer: Answer) -> tuple[object, ...]:
     """Return what every correct key holder of a round concludes alike."""
     return (

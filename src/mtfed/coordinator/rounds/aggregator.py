@@ -12,12 +12,13 @@ from dataclasses import dataclass, replace
 
 from mtfed import codec
 from mtfed.aggregation.aggregate import Aggregate, aggregate_round
+from mtfed.aggregation.answers import DisputedEnvelopeError, check_stored_answer, check_third_answer
 from mtfed.aggregation.sums import UpdateSum
 from mtfed.codec import Model, compute_training_encoder
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.blobs.replication import Replicator
-from mtfed.coordinator.rounds.key_holders import ANSWER_REFUSAL_REASONS, KeyHolderHistory
+from mtfed.coordinator.rounds.key_holders import KeyHolderHistory, needs_third_answer
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError, StorageError, UnavailableError
@@ -107,29 +108,63 @@ class Aggregator:
                 parent = await self._recover_optimizer_state(parent)
             self._aggregate = None
             self.holder_history.adopt_wrong_answers(record.wrong_answers)
-            self._aggregate = await self._aggregate_with_any_pair(parent, record, receipts, answers)
-            message = self.holder_history.describe_wrong_answers(record.round_number)
-            self._alerts.update_alert(AlertKind.KEY_HOLDER, message)
+            try:
+                self._aggregate = await self._aggregate_with_any_pair(parent, record, receipts, answers)
+            finally:
+                self._report_wrong_answers(record.round_number)
             return self._aggregate
+
+    async def check_unused_answers(
+        self, record: RoundRecord, manifest: Manifest, answers: Sequence[Receipt]
+    ) -> None:
+        """Record a wrong one of `answers` that the round's `manifest` does not use, if it is stored here."""
+        terms, pair = (await self._history.get_plan(record)).masking, manifest.answers or ()
+
+        def check_answer(answer: Receipt) -> None:
+            assert terms is not None
+            first, second, third = map(self._read_payload, (*pair, answer))
+            check_stored_answer(terms, manifest.receipts, site_id=answer.site_id, payload=third)
+            check_third_answer(terms, first, second, third)
+
+        for answer in answers:
+            if answer.round_number == record.round_number and answer not in pair:
+                try:
+                    with contextlib.suppress(UnavailableError):
+                        await asyncio.to_thread(check_answer, answer)
+                except RoundRefusedError as error:
+                    self.holder_history.record_wrong_answer(answer.site_id, record.round_number, error)
+                    self._report_wrong_answers(record.round_number)
+
+    def _report_wrong_answers(self, round_number: int) -> None:
+        message = self.holder_history.describe_wrong_answers(round_number)
+        self._alerts.update_alert(AlertKind.KEY_HOLDER, message)
 
     async def _aggregate_with_any_pair(
         self, parent: _Version, record: RoundRecord, receipts: Sequence[Receipt], answers: Sequence[Receipt]
     ) -> Aggregate:
-        """Use the first pair of `answers` that succeeds. If it is not the first, the third one is wrong."""
+        """Use the first pair of `answers` that agrees. If it is not the first, the third one is wrong."""
         plan, errors = await self._history.get_plan(record), list[RoundRefusedError]()
+
+        def record_other_answer(pair: Sequence[Receipt]) -> None:
+            for answer in answers if errors else ():
+                if answer not in pair:
+                    self.holder_history.record_wrong_answer(answer.site_id, record.round_number, errors[0])
+
         for pair in itertools.combinations(answers, min(len(answers), REQUIRED_ANSWER_COUNT)):
             try:
                 aggregate = await self._compute_aggregate(
                     parent, plan, receipts, pair, record.is_optimizer_reset
                 )
             except RoundRefusedError as error:
-                if error.reason not in ANSWER_REFUSAL_REASONS:
-                    raise
-                errors.append(error)
-                continue
-            for answer in answers if errors else ():
-                if answer not in pair:
-                    self.holder_history.record_wrong_answer(answer.site_id, record.round_number, errors[0])
+                if needs_third_answer(error):
+                    errors.append(error)
+                    continue
+                # An envelope that is invalid for this pair can be valid for the third key holder.
+                is_disputed = any(isinstance(earlier, DisputedEnvelopeError) for earlier in errors)
+                if not is_disputed and error.reason is not RefusalReason.UNRECOVERABLE_UPDATE:
+                    record_other_answer(pair)
+                raise
+            record_other_answer(pair)
             return aggregate
         raise errors[0]
 

@@ -16,7 +16,7 @@ from mtfed.coordinator.cluster.credentials import Credentials
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator, OptimizerStateLostError
-from mtfed.coordinator.rounds.key_holders import ANSWER_REFUSAL_REASONS
+from mtfed.coordinator.rounds.key_holders import needs_third_answer
 from mtfed.protocol.base import decode, encode, hash_bytes
 from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import (
@@ -67,6 +67,9 @@ class RoundCommitter:
         is_superseded, puts = False, {}
         try:
             aggregate = await self._aggregator.aggregate_round(record, receipts, answers)
+            await self._aggregator.check_unused_answers(
+                record, aggregate.manifest, self._view.list_answers_by_revision()
+            )
             _check_manifest(aggregate.manifest)
             result, blobs = self.prepare_version(result, record.latest, aggregate)
         except OutdatedPlanError as error:
@@ -79,7 +82,7 @@ class RoundCommitter:
             tasks = error.tasks.union(record.tasks_below_minimum)
             record = replace(record, tasks_below_minimum=tuple(sorted(tasks)))
         except RoundRefusedError as error:
-            if expects_answer and error.reason in ANSWER_REFUSAL_REASONS:
+            if expects_answer and needs_third_answer(error):
                 return False
             has_new_settings = record.settings_generation != self._view.settings.generation
             is_repeated = error.reason in _REPEATED_REASONS or isinstance(error, RangeOverflowError)

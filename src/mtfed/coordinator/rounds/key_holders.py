@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 
 from mtfed.aggregation.answers import DisputedEnvelopeError
+from mtfed.aggregation.ranges import RangeOverflowError
 from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext, is_running
 from mtfed.masking.envelopes import verify_key_holder
 from mtfed.masking.shares import get_share_size
@@ -26,10 +27,14 @@ _FAST_KILOBITS_PER_SECOND = 20_000
 _FAILOVER_SECONDS = 30.0
 _MAXIMUM_DISPUTED_COUNT = 8
 """For each key holder, because the round's record stores them."""
-_AVOIDED_ROUND_COUNTS = {RefusalReason.KEY_HOLDERS_LOST: 1000, RefusalReason.IMPLAUSIBLE_SUM: 1000}
-"""A wrong answer makes the sum implausible, and only a third answer shows which of the two it was."""
-ANSWER_REFUSAL_REASONS = tuple(_AVOIDED_ROUND_COUNTS)
+_AVOIDED_ROUND_COUNT = 1000
+ANSWER_REFUSAL_REASONS = (RefusalReason.KEY_HOLDERS_LOST, RefusalReason.IMPLAUSIBLE_SUM)
 """One wrong answer can cause these, so another pair may succeed. Any other needs two that agree."""
+
+
+def needs_third_answer(error: RoundRefusedError) -> bool:
+    """Whether one answer may have caused `error`. An overflow is found after the checksums have matched."""
+    return error.reason in ANSWER_REFUSAL_REASONS and not isinstance(error, RangeOverflowError)
 
 
 class KeyHolderHistory:
@@ -40,7 +45,7 @@ class KeyHolderHistory:
         self.answered_sites: Collection[str] = ()
         """The key holders of `last_terms` whose answer has arrived."""
         self._suspects: list[tuple[int, str]] = []
-        """The last round that avoids a site, and the site."""
+        """A refused round, and a key holder that may have been its cause."""
         self._wrong_answers: dict[str, WrongAnswer] = {}
 
     def record_wrong_answer(self, site_id: str, round_number: int, error: RoundRefusedError) -> None:
@@ -65,7 +70,7 @@ class KeyHolderHistory:
 
     def list_wrong_answers(self, round_number: int) -> dict[str, WrongAnswer]:
         """Return those that the round `round_number` still takes into account."""
-        first_round = round_number - _AVOIDED_ROUND_COUNTS[RefusalReason.IMPLAUSIBLE_SUM]
+        first_round = round_number - _AVOIDED_ROUND_COUNT
         return {
             site_id: answer
             for site_id, answer in self._wrong_answers.items()
@@ -92,19 +97,28 @@ class KeyHolderHistory:
 
     def record_outcome(self, round_number: int, reason: RefusalReason | None) -> None:
         terms, self.last_terms = self.last_terms, None
-        if terms is not None and terms.round_number == round_number and reason in _AVOIDED_ROUND_COUNTS:
-            last_round = round_number + _AVOIDED_ROUND_COUNTS[reason]
+        if terms is not None and terms.round_number == round_number and reason in ANSWER_REFUSAL_REASONS:
             cleared_sites = self.answered_sites if reason is RefusalReason.KEY_HOLDERS_LOST else ()
             if len(cleared_sites) >= REQUIRED_ANSWER_COUNT:  # They have disagreed on an envelope.
                 cleared_sites = ()
             self._suspects += [
-                (last_round, site_id) for site_id in terms.holder_ids if site_id not in cleared_sites
+                (round_number, site_id) for site_id in terms.holder_ids if site_id not in cleared_sites
             ]
 
     def count_refusals(self, round_number: int) -> Counter[str]:
-        self._suspects = [suspect for suspect in self._suspects if suspect[0] >= round_number]
-        avoided_sites = _list_avoided_holders(self.list_wrong_answers(round_number))
-        return Counter([*(site_id for _, site_id in self._suspects), *avoided_sites])
+        """A wrong answer counts for more than any site's earlier refusals.
+
+        Later ones can outweigh it, so that no cluster keeps key holders that never answer.
+        """
+        self._suspects = [item for item in self._suspects if item[0] >= round_number - _AVOIDED_ROUND_COUNT]
+        counts, answers = self._count_suspects(round_number), self.list_wrong_answers(round_number)
+        for site_id in _list_avoided_holders(answers):
+            earlier_counts = self._count_suspects(answers[site_id].round_number)
+            counts[site_id] += 1 + max(earlier_counts.values(), default=0)
+        return counts
+
+    def _count_suspects(self, last_round: int) -> Counter[str]:
+        return Counter(site_id for round_number, site_id in self._suspects if round_number <= last_round)
 
 
 def _list_faulty_senders(answers: Mapping[str, WrongAnswer]) -> set[str]:
