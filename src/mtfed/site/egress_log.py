@@ -43,9 +43,16 @@ class EgressLog:
                     line = b"\n" + line  # A full disk or a power loss truncated the last line.
                 file.write(line)
             if is_durable:
-                synchronize_path(path)
+                self._flush_files(path)
             if size + len(line) >= self._file_size:
                 self._rotate_files(path)
+
+    def _flush_files(self, path: Path) -> None:
+        """Another writer may have rotated the file that has the record."""
+        with contextlib.suppress(FileNotFoundError):
+            synchronize_path(path)
+        for other_path in (*_list_rotated_files(self._directory)[-1:], self._directory):
+            synchronize_path(other_path)
 
     def _rotate_files(self, path: Path) -> None:
         with (self._directory / "egress.lock").open("w") as lock:

@@ -47,7 +47,6 @@ class RetainedVersion:
         """Complete the directory durably, so that no power loss takes the exports back to an older one."""
         synchronize_path(self.manifest_path)
         write_atomically(self.record_path, encode(record))
-        synchronize_path(self.directory.parent)
 
     def has_files(self) -> bool:
         return all(path.exists() for path in (self.record_path, self.manifest_path, self.snapshot_path))
@@ -69,6 +68,8 @@ class RetainedVersion:
         verify_stored_version(definition, record, self._state.read_trust().record)
         manifest = decode(_read_verified_file(self.manifest_path, record.manifest_hash), Manifest)
         snapshot = _read_verified_file(self.snapshot_path, record.model_hash)
+        with contextlib.suppress(OSError):  # A read-only file system may refuse, and has nothing to flush.
+            synchronize_path(self.directory)  # The record is visible before the site has flushed its name.
         return record, manifest, parse_model(definition.layout, snapshot)
 
 

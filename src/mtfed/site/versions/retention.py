@@ -15,7 +15,7 @@ from mtfed.site.state import SiteState
 from mtfed.site.versions.catch_up import CatchUp
 from mtfed.site.versions.retained import AnnouncedTags, Kind, RetainedVersion, list_retained_versions
 from mtfed.site.versions.store import InstalledVersion, LoadedModel, ModelStore, VersionStore
-from mtfed.storage.files import remove_path, write_atomically
+from mtfed.storage.files import create_directory, remove_path, write_atomically
 
 _MAXIMUM_BACKOFF_SECONDS = 60
 _logger = logging.getLogger(__name__)
@@ -59,10 +59,10 @@ class VersionRetainer:
             if "tagged" in self._tasks:
                 await cancel_tasks([self._tasks["tagged"]])
             self._tags = None
-            self._state.tags_path.unlink(missing_ok=True)
             try:
                 self._state.write_file(self._state.tags_path, tags)
             except StorageError as error:
+                self._state.tags_path.unlink(missing_ok=True)
                 _logger.warning("cannot record the tags until a later poll: %s", error)
                 return
             self._tags = tags
@@ -91,7 +91,7 @@ class VersionRetainer:
             target = RetainedVersion(self._state, "installed", installed.epoch, record.version)
             if not await asyncio.to_thread(target.matches_record, record):
                 remove_path(target.directory)
-                target.directory.mkdir(parents=True)
+                await asyncio.to_thread(create_directory, target.directory)
                 try:
                     # A hard link costs no space until the store deletes its own name for the file.
                     target.snapshot_path.hardlink_to(self._store.get_model_path(record))
@@ -107,7 +107,7 @@ class VersionRetainer:
         for target in targets:
             (record,) = await self._client.list_versions(self._store.definition, target.version, 1)
             if not await asyncio.to_thread(target.matches_record, record):
-                target.directory.mkdir(parents=True, exist_ok=True)  # It may hold partial downloads.
+                await asyncio.to_thread(create_directory, target.directory)  # It may hold partial downloads.
                 for path in (target.record_path, target.manifest_path):
                     path.unlink(missing_ok=True)
                 base = await asyncio.to_thread(self._find_base, tags.epoch, target.version)
