@@ -140,7 +140,7 @@ def test_an_encoder_delta_is_accepted_at_any_size_and_flagged_only_beyond_any_tr
         if source == "bound":
             rms = np.sqrt(np.mean(np.square(result.coefficients / np.repeat(result.step_scales, sizes))))
             step_sum = min(compute_largest_step_sum(inputs.directive.training), result.largest_step_sum)
-            scale = (inputs.noise_limit + step_sum) / rms
+            scale = max(result.largest_noise_rms + step_sum, inputs.noise_limit) / rms
         return dataclasses.replace(result, coefficients=np.float32(scale) * result.coefficients)
 
     def train_large_batch(*arguments):

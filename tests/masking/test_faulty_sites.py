@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.segments import get_segment_formats
 from mtfed.masking.shares import create_share
+from mtfed.model.training.heads import TrainingHeads
 from mtfed.model.training.optimizer import LocalOptimizer
 from mtfed.model.training.trainer import LocalTrainer
 from mtfed.protocol.base import decode, encode, hash_bytes
@@ -255,3 +256,32 @@ def test_local_steps_that_are_50_times_too_large_are_flagged(tmp_path):
 
     outcomes = [run_faulty_round(federation, "site-0", context=scale_coefficients) for _ in range(3)]
     assert outcomes == [(True, {"site-0"})] * 3
+
+
+@pytest.mark.parametrize("policy", [UNPROTECTED_POLICY, None], ids=["unprotected", "default"])
+def test_a_faulty_delta_just_above_its_limit_is_flagged(policy, tmp_path):
+    federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6), policy=policy)
+    train_round = LocalTrainer.train_round
+    sizes = [tensor.size for tensor in federation.definition.layout.tensors]
+
+    def train_large_delta(trainer, inputs):
+        result = train_round(trainer, inputs)
+        rms = np.sqrt(np.mean(np.square(result.coefficients / np.repeat(result.step_scales, sizes))))
+        factor = np.float32(1.02 * inputs.noise_limit / rms)
+        return dataclasses.replace(result, coefficients=factor * result.coefficients)
+
+    context = functools.partial(mock.patch.object, LocalTrainer, "train_round", train_large_delta)
+    outcomes = [run_faulty_round(federation, FAULTY_ID, context=context) for _ in range(3)]
+    assert outcomes == [(True, {FAULTY_ID})] * 3
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a head's steps have no bound for valid data")
+def test_a_fault_inside_the_steps_of_the_training_heads_is_flagged(tmp_path):
+    federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
+    federation.run_round()
+
+    def create_faulty_heads(tasks, *, learning_rate, **options):
+        return TrainingHeads(tasks, learning_rate=FACTOR * learning_rate, **options)
+
+    context = functools.partial(mock.patch, "mtfed.model.training.trainer.TrainingHeads", create_faulty_heads)
+    assert run_faulty_round(federation, FAULTY_ID, context=context)[1] == {FAULTY_ID}

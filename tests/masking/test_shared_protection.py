@@ -272,6 +272,19 @@ def test_no_noise_is_repeated_once_a_sum_with_it_was_unmasked(has_unread_round, 
     assert count_spent_rounds(federation) == spent_count + 1
 
 
+def test_the_first_masked_round_repeats_no_noise_of_a_refused_plain_update(tmp_path):
+    """The coordinator could subtract that update from the masked sum."""
+    federation = create_mixed_federation(tmp_path, BUDGET_POLICY, default_count=3)
+    federation.minimum_masked_count = math.inf
+    federation.run_round()
+    with pytest.raises(RoundRefusedError, match="the encoder quorum"):
+        federation.run_round(absent_sites={f"site-{index}" for index in range(4)})
+    federation.minimum_masked_count = 5
+    plan = federation.open_round()
+    federation.create_payload(plan, "site-5")
+    assert plan.masking and count_spent_rounds(federation) == 3
+
+
 def test_a_false_claim_of_an_unread_round_gets_no_new_answer_without_a_charge(tmp_path):
     federation = create_mixed_federation(tmp_path, BUDGET_POLICY, default_count=3)
     federation.run_round()

@@ -57,6 +57,8 @@ class TrainingResult:
     """The magnitude of each tensor's local step. It depends only on the encoder's code."""
     largest_step_sum: float = math.inf
     """A bound on the RMS of `coefficients` without their noise, in step scales. It stays at the site."""
+    largest_noise_rms: float = math.inf
+    """The same for their noise."""
     is_scaled_down: bool = False
 
 

@@ -139,16 +139,18 @@ class BudgetSpending(Struct, frozen=True, kw_only=True):
     has_uncovered_releases: bool | None = None
     """Whether the site has sent anything that `spent_cost` omits. Releases up to 0.3.1 do not say."""
     ledger_hash: Digest | None = None
-    """Sent and stored by releases up to 0.3.1, and not read."""
+    """The ID of the process that first claimed `spent_cost`. Only it may send an update at that total."""
+
+    def remove_claim(self) -> "BudgetSpending":
+        return replace(self, ledger_hash=None)
 
     def merge_copy(self, other: "BudgetSpending | None") -> "BudgetSpending":
-        """Return the spending that covers both copies, whichever of them is outdated."""
+        """Return the spending that covers both copies. At equal totals, the claim of `other` stays."""
         if other is None:
             return self
         flags = {self.has_uncovered_releases, other.has_uncovered_releases} - {None}
         return replace(
-            self,
-            spent_cost=max(self.spent_cost, other.spent_cost),
+            max(other, self, key=lambda spending: (spending.spent_cost, spending.ledger_hash is not None)),
             has_uncovered_releases=any(flags) if flags else None,
         )
 

@@ -159,7 +159,7 @@ class _SiteLoop:
         return federation
 
     async def _reconcile_ledger(self, federation: FederationResponse) -> None:
-        self._spending = federation.budget_spending
+        self._spending = federation.budget_spending and federation.budget_spending.remove_claim()
         await asyncio.to_thread(reconcile_ledger, self._state, self._ledger_file, federation)
 
     async def _poll_and_respond(self, federation: FederationResponse) -> bool:

@@ -273,7 +273,7 @@ def _read_logged_spending(state: SiteState) -> BudgetSpending:
         elif isinstance(entry, RequestRecord | ResponseRecord) and (message := entry.message):
             if fields := message.get("budget_spending"):
                 with contextlib.suppress(msgspec.ValidationError):
-                    counts[msgspec.convert(fields, BudgetSpending)] += 1
+                    counts[msgspec.convert(fields, BudgetSpending).remove_claim()] += 1
             elif isinstance(entry, RequestRecord) and "budget_spending" in message:
                 has_exact_release |= entry.path == site_api.UPLOAD.path or bool(message.get("label_counts"))
     has_flag = any(logged.has_uncovered_releases is not None for logged in counts)

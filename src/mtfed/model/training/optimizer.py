@@ -89,7 +89,7 @@ class LocalOptimizer:
         for tensor in self._tensors:
             tensor.apply_gradient(error_ratio)
 
-    def add_noise(self, key: bytes, *, limit: float) -> None:
+    def add_noise(self, key: bytes, *, limit: float) -> float:
         """Turn the gradients of random errors into noise in the coefficients, at the last step's rate.
 
         The noise keeps the directions of the tasks, and is white along each tensor's longest axis. A subject
@@ -97,6 +97,7 @@ class LocalOptimizer:
         journal/white-noise.md compares it with noise in the errors alone.
 
         A gradient near zero gives any rate, so the noise's RMS, in step scales, is clipped to `limit`.
+        Return that RMS.
         """
         noises = [
             tensor.draw_noise(derive_key(key, str(index))) for index, tensor in enumerate(self._tensors)
@@ -108,6 +109,7 @@ class LocalOptimizer:
         rms = math.sqrt(energy / sum(noise.numel() for noise in noises))
         for tensor, noise in zip(self._tensors, noises, strict=True):
             tensor.coefficients += noise * (limit / rms) if rms > limit else noise
+        return min(rms, limit)
 
     def compute_step_sum_bound(self) -> float:
         """Return `compute_largest_step_sum` for the past steps, with their error ratios and input scales."""

@@ -63,6 +63,8 @@ class LocalRound:
     directive: TrainingDirective
     subspace: Subspace | None
     """None in a validation round."""
+    replaced_digest: str | None = None
+    """That of an earlier update for this round. The same noise would cancel in the difference of the two."""
     is_masked: bool = False
     """Whether the update leaves under masks that the site has checked, which lifts the class minimum."""
     anchors: Mapping[str, Model] = field(default_factory=dict)
@@ -142,6 +144,8 @@ class LocalTrainer:
         tasks = {name: create_terms(head_size) for name in inputs.directive.loss_weights}
         result = TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
         key = derive_key(self._secret_seed, "training", str(inputs.round_number), inputs.base_model_hash)
+        if inputs.replaced_digest is not None:
+            key = derive_key(key, "replacement", inputs.replaced_digest)
         generator = np.random.default_rng(int.from_bytes(key))
         torch_seed = int(generator.integers(2**63))
         with (
@@ -172,7 +176,7 @@ class LocalTrainer:
                 embedding_norm=inputs.directive.embedding_norm,
                 local_fraction=scale.local_fraction,
             )
-            coefficients, largest_step_sum = self._train_encoder(
+            coefficients, largest_step_sum, noise_rms = self._train_encoder(
                 inputs, subspace, scale, heads, generator, cache, limits.batch_size
             )
         for index, (name, rows) in enumerate(samples.items()):
@@ -195,6 +199,7 @@ class LocalTrainer:
             coefficients=coefficients,
             step_scales=encoder.get_step_scales(subspace),
             largest_step_sum=largest_step_sum,
+            largest_noise_rms=noise_rms,
         )
 
     def _get_class_minimum(self, inputs: LocalRound) -> int:
@@ -319,12 +324,12 @@ class LocalTrainer:
         generator: np.random.Generator,
         cache: _EmbeddingCache,
         batch_size_limit: float,
-    ) -> tuple[Vector, float]:
-        """Train a copy of the encoder with `heads`. Return its coefficients and `largest_step_sum`."""
+    ) -> tuple[Vector, float, float]:
+        """Train a copy of the encoder. Return its coefficients, `largest_step_sum` and the noise's RMS."""
         encoder, base, directive = self._encoder, inputs.base, inputs.directive
         settings, features, minimum = directive.training, self._features, self._get_class_minimum(inputs)
         if not settings.step_count:
-            return np.zeros(reduce_layout(encoder.layout, subspace).parameter_count, np.float32), 0.0
+            return np.zeros(reduce_layout(encoder.layout, subspace).parameter_count, np.float32), 0.0, 0.0
         batches = self._sampler.draw_batches(
             directive.loss_weights,
             generator,
@@ -362,12 +367,13 @@ class LocalTrainer:
                 optimizer.apply_gradients(heads.get_error_ratio())
                 if draws[-1] + 1 >= batches.required_draw_count and time.monotonic() >= inputs.deadline:
                     break
+            noise_rms = 0.0
             if heads.has_noise:
                 outputs = self._embed_batch(rows[:_NOISE_ROW_COUNT])
                 _propagate_gradient(outputs, heads.draw_noise_gradient(len(outputs)))
-                optimizer.add_noise(generator.bytes(32), limit=inputs.noise_limit / scale.gain)
+                noise_rms = optimizer.add_noise(generator.bytes(32), limit=inputs.noise_limit / scale.gain)
         coefficients = np.float32(scale.gain) * optimizer.get_coefficients()
-        return coefficients, scale.gain * optimizer.compute_step_sum_bound()
+        return coefficients, scale.gain * optimizer.compute_step_sum_bound(), scale.gain * noise_rms
 
     def _embed_batch(self, rows: Rows) -> Tensor:
         with self._features.freeze_rare_codes(rows):

@@ -1,12 +1,15 @@
 """A site's part in one round: train, encode, store, upload, or else decline."""
 
 import functools
+import secrets
 import time
+
+from msgspec.structs import replace
 
 from mtfed.aggregation.terms import describe_scalars
 from mtfed.aggregation.updates import TrainingResult, get_update_size
 from mtfed.protocol import site_api
-from mtfed.protocol.base import Name, PositiveCount, decode, hash_bytes
+from mtfed.protocol.base import Digest, Name, PositiveCount, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.rounds import Assignment, Update
 from mtfed.protocol.site_api import DeclineReason, DeclineRequest, Phase
@@ -35,9 +38,11 @@ class PendingUpdate(StateFile, frozen=True, kw_only=True):
     epoch: PositiveCount
     round_number: PositiveCount
     policy: Policy
-    """The update is dropped if the policy has changed since it was made."""
+    """The update is not sent if the policy has changed since it was made. It stays until it is replaced."""
     digest: str
     payload: bytes
+    claim_id: Digest | None = None
+    """The `BudgetSpending.ledger_hash` of an update that spends a privacy budget."""
 
 
 class StoredBaselines(StateFile, frozen=True, kw_only=True):
@@ -57,6 +62,7 @@ class Participation:
         ledger_file: LedgerFile,
     ) -> None:
         self._ledger_file = ledger_file
+        self._claim_id = secrets.token_hex(32)
         self._state = state
         self._client = client
         self._store = store
@@ -110,6 +116,10 @@ class Participation:
         update_size = get_update_size(layout, assignment.code, assignment.task_shares)
         stored = read_recomputable_file(self._state.baselines_path, StoredBaselines) or StoredBaselines()
         baselines = dict(stored.tasks)
+        earlier = read_recomputable_file(self._state.pending_update_path, PendingUpdate)
+        replaced_digest = (
+            earlier.digest if earlier and earlier.round_number == assignment.round_number else None
+        )
 
         def train_model() -> TrainingResult:
             result = trainer.run_round(
@@ -117,6 +127,7 @@ class Participation:
                 assignment,
                 anchors=self._store.load_anchors() if assignment.code else {},
                 baselines=baselines,
+                replaced_digest=replaced_digest,
                 time_limit_seconds=self._client.link.get_training_seconds(
                     update_size, deadline - time.monotonic()
                 ),
@@ -161,6 +172,7 @@ class Participation:
             policy=trainer.configuration.policy,
             digest=hash_bytes(payload),
             payload=payload,
+            claim_id=self._claim_id if trainer.data.ledger and assignment.code else None,
         )
         self._client.egress.log.append_record(
             UpdateRecord,
@@ -178,17 +190,17 @@ class Participation:
     async def _upload_update(self, pending: PendingUpdate, *, is_resumed: bool) -> bool:
         """Return False if the update was dropped, because its policy no longer applies."""
         epoch, round_number = pending.epoch, pending.round_number
+        spending = self._ledger_file.get_spending()
         try:
             receipt = await upload_update(
                 self._client,
                 round_number=round_number,
                 payload=pending.payload,
                 is_resumed=is_resumed,
-                budget_spending=self._ledger_file.get_spending(),
+                budget_spending=spending and replace(spending, ledger_hash=pending.claim_id),
                 check_permission=functools.partial(check_policy_is_current, self._state, pending.policy),
             )
         except DeclineError:
-            self._state.pending_update_path.unlink(missing_ok=True)
             return False
         except RequestError as error:
             if error.code in _UPDATE_REFUSED_CODES:

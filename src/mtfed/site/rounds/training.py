@@ -199,6 +199,7 @@ class SiteTrainer:
         *,
         anchors: Mapping[str, Model] = {},
         baselines: MutableMapping[str, Baseline] | None = None,
+        replaced_digest: str | None = None,
         time_limit_seconds: float = math.inf,
         upload_seconds: float | None = None,
         report_progress: Callable[[], None] = lambda: None,
@@ -234,6 +235,7 @@ class SiteTrainer:
             round_number=assignment.round_number,
             base=base,
             base_model_hash=assignment.base_model_hash,
+            replaced_digest=replaced_digest,
             subspace=assignment.code.subspace if assignment.code else None,
             is_masked=loss_weights.keys() <= protected_tasks,
             baselines={} if baselines is None else baselines,
@@ -257,7 +259,8 @@ class SiteTrainer:
                 self._is_encoder_checked = True
             result = self._trainer.train_round(inputs)
             step_sum = min(compute_largest_step_sum(assignment.directive.training), result.largest_step_sum)
-            largest_rms = inputs.noise_limit + step_sum
+            noise_rms = min(inputs.noise_limit, result.largest_noise_rms)
+            largest_rms = max(noise_rms + step_sum, compute_delta_limit(assignment))
             return clip_deltas(
                 self.definition.layout, assignment, result, self._subject_counts, largest_rms=largest_rms
             )

@@ -35,7 +35,8 @@ async def upload_update(
     """Send `payload` until it has a receipt, or raise the replica's `RequestError`, such as `LATE`.
 
     Without `is_resumed`, no replica has a part of the update yet. `check_permission` is called before each
-    piece with data, and ends the upload by raising.
+    piece with data, and ends the upload by raising. If `budget_spending` has a claim, no data is sent before
+    the coordinator has granted it.
     """
     upload = _Upload(
         client,
@@ -46,6 +47,8 @@ async def upload_update(
         budget_spending=budget_spending,
         check_permission=check_permission,
     )
+    if budget_spending is not None and budget_spending.ledger_hash is not None:
+        await upload.claim_spending(budget_spending)
     while upload.receipt is None:
         await client.retry_operation(upload.send_next_piece)
     return upload.receipt
@@ -82,6 +85,16 @@ class _Upload:
         self._return_counts = Counter[str]()
         """By replica, since its highest offset last rose. One with a full disk answers but stores nothing."""
         self._mismatch_count = 0
+
+    async def claim_spending(self, claim: BudgetSpending) -> None:
+        """Raise `CONFLICT` if a running copy of the site has charged its own release to the same total."""
+        # Every request for a piece stores the claim, unless the coordinator has an earlier one.
+        response = await self._client.retry_operation(lambda url: self._send_piece(url, 0, b""))
+        if response.receipt is None:
+            granted = claim.merge_copy((await self._client.get_federation()).budget_spending)
+            if granted.ledger_hash != claim.ledger_hash:
+                message = "another process of this site has spent this round's part of the privacy budget"
+                raise RequestError(ErrorCode.CONFLICT, message)
 
     async def send_next_piece(self, url: str) -> None:
         """Send one piece to `url` or, after a failure, to the replica that has the earlier pieces."""
