@@ -9,4 +9,12 @@ The coordinator cannot tell the hospital from the thief, and a manifest names ev
 manifests would still give those to a thief who had never downloaded them. The site keeps no manifests, and those that it could keep would not
 show an update that was forged while it was absent. A new invitation restores the audit.
 
+Three sources that need no key were considered, and not built:
+
+| Source | Obstacle |
+|---|---|
+| `retained/` | It has only the installed and the tagged versions, so a pass would cover almost nothing |
+| An export from the administrator | It has one manifest |
+| A backup | It covers every version, but gives a revoked party the models and the other sites' stored updates |
+
 **Test.** `test_a_revoked_site_can_audit_its_earlier_updates` is an expected failure.
