@@ -1,7 +1,7 @@
 import pytest
 
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.storage.etcd.binary import MINIMUM_VERSION, find_etcd, require_etcd
+from mtfed.storage.etcd.binary import find_etcd, require_etcd
 
 
 def write_executable(path, version):
@@ -33,12 +33,3 @@ def test_missing_etcd_is_reported(tmp_path, monkeypatch):
     assert find_etcd() is None
     with pytest.raises(ConfigurationError, match="etcd was not found"):
         require_etcd()
-
-
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="etcd before 3.5.35 does not flush the directory of a received snapshot; Debian has 3.5.30",
-)
-def test_the_minimum_etcd_flushes_a_received_snapshot():
-    assert MINIMUM_VERSION >= (3, 5, 35)

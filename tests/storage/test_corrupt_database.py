@@ -4,6 +4,7 @@ import asyncio
 import random
 import re
 import shutil
+import signal
 
 import pytest
 
@@ -105,6 +106,19 @@ async def test_a_copy_does_not_decide_between_two_databases(cluster):
     assert [await read_value(replica) for replica in cluster.replicas] == [VALUE] * 3
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a member behind the snapshot is no witness")
+async def test_one_wrong_database_beside_a_lagging_member_needs_no_operator(cluster):
+    absent = cluster.replicas[2]
+    absent.kill()
+    await write_past_a_snapshot(cluster, cluster.replicas[0])
+    corrupt, _ = await stop_leader_last(cluster, cluster.replicas[:2])
+    alter_with_valid_checksum(corrupt)
+    for replica in cluster.replicas:
+        replica.start()
+    await cluster.wait_until(lambda: "so it is not copied" in absent.read_log() or absent.is_ready)
+    assert absent.is_ready
+
+
 async def test_a_bit_that_flips_in_a_running_leader_is_neither_read_nor_copied(cluster):
     leader = await cluster.find_leader()
     wiped = await cluster.find_follower()
@@ -164,7 +178,6 @@ async def test_a_member_that_reconnects_keeps_no_copy_of_a_running_corrupt_leade
     assert not any(ALTERED_VALUE in replica.disk.database_path.read_bytes() for replica in cluster.replicas)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the stop races with the marker of the copy")
 async def test_a_member_that_stops_just_after_a_corrupt_copy_survives_the_loss_of_its_source(cluster):
     leader, intact, receiver = await send_snapshot(cluster, flip_bit)
     await cluster.wait_until(
@@ -235,6 +248,49 @@ async def test_a_power_loss_that_removes_a_received_database_loses_no_write(clus
     old_path.replace(receiver.disk.database_path)
     leader.wipe_disk()
     await start_and_verify(cluster, behind)
+
+
+@pytest.mark.parametrize("is_copy_corrupt", [False, True])
+async def test_a_lost_copy_is_rebuilt_from_a_database_that_is_behind_its_log(cluster, is_copy_corrupt):
+    """A power loss follows the transfer. etcd has flushed neither the follower's database nor the rename."""
+    receiver = await cluster.find_follower()
+    others = [replica for replica in cluster.replicas if replica is not receiver]
+    old_databases = {receiver: receiver.disk.database_path.read_bytes()}
+    with cluster.isolate_replica(receiver):
+        await asyncio.gather(*(cluster.write_keys(others[0], 130) for _ in range(50)))
+        await flush_databases(*others)
+        old_databases |= {replica: replica.disk.database_path.read_bytes() for replica in others}
+        await cluster.write_keys(others[0])
+        status = await others[0].fetch_status()
+        leader, behind = others if status.leader == status.header.member_id else others[::-1]
+        behind.kill()
+        if is_copy_corrupt:
+            flip_bit(leader)
+        receiver.process.send_signal(signal.SIGSTOP)  # Only etcd runs, so the copy gets no marker.
+    await cluster.write_keys(leader)  # Once the leader's disk is lost, only the receiver's log has these.
+    await receiver.fetch_status()
+    await cluster.wait_until(lambda: not any(receiver.disk.database_path.parent.glob("*.snap.db")))
+    cluster.kill_all()
+    for replica in [behind] if is_copy_corrupt else [behind, receiver]:
+        replica.disk.database_path.write_bytes(old_databases[replica])
+    assert behind.disk.verify_database().applied_index < receiver.disk.find_snapshot_index()
+    assert not receiver.disk.copy_marker.exists()
+    leader.wipe_disk()
+    await start_and_verify(cluster, behind)
+
+
+@pytest.mark.parametrize("new_cluster", [1], indirect=True)
+async def test_only_a_replaced_database_counts_as_a_copy(cluster):
+    (replica,) = cluster.replicas
+    replica.kill()
+    disk = replica.disk
+    assert not disk.has_unconfirmed_copy()
+    shutil.copy(disk.database_path, replica.paths.root / "received").replace(disk.database_path)
+    assert disk.has_unconfirmed_copy()
+    disk.unmark_copy()
+    assert not disk.has_unconfirmed_copy()
+    replica.restore_disk(replica.copy_disk())
+    assert not disk.has_unconfirmed_copy()
 
 
 async def test_a_full_disk_with_another_database_lets_no_member_copy_the_leader(cluster):

@@ -13,20 +13,17 @@ from mtfed.protocol.cluster import MetadataDump, ReplicaConfiguration, ReplicaPa
 from mtfed.protocol.errors import ConfigurationError, FormatError, UnavailableError
 from mtfed.storage import sqlite
 from mtfed.storage.checksums import CorruptRecordError
-from mtfed.storage.etcd.binary import require_etcd
 from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.gateway import Gateway
+from mtfed.storage.etcd.member_copy import CLIENT_SOCKET, run_member_copy
 from mtfed.storage.etcd.membership import KEY_PREFIX
-from mtfed.storage.etcd.process import EtcdProcess, run_etcd
+from mtfed.storage.etcd.process import EtcdProcess
 from mtfed.storage.etcd.store import EtcdStore
-from mtfed.storage.etcd.wal import commit_log
 from mtfed.storage.files import translate_write_errors
 from mtfed.storage.metadata import MetadataStore, iterate_pages
 
 _POLL_SECONDS = 0.1
 _TIMEOUT_SECONDS = 120.0
-_CLIENT_SOCKET, _PEER_SOCKET = "client:1", "peer:1"
-"""etcd names a Unix socket like a host and a port, and creates it in its working directory."""
 
 
 class MissingMetadataError(ConfigurationError):
@@ -69,11 +66,7 @@ async def _dump_sqlite_copy(path: Path) -> MetadataDump:
 
 
 async def _dump_etcd_copy(disk: MemberDisk, minimum_commit_index: int = 0) -> MetadataDump:
-    """Run a copy of the member as a cluster of one.
-
-    It has the member's identity, and takes its peers for removed. So that it cannot tell them so, it listens
-    only on Unix sockets in a private directory, and has no certificate.
-    """
+    """Run a copy of the member as a cluster of one."""
     log = disk.read_log()
     if log is None:
         raise MissingMetadataError(f"the replica has no metadata: {disk.etcd_directory} has no complete log")
@@ -81,21 +74,11 @@ async def _dump_etcd_copy(disk: MemberDisk, minimum_commit_index: int = 0) -> Me
     commit_index = max(log.last_index, minimum_commit_index)
     with tempfile.TemporaryDirectory(prefix="mtfed-dump-") as name:
         directory = Path(name)
-        copy = directory / "etcd"
-        with translate_write_errors(copy):
-            shutil.copytree(disk.etcd_directory, copy, ignore=shutil.ignore_patterns("*.tmp"))
-            commit_log(copy, log, commit_index)  # --force-new-cluster discards the uncommitted entries.
-        options = {
-            "data-dir": copy,
-            "force-new-cluster": "true",
-            "listen-client-urls": f"unix://{_CLIENT_SOCKET}",
-            "advertise-client-urls": f"unix://{_CLIENT_SOCKET}",
-            "listen-peer-urls": f"unix://{_PEER_SOCKET}",
-        }
-        connector = aiohttp.UnixConnector(str(directory / _CLIENT_SOCKET))
+        options = {"force-new-cluster": "true"}  # It discards the entries after `commit_index`.
+        connector = aiohttp.UnixConnector(str(directory / CLIENT_SOCKET))
         async with (
             aiohttp.ClientSession(connector=connector) as session,
-            run_etcd(require_etcd(), options, working_directory=directory) as process,
+            run_member_copy(disk, log, directory, commit_index=commit_index, options=options) as process,
         ):
             dump = await _wait_for_dump(EtcdStore(Gateway(session, "http://localhost")), process, disk)
     if dump is not None:

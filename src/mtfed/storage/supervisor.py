@@ -187,7 +187,7 @@ class EtcdSupervisor:
             self._log_state(f"the disk is corrupt: {error}", logging.WARNING)
             # An intact database from before the snapshot is what a power loss leaves of an unflushed one.
             is_outdated = database is not None and database.applied_index > 0
-            is_trusted = is_outdated or self._disk.has_marker(self._disk.copy_marker)
+            is_trusted = is_outdated or self._disk.has_unconfirmed_copy()
             return replace(attempt, log_without_database=log, is_log_trusted=is_trusted)
         applied_index, epoch = database.applied_index, database.epoch
         if epoch is not None and epoch < self._configuration.epoch:
@@ -225,6 +225,10 @@ class EtcdSupervisor:
                 if copy is not None and copy.receiver_name == self._address.name:
                     await self._repair.copy_database(copy.source)
                     raise UnavailableError(f"the corrupt database was replaced by that of {copy.source.name}")
+                replay = decisions.plan_log_replay(peers.reports)
+                if replay is not None and replay.name == self._address.name:
+                    await self._repair.replay_log(replay)
+                    raise UnavailableError(f"the log was applied up to index {replay.index} for a peer")
             state = _describe_reports(peers)
             is_halted = state.startswith("halted")
             if is_halted and peers.reports[0].attempt.log is None and time.monotonic() > retry_time:
@@ -323,6 +327,7 @@ class EtcdSupervisor:
     ) -> None:
         if not await asyncio.to_thread(self._disk.renew_token):
             raise UnavailableError("the disk has been exchanged since its log was examined")
+        await asyncio.to_thread(self._disk.track_database)
         database_inode = await asyncio.to_thread(self._disk.find_database_inode)
         self._exchange.update_report(role=role)
         self._member = RunningMember(
@@ -366,6 +371,8 @@ def _describe_reports(peers: PeerReports) -> str:
         return (
             f"waiting for {copy.receiver_name} to replace its corrupt database by that of {copy.source.name}"
         )
+    if replay := decisions.plan_log_replay(peers.reports):
+        return f"waiting for {replay.name} to apply its log up to index {replay.index}"
     usable_logs = decisions.select_usable_logs(peers.reports)
     names = sorted({report.attempt.name for report in peers.reports} - usable_logs.keys())
     return (

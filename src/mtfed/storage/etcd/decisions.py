@@ -64,6 +64,14 @@ class DatabaseCopy(NamedTuple):
     receiver_name: str
 
 
+class LogReplay(NamedTuple):
+    """The member `name` applies its log to its database, up to the committed entry at `index` of `term`."""
+
+    name: str
+    term: int
+    index: int
+
+
 def compute_view(reports: Sequence[ReplicaReport]) -> Digest:
     return hash_bytes(encode(sorted(report.attempt.attempt_id for report in reports)))
 
@@ -157,9 +165,38 @@ def plan_database_copy(reports: Sequence[ReplicaReport]) -> DatabaseCopy | None:
     etcd can send one corrupt database to every member that is far behind, so they can be a majority although
     only one disk is faulty. An intact database and the receiver's own log restore all that the receiver had.
     """
+    for name, log in _select_receivers(reports).items():
+        for source in _list_sources(reports):
+            if max(log.snapshot_index, 1) <= source.applied_index:
+                return DatabaseCopy(source, name)
+    return None
+
+
+def plan_log_replay(reports: Sequence[ReplicaReport]) -> LogReplay | None:
+    """Choose a database to advance, if `plan_database_copy` finds none that reaches a receiver's snapshot.
+
+    etcd flushes a database later than its log. A snapshot's entry is committed, so the newest log has it.
+    """
+    if plan_database_copy(reports) is not None:
+        return None
+    logs = select_usable_logs(reports)
+    for log in _select_receivers(reports).values():
+        name = max(sorted(logs), key=lambda name: logs[name].position)
+        if logs[name].last_term >= log.snapshot_term and logs[name].last_index >= log.snapshot_index > 0:
+            return LogReplay(name, log.snapshot_term, log.snapshot_index)
+    return None
+
+
+def _list_sources(reports: Sequence[ReplicaReport]) -> list[Attempt]:
+    attempts = {report.attempt.name: report.attempt for report in reports}
+    return [attempts[name] for name in sorted(select_usable_logs(reports))]
+
+
+def _select_receivers(reports: Sequence[ReplicaReport]) -> dict[str, LogState]:
+    """Return the logs, by replica name, that a cold start needs and may use with a peer's database."""
     logs = select_usable_logs(reports)
     if not logs or not is_view_agreed(reports) or list_first_members(reports):
-        return None
+        return {}
     attempts = sorted((report.attempt for report in reports), key=lambda attempt: attempt.name)
     newest_log = max(logs.values(), key=lambda log: log.position)
     receivers = {
@@ -168,18 +205,17 @@ def plan_database_copy(reports: Sequence[ReplicaReport]) -> DatabaseCopy | None:
         if (log := attempt.log_without_database) and log.cluster_id == newest_log.cluster_id
     }
     if len(logs) + len(receivers) < get_majority(len(reports)):
-        return None
+        return {}
     # A faulty disk may also have lost the end of its log, which only the other logs can make up for.
     has_all_logs = len(logs) + len(receivers) == len(reports)
     trusted_names = {attempt.name for attempt in attempts if has_all_logs or attempt.is_log_trusted}
     newest_position = max(log.position for log in receivers.values())
-    for name, log in receivers.items():
-        # Any of the disks may be the faulty one, so no log that is left out may be newer than all others.
-        if name in trusted_names and max(log.position, newest_log.position) >= newest_position:
-            for source in attempts:
-                if source.name in logs and max(log.snapshot_index, 1) <= source.applied_index:
-                    return DatabaseCopy(source, name)
-    return None
+    # Any of the disks may be the faulty one, so no log that is left out may be newer than all others.
+    return {
+        name: log
+        for name, log in receivers.items()
+        if name in trusted_names and max(log.position, newest_log.position) >= newest_position
+    }
 
 
 def is_blocking_cold_start(own_report: ReplicaReport, reports: Sequence[ReplicaReport]) -> bool:

@@ -37,6 +37,9 @@ class MemberDisk:
         """Exists once this directory has run as a copy of a running replica."""
         self.copy_marker = self._directory / "unconfirmed-copy"
         """Exists from a voter's receipt of the leader's database until that is confirmed or replaced."""
+        self.replay_directory = self._directory / "replay"
+        """Has a temporary copy of `etcd_directory` during `DatabaseRepair.replay_log`."""
+        self._inode_path = self._directory / "database-inode"
         self._token_path = self._directory / "token"
         self._token: bytes | None = None
 
@@ -66,11 +69,38 @@ class MemberDisk:
             return self.database_path.stat().st_ino
         return None
 
+    def has_unconfirmed_copy(self) -> bool:
+        """The member can stop before `mark_copy`. Its database then has another inode than recorded."""
+        recorded_inode, inode = self._read_recorded_inode(), self.find_database_inode()
+        return self.has_marker(self.copy_marker) or (
+            None not in (recorded_inode, inode) and recorded_inode != inode
+        )
+
+    def track_database(self) -> None:
+        """Record the database's inode unless one is recorded, so that a later copy shows after a crash."""
+        with contextlib.suppress(StorageError, OSError):  # A full disk must not prevent a start.
+            if (inode := self.find_database_inode()) is None:
+                self._inode_path.unlink(missing_ok=True)
+            elif self._read_recorded_inode() is None:
+                write_atomically(self._inode_path, self._format_inode_prefix() + b"%d\n" % inode)
+
+    def _read_recorded_inode(self) -> int | None:
+        with contextlib.suppress(OSError, ValueError):
+            return int(self._inode_path.read_bytes().removeprefix(self._format_inode_prefix()))
+        return None
+
+    def _format_inode_prefix(self) -> bytes:
+        """A copied directory has other inodes. It also has another change time, which voids the record."""
+        change_time = (self.etcd_directory / "member").stat().st_ctime_ns
+        return _MARKER_CONTENTS + b"directory_change_time = %d\ninode = " % change_time
+
     def mark_copy(self) -> None:
         write_atomically(self.copy_marker, _MARKER_CONTENTS)
 
     def unmark_copy(self) -> None:
         with translate_write_errors(self.copy_marker):
+            self._inode_path.unlink(missing_ok=True)
+            self.track_database()
             self.copy_marker.unlink(missing_ok=True)
 
     def delete_database(self) -> None:
@@ -134,6 +164,7 @@ class MemberDisk:
     def remove_markers(self) -> None:
         with translate_write_errors(self._directory):
             synchronize_path(self.database_path.parent)  # It has a learner's received snapshot.
+            self.track_database()
             self.bootstrap_marker.unlink(missing_ok=True)
             self.rejoin_marker.unlink(missing_ok=True)
             # etcd flushes its files, but not the entries of the directories that it created.

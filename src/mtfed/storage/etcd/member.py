@@ -150,7 +150,7 @@ class RunningMember:
 
         Such a copy must not decide a dispute about its source. A learner's source was confirmed beforehand.
         """
-        is_copy = await asyncio.to_thread(self._disk.has_marker, self._disk.copy_marker)
+        is_copy = await asyncio.to_thread(self._disk.has_unconfirmed_copy)
         while True:
             self._exchange.update_report(has_unconfirmed_copy=is_copy)
             if is_copy:

@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import shutil
+import time
+from pathlib import Path
 
 import aiohttp
 from aiohttp import web
@@ -12,12 +15,17 @@ from mtfed.protocol.cluster import Service
 from mtfed.protocol.endpoint import CONTENT_TYPE, Endpoint
 from mtfed.protocol.errors import FormatError, RequestError, UnavailableError
 from mtfed.storage.etcd.database import verify_database
-from mtfed.storage.etcd.decisions import Attempt
+from mtfed.storage.etcd.decisions import Attempt, LogReplay
 from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.exchange import ReportExchange
+from mtfed.storage.etcd.member_copy import run_member_copy
+from mtfed.storage.etcd.process import EtcdProcess
+from mtfed.storage.etcd.wal import find_entry_term
 from mtfed.storage.files import read_range, replace_durably, write_range
 
 _CHUNK_SIZE = 1024**2
+_REPLAY_POLL_SECONDS = 0.2
+_REPLAY_TIMEOUT_SECONDS = 120.0
 
 
 class _ChunkRequest(Struct, frozen=True, kw_only=True):
@@ -66,6 +74,32 @@ class DatabaseRepair:
             with contextlib.suppress(OSError):
                 path.unlink(missing_ok=True)
 
+    async def replay_log(self, replay: LogReplay) -> None:
+        """Advance the member's database to `replay.index`, or raise `UnavailableError` and change nothing."""
+        disk, directory = self._disk, self._disk.replay_directory
+        path = directory / disk.database_path.relative_to(disk.etcd_directory.parent)
+        try:
+            log = await asyncio.to_thread(disk.read_log)
+            term = await asyncio.to_thread(find_entry_term, disk.etcd_directory, replay.index)
+            if log is None or term != replay.term:
+                raise FormatError(
+                    f"it lacks the committed entry of term {replay.term}; run `mtfed coordinator recover`"
+                )
+            await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
+            options = {"snapshot-count": 1}  # etcd flushes its database for each snapshot.
+            async with run_member_copy(
+                disk, log, directory, commit_index=replay.index, options=options
+            ) as process:
+                await _wait_for_applied_index(process, path, replay.index)
+            await asyncio.to_thread(verify_database, path)
+            is_copy = await asyncio.to_thread(disk.has_unconfirmed_copy)
+            await asyncio.to_thread(replace_durably, path, disk.database_path)
+            await asyncio.to_thread(disk.mark_copy if is_copy else disk.unmark_copy)
+        except (FormatError, OSError) as error:
+            raise UnavailableError(f"cannot apply the log up to index {replay.index}: {error}") from error
+        finally:
+            shutil.rmtree(directory, ignore_errors=True)
+
     async def _handle_read(self, request: web.Request) -> web.Response:
         try:
             chunk = decode(await request.read(), _ChunkRequest)
@@ -75,3 +109,16 @@ class DatabaseRepair:
         if not self._exchange.is_stopped_in(chunk.attempt_id):
             raise web.HTTPConflict(text=f"the member is no longer stopped in attempt {chunk.attempt_id}")
         return web.Response(body=encode(_Chunk(data=data)), content_type=CONTENT_TYPE)
+
+
+async def _wait_for_applied_index(process: EtcdProcess, database_path: Path, index: int) -> None:
+    """Read the file, because etcd serves no client without a quorum."""
+    deadline = time.monotonic() + _REPLAY_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        if process.exited.done():
+            raise FormatError(process.output.describe_exit())
+        with contextlib.suppress(FormatError):  # etcd may be writing it.
+            if (await asyncio.to_thread(verify_database, database_path)).applied_index == index:
+                return
+        await asyncio.sleep(_REPLAY_POLL_SECONDS)
+    raise TimeoutError(f"etcd has not applied it within {_REPLAY_TIMEOUT_SECONDS:.0f} s")

@@ -20,7 +20,7 @@ from mtfed.storage.etcd import wal_messages
 
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
-_SNAPSHOT_NAME = re.compile(r"[0-9a-f]{16}-([0-9a-f]{16})")
+_SNAPSHOT_NAME = re.compile(r"([0-9a-f]{16})-([0-9a-f]{16})")
 
 
 class _RecordType(enum.IntEnum):
@@ -48,6 +48,8 @@ class LogState(Struct, frozen=True, kw_only=True):
     commit_index: int = 0
     snapshot_index: int = 0
     """As the leader, the member can send its entries above this index. For others it sends its database."""
+    snapshot_term: int = 0
+    """The term of the entry at `snapshot_index`."""
 
     @property
     def position(self) -> tuple[int, int]:
@@ -60,13 +62,25 @@ def read_log_state(etcd_directory: Path) -> LogState | None:
     segments = _list_segments(etcd_directory)
     # A new segment has no entry until the next write, so the last entry may be in the one before it.
     log = _summarize_segments(segments[-1:]) or _summarize_segments(segments[-2:])
-    return log and replace(log, snapshot_index=find_snapshot_index(etcd_directory))
+    snapshot_index, snapshot_term = _find_snapshot(etcd_directory)
+    return log and replace(log, snapshot_index=snapshot_index, snapshot_term=snapshot_term)
 
 
 def find_snapshot_index(etcd_directory: Path) -> int:
     """Return the log index of the newest snapshot, or 0. A running member may be read too."""
-    paths = (etcd_directory / "member" / "snap").glob("*.snap")
-    return max((int(match[1], 16) for path in paths if (match := _SNAPSHOT_NAME.match(path.name))), default=0)
+    return _find_snapshot(etcd_directory)[0]
+
+
+def find_entry_term(etcd_directory: Path, index: int) -> int | None:
+    """Return the term of the log's entry at `index`, or None if the log lacks it."""
+    term = None
+    for segment in _list_segments(etcd_directory):
+        for record in _iterate_records(segment):
+            if record.type == _RecordType.ENTRY:
+                entry = wal_messages.Entry.FromString(record.data)
+                if entry.index <= index:  # An entry replaces all entries from its index on.
+                    term = entry.term if entry.index == index else None
+    return term
 
 
 def commit_log(etcd_directory: Path, log: LogState, commit_index: int) -> None:
@@ -89,6 +103,13 @@ def commit_log(etcd_directory: Path, log: LogState, commit_index: int) -> None:
             header = _FRAME_HEADER.pack(len(record) | (0x80 | padding if padding else 0) << _LENGTH_BITS)
             file.write(header + record + bytes(padding))
         file.truncate()
+
+
+def _find_snapshot(etcd_directory: Path) -> tuple[int, int]:
+    """Return the index and the term of the newest snapshot, or zeros."""
+    paths = (etcd_directory / "member" / "snap").glob("*.snap")
+    matches = (_SNAPSHOT_NAME.match(path.name) for path in paths)
+    return max(((int(match[2], 16), int(match[1], 16)) for match in matches if match), default=(0, 0))
 
 
 def _list_segments(etcd_directory: Path) -> list[Path]:
