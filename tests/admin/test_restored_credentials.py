@@ -37,6 +37,39 @@ async def test_a_repeated_list_of_invitations_after_a_restore_costs_no_key(
     assert "Accepted epoch 2" in output
 
 
+async def test_a_list_of_invitations_between_two_restores_costs_no_key(
+    start_cluster, small_cohort, tmp_path, monkeypatch
+):
+    cluster = await start_cluster()
+    monkeypatch.setenv("MTFED_ADMIN_DIRECTORY", str(cluster.admin_directory))
+    monkeypatch.chdir(tmp_path)
+
+    async def enroll_site(name):
+        options = ("--data-directory", small_cohort / "sites/site-000", "--state-directory", name)
+        await run_command("site", "enroll", f"{name}.invitation.json", *options)
+
+    (tmp_path / "sites.txt").write_text("alpha\npending\n")
+    await run_command("admin", "invite", "--sites-file", "sites.txt")
+    await run_command("coordinator", "backup", "--output-directory", "backup")
+    await enroll_site("alpha")
+    async with restore_backup(cluster, tmp_path):
+        (tmp_path / "sites.txt").write_text("alpha\npending\nadded\n")
+        invite_output = await run_command("admin", "invite", "--sites-file", "sites.txt")
+        await run_command("site", "accept-epoch", 2, "--state-directory", "alpha")
+        await run_command("admin", "invite", "pending")
+        for name in ("pending", "added"):
+            await enroll_site(name)
+        await run_command("coordinator", "backup", "--output-directory", "second/backup")
+    accepted_names = []
+    async with restore_backup(cluster, tmp_path / "second"):
+        for name in ("alpha", "pending", "added"):
+            with contextlib.suppress(RequestError):
+                await run_command("site", "accept-epoch", 3, "--state-directory", name)
+                accepted_names.append(name)
+    assert accepted_names == ["alpha", "pending", "added"]
+    assert "alpha pending" in invite_output
+
+
 @pytest.mark.parametrize("name", ["missing", "admin"])
 async def test_the_audit_of_a_backup_refuses_a_missing_admin_directory(backup, tmp_path, monkeypatch, name):
     (tmp_path / "empty").mkdir()

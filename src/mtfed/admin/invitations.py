@@ -43,10 +43,17 @@ def assign_paths(site_ids: Iterable[str], output_directory: Path) -> dict[str, P
     return {site_id: output_directory / f"{site_id}.invitation.json" for site_id in spellings.values()}
 
 
-async def list_enrolled_sites(client: AdminClient) -> set[str]:
-    """Return the sites that can take part without a new invitation."""
-    sites = get_sites(await client.dump_metadata())
-    return {site_id for site_id, site in sites.items() if site.public_key and not site.has_departed}
+async def list_enrolled_sites(client: AdminClient) -> dict[str, bool]:
+    """Return the sites that may take part without a new invitation, each with whether it has a key.
+
+    A restore takes every invitation for used, and a site that did use it registers its key again.
+    """
+    return {
+        site_id: site.public_key is not None
+        for site_id, site in get_sites(await client.dump_metadata()).items()
+        if not site.has_departed
+        and (site.public_key or (site.used_token_hash and not site.unused_token_hash))
+    }
 
 
 async def write_invitations(client: AdminClient, paths: Mapping[str, Path]) -> None:

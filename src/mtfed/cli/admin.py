@@ -105,12 +105,17 @@ def invite_sites(
         paths = dict.fromkeys(paths, output_directory / output_path)
     if sites_file is not None:
         # An unused invitation is a second credential, and makes a restore distrust the site's key.
-        skipped_ids = (paths.keys() & run_with_client(admin_directory, list_enrolled_sites)) - set(
-            site_ids or ()
-        )
+        has_key = run_with_client(admin_directory, list_enrolled_sites)
+        skipped_ids = (paths.keys() & has_key) - set(site_ids or ())
         paths = {site_id: path for site_id, path in paths.items() if site_id not in skipped_ids}
-        if skipped_ids:
-            print_line(f"Skipped {len(skipped_ids)} enrolled sites. To replace a key, give its site as SITE.")
+        if count := sum(has_key[site_id] for site_id in skipped_ids):
+            print_line(f"Skipped {count} enrolled sites. To replace a key, give its site as SITE.")
+        if restored_ids := sorted(site_id for site_id in skipped_ids if not has_key[site_id]):
+            print_line(
+                f"Skipped {len(restored_ids)} sites that may have enrolled before the restore, and then only "
+                "need `mtfed site accept-epoch`. Give those that have not enrolled as SITE:"
+            )
+            print_line(f"  {shlex.join(restored_ids)}")
         if not paths:
             return
     run_with_client(admin_directory, lambda client: write_invitations(client, paths))
