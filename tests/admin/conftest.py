@@ -58,10 +58,11 @@ def backup(shared_backup, tmp_path):
 
 @pytest.fixture
 async def large_history_url():
+    async def fetch_token_hash():
+        return hash_bytes(TOKEN.encode())
+
     application = web.Application()
-    application.add_routes(
-        create_dashboard_routes(LargeHistory(), get_admin_token_hash=lambda: hash_bytes(TOKEN.encode()))
-    )
+    application.add_routes(create_dashboard_routes(LargeHistory(), fetch_token_hash=fetch_token_hash))
     async with TestServer(application) as server:
         yield str(server.make_url("/"))
 

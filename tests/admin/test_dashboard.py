@@ -4,10 +4,15 @@ import asyncio
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 
 from mtfed.admin.directory import AdminDirectory
+from mtfed.admin.rotation import rotate_token
 from mtfed.coordinator.dashboard.views import MAXIMUM_POINT_COUNT, HistoryViews, sample_versions
-from mtfed.simulation.cluster import run_cluster
+from mtfed.protocol import admin_api
+from mtfed.protocol.endpoint import PROTOCOL_HEADER, PROTOCOL_VERSION
+from mtfed.simulation.cluster import ClusterOptions, run_cluster
+from mtfed.storage.records import get_manifest_key
 from tests.admin.federation import write_federation
 from tests.admin.large_history import LATEST_VERSION, TOKEN, LargeHistory
 
@@ -45,6 +50,31 @@ async def test_a_failed_read_of_etcd_is_explained(tmp_path):
         for message in await asyncio.gather(*map(read_error, ["status", "versions/0", "rounds/1"])):
             assert "replica-1 is cut off from the majority" in message and "Check that" in message
         assert "cannot read the metadata store: etcd at" in replica.log_path.read_text()
+
+
+async def test_a_replica_that_is_cut_off_accepts_no_former_token(tmp_path):
+    options = ClusterOptions(has_relays=True)
+    async with run_cluster(write_federation(tmp_path), tmp_path / "run", options=options) as cluster:
+        admin = AdminDirectory(cluster.admin_directory)
+        headers = {"Authorization": f"Bearer {admin.read_token()}", PROTOCOL_HEADER: str(PROTOCOL_VERSION)}
+        blob_path = admin_api.BLOB_PATH.format(key=get_manifest_key(await cluster.admin.get_version()))
+
+        async def fetch_status(path):
+            async with (
+                aiohttp.ClientSession(headers=headers) as session,
+                session.get(cluster.replicas["replica-3"].url + path, ssl=False) as response,
+            ):
+                return response.status
+
+        paths = ["/dashboard/api/session", blob_path]
+        assert await asyncio.gather(*map(fetch_status, paths)) == [200, 200]
+        # The administrator cannot reach the replica either, so the rotation does not wait for it.
+        configuration = admin.read_configuration()
+        admin.write_configuration(replace(configuration, replicas=configuration.replicas[:2]))
+        links = {("replica-3", name) for name in ("replica-1", "replica-2")}
+        with cluster.network.cut_links(frozenset(links | {link[::-1] for link in links})):
+            await rotate_token(admin.root)
+            assert await asyncio.gather(*map(fetch_status, paths)) == [503, 503]
 
 
 async def test_curves_read_a_bounded_number_of_manifests():

@@ -1,7 +1,6 @@
 """The background work of every replica, leader or not."""
 
 import asyncio
-import contextlib
 import logging
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
@@ -22,7 +21,7 @@ from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds.following import RoundFollower
 from mtfed.coordinator.rounds.ingest import Ingest
 from mtfed.protocol.cluster import ReplicaPaths
-from mtfed.protocol.errors import StorageError, UnavailableError
+from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.manifest import SNAPSHOT_INTERVAL
 from mtfed.storage.supervisor import EtcdSupervisor
 
@@ -126,8 +125,6 @@ async def monitor_host(
         alerts.update_alert(
             AlertKind.DISK_SPACE, message if health.free_disk_bytes < LOW_DISK_BYTES else None
         )
-        with contextlib.suppress(StorageError):
-            credentials.save_trust_chain()
         await asyncio.sleep(HOST_CHECK_SECONDS)
 
 

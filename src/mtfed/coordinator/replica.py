@@ -26,7 +26,11 @@ from mtfed.aggregation.whitening import compile_whitening_kernels
 from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api import serving
 from mtfed.coordinator.api.admin_routes import AdminRoutes
-from mtfed.coordinator.api.authentication import authorize_admin
+from mtfed.coordinator.api.authentication import (
+    authorize_admin,
+    fetch_admin_token_hash,
+    require_current_token,
+)
 from mtfed.coordinator.api.health_routes import create_health_routes
 from mtfed.coordinator.api.peer_routes import create_peer_routes
 from mtfed.coordinator.api.site_routes import SiteRoutes
@@ -222,6 +226,13 @@ class _Replica:
 
         self._status = status = StatusReporter(view, history, peers, election, monitor, health, alerts)
         authorize = functools.partial(authorize_admin, health, credentials)
+        fetch_token_hash = functools.partial(fetch_admin_token_hash, health, view, credentials)
+        admin_routes = [
+            *AdminRoutes(
+                view, history, replicator, listings, monitor, migrator, status, authorize
+            ).create_routes(),
+            *create_trust_routes(paths, configuration, view, history, credentials, authorize=authorize),
+        ]
         self._peer_routes = create_peer_routes(health, replicator, monitor)
         self._api_routes = [
             *SiteRoutes(
@@ -236,16 +247,13 @@ class _Replica:
                 answer_ingest,
                 metrics,
             ).create_routes(),
-            *AdminRoutes(
-                view, history, replicator, listings, monitor, migrator, status, authorize
-            ).create_routes(),
-            *create_trust_routes(paths, configuration, view, history, credentials, authorize=authorize),
+            *require_current_token(admin_routes, fetch_token_hash),
             *create_health_routes(
                 health, view, election, credentials, alerts, metrics, epoch=configuration.epoch
             ),
             *create_dashboard_routes(
                 ReplicaSource(health, view, history, replicator, listings, status),
-                get_admin_token_hash=credentials.get_admin_token_hash,
+                fetch_token_hash=fetch_token_hash,
             ),
         ]
 

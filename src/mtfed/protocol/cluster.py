@@ -111,7 +111,6 @@ class ReplicaPaths:
         """The federation's raw Ed25519 private key."""
         self.next_signing_key = root / "tls" / "signing.key.new"
         """The key that replaces `signing_key` once its rotation is published."""
-        self.trust_chain = root / "tls" / "trust.msgpack"
         self.data_directory = root / "data"
         self.blob_directory = self.data_directory / "blobs"
         self.seed = self.data_directory / "seed.msgpack"

@@ -3,6 +3,7 @@
 import base64
 import hmac
 import time
+from collections.abc import Awaitable, Callable, Iterable
 
 from aiohttp import web
 
@@ -29,6 +30,30 @@ def authorize_admin(health: ReplicaHealth, credentials: Credentials, request: we
     health.require_ready()  # Otherwise the replica may not know the current token.
     if not has_admin_token(request, credentials.get_admin_token_hash()):
         raise RequestError(ErrorCode.UNAUTHORIZED, "the administration token is missing or wrong")
+
+
+async def fetch_admin_token_hash(
+    health: ReplicaHealth, view: ClusterView, credentials: Credentials
+) -> Digest:
+    """Return the hash of the token in force. A replica that was just cut off is ready, but may lack it."""
+    with health.translate_store_errors():
+        await view.synchronize_revision()
+    return credentials.get_admin_token_hash()
+
+
+def require_current_token(
+    routes: Iterable[web.RouteDef], fetch_token_hash: Callable[[], Awaitable[Digest]]
+) -> list[web.RouteDef]:
+    """Make the `authorize_admin` calls of `routes` see each rotation that preceded the request."""
+
+    def wrap_route(route: web.RouteDef) -> web.RouteDef:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            await fetch_token_hash()
+            return await route.handler(request)
+
+        return web.RouteDef(route.method, route.path, handle_request, route.kwargs)
+
+    return [wrap_route(route) for route in routes]
 
 
 def parse_caller(request: web.Request) -> Caller:

@@ -30,7 +30,6 @@ def create_trust_routes(
 ) -> list[web.RouteDef]:
     async def get_trust(_: Empty) -> trust.TrustStatus:
         await view.synchronize_revision()
-        credentials.save_trust_chain()
         credentials.get_signing_key(history.definition)  # It installs a key that was just published.
         return trust.TrustStatus(chain=view.trust, ca_file_hash=hash_bytes(credentials.ca_file))
 

@@ -10,13 +10,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.cluster.view import ClusterView
-from mtfed.protocol.base import decode, encode
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths
 from mtfed.protocol.definition import Definition
-from mtfed.protocol.errors import ConfigurationError, FormatError
-from mtfed.protocol.trust import TrustChain
+from mtfed.protocol.errors import ConfigurationError
 from mtfed.storage import tls
-from mtfed.storage.files import replace_durably, write_atomically
+from mtfed.storage.files import replace_durably
 
 CERTIFICATE_WARNING_PERIOD = timedelta(days=30)
 AUTHORITY_WARNING_PERIOD = timedelta(days=365)
@@ -42,13 +40,9 @@ class Credentials:
         self.ca_certificate = x509.load_pem_x509_certificate(self.ca_file)
         self.certificate = x509.load_pem_x509_certificate(paths.certificate.read_bytes())
         self._signing_key = _read_signing_key(paths.signing_key)
-        try:
-            self._saved_chain = decode(paths.trust_chain.read_bytes(), TrustChain)
-        except (FileNotFoundError, FormatError):  # The metadata store has the original.
-            self._saved_chain = TrustChain()
 
     def get_admin_token_hash(self) -> str:
-        trust = self._view.trust.latest or self._saved_chain.latest
+        trust = self._view.trust.latest
         return (trust.admin_token_hash if trust else None) or self._initial_token_hash
 
     def get_ca_certificate(self) -> str:
@@ -70,12 +64,6 @@ class Credentials:
             replace_durably(path, self._paths.signing_key)
             self._signing_key = key
         return self._signing_key
-
-    def save_trust_chain(self) -> None:
-        """Keep a copy, so that a former token is refused also before the metadata store has started."""
-        if (chain := self._view.trust).generation > self._saved_chain.generation:
-            write_atomically(self._paths.trust_chain, encode(chain))
-            self._saved_chain = chain
 
     def reload_certificate(self, client_context: ssl.SSLContext, alerts: Alerts) -> bool:
         """Load a new replica.pem, update the expiry alerts, and return whether ca.pem has changed."""

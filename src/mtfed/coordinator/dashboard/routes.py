@@ -29,7 +29,7 @@ _SECURITY_HEADERS = {
 
 
 def create_dashboard_routes(
-    source: DashboardSource, *, get_admin_token_hash: Callable[[], Digest]
+    source: DashboardSource, *, fetch_token_hash: Callable[[], Awaitable[Digest]]
 ) -> list[web.RouteDef]:
     views = HistoryViews(source)
     queries: dict[str, Callable[..., Awaitable[object]]] = {
@@ -41,8 +41,7 @@ def create_dashboard_routes(
         f"curves/{{last_version:{_NUMBER}}}/{{version_count:{_NUMBER}}}": views.list_curve_points,
     }
     handlers = {
-        f"api/{path}": _require_token(_create_query_handler(query), get_admin_token_hash)
-        for path, query in queries.items()
+        f"api/{path}": _create_query_handler(query, fetch_token_hash) for path, query in queries.items()
     }
     for file in (resources.files(__package__) / "static").iterdir():
         if content_type := _CONTENT_TYPES.get(PurePosixPath(file.name).suffix):
@@ -73,9 +72,17 @@ def _create_file_handler(body: bytes, content_type: str) -> _Handler:
     return serve_file
 
 
-def _create_query_handler(query: Callable[..., Awaitable[object]]) -> _Handler:
+def _create_query_handler(
+    query: Callable[..., Awaitable[object]], fetch_token_hash: Callable[[], Awaitable[Digest]]
+) -> _Handler:
     async def serve_query(request: web.Request) -> web.Response:
         try:
+            if not has_admin_token(request, await fetch_token_hash()):
+                return web.Response(
+                    status=401,
+                    text="the administration token is missing or wrong",
+                    headers={"WWW-Authenticate": "Bearer"},
+                )
             value = await query(**{name: int(text) for name, text in request.match_info.items()})
         except RequestError as error:
             return web.Response(status=error.code.http_status, text=str(error))
@@ -84,19 +91,6 @@ def _create_query_handler(query: Callable[..., Awaitable[object]]) -> _Handler:
         return web.Response(body=msgspec.json.encode(value), content_type="application/json")
 
     return serve_query
-
-
-def _require_token(handler: _Handler, get_admin_token_hash: Callable[[], Digest]) -> _Handler:
-    async def serve_if_authorized(request: web.Request) -> web.Response:
-        if not has_admin_token(request, get_admin_token_hash()):
-            return web.Response(
-                status=401,
-                text="the administration token is missing or wrong",
-                headers={"WWW-Authenticate": "Bearer"},
-            )
-        return await handler(request)
-
-    return serve_if_authorized
 
 
 def _add_security_headers(handler: _Handler) -> _Handler:
