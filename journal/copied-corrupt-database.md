@@ -36,10 +36,6 @@ An independent test found two regressions in the first version of this fix:
 **Cost.** The supervisors' message has version 3, so replicas of 0.4.0 and 0.4.1 form no cluster. An outvoted member stops 2 s later. If the copy is right and the third database has a wrong record with a valid checksum,
 the cluster now halts for the operator, as for any dispute between two databases.
 
-**What remains.** A marker file keeps a copy unconfirmed across a restart, but is written up to a second after the receipt. A crash within that second, together with a fault that passes the checksums, can still let the copy vote.
-
 **Tests.** The two tests of a reconnected member, `test_a_correct_copy_is_kept_...` and `test_two_corrupt_databases_are_repaired_...` in `tests/storage/test_corrupt_database.py`, and `tests/storage/test_decisions.py`.
 
-**Open.** An independent test of the repair stopped all replicas seconds after such a copy, and emptied the leader's disk. The cluster halted for `recover`, as in 0.4.0,
-because the receiver had ended before it wrote `unconfirmed-copy`. Writing the marker when a member ends with another database inode is untried.
-`test_a_member_that_stops_just_after_a_corrupt_copy_survives_the_loss_of_its_source` is an expected failure.
+A member that stops before it has marked its copy has [its own fix](halt-after-a-lost-copy.md).

@@ -162,6 +162,15 @@ async def test_paused_rejoiner_blocks_no_other_and_its_delayed_request_is_harmle
     await cluster.verify_writes()
 
 
+async def test_a_majority_resumes_after_a_partition_without_the_third_replica(cluster):
+    first, second, third = cluster.replicas
+    with cluster.isolate_replica(third):
+        with cluster.isolate_replica(second), pytest.raises(UnavailableError):
+            await first.store.commit_transaction(conditions={}, puts={"uncommitted": b""})
+        await cluster.write_keys(first)
+    await cluster.verify_writes()
+
+
 async def test_partitioned_replica_with_an_empty_disk_waits(cluster):
     replica = cluster.replicas[0]
     replica.wipe_disk()

@@ -228,7 +228,9 @@ class EtcdSupervisor:
                 replay = decisions.plan_log_replay(peers.reports)
                 if replay is not None and replay.name == self._address.name:
                     await self._repair.replay_log(replay)
-                    raise UnavailableError(f"the log was applied up to index {replay.index} for a peer")
+                    raise UnavailableError(
+                        f"the log was applied up to index {replay.commit_index} for a peer"
+                    )
             state = _describe_reports(peers)
             is_halted = state.startswith("halted")
             if is_halted and peers.reports[0].attempt.log is None and time.monotonic() > retry_time:
@@ -372,7 +374,7 @@ def _describe_reports(peers: PeerReports) -> str:
             f"waiting for {copy.receiver_name} to replace its corrupt database by that of {copy.source.name}"
         )
     if replay := decisions.plan_log_replay(peers.reports):
-        return f"waiting for {replay.name} to apply its log up to index {replay.index}"
+        return f"waiting for {replay.name} to apply its log up to index {replay.commit_index}"
     usable_logs = decisions.select_usable_logs(peers.reports)
     names = sorted({report.attempt.name for report in peers.reports} - usable_logs.keys())
     return (

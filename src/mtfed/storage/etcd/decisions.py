@@ -65,11 +65,11 @@ class DatabaseCopy(NamedTuple):
 
 
 class LogReplay(NamedTuple):
-    """The member `name` applies its log to its database, up to the committed entry at `index` of `term`."""
+    """The member `name` applies its log to its database, up to the entry at `commit_index` of `term`."""
 
     name: str
     term: int
-    index: int
+    commit_index: int
 
 
 def compute_view(reports: Sequence[ReplicaReport]) -> Digest:

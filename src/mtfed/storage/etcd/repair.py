@@ -75,12 +75,12 @@ class DatabaseRepair:
                 path.unlink(missing_ok=True)
 
     async def replay_log(self, replay: LogReplay) -> None:
-        """Advance the member's database to `replay.index`, or raise `UnavailableError` and change nothing."""
+        """Advance the database to `replay.commit_index`, or raise `UnavailableError` and change nothing."""
         disk, directory = self._disk, self._disk.replay_directory
         path = directory / disk.database_path.relative_to(disk.etcd_directory.parent)
         try:
             log = await asyncio.to_thread(disk.read_log)
-            term = await asyncio.to_thread(find_entry_term, disk.etcd_directory, replay.index)
+            term = await asyncio.to_thread(find_entry_term, disk.etcd_directory, replay.commit_index)
             if log is None or term != replay.term:
                 raise FormatError(
                     f"it lacks the committed entry of term {replay.term}; run `mtfed coordinator recover`"
@@ -88,15 +88,17 @@ class DatabaseRepair:
             await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
             options = {"snapshot-count": 1}  # etcd flushes its database for each snapshot.
             async with run_member_copy(
-                disk, log, directory, commit_index=replay.index, options=options
+                disk, log, directory, commit_index=replay.commit_index, options=options
             ) as process:
-                await _wait_for_applied_index(process, path, replay.index)
+                await _wait_for_applied_index(process, path, replay.commit_index)
             await asyncio.to_thread(verify_database, path)
             is_copy = await asyncio.to_thread(disk.has_unconfirmed_copy)
             await asyncio.to_thread(replace_durably, path, disk.database_path)
             await asyncio.to_thread(disk.mark_copy if is_copy else disk.unmark_copy)
         except (FormatError, OSError) as error:
-            raise UnavailableError(f"cannot apply the log up to index {replay.index}: {error}") from error
+            raise UnavailableError(
+                f"cannot apply the log up to index {replay.commit_index}: {error}"
+            ) from error
         finally:
             shutil.rmtree(directory, ignore_errors=True)
 

@@ -1,0 +1,19 @@
+# One wrong database can halt the cluster until an operator decides
+
+**Found by** an independent reading of the guarantees. They had listed this halt as a rule, although release 0.3.1 promised to survive one corrupt disk.
+
+**How it shows.** One database has a wrong record with a valid checksum, as after a lost write. The third replica is behind the last etcd snapshot, or has just copied one of the two. Nothing wrong is served and nothing is lost, but no
+replica becomes ready. If the third replica is down instead, two of three are faulty, and no promise covers that.
+
+**Cause.** Two databases differ, and there is no third witness.
+
+**Open.** These were weighed on paper only:
+
+| Option | Why not |
+|---|---|
+| The lagging database decides | It has only the records from before its absence. A lost write is as likely to be a later one |
+| Each member replays its log and compares | The log begins at a snapshot, whose state is the disputed database |
+| Each transaction updates a digest of all records | A database would then show its own fault. But all writes would conflict on one key, and a deletion of a prefix would first have to read it |
+| Prefer the leader's database | An [earlier fix](corrupt-database-spread.md) did so in effect, and the wrong record replaced the right one |
+
+**Test.** `test_one_wrong_database_beside_a_lagging_member_needs_no_operator` in `tests/storage/test_corrupt_database.py` is an expected failure.
