@@ -677,3 +677,41 @@ def test_a_rewritten_mapping_does_not_undo_an_edit(append_rows, directory, tmp_p
     append_mapping(edited_line + added_line)
     append_mapping("CREA,CR\n" + added_line)
     assert stored_path.read_text() == path.read_text()
+
+
+@pytest.mark.parametrize("hours", [8, -8])
+def test_a_stated_offset_moves_the_stored_ends_of_days(append_rows, directory, hours):
+    options = {"dated_results": "replace", "prediction_date": "end"}
+    append_rows(
+        "1,2024-01-05 08:00Z,HR,80\n1,2024-01-05,K,50\n1,2024-01-05,NA,140\n", "1,2024-01-05,0", **options
+    )
+    (directory / "metadata/import.json").write_text(f'{{"utc_offset_seconds": {3600 * hours}}}')
+    append_rows("1,2024-01-05,K,5\n1,2024-01-05,NA,140\n", "1,2024-01-05,1", **options)
+    assert (read_values(directory), read_labels(directory)) == ([(1, 5), (1, 80), (1, 140)], [(1, 1)])
+    reader = MedsReader(directory)
+    times = {
+        *reader.read_events().remove(code="HR")["time"],
+        *reader.read_labels("death", "binary")["prediction_time"],
+    }
+    assert times == {datetime(2024, 1, 6) - timedelta(hours=hours, microseconds=1)}
+
+
+def test_a_date_column_ends_at_the_stated_offset(directory):
+    write_stored_table(
+        directory / "data/0.parquet", pa.date32(), subject_id=[1], time=[date(2024, 1, 5)], code=["K"]
+    )
+    (directory / "metadata").mkdir()
+    (directory / "metadata/import.json").write_text('{"utc_offset_seconds": -28800}')
+    assert MedsReader(directory).read_events()["time"].to_list() == [datetime(2024, 1, 6, 7, 59, 59, 999_999)]
+
+
+@pytest.mark.parametrize(
+    ("time", "time_unit", "verified"), [("2024-01-05 00:00", None, "times"), ("24", "hours", "")]
+)
+def test_a_literal_midnight_is_corrected_although_dated_results_are_added(
+    append_rows, directory, tmp_path, time, time_unit, verified
+):
+    (path := tmp_path / "mapping.csv").write_text(f"local_code,code,verified\nK,K,{verified}\n")
+    for value in (50, 5):
+        append_rows(f"1,{time},K,{value}\n", mapping_path=path, time_unit=time_unit, dated_results="add")
+    assert read_values(directory) == [(1, 5)]

@@ -60,6 +60,17 @@ def _select_rule(mapping: CodeMapping, code: str, unit: str | None, has_value: b
     return MappingRule(code=mapping.renamed_codes.get(mapping.get_key(code), code))
 
 
+def has_verified_time(events: pl.DataFrame, mapping: CodeMapping) -> pl.Expr:
+    """Select the `events` whose own line, by local code and unit, verifies their times."""
+    if not mapping.list_verified_codes(has_times=True):
+        return pl.lit(False)
+    keys = events.select("code", "unit").unique()
+    rules = (mapping.find_rule(code or "", unit) for code, unit in keys.iter_rows())
+    flags = pl.Series("flag", [bool(rule and rule.has_verified_times) for rule in rules], pl.Boolean)
+    joined = events.join(keys.with_columns(flags), keys.columns, nulls_equal=True, maintain_order="left")
+    return pl.lit(joined["flag"])
+
+
 def get_stated_unit(unit: str | None) -> str | None:
     """Return the `unit` of a mapped event, or None if it has none or the mapping has converted it."""
     return unit.strip() if unit and normalize_unit(unit) and not unit.startswith(CONVERTED_PREFIX) else None

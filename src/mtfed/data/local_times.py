@@ -7,6 +7,7 @@ import polars as pl
 import pyarrow as pa
 from pyarrow import compute
 
+from mtfed.data.dates import END_OF_DAY, is_midnight
 from mtfed.data.directory import IMPORT_FILE
 from mtfed.data.import_records import ZoneRecord, read_record
 
@@ -55,3 +56,20 @@ def select_local_time(events: pl.DataFrame, zone: str | None, utc_offset: timede
     """Return the `time` of `events` as its source wrote it."""
     offset = pl.duration(seconds=OFFSET_COLUMN if OFFSET_COLUMN in events else pl.lit(None, pl.Int32))
     return pl.coalesce(pl.col("time") + offset, pl.lit(localize_times(events["time"], zone, utc_offset)))
+
+
+def is_utc_day_end(time: pl.Expr) -> pl.Expr:
+    """Select the dates of a DATE column, and those that were imported before the offset was stated."""
+    return is_midnight(time - END_OF_DAY)
+
+
+def localize_day_ends(events: pl.DataFrame, utc_offset: timedelta) -> pl.DataFrame:
+    """Let a date that ends in UTC end at `utc_offset` instead. `events` have `time` and `local_time`."""
+    if not utc_offset:
+        return events
+    time = pl.col("time")
+    is_moved = is_utc_day_end(time) & (OFFSET_COLUMN not in events or pl.col(OFFSET_COLUMN).is_null())
+    return events.with_columns(
+        time=pl.when(is_moved).then(time - utc_offset).otherwise(time),
+        local_time=pl.when(is_moved).then(time).otherwise("local_time"),
+    )

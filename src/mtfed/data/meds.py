@@ -2,14 +2,14 @@
 
 import functools
 from collections.abc import Iterator, Sequence
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import polars as pl
 import pyarrow as pa
 
 from mtfed.data import directory as layout
-from mtfed.data.codes import CodeMatcher, apply_mapping
+from mtfed.data.codes import CodeMatcher, apply_mapping, has_verified_time
 from mtfed.data.dates import (
     END_OF_DAY,
     TimeSurvey,
@@ -27,6 +27,8 @@ from mtfed.data.import_records import has_own_origin, read_word_codes
 from mtfed.data.label_codes import count_label_repeats, list_label_candidates
 from mtfed.data.local_times import (
     OFFSET_COLUMN,
+    is_utc_day_end,
+    localize_day_ends,
     localize_times,
     read_daylight_zone,
     read_utc_offset,
@@ -143,7 +145,7 @@ class MedsReader:
         for events in self._iterate_stored_events(has_values=True):
             events = events.remove(code.is_in(label_codes))
             events = events.with_columns(
-                pl.when(_has_verified_time(events, mapping)).then("time").otherwise(time)
+                pl.when(has_verified_time(events, mapping)).then("time").otherwise(time)
             )
             if events["text_value"].count() and not self.policy.isolates_subjects:
                 if word_codes:
@@ -252,7 +254,11 @@ class MedsReader:
                     if null_count := batch[column].null_count():
                         raise DataError(f"{file.path}: column {column} is null in {null_count} rows")
                 tables.append(batch.with_columns(self._convert_times(file, batch["prediction_time"])))
-        return pl.concat(tables, how="diagonal_relaxed")
+        rows, utc_offset = pl.concat(tables, how="diagonal_relaxed"), read_utc_offset(self.directory)
+        if timedelta() <= utc_offset <= timedelta(hours=1):  # UTC may be the local time in winter.
+            return rows
+        time = pl.col("prediction_time")
+        return rows.with_columns(pl.when(is_utc_day_end(time)).then(time - utc_offset).otherwise(time))
 
     def infer_task_type(self, task: str) -> str | None:
         """Return the type that the values of `task` suggest, or None if none is Boolean or numeric."""
@@ -430,6 +436,7 @@ class MedsReader:
                     if batch["time"].dtype == pl.Date:
                         events = events.with_columns(select_event_date_time())
                     events = events.with_columns(local_time=select_local_time(events, zone, utc_offset))
+                    events = localize_day_ends(events, utc_offset)
                     zone_time = pl.lit(localize_times(events["time"], zone, utc_offset))
                     site_time = pl.coalesce(
                         *(pl.when(other != time).then(other) for other in (pl.col("local_time"), zone_time)),
@@ -462,17 +469,6 @@ class MedsReader:
         if not (times.dtype == pl.Date and file.has_instants):  # Spark has no date with a zone.
             self._zone_check.observe_column(f"column {times.name} of {file.path}", has_zone=has_zone)
         return (times if times.dtype == pl.Datetime("ns") else times.clip(*_TIME_RANGE)).cast(TIME_TYPE)
-
-
-def _has_verified_time(events: pl.DataFrame, mapping: CodeMapping) -> pl.Expr:
-    """Select the `events` whose own line, by local code and unit, verifies their times."""
-    if not mapping.list_verified_codes(has_times=True):
-        return pl.lit(False)
-    keys = events.select("code", "unit").unique()
-    rules = (mapping.find_rule(code, unit) for code, unit in keys.iter_rows())
-    flags = pl.Series("flag", [bool(rule and rule.has_verified_times) for rule in rules], pl.Boolean)
-    joined = events.join(keys.with_columns(flags), keys.columns, nulls_equal=True, maintain_order="left")
-    return pl.lit(joined["flag"])
 
 
 def _list_value_columns(file: ParquetReader) -> list[str]:

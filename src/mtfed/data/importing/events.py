@@ -7,6 +7,7 @@ from pathlib import Path
 
 import polars as pl
 
+from mtfed.data.codes import has_verified_time
 from mtfed.data.dates import is_birth
 from mtfed.data.importing.corrections import create_event_key
 from mtfed.data.importing.exports import ExportHistory
@@ -17,7 +18,7 @@ from mtfed.data.importing.shards import ShardSet, convert_stored_rows
 from mtfed.data.importing.truncation import check_cut_corrections
 from mtfed.data.importing.units import LITER_PATTERN
 from mtfed.data.importing.zones import ZoneTracker
-from mtfed.data.local_times import OFFSET_COLUMN, localize_times, select_local_time
+from mtfed.data.local_times import OFFSET_COLUMN, localize_day_ends, localize_times, select_local_time
 from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import TIME_TYPE
 from mtfed.data.placeholders import SubjectSpans, is_placeholder_birth
@@ -115,6 +116,7 @@ class EventImporter:
         stored = shards.read_shard(index, pl.Schema({**schema, OFFSET_COLUMN: pl.Int32()}))
         comparable = convert_stored_rows(stored, schema)
         comparable = comparable.with_columns(local_time=select_local_time(comparable, zone, utc_offset))
+        comparable = localize_day_ends(comparable, utc_offset)
         has_other_offset = pl.col("local_time") != localize_times(rows["time"], zone, utc_offset)
         offset = (pl.col("local_time") - pl.col("time")).dt.total_seconds().cast(pl.Int32)
         rows = rows.with_columns(pl.when(has_other_offset).then(offset).alias(OFFSET_COLUMN))
@@ -122,7 +124,14 @@ class EventImporter:
         rows = self._skip_epoch_births(self._correct_births(rows, comparable), comparable)
         rows = _complete_units(rows, comparable)
         rows = rows.with_columns(local_time=select_local_time(rows, zone, utc_offset))
-        key = create_event_key(comparable, rows, mapping, self._options.dated_results)
+        rows, comparable = (
+            table.with_columns(has_verified_time=has_verified_time(table, mapping))
+            for table in (rows, comparable)
+        )
+        has_relative_times = self._zones.has_stored_relative_times or self._options.time_unit is not None
+        key = create_event_key(
+            comparable, rows, mapping, self._options.dated_results, has_relative_times=has_relative_times
+        )
         check_cut_corrections(rows, comparable, key, "numeric_value")
         self._history.check_corrections(shards.merge_rows(index, stored, comparable, rows, _COLUMNS, key))
 

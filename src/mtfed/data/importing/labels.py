@@ -118,7 +118,9 @@ class LabelImporter:
                     f"{rows['identifier'][0]!r}, and the events have identifiers like "
                     f"{subjects.filter('has_events')['identifier'].min()!r}"
                 )
-            rows = _adopt_stored_times(shards, rows, self._zones.offsets)
+            # A day that was imported before the offset was stated ends in UTC.
+            offsets = self._zones.offsets | ({0} if self._options.prediction_date == "end" else set())
+            rows = _adopt_stored_times(shards, rows, offsets)
             summaries[task] = _write_task(shards, task, rows, self._history)
             if summaries[task].type == "regression":
                 stage_label_unit(self._directory.parent, staging_directory, task, rows)

@@ -28,6 +28,7 @@ class ZoneTracker(TimeZoneCheck):
         self._directory, self._shards = directory, shards
         self._record = read_record(directory / IMPORT_FILE, ZoneRecord)
         self._recorded_offset = (self._record and self._record.utc_offset_seconds) or 0
+        self.has_stored_relative_times = bool(self._record and self._record.has_relative_times)
         self._has_observed_time = False
         self._offsets_by_day: defaultdict[date, set[int]] = defaultdict(set)
         self._first_offsets: dict[bool, int] = {}
