@@ -7,6 +7,7 @@ readings, so no rule is right for both. Where a refusal would hit ordinary valid
 |---|---|---|---|
 | In hourly data, a code has as many events at 00:00 as at 06:00 | Times | Some are dates | A CSV date, or the type DATE |
 | One patient is scored, whose only event of a code is at 00:00 | A date | A time, as other patients may show | `verified` = `times` |
+| `X` is 170 without a time, in a subject that has no other `X` | That of the other subjects; alone, static | A result that lost its time | Its time, or `verified` = `times` |
 | Code `X1` has the result `4280`, and there is no schema yet | A measurement, such as a birth weight | A diagnosis | A mapping line to `DIAGNOSIS` |
 | `K,50` is stored, and a later export has only `K,5` for that subject and minute | A correction | A second result | Exporting both |
 | A code has only 00:00, beside times of day | Dates | A drug that is due at midnight | `verified` = `times` |

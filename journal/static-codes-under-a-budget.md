@@ -20,3 +20,12 @@ For a code without a mean that would be an occurrence, so it is refused. Rows th
 are appended again. For static codes, a rule by name kept age, sex, race and height and ignored every other untimed event. It passed
 the expected failure, but removed valid histories, `ICUType` of PhysioNet 2012 and `HospAdmTime` of 2019 from training, although
 `predict` uses them. It was not kept. A fix needs the schema to say which codes are static.
+
+**A third attempt** put a flag into the schema. With it, one and two stray subjects gave equal features. It was not kept, for two reasons. The
+reading belongs to a hospital's export: a height has times in the MIMIC-IV demo and none in PhysioNet 2012, where the demo's flag removed the
+heights of all 4,000 training rows. And no stored schema has the flag, and the coordinator, whom the bound distrusts, could omit it. Ignoring an
+untimed event only beside the subject's own timed ones leaks instead: if 5% of PhysioNet 2012's results lose their time, 1,830 of them, in 1,559
+of 12,000 subjects, are known from the start.
+
+So the record `1,,X,170` alone has two valid readings, a height and a sodium without its time, and only the other subjects or the hospital
+can tell which.

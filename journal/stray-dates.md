@@ -17,3 +17,17 @@ subject's own hourly series, and a lone 00:00 in a small batch, stay [ambiguous]
 **An independent check of the fix** found that one patient who was admitted at midnight lost all first results. With times in
 minutes, a real 00:00 was delayed at 2 of 93 real sites. A code now needs 4 such subjects, and the last hour of an export does not count. Fewer
 dates, and the patient who is scored alone, are therefore open again. Test: `test_an_admission_at_midnight_keeps_its_first_results`.
+
+**A second failed attempt** decided per subject: 00:00 is a date unless that subject has the code at another time of day. A patient is then read
+equally alone and in a cohort, but worse in both directions. These are 2,000 hourly stays of PhysioNet 2019, with calendar times:
+
+| | By cohort | By subject |
+|---|---|---|
+| Real results that are a day late | 0 | 522, in 101 subjects |
+| If half of the creatinines have only a date: those that leak, of 2,543 | 0 | 1,647 |
+
+Requiring another whole hour gave the same counts. Neither the schema nor an export can record the reading, because both serve all hospitals, and
+one hospital writes dates for a code that another has with times.
+
+No rule can do it. The record `1,2024-06-01 00:00,X` must be a date if all other subjects have `X` at 00:00, or it leaks. It must be a time if
+they have it at every hour, or an admission at midnight loses its results. Alone, it can equal only one of those two readings.

@@ -1,10 +1,12 @@
 """Inputs that are still misread. journal/ambiguous-inputs.md gives the other valid reading of each."""
 
+import warnings
 from datetime import datetime
 
 import numpy as np
 import pytest
 
+from mtfed.data.derivation import derive_features
 from mtfed.data.importing.importer import import_csv
 from mtfed.data.importing.records import ImportOptions
 from mtfed.data.meds import MedsReader
@@ -55,6 +57,17 @@ def test_a_result_at_midnight_is_read_equally_alone_and_in_a_cohort(tmp_path):
     np.testing.assert_array_equal(cohort, alone)
 
 
+@mark_known_issue("only other subjects show that an event has lost its time")
+def test_a_result_without_a_time_is_read_equally_alone_and_in_a_cohort(tmp_path):
+    events = [(1, None, "X", None), (1, NOW, "Y", None)]
+    with warnings.catch_warnings(action="ignore"):
+        cohort, alone = (
+            load_features(write_meds(tmp_path / name, events + others), FEATURES)
+            for name, others in (("cohort", [(s, NOW, "X", None) for s in SUBJECTS[2:]]), ("alone", []))
+        )
+    np.testing.assert_array_equal(cohort, alone)
+
+
 @mark_known_issue("magnesium in mEq/L without a unit equals lower values in mg/dL")
 def test_a_factor_near_1_without_a_stated_unit_is_refused(tmp_path):
     values = np.random.default_rng(0).normal(2, 0.35, len(SUBJECTS)) * 0.823
@@ -77,6 +90,12 @@ def import_rows(directory, rows):
     )
     import_csv([path], directory / "meds", options=ImportOptions(is_append=True))
     return directory / "meds"
+
+
+@mark_known_issue("under an opaque name, a diagnosis of only digits equals a measurement")
+def test_a_derived_schema_has_a_diagnosis_of_only_digits_under_any_name(tmp_path):
+    directory = import_rows(tmp_path, [f"{s},2024-06-01 06:10,X1,,4280" for s in SUBJECTS])
+    assert "X1//4280" in [spec.code for spec in derive_features(directory)]
 
 
 @mark_known_issue("in UTC, 23:00 without daylight saving time equals a date with it")
