@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from mtfed.protocol.base import encode, hash_bytes
+from mtfed.protocol.manifest import HeadRecord
 from mtfed.protocol.masking import ENCODER_SEGMENT
 from mtfed.protocol.rounds import Receipt, Update
 from mtfed.protocol.site_api import REGISTER_TASKS
@@ -71,5 +72,10 @@ def _check_answers(events: Sequence[Event], observation: Observation) -> Iterato
             count = sum(name == ENCODER_SEGMENT or name in receipt.summary.tasks for receipt in receipts)
             if count < (quorum := quorums.get(answer.round_number, {}).get(name, 1)):
                 yield f"{subject} releases {name or 'the encoder'} with {count} updates, quorum {quorum}"
-            elif manifest is not None and name in manifest.stale_tasks:
+            elif manifest is not None and name in manifest.heads and _is_withheld(manifest.heads[name]):
                 yield f"{subject} releases the stale head {name}"
+
+
+def _is_withheld(head: HeadRecord) -> bool:
+    """An outdated head stays stale in a validation round, although that round may release its reports."""
+    return head.is_stale and (bool(head.is_below_minimum) or not head.is_outdated)
