@@ -7,6 +7,6 @@ returned without a warning. 594 of 600 risks changed, by up to .38.
 
 **Fix.** `metadata/exports.json` has the rule that `--mapping` last gave for each local code and unit. If the file repeats that rule and the
 stored line differs or is gone, the stored one was edited, and the import refuses. Times still decide if both lines changed, and before the first
-import by this release. The cost: that file then has format 2, so release 0.4.0 appends only once it is deleted.
+import by this release. The cost: that file has format 2, so release 0.4.0 appends only once it is deleted.
 
 **Test.** `test_a_rewritten_mapping_does_not_undo_an_edit`.

@@ -715,3 +715,28 @@ def test_a_literal_midnight_is_corrected_although_dated_results_are_added(
     for value in (50, 5):
         append_rows(f"1,{time},K,{value}\n", mapping_path=path, time_unit=time_unit, dated_results="add")
     assert read_values(directory) == [(1, 5)]
+
+
+def append_export(directory, rows, modification_time):
+    (path := directory.with_name("export.csv")).write_text(HEADER + rows)
+    os.utime(path, (modification_time, modification_time))
+    import_csv([path], directory, options=ImportOptions(is_append=True))
+
+
+@pytest.mark.parametrize("modification_time", [1000, 2000])
+def test_a_repeated_export_undoes_no_correction_whatever_its_modification_time(directory, modification_time):
+    append_export(directory, first_rows := "1,2024-01-01 08:00,K,50,\n", modification_time)
+    append_export(directory, "1,2024-01-01 08:00,K,5,\n1,2024-01-02 08:00,K,4,\n", 1000)
+    with contextlib.suppress(DataError):
+        append_export(directory, first_rows, modification_time)
+    assert read_values(directory) == [(1, 4), (1, 5)]
+
+
+def test_a_repeated_export_may_add_the_text_that_an_earlier_release_did_not_store(directory):
+    append_export(directory, first_rows := "1,2024-01-01 08:00,DX,428.0,\n", 1000)
+    append_export(directory, "2,2024-01-02 08:00,DX,401.9,\n", 2000)
+    path = directory / "data/0.parquet"
+    write_table(path, pl.read_parquet(path).with_columns(text_value=pl.lit(None, pl.String)))
+    with contextlib.suppress(DataError):
+        append_export(directory, first_rows, 1000)
+    assert pl.read_parquet(path)["text_value"].to_list() == ["428.0", None]

@@ -396,3 +396,16 @@ def test_a_diagnosis_of_only_digits_follows_spellings_and_the_mapping(tmp_path, 
     write_parquet(directory / "labels/death/0.parquet", create_labels([(1, NOW, True)]))
     features = [FeatureSpec(code=name) for name in (code, "PROBLEM", "DX", "Y")]
     assert load_features(directory, features)[0, 0].any()
+
+
+def test_a_diagnosis_may_be_formatted_as_a_local_number(tmp_path):
+    directory = import_results(tmp_path, ['"401,9"', "\uff14\uff10\uff11.\uff19"], "X,DX")
+    assert [code for _, code, _ in read_results(directory)].count("DX//401.9") == 2
+
+
+@pytest.mark.parametrize("scaling", [{}, {"mean": 0.3, "std": 0.46}])
+def test_a_flag_keeps_its_numbers_after_the_correction_of_its_only_quantity(tmp_path, scaling):
+    directory, features = import_results(tmp_path, ["yes", "no", "9"]), [FeatureSpec(code="X", **scaling)]
+    expected = load_features(directory, features)[[0, 1, 1]]
+    append_rows(tmp_path, ["2,2024-06-01 06:00,X,no,"])
+    assert (load_features(directory, features) == expected).all()

@@ -34,31 +34,36 @@ class LabelColumnRecord(Struct, frozen=True, kw_only=True):
 
 
 class WordCodeRecord(Struct, frozen=True, kw_only=True):
-    """The content of `WORD_CODES_FILE`, which only another tool's directory has."""
+    """The content of `WORD_CODES_FILE`."""
 
     format_version: Literal[1] = 1
-    codes: list[str]
-    """The codes that had no quantity when an append stored 1 or 0 for their words, such as `positive`."""
+    codes: list[str] = []
+    """Another tool's codes that had no quantity when an append stored 1 or 0 for words such as `positive`."""
+    mixed_codes: list[str] = []
+    """The codes that have had both words and quantities. Their stored words may have no number."""
 
 
 class ExportAge(Struct, frozen=True, kw_only=True):
     modification_time_ns: int
     latest_time_us: int
     """The latest time in the file's rows, since the epoch."""
+    sequence_number: int = 0
+    """It is higher for a file whose first import was later. Format 1 lacks it."""
 
 
 class ExportRecord(Struct, frozen=True, kw_only=True):
     """The content of `EXPORTS_FILE`."""
 
-    format_version: Literal[1, 2] = 1
-    """2 if `mapping_lines` is set."""
+    format_version: Literal[1, 2] = 2
     modification_times_ns: dict[str, int]
     """By the hash of a file's content, its modification time when it was first imported. For a stored
     mapping, that of its latest source."""
     codes: dict[str, ExportAge]
     tasks: dict[str, ExportAge]
     """By name, the maximum of each field over the files that had rows of the code or task."""
-    mapping_lines: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+    sequence_numbers: dict[str, int] = {}
+    """By the hash of a file's content. Format 1 lacks this field and the next."""
+    mapping_lines: dict[str, str] = {}
     """By local code and unit, the rule that `--mapping` last gave. Both are JSON arrays."""
 
 
@@ -71,9 +76,8 @@ def read_record(path: Path, record_type: type[T]) -> T | None:
         raise DataError(f"cannot read {path}: {error}") from error
 
 
-def read_word_codes(directory: Path) -> list[str]:
-    record = read_record(directory / WORD_CODES_FILE, WordCodeRecord)
-    return record.codes if record else []
+def read_word_codes(directory: Path) -> WordCodeRecord:
+    return read_record(directory / WORD_CODES_FILE, WordCodeRecord) or WordCodeRecord()
 
 
 class _DatasetMetadata(msgspec.Struct):

@@ -140,8 +140,9 @@ class MedsReader:
         label_codes = [*self.label_codes, *self._list_untested_label_codes(mapping, matcher)]
         if matcher:
             self._record_label_warnings(mapping, matcher)
+        word_record = read_word_codes(self.directory)
         # Another tool's 0 beside "negative" is that tool's statement.
-        word_codes = self._survey.codes if has_own_origin(self.directory) else read_word_codes(self.directory)
+        word_codes = self._survey.codes if has_own_origin(self.directory) else word_record.codes
         for events in self._iterate_stored_events(has_values=True):
             events = events.remove(code.is_in(label_codes))
             events = events.with_columns(
@@ -151,7 +152,9 @@ class MedsReader:
                 if word_codes:
                     events = remove_word_quantities(events, word_codes, mapping, matcher, lambda: self._words)
                 if matcher:
-                    events = restore_flag_numbers(events, mapping, matcher, lambda: self._words)
+                    events = restore_flag_numbers(
+                        events, word_record.mixed_codes, mapping, matcher, lambda: self._words
+                    )
                 else:  # A stored schema may have such a code as a measurement.
                     events = remove_terminology_numbers(events, mapping)
             if matcher and word_codes and self.policy.isolates_subjects:

@@ -62,6 +62,10 @@ class ResultWords:
     def has_quantities(self, code: str) -> bool:
         return code in self._quantities
 
+    def list_mixed_codes(self) -> list[str]:
+        """List the codes that have both words and quantities."""
+        return [code for code in self._quantities if code and self._words.get(code)]
+
     def has_measurements(self, code: str) -> bool:
         """Tell measured quantities from a flag's entry errors, and its integers such as 9 for "unknown"."""
         word_count = self._words[code].total() if code in self._words else 0
@@ -182,13 +186,20 @@ def remove_word_quantities(
 
 
 def restore_flag_numbers(
-    events: pl.DataFrame, mapping: CodeMapping, matcher: CodeMatcher, get_words: Callable[[], ResultWords]
+    events: pl.DataFrame,
+    mixed_codes: list[str],
+    mapping: CodeMapping,
+    matcher: CodeMatcher,
+    get_words: Callable[[], ResultWords],
 ) -> pl.DataFrame:
-    """Give numbers to the words of a schema's flag that has a stray quantity, such as 9 for "unknown"."""
+    """Give numbers to the words of a schema's flag that has a stray quantity, such as 9 for "unknown".
+
+    An append may have corrected that quantity in one of `mixed_codes`.
+    """
 
     def has_stray_quantity(code: str) -> bool:
         rule, spec = _find_spec(code, mapping, matcher)
-        if spec is None or not get_words().has_quantities(code):
+        if spec is None or not (code in mixed_codes or get_words().has_quantities(code)):
             return False
         if spec.mean is None:
             return spec.code not in matcher.categorical_codes and not get_words().has_measurements(code)

@@ -16,6 +16,8 @@ _TEXT, _NUMBER = pl.col("text_value"), pl.col("numeric_value").cast(pl.String)
 _IS_NEW_TEXT = _TEXT.str.contains(f"(?i)^none$|{NUMERIC_CODE_PATTERN}")
 """Releases up to 0.4.0 may have stored only the number of such a text."""
 _RESULT = pl.coalesce(pl.when(_IS_NEW_TEXT).then(_NUMBER), _TEXT, _NUMBER)
+RESULT_KEY = [*map(pl.col, ("subject_id", "time", "code", "unit")), _RESULT]
+"""It is equal for one cell, whether or not an import has stored both its text and its number."""
 
 
 def create_event_key(

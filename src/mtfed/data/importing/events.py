@@ -9,7 +9,7 @@ import polars as pl
 
 from mtfed.data.codes import has_verified_time
 from mtfed.data.dates import is_birth
-from mtfed.data.importing.corrections import create_event_key
+from mtfed.data.importing.corrections import RESULT_KEY, create_event_key
 from mtfed.data.importing.exports import ExportHistory
 from mtfed.data.importing.layouts import open_export, read_event_rows
 from mtfed.data.importing.parsing import FileParser, format_path, is_missing, is_placeholder, record_remark
@@ -96,6 +96,10 @@ class EventImporter:
             self._merge_shard(shards, index, rows, mapping)
             self._report_progress("Writing shards", completed_count, len(indexes))
 
+    def list_mixed_codes(self) -> list[str]:
+        """Cover the staged events and the stored ones, also those replaced. Call it after `write_shards`."""
+        return self._words.list_mixed_codes()
+
     def measure_spans(self, shards: ShardSet) -> SubjectSpans:
         """Cover the stored and the staged events. Call it before `write_shards`."""
         spans = SubjectSpans()
@@ -133,7 +137,8 @@ class EventImporter:
             comparable, rows, mapping, self._options.dated_results, has_relative_times=has_relative_times
         )
         check_cut_corrections(rows, comparable, key, "numeric_value")
-        self._history.check_corrections(shards.merge_rows(index, stored, comparable, rows, _COLUMNS, key))
+        corrections = shards.merge_rows(index, stored, comparable, rows, _COLUMNS, key, RESULT_KEY)
+        self._history.check_corrections(corrections)
 
     def _scan_batches(self) -> pl.LazyFrame:
         return pl.scan_parquet([path for _, path in self._batches], glob=False)
@@ -192,6 +197,7 @@ class EventImporter:
         is_text = pl.col("numeric_value").is_null() & ~is_missing("value")
         is_terminology_field = pl.col("name").is_in(list_terminology_fields(self.codes, mapping))
         may_be_code = (pl.col("value_column") == "text_value") | is_terminology_field
+        code_text = pl.col("value").str.normalize("NFKC").str.replace(",", ".", literal=True)
         # The text is kept unless the number says all of it.
         has_text = pl.any_horizontal(
             "is_bound",
@@ -215,6 +221,9 @@ class EventImporter:
             number = pl.coalesce(parser.select_number(), boolean)
             batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=number)
             self.word_codes.update(batch.filter(boolean.is_not_null())["name"].unique())
+            if batch.select(is_terminology_field.any()).item():  # A spreadsheet may write 428.0 as 428,0.
+                is_code = is_terminology_field & code_text.str.contains(NUMERIC_CODE_PATTERN)
+                batch = batch.with_columns(value=pl.when(is_code).then(code_text).otherwise("value"))
             is_in_liters = _MAY_BE_LITERS & pl.col("name").is_in(self._liter_codes)
             batch = batch.with_columns(unit=pl.when(is_in_liters).then(pl.lit("L")).otherwise("unit"))
             description = "value is not a number, kept only as text_value"

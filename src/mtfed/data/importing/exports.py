@@ -24,6 +24,9 @@ class ExportHistory:
         self._stored = stored = read_record(self._path, ExportRecord) or empty
         self._record = replace(
             stored,
+            format_version=2,
+            sequence_numbers=dict(stored.sequence_numbers),
+            mapping_lines=dict(stored.mapping_lines),
             modification_times_ns=dict(stored.modification_times_ns),
             codes=dict(stored.codes),
             tasks=dict(stored.tasks),
@@ -34,23 +37,32 @@ class ExportHistory:
     ) -> list[str]:
         """Record a file with the codes or tasks `names`, and return those that a newer file had.
 
-        Copying changes a modification time, so a file with later rows is never older, and a known content
-        keeps its first time.
+        Copying changes a modification time, so a new file with later rows is never older. A known content
+        keeps its first time, and is older than the files that were first imported after it.
         """
         if not names:
             return []
-        modification_time = time.time_ns()
+        modification_time, sequence_number = time.time_ns(), len(self._stored.modification_times_ns)
         if path.is_file():
+            content_hash = blake3().update_mmap(path).hexdigest()
+            if content_hash not in self._stored.modification_times_ns:
+                self._record.sequence_numbers[content_hash] = sequence_number
+            sequence_number = self._record.sequence_numbers.get(content_hash, 0)
             modification_time = self._record.modification_times_ns.setdefault(
-                blake3().update_mmap(path).hexdigest(), min(path.stat().st_mtime_ns, modification_time)
+                content_hash, min(path.stat().st_mtime_ns, modification_time)
             )
-        age = ExportAge(modification_time_ns=modification_time, latest_time_us=latest_time_us)
+        age = ExportAge(
+            modification_time_ns=modification_time,
+            latest_time_us=latest_time_us,
+            sequence_number=sequence_number,
+        )
         stored, ages = (record.tasks if is_label else record.codes for record in (self._stored, self._record))
         outdated_names = [name for name in names if _is_older(age, stored.get(name, age))]
         for name in names:  # A newer file of corrections may have only early rows.
             ages[name] = ExportAge(
                 modification_time_ns=max(modification_time, ages.get(name, age).modification_time_ns),
                 latest_time_us=max(latest_time_us, ages.get(name, age).latest_time_us),
+                sequence_number=max(sequence_number, ages.get(name, age).sequence_number),
             )
         return outdated_names
 
@@ -58,12 +70,11 @@ class ExportHistory:
         self._record.modification_times_ns[blake3(content).hexdigest()] = modification_time_ns
 
     def add_mapping_lines(self, lines: Iterable[MappingLine]) -> None:
-        if rules := (self._record.mapping_lines or {}) | dict(map(_encode_line, lines)):
-            self._record = replace(self._record, format_version=2, mapping_lines=rules)
+        self._record.mapping_lines.update(map(_encode_line, lines))
 
     def is_repeated_line(self, line: MappingLine) -> bool:
         """Decide whether the last `--mapping` with the local code and unit of `line` had the same rule."""
-        return _encode_line(line) in (self._stored.mapping_lines or {}).items()
+        return _encode_line(line) in self._stored.mapping_lines.items()
 
     def find_mapping_time(self, path: Path) -> int:
         """Return when the stored mapping at `path` last changed. Copying a directory is no change."""
@@ -90,6 +101,6 @@ def _encode_line(line: MappingLine) -> tuple[str, str]:
 
 
 def _is_older(age: ExportAge, other: ExportAge) -> bool:
-    return (
+    return age.sequence_number < other.sequence_number or (
         age.modification_time_ns < other.modification_time_ns and age.latest_time_us <= other.latest_time_us
     )

@@ -84,8 +84,7 @@ def import_csv(
         mapped_count = _write_identifiers(staging, subjects)
         zones.write_record(staging, has_relative_times=options.time_unit is not None)
         history.write_record(staging)
-        if events_directory.exists() and not has_own_origin(output_directory):
-            _write_word_codes(output_directory, staging, event_importer.word_codes)
+        _write_word_codes(output_directory, staging, event_importer)
     with contextlib.suppress(DataError):  # The import is committed, even if other stored files are invalid.
         if list_label_candidates(output_directory, list(codes), layout.list_tasks(output_directory)):
             warnings += [
@@ -154,9 +153,14 @@ def _write_metadata(
                 write_table(staging_directory / name, pl.concat([stored, added], how="diagonal_relaxed"))
 
 
-def _write_word_codes(directory: Path, staging_directory: Path, codes: set[str]) -> None:
-    if not codes.issubset(stored_codes := read_word_codes(directory)):
-        record = WordCodeRecord(codes=sorted(codes.union(stored_codes)))
+def _write_word_codes(directory: Path, staging_directory: Path, events: EventImporter) -> None:
+    stored = read_word_codes(directory)
+    has_other_origin = (directory / layout.EVENTS_DIRECTORY).exists() and not has_own_origin(directory)
+    record = WordCodeRecord(
+        codes=sorted(events.word_codes.union(stored.codes)) if has_other_origin else [],
+        mixed_codes=sorted({*stored.mixed_codes, *events.list_mixed_codes()}),
+    )
+    if record != stored:
         (staging_directory / layout.WORD_CODES_FILE).write_bytes(format_json(record))
 
 

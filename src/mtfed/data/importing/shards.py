@@ -131,12 +131,13 @@ class ShardSet:
         rows: pl.DataFrame,
         columns: Sequence[str],
         key: Sequence[pl.Expr],
+        result_key: Sequence[pl.Expr] = (),
     ) -> pl.DataFrame:
         """Replace the `stored` rows that share a `key` with `rows`, and stage the shard if it changed.
 
         `comparable` is `stored` with the types of `rows`, and two rows are equal if their `columns` are. A
         row without a value, such as an order, corrects no value. The value of a birth is its time. Return the
-        `rows` that correct a value.
+        `rows` that correct a value, and so differ from the stored row in `result_key`, if that is given.
         """
         has_value = _HAS_VALUE | _IS_KNOWN_BIRTH.fill_null(False) if "is_birth" in rows else _HAS_VALUE
         primary_rows = rows.filter("is_primary")
@@ -156,7 +157,7 @@ class ShardSet:
                     (others.remove(has_value), rows),
                 )
             )
-            changed = others.filter(has_value).join(rows, columns, "anti", nulls_equal=True)
+            changed = others.filter(has_value).join(rows, result_key or columns, "anti", nulls_equal=True)
             corrections = rows.filter(has_value).join(changed, key, "semi", nulls_equal=True)
         self.changes.added_row_count += added.height
         self.changes.replaced_row_count += len(replaced_indexes)
