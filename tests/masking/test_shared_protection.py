@@ -300,9 +300,6 @@ def test_a_false_claim_of_an_unread_round_gets_no_new_answer_without_a_charge(tm
     assert deltas[0].any() and np.array_equal(*deltas)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a site with a budget registers a reduced count"
-)
 def test_coverage_counts_all_labels_of_the_sites_with_a_budget(tmp_path):
     policy = Policy(privacy_budget=PrivacyBudget(epsilon=3))
     federation = create_mixed_federation(tmp_path, policy, default_count=2)

@@ -266,6 +266,7 @@ def plan_round(
         members={
             site_id: Member(
                 label_counts=counts,
+                noisy_counts=dict(policies[site_id].noisy_counts),
                 noise_scope=policies[site_id].noise_scope,
                 allows_reduced_encoder_noise=policies[site_id].allows_reduced_encoder_noise,
                 weight_factor=weight_factors[site_id],

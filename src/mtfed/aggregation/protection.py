@@ -6,7 +6,7 @@ A sum's noise is divided only among the sites that add it, so no site's policy l
 import math
 from collections import Counter
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from mtfed.protocol.learning import TrainingSettings
 from mtfed.protocol.manifest import Manifest
@@ -22,6 +22,7 @@ class SitePolicy:
     noise_scope: NoiseScope = "all"
     masked_only_tasks: Collection[str] = ()
     allows_reduced_encoder_noise: bool = False
+    noisy_counts: Mapping[str, int] = field(default_factory=dict)
 
     def compute_noise_factor(self, training: TrainingSettings) -> float:
         """Return the multiple of the plan's `encoder_noise_variances` that the site adds."""

@@ -43,12 +43,15 @@ def advance_validations(
         subject_counts = {site_id: member_counts[task][site_id] for site_id in task_sites[task]}
         delivered_fraction = sum(subject_counts.values()) / sum(member_counts[task].values())
         if scope == "report":
-            coverage = delivered_fraction * _compute_reporting_fraction(terms, subject_counts)
+            total_count = sum(
+                max(count, plan.members[site_id].noisy_counts.get(task, 0))
+                for site_id, count in member_counts[task].items()
+            )
             share_count = sum(plan.members[site_id].noise_scope == "all" for site_id in subject_counts)
             if summary := summarize_validation(
                 settings,
                 terms,
-                coverage=coverage,
+                coverage=_count_reported_subjects(terms, subject_counts) / total_count,
                 is_masked=plan.masking is not None,
                 noise_ratio=share_count / plan.reporting_site_counts[task],
             ):
@@ -74,12 +77,12 @@ def advance_validations(
     return states
 
 
-def _compute_reporting_fraction(terms: Terms, subject_counts: Mapping[str, int]) -> float:
-    """Return the fraction of `subject_counts` at the sites that reported."""
-    sums = terms["validation"]
+def _count_reported_subjects(terms: Terms, subject_counts: Mapping[str, int]) -> float:
+    """Return the sum of `subject_counts` over the sites that reported."""
+    sums, delivered_count = terms["validation"], sum(subject_counts.values())
     if round(float(sums["site_count"])) >= len(subject_counts):
-        return 1.0
-    return min(max(float(sums["training_subject_count"]) / sum(subject_counts.values()), 0.0), 1.0)
+        return delivered_count
+    return min(max(float(sums["training_subject_count"]), 0.0), delivered_count)
 
 
 def _get_validations(plan: RoundPlan) -> Mapping[str, TaskValidation]:

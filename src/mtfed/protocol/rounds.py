@@ -38,6 +38,8 @@ class Member(Struct, frozen=True, kw_only=True):
     """The tasks that the site trains in this round, with their capped label counts."""
     uncapped_counts: dict[Name, PositiveCount] = {}
     """The registered counts of those that are capped."""
+    noisy_counts: dict[Name, PositiveCount] = {}
+    """The subjects of a site with a privacy budget, whose `label_counts` are only weights."""
     noise_scope: NoiseScope = "all"
     allows_reduced_encoder_noise: bool = False
     weight_factor: NonNegative = 1.0

@@ -177,6 +177,7 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     miscalibrated_tasks: MiscalibratedTasks = {}
     noise_scope: NoiseScope = "all"
     allows_reduced_encoder_noise: bool = False
+    noisy_counts: LabelCounts = {}
     has_registered: bool = False
     """Whether the caller may ever have sent label counts, with any key."""
     budget_spending: BudgetSpending | None = None
@@ -199,6 +200,8 @@ class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
     miscalibrated_tasks: MiscalibratedTasks = {}
     noise_scope: NoiseScope = "all"
     allows_reduced_encoder_noise: bool = False
+    noisy_counts: LabelCounts = {}
+    """Under a privacy budget, the released counts of subjects from which `label_counts` are derived."""
     budget_spending: BudgetSpending | None = None
     """It can only raise the coordinator's copy."""
 
@@ -242,6 +245,7 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     miscalibrated_tasks: MiscalibratedTasks = {}
     noise_scope: NoiseScope = "all"
     allows_reduced_encoder_noise: bool = False
+    noisy_counts: LabelCounts = {}
     catch_up_seconds: NonNegative = 0.0
     """Rounds can wait this long for a site that is far behind, without postponing the next round."""
     tasks_hash: Digest | None = None
@@ -258,6 +262,7 @@ def get_registration(response: FederationResponse | PollResponse) -> RegisterTas
         miscalibrated_tasks=response.miscalibrated_tasks,
         noise_scope=response.noise_scope,
         allows_reduced_encoder_noise=response.allows_reduced_encoder_noise,
+        noisy_counts=response.noisy_counts,
     )
 
 

@@ -173,6 +173,7 @@ class InProcessFederation:
                     trainer.data.admission.noise_scope,
                     trainer.data.admission.masked_only_tasks,
                     trainer.data.admission.allows_reduced_encoder_noise,
+                    trainer.data.admission.registration.noisy_counts,
                 )
                 for site_id, trainer in self._trainers.items()
             },

@@ -150,7 +150,8 @@ class CommandRecord(Struct, frozen=True, kw_only=True):
 class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     public_key: PublicKey | None = None
     label_counts: dict[Name, PositiveCount] = {}
-    """This and the next two fields keep the entries of removed tasks, so they have no maximum length."""
+    """This and the next three fields keep the entries of removed tasks, so they have no maximum length."""
+    noisy_counts: dict[Name, PositiveCount] = {}
     excluded_tasks: dict[Name, ExclusionReason] = {}
     masked_only_tasks: tuple[Name, ...] = ()
     miscalibrated_tasks: MiscalibratedTasks = {}
@@ -204,6 +205,7 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return replace(
             self,
             label_counts={task: count for task, count in self.label_counts.items() if task in tasks},
+            noisy_counts={task: count for task, count in self.noisy_counts.items() if task in tasks},
             excluded_tasks={task: reason for task, reason in self.excluded_tasks.items() if task in tasks},
             masked_only_tasks=tuple(task for task in self.masked_only_tasks if task in tasks),
             miscalibrated_tasks={

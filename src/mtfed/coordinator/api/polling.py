@@ -91,6 +91,7 @@ class Polling:
             miscalibrated_tasks=registered.miscalibrated_tasks,
             noise_scope=registered.noise_scope,
             allows_reduced_encoder_noise=registered.allows_reduced_encoder_noise,
+            noisy_counts=registered.noisy_counts,
             urls=self._peers.list_api_urls(),
             tags=view.tags.versions,
             trust_generation=view.trust.generation,

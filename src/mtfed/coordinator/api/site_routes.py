@@ -171,6 +171,7 @@ class SiteRoutes:
             miscalibrated_tasks=record.miscalibrated_tasks,
             noise_scope=record.noise_scope,
             allows_reduced_encoder_noise=record.allows_reduced_encoder_noise,
+            noisy_counts=record.noisy_counts,
             has_registered=bool(record.has_registered),
             budget_spending=record.budget_spending,
             is_spending_outdated=record.is_spending_outdated,

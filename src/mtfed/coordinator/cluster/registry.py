@@ -86,12 +86,14 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
         kept = site.select_tasks(settings.removed_tasks)
         sent = SiteRecord(
             label_counts=request.label_counts,
+            noisy_counts=request.noisy_counts,
             excluded_tasks=request.excluded_tasks,
             masked_only_tasks=tuple(request.label_counts.keys() & request.masked_only_tasks),
             miscalibrated_tasks=request.miscalibrated_tasks,
         ).select_tasks(settings.settings.tasks)
         return replace(
             site.replace_label_counts(kept.label_counts | sent.label_counts, settings.generation),
+            noisy_counts=kept.noisy_counts | sent.noisy_counts,
             excluded_tasks=kept.excluded_tasks | sent.excluded_tasks,
             masked_only_tasks=tuple(sorted(kept.masked_only_tasks + sent.masked_only_tasks)),
             miscalibrated_tasks=sent.miscalibrated_tasks,

@@ -175,7 +175,10 @@ class RoundDriver:
             key_holders=key_holders,
             site_policies={
                 site_id: SitePolicy(
-                    site.noise_scope, site.masked_only_tasks, site.allows_reduced_encoder_noise
+                    site.noise_scope,
+                    site.masked_only_tasks,
+                    site.allows_reduced_encoder_noise,
+                    site.noisy_counts,
                 )
                 for site_id, site in view.sites.items()
             },

@@ -42,6 +42,9 @@ class Admission:
             masked_only_tasks=tuple(sorted(self.masked_only_tasks)),
             noise_scope=self.noise_scope,
             allows_reduced_encoder_noise=self.allows_reduced_encoder_noise,
+            noisy_counts={
+                task: round(count) for task, count in self.noisy_counts.items() if task in self.label_counts
+            },
         )
 
     def exclude_task(self, task: str, reason: ExclusionReason, explanation: str) -> None:

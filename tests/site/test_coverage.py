@@ -1,0 +1,20 @@
+"""`coverage` counts the subjects of a site with a privacy budget, which reports no metrics."""
+
+import pytest
+
+from mtfed.protocol import site_api
+from mtfed.site.configuration import Policy
+from mtfed.site.privacy_budget import PrivacyBudget
+from tests.site.federation import wait_for_installation
+
+
+async def test_a_site_with_a_budget_counts_toward_coverage_and_registers_once(start_federation):
+    federation = await start_federation(minimum_site_count=2, encoder_quorum=2, last_version=4)
+    site = await federation.enroll_site("beta", policy=Policy(privacy_budget=PrivacyBudget(epsilon=3)))
+    federation.start_site(site)
+    federation.start_site(await federation.enroll_site("alpha"))
+    await wait_for_installation(site, 4)
+    summary = (await federation.admin.get_manifest(4)).heads["mortality"].parent_validation
+    assert summary.coverage == pytest.approx(0.5, abs=0.07)
+    bodies = [exchange.body for exchange in federation.proxy.select_exchanges(site_api.REGISTER_TASKS.path)]
+    assert len(set(bodies)) == len(bodies)
