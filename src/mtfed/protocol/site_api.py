@@ -188,6 +188,8 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     is_suspended: bool = False
     trial_training: TrainingSettings | None = None
     """Set for a caller that `admin exclude-absent` has excluded. It trains locally before it registers."""
+    trial_tasks: tuple[Name, ...] | None = None
+    """The caller's `SiteSettings.tasks`, if it has any. That local round trains no others."""
 
 
 class RegisterTasksRequest(Struct, frozen=True, kw_only=True):

@@ -134,7 +134,7 @@ class _SiteLoop:
         failure = self._failure or self._trainer_failure
         reason = failure.reason if failure else None
         if reason is DeclineReason.SYNCHRONIZATION_ERROR and self._failure_count <= _TOLERATED_FAILURE_COUNT:
-            reason = None
+            reason = self._trainer_failure.reason if self._trainer_failure else None
         self._client.egress.failure_reason = reason
         description = self._progress.describe_stall() or (str(failure) if failure else None)
         if (error := self._client.connection_error) is not None:
@@ -154,8 +154,9 @@ class _SiteLoop:
         self._registration = site_api.get_registration(federation)
         await self._reconcile_ledger(federation)
         self._handled_round = max(self._handled_round, await self._participation.resume_upload(self._epoch))
-        with contextlib.suppress(DeclineError):
-            await self._prepare_trainer(federation)
+        if federation.trial_training is None:  # An excluded site must first install a current version.
+            with contextlib.suppress(DeclineError):
+                await self._prepare_trainer(federation)
         return federation
 
     async def _reconcile_ledger(self, federation: FederationResponse) -> None:
@@ -183,7 +184,9 @@ class _SiteLoop:
         if not self._store.has_version(response.latest):
             await self._advance_or_decline(response)
             self._retainer.retain_installed_version()
-            is_outdated = time.monotonic() - response_time > ASSIGNMENT_LIFETIME_SECONDS
+            # No round waits for a site without tasks, so it may never catch up before it registers some.
+            is_member = bool(assignment or self._registration.label_counts)
+            is_outdated = is_member and time.monotonic() - response_time > ASSIGNMENT_LIFETIME_SECONDS
             if is_outdated or not self._store.has_version(response.latest):
                 return True
         else:

@@ -157,6 +157,7 @@ class SiteRoutes:
             record.withdrawal_times.keys()
             & self._view.settings.settings.tasks.keys() - record.excluded_tasks.keys()
         )
+        site_settings = self._view.settings.settings.sites.get(site.site_id)
         return site_api.FederationResponse(
             epoch=self._view.federation.epoch,
             definition=self._history.definition,
@@ -165,6 +166,7 @@ class SiteRoutes:
             tasks_hash=hash_bytes(encode(self._view.settings.settings.tasks)),
             is_suspended=record.is_suspended,
             trial_training=self._view.settings.settings.training if is_excluded else None,
+            trial_tasks=site_settings.tasks if site_settings else None,
             label_counts=record.label_counts,
             excluded_tasks=record.excluded_tasks,
             masked_only_tasks=record.masked_only_tasks,

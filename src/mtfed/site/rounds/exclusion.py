@@ -6,7 +6,7 @@ A registration raises the quorums at once, so a site that would decline every ro
 import time
 from dataclasses import replace
 
-from mtfed.protocol.settings import Settings
+from mtfed.protocol.settings import Settings, SiteSettings
 from mtfed.protocol.site_api import DeclineReason, Phase
 from mtfed.site.client import SiteClient
 from mtfed.site.compute import run_computation
@@ -50,7 +50,12 @@ class ExclusionGuard:
         if last_decline and (lacks_consent or last_decline.reason is DeclineReason.UPDATE_REFUSED):
             message = f"the site is excluded; restart it once this is resolved: {last_decline}"
             raise DeclineError(last_decline.reason, message)
-        settings = Settings(tasks=federation.tasks, training=federation.trial_training)
+        sites = {}
+        if (tasks := federation.trial_tasks) is not None:
+            if trainer.data.label_counts.keys().isdisjoint(tasks):
+                return  # Its registration raises no quorum.
+            sites[self._client.egress.identity.site_id] = SiteSettings(tasks=tasks)
+        settings = Settings(tasks=federation.tasks, training=federation.trial_training, sites=sites)
         self._progress.enter_phase(Phase.LOADING, "a batch of the trial round that ends its exclusion")
         start_time = time.monotonic()
         try:
