@@ -1,11 +1,15 @@
-# `coverage` is too high beside sites with a privacy budget
+# `coverage` was too high beside sites with a privacy budget
 
-**Found by** an independent test of the masked round. **Open.**
+**Found by** an independent test of the masked round.
 
-**How it shows.** With five equal sites, three of them with ε = 3, `coverage` is .79 for a true .40. The alert for miscalibration then judges a minority of the labels.
+**How it showed.** With five equal sites, three of them with ε = 3, `coverage` was .79 for a true .40. The alert for miscalibration then judged a minority of the labels.
 
-**Cause.** Such a site registers the count of a site without noise whose update is as precise, `n² / (n + k)`, where `k` depends on its budget.
+**Cause.** Such a site registers the count of a site without noise whose update is as precise, `n² / (n + k)`, where `k` depends on its budget. The coordinator knew neither `n` nor `k`.
 
-**Why it stays.** The coordinator knows neither `n` nor `k`, so a small site with a large budget and a large one with a small budget register the same. The site would have to register its noisy count too, which is already paid for. That change of the protocol has not been tried.
+**Fix.** The site also registers `n`, the noisy count that its budget has already paid for, and `coverage` divides by it. The weights stay as they were. Giving no `coverage` beside such a site
+would have turned off the best version and both alerts of its tasks.
 
-**Test.** `test_coverage_counts_all_labels_of_the_sites_with_a_budget`, an expected failure.
+**Cost.** `noisy_counts` in the registration, the site's record and the plan. From both counts the coordinator can derive what one update costs of the site's budget, which it also sees in the spending. A site of
+0.4.0 counts with its weight until it is upgraded.
+
+**Tests.** `test_coverage_counts_all_labels_of_the_sites_with_a_budget`, and `tests/site/test_coverage.py`, which had .92 for a true .5.

@@ -145,3 +145,11 @@ async def test_the_release_is_shown():
 def test_running_the_cluster_directory_names_a_replica_directory(tmp_path):
     with pytest.raises(ConfigurationError, match="such as cluster/replica-1"):
         invoke_command("coordinator", "run", tmp_path)
+
+
+async def test_a_dry_run_refuses_a_removed_task_that_returns_with_another_type(cluster, tmp_path):
+    await run_command("admin", "apply", write_federation(tmp_path, tasks={"mortality": TASKS["mortality"]}))
+    path = write_federation(tmp_path, tasks=TASKS | {"sepsis": {"type": "regression"}})
+    with pytest.raises(ConfigurationError, match=r"tasks\.sepsis\.type is 'binary' in the federation"):
+        await run_command("admin", "apply", path, "--dry-run")
+    assert "Applied" in await run_command("admin", "apply", write_federation(tmp_path))

@@ -1,6 +1,6 @@
 """Comparing federation.toml with a running federation, for `mtfed admin apply`."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import msgspec
 
@@ -9,6 +9,7 @@ from mtfed.protocol.base import Struct
 from mtfed.protocol.configuration import FederationConfiguration
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import Settings
 
 
@@ -44,7 +45,9 @@ def has_model_change(federation: FederationConfiguration, definition: Definition
     return (read_features(federation.features), federation.model.encoder) != (features, definition.encoder)
 
 
-def check_fixed_keys(federation: FederationConfiguration, definition: Definition, settings: Settings) -> None:
+def check_fixed_keys(
+    federation: FederationConfiguration, definition: Definition, known_tasks: Mapping[str, TaskSettings]
+) -> None:
     """Raise a `ConfigurationError` that names each key that `federation` changes although it is fixed."""
     comparisons: list[tuple[str, object, object]] = [
         ("name", definition.name, federation.name),
@@ -60,10 +63,10 @@ def check_fixed_keys(federation: FederationConfiguration, definition: Definition
         and not may_be_pretrained
     ):
         comparisons.append(("model.initial_weights", None, str(federation.model.initial_weights)))
-    for task in sorted(settings.tasks.keys() & federation.tasks.keys()):
+    for task in sorted(known_tasks.keys() & federation.tasks.keys()):
         comparisons += [
-            (f"tasks.{task}.{key}", getattr(settings.tasks[task], key), getattr(federation.tasks[task], key))
-            for key in settings.tasks[task].list_forbidden_changes(federation.tasks[task])
+            (f"tasks.{task}.{key}", getattr(known_tasks[task], key), getattr(federation.tasks[task], key))
+            for key in known_tasks[task].list_forbidden_changes(federation.tasks[task])
         ]
     differences = [
         f"\n  {key} is {old_value!r} in the federation and {new_value!r} in the file"

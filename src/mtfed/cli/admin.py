@@ -198,7 +198,7 @@ async def apply_settings(
         status = await client.get_status()
         manifest = await client.get_manifest(status.latest.version)
         definition = await client.read_definition(manifest)
-        check_fixed_keys(federation, definition, status.settings)
+        check_fixed_keys(federation, definition, status.removed_tasks | status.settings.tasks)
         await check_initial_weights(client, federation, definition, manifest)
         for site_id in sorted(settings.sites.keys() - {site.site_id for site in status.sites}):
             print_warning(f"sites.{site_id} has no effect yet: no site with that ID was invited")

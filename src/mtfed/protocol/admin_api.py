@@ -10,7 +10,7 @@ from mtfed.protocol.cluster import MetadataDump, ReplicaAddress
 from mtfed.protocol.commands import CommandEndpoint
 from mtfed.protocol.endpoint import Empty, Endpoint
 from mtfed.protocol.errors import RefusalReason
-from mtfed.protocol.learning import CycleReason
+from mtfed.protocol.learning import CycleReason, TaskSettings
 from mtfed.protocol.manifest import RoundResult, VersionRecord
 from mtfed.protocol.rounds import Quorums
 from mtfed.protocol.settings import Settings
@@ -199,6 +199,8 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     cycle: CycleStatus | None = None
     """None until a round of this release has opened."""
     retraining_count: Count = 0
+    removed_tasks: dict[Name, TaskSettings] = {}
+    """The last settings of each task that is no longer in `settings`."""
 
 
 def format_names(names: Sequence[str]) -> str:

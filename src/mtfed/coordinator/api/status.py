@@ -122,6 +122,7 @@ class StatusReporter:
                 (plan if current_round and plan else manifest).learning_state.cycle, settings
             ),
             retraining_count=settings.retraining_count or 0,
+            removed_tasks=settings.removed_tasks,
             is_stalled=stall is not None,
             alerts=(
                 *([stall] if stall else []),
