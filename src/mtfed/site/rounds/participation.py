@@ -9,11 +9,10 @@ from msgspec.structs import replace
 from mtfed.aggregation.terms import describe_scalars
 from mtfed.aggregation.updates import TrainingResult, get_update_size
 from mtfed.protocol import site_api
-from mtfed.protocol.base import Digest, Name, PositiveCount, decode, hash_bytes
+from mtfed.protocol.base import Digest, PositiveCount, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.rounds import Assignment, Update
 from mtfed.protocol.site_api import DeclineReason, DeclineRequest, Phase
-from mtfed.protocol.validation import Baseline
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient
@@ -21,6 +20,7 @@ from mtfed.site.compute import run_computation
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_ledger import LedgerFile
 from mtfed.site.records import UpdateRecord
+from mtfed.site.rounds.baselines import StoredBaselines
 from mtfed.site.rounds.permission import check_policy_is_current
 from mtfed.site.rounds.progress import PhaseTracker
 from mtfed.site.rounds.training import DeclineError, SiteTrainer, translate_errors
@@ -43,12 +43,6 @@ class PendingUpdate(StateFile, frozen=True, kw_only=True):
     payload: bytes
     claim_id: Digest | None = None
     """The `BudgetSpending.ledger_hash` of an update that spends a privacy budget."""
-
-
-class StoredBaselines(StateFile, frozen=True, kw_only=True):
-    """The validation losses from which a shift of the data is measured. Lost ones are measured again."""
-
-    tasks: dict[Name, Baseline] = {}
 
 
 class Participation:
@@ -115,7 +109,7 @@ class Participation:
         layout = self._store.definition.apply_specification(loaded.model.specification).layout
         update_size = get_update_size(layout, assignment.code, assignment.task_shares)
         stored = read_recomputable_file(self._state.baselines_path, StoredBaselines) or StoredBaselines()
-        baselines = dict(stored.tasks)
+        baselines = stored.select_baselines(assignment.base_model_hash)
         earlier = read_recomputable_file(self._state.pending_update_path, PendingUpdate)
         replaced_digest = (
             earlier.digest if earlier and earlier.round_number == assignment.round_number else None
@@ -141,8 +135,8 @@ class Participation:
             with translate_errors(DeclineReason.TRAINING_ERROR):
                 pending = self._store_update(assignment, trainer, result)
                 # After the update, so that a round which a crash repeats gives the same bytes.
-                if baselines != stored.tasks:
-                    self._state.write_file(self._state.baselines_path, StoredBaselines(tasks=baselines))
+                if not assignment.code and baselines != stored.select_baselines(assignment.base_model_hash):
+                    self._state.write_file(self._state.baselines_path, stored.add_baselines(baselines))
                 return pending
 
         self._progress.enter_phase(Phase.TRAINING, f"a training batch of round {assignment.round_number}")
