@@ -247,6 +247,27 @@ async def test_a_corrupt_record_of_an_invitation_does_not_block_a_revocation(clu
     assert await is_revoked_by_restore(cluster, dump)
 
 
+async def test_an_invitation_follows_a_revocation_that_met_a_corrupt_record(cluster):
+    await cluster.admin.invite_site("alpha")
+    (path,) = AdminDirectory(cluster.admin_directory).invitation_directory.iterdir()
+    record = path.read_bytes()
+    path.write_bytes(bytes(100))
+    await cluster.admin.revoke_site("alpha")
+    path.write_bytes(record)
+    await cluster.admin.invite_site("alpha")
+    assert not await is_revoked_by_restore(cluster, await cluster.admin.dump_metadata())
+
+
+async def test_an_invitation_that_meets_a_corrupt_record_has_no_effect(cluster):
+    await cluster.admin.invite_site("alpha")
+    (path,) = AdminDirectory(cluster.admin_directory).invitation_directory.iterdir()
+    sites = get_sites(await cluster.admin.dump_metadata())
+    path.write_bytes(bytes(100))
+    with pytest.raises(ConfigurationError, match=path.name):
+        await cluster.admin.invite_site("alpha")
+    assert get_sites(await cluster.admin.dump_metadata()) == sites
+
+
 async def test_a_failed_revocation_keeps_the_record_of_a_concurrent_one(cluster):
     await cluster.admin.invite_site("alpha")
     dump, admin = await cluster.admin.dump_metadata(), AdminDirectory(cluster.admin_directory)

@@ -77,6 +77,34 @@ async def test_a_rolling_disk_replacement_after_refusals_keeps_the_updates(start
     assert (report.violations, report.recomputed_versions) == ((), (2,))
 
 
+async def test_a_majority_that_is_catching_up_waits_for_no_expired_blob(start_cluster):
+    cluster = await start_cluster(replica_count=3, site_count=2, last_version=3, retained_round_count=1)
+    await cluster.wait_for_version(3)
+    replicas = list(cluster.replicas.values())
+    await cluster.wait_until(
+        lambda: all(1 not in list_round_numbers(item, BlobKind.PLAN) for item in replicas), "the retention"
+    )
+    await apply_settings(cluster, retained_round_count=10)
+    for replica in replicas:
+        await replica.kill()
+    log_offsets = {replica.name: len(replica.log_path.read_text()) for replica in replicas}
+
+    def select_replicas(text):
+        return [item for item in replicas if text in item.log_path.read_text()[log_offsets[item.name] :]]
+
+    for replica in replicas:
+        await replica.start()
+    await cluster.wait_until(lambda: len(select_replicas("cold start of")) >= 2, "the cold start")
+    majority = select_replicas("cold start of")[:2]
+    await next(replica for replica in replicas if replica not in majority).kill()
+    halt_text = "waiting to catch up: cannot fetch blob"
+    await cluster.wait_until(
+        lambda: select_replicas(halt_text) or all(item in select_replicas("serving at") for item in majority),
+        "the catch-up",
+    )
+    assert not select_replicas(halt_text)
+
+
 async def test_a_migration_is_not_lost_while_a_replica_that_may_have_it_is_unreachable(start_cluster):
     cluster = await start_cluster(replica_count=3)
     reader, _, holder = cluster.replicas.values()

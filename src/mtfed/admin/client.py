@@ -22,6 +22,7 @@ from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.revocations import (
     IssuedInvitation,
     Revocation,
+    prepare_invitation_record,
     record_invitation,
     record_pending_revocation,
     record_revocation,
@@ -110,7 +111,9 @@ class AdminClient(Archive):
         """Replace the site's unused invitation. Only the token's hash reaches the cluster."""
         site_id, token_hash = invitation.site_id, hash_bytes(invitation.token)
         request = admin_api.InviteRequest(site_id=site_id, token_hash=token_hash)
-        round_number = (await self.execute_command(admin_api.INVITE, request)).last_round_number
+        minimum_round = prepare_invitation_record(self._directory, site_id)
+        result = await self.execute_command(admin_api.INVITE, request)
+        round_number = max(result.last_round_number, minimum_round)
         record_invitation(
             self._directory,
             IssuedInvitation(site_id=site_id, round_number=round_number, token_hash=token_hash),

@@ -42,6 +42,17 @@ class IssuedInvitation(Struct, frozen=True, kw_only=True):
     """From version 2. They identify an outdated record of the site, even with a higher round number."""
 
 
+def prepare_invitation_record(admin: AdminDirectory, site_id: str) -> int:
+    """Return the lowest round number at which a new invitation follows the site's recorded revocation.
+
+    Raise `ConfigurationError` if a record of the site is unreadable, before the cluster has changed.
+    """
+    if (path := _get_record_path(admin.invitation_directory, site_id)).exists():
+        read_toml(path, IssuedInvitation)
+    path = _get_record_path(admin.revocation_directory, site_id)
+    return read_toml(path, Revocation).round_number if path.exists() else 0
+
+
 def record_invitation(admin: AdminDirectory, invitation: IssuedInvitation) -> None:
     path = _get_record_path(admin.invitation_directory, invitation.site_id)
     if path.exists():

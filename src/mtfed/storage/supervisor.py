@@ -106,7 +106,7 @@ class EtcdSupervisor:
                     self._failure_count += 1
                     continue
                 start_time = time.monotonic()
-                yield self._member.store
+                yield self._member.confirmed_store
                 # On a full disk etcd starts, and exits at its next large write.
                 if time.monotonic() - start_time > _MAXIMUM_RETRY_SECONDS:
                     self._retry_seconds = 0.0
@@ -305,7 +305,7 @@ class EtcdSupervisor:
                 )
                 await self._confirm_contents()
                 await add_missing_checksums(self._member.store)
-                await catch_up(self._member.store)
+                await catch_up(self._member.confirmed_store)
                 return
             except UnavailableError as error:
                 self._log_state(f"waiting to catch up: {error}")

@@ -34,7 +34,8 @@ class BlobRepair:
     async def repair_all_blobs(self) -> None:
         """Hash every blob that retention keeps, and fetch those that are missing or corrupt.
 
-        A blob that no replica has is skipped, with an alert if it is permanent.
+        A blob that no replica has is skipped, with an alert if it is permanent. So is a dispensable one
+        that a majority lacks, because waiting for the other replicas could halt the cluster.
         """
         await self._retention.delete_expired_payloads()  # A full disk would fail the repair.
         await self._repair_keys(records.list_settings_blobs(self._view.settings))
@@ -96,7 +97,7 @@ class BlobRepair:
             damaged_keys = await asyncio.to_thread(
                 select_damaged_blobs, keys[start : start + _CHECK_BATCH_SIZE]
             )
-            lost_keys += await self._replicator.repair_blobs(damaged_keys)
+            lost_keys += await self._replicator.repair_blobs(damaged_keys, skips_undecided=True)
         return lost_keys
 
     def _verify_blob(self, key: BlobKey) -> bool:

@@ -28,6 +28,10 @@ _DISPENSABLE_KINDS = (BlobKind.PLAN, BlobKind.UPDATE, BlobKind.OPTIMIZER, BlobKi
 _logger = logging.getLogger(__name__)
 
 
+class _UndecidedBlobError(UnavailableError):
+    """A majority lacks a dispensable blob, but only if the replicas that are catching up are counted."""
+
+
 class Replicator:
     def __init__(self, blobs: BlobStore, peers: Peers) -> None:
         self.blobs = blobs
@@ -100,8 +104,13 @@ class Replicator:
             raise UnavailableError(f"no reachable replica has blob {key}")
         return data
 
-    async def repair_blobs(self, keys: Iterable[BlobKey], *, verifies_hash: bool = True) -> list[BlobKey]:
-        """Fetch the blobs that are missing here or, if `verifies_hash`, corrupt. Return the lost ones."""
+    async def repair_blobs(
+        self, keys: Iterable[BlobKey], *, verifies_hash: bool = True, skips_undecided: bool = False
+    ) -> list[BlobKey]:
+        """Fetch the blobs that are missing here or, if `verifies_hash`, corrupt. Return the lost ones.
+
+        `skips_undecided` is for blobs that may have expired, or never have been stored.
+        """
         remaining_keys = (key for key in list(keys) if verifies_hash or not self.blobs.contains_blob(key))
         lost_keys = []
         errors = []
@@ -112,8 +121,9 @@ class Replicator:
                     if not await self._join_repair(key):
                         lost_keys.append(key)
                 except UnavailableError as error:
-                    errors.append(error)
-                    return
+                    if not (skips_undecided and isinstance(error, _UndecidedBlobError)):
+                        errors.append(error)
+                        return
 
         await asyncio.gather(*(repair_remaining_keys() for _ in range(_FETCH_COUNT)))
         if errors:
@@ -170,5 +180,8 @@ class Replicator:
                 return data
             missing_count += data is not ErrorCode.NOT_CAUGHT_UP
         if errors and (missing_count < self._peers.majority or key.kind not in _DISPENSABLE_KINDS):
-            raise UnavailableError(f"cannot fetch blob {key}: {'; '.join(errors)}")
+            has_majority = 1 + len(self._peers.get_names()) - len(errors) >= self._peers.majority
+            is_dispensable = has_majority and key.kind in _DISPENSABLE_KINDS
+            error_type = _UndecidedBlobError if is_dispensable else UnavailableError
+            raise error_type(f"cannot fetch blob {key}: {'; '.join(errors)}")
         return None

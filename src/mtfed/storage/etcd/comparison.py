@@ -35,6 +35,7 @@ class Comparison:
     """It is undecided unless the member `is_confirmed` or `is_outvoted`."""
 
     replica_count: int
+    revision: int
     equal_count: int = 1
     """It includes the member itself."""
     different_count: int = 0
@@ -64,7 +65,7 @@ async def compare_databases(
     """
     revision = await _read_revision(gateway)
     own_hash = await _fetch_hash(gateway, revision)
-    comparison = Comparison(len(peers) + 1)
+    comparison = Comparison(len(peers) + 1, revision)
     tasks = [
         asyncio.create_task(_compare_peer(gateway, peer, revision, own_hash, ignores_history))
         for peer in peers

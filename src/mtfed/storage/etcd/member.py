@@ -10,6 +10,7 @@ from typing import Any
 from mtfed.protocol.errors import StorageError, UnavailableError
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.storage.etcd.comparison import Comparison, compare_databases
+from mtfed.storage.etcd.confirmation import ConfirmedStore, RevisionConfirmer
 from mtfed.storage.etcd.decisions import Role, is_blocking_cold_start
 from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.exchange import ReportExchange
@@ -52,6 +53,9 @@ class RunningMember:
         self._is_outvoted = False
         self.store = EtcdStore(gateway, self._report_corruption)
         """A corrupt record fails the member. The check of the stopped database then decides on its data."""
+        self._confirmer = RevisionConfirmer(lambda: [gateway, *exchange.list_peer_gateways()])
+        self.confirmed_store = ConfirmedStore(self.store, self._confirmer)
+        """It serves once `compare_contents` has confirmed the database."""
         self.has_timed_out = False
         """Whether it had no leader for `leaderless_timeout_seconds` while every replica answered."""
         self._watchers: list[asyncio.Future[str]] = [
@@ -59,6 +63,7 @@ class RunningMember:
             asyncio.create_task(self._watch_exit()),
             asyncio.create_task(self._watch_leader(leaderless_timeout_seconds)),
             asyncio.create_task(self._watch_contents()),
+            asyncio.create_task(self._confirmer.follow_members(self.compare_contents)),
             asyncio.create_task(self._watch_copies(database_inode)),
             asyncio.create_task(self._watch_identity()),
             asyncio.create_task(self._watch_disk()),
@@ -107,6 +112,8 @@ class RunningMember:
             raise error
         if comparison.different_count:
             await verify_entries(self.store)
+        if comparison.is_confirmed:
+            self._confirmer.confirm_revision(comparison.revision)
         return comparison
 
     async def _may_be_outvoted_by_copy(self) -> bool:

@@ -1,7 +1,7 @@
 """The replicated metadata store."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 
 import aiohttp
 
@@ -87,7 +87,7 @@ class EtcdStore:
         response = await self._gateway.call_endpoint("/v3/kv/txn", request, _Response)
         return response.header.revision if response.succeeded else None
 
-    async def watch_changes(self, after_revision: int) -> AsyncIterator[list[Change]]:
+    async def watch_changes(self, after_revision: int) -> AsyncGenerator[list[Change], None]:
         request = {"create_request": {**_describe_range(""), "start_revision": after_revision + 1}}
         async with self._gateway.open_stream("/v3/watch", request) as stream:
             buffer = bytearray()
