@@ -740,3 +740,32 @@ def test_a_repeated_export_may_add_the_text_that_an_earlier_release_did_not_stor
     with contextlib.suppress(DataError):
         append_export(directory, first_rows, 1000)
     assert pl.read_parquet(path)["text_value"].to_list() == ["428.0", None]
+
+
+def test_a_daily_offset_is_corrected_beside_hourly_ones(append_rows, directory):
+    for value in (50, 5):
+        append_rows(f"1,24,K,{value}\n1,3,HR,80\n", time_unit="hours", dated_results="add")
+    assert read_values(directory) == [(1, 5), (1, 80)]
+
+
+def test_a_date_at_the_local_midnight_of_a_utc_column_is_corrected(append_rows, directory):
+    times = [datetime(2024, 1, day, 16, tzinfo=UTC) for day in (4, 5)]
+    columns = {"subject_id": [1, 1], "time": times, "code": ["K", "K"], "numeric_value": [50.0, 4.0]}
+    write_stored_table(directory / "data/0.parquet", pa.timestamp("us", "UTC"), **columns)
+    (directory / "metadata").mkdir()
+    (directory / "metadata/import.json").write_text('{"utc_offset_seconds": 28800}')
+    append_rows("1,2024-01-05,K,5\n1,2024-01-05 16:00Z,K,4\n", dated_results="replace")
+    assert read_values(directory) == [(1, 4), (1, 5)]
+
+
+def test_an_invalid_edit_of_the_mapping_is_never_lost(append_rows, directory, tmp_path):
+    path, stored_path = tmp_path / "mapping.csv", directory / "metadata/code_mapping.csv"
+    append_rows("1,,K,4")
+    edits = [f"local_code,code,verified\nCREA,CREATININE{index},y\n" for index in range(3)]
+    for edit, code in zip(edits, ("KALIUM", "POTASSIUM", "POTASSIUM"), strict=True):
+        path.write_text(f"local_code,code\nK,{code}\n")
+        stored_path.write_text(edit)
+        with contextlib.suppress(DataError):
+            append_rows("1,,K,4", mapping_path=path)
+    assert stored_path.read_text() == edits[-1]
+    assert sorted(other.read_text() for other in stored_path.parent.glob("*.csv")) == edits

@@ -88,7 +88,7 @@ def import_rows(directory, rows):
     (path := directory / "events.csv").write_text(
         "\n".join(["subject_id,time,code,numeric_value,text_value", *rows, ""])
     )
-    import_csv([path], directory / "meds", options=ImportOptions(is_append=True))
+    import_csv([path], directory / "meds", options=ImportOptions(is_append=True, dated_results="replace"))
     return directory / "meds"
 
 
@@ -103,3 +103,11 @@ def test_23_in_summer_is_a_time_of_day_under_a_budget(tmp_path):
     directory = import_rows(tmp_path, ["1,2024-06-01 23:00Z,X,,"])
     events = MedsReader(directory, ReadPolicy(isolates_subjects=True)).read_events()
     assert events["time"].to_list() == [datetime(2024, 6, 1, 23)]
+
+
+@mark_known_issue("in UTC, a summer date equals a result at 23:00, which a correction must not delete")
+def test_a_dated_correction_replaces_a_summer_midnight_in_utc(tmp_path):
+    directory = import_rows(tmp_path, ["1,2024-06-01 04:00Z,K,50,"])
+    (directory / "metadata/import.json").write_text('{"utc_offset_seconds": -18000}')
+    import_rows(tmp_path, ["1,2024-06-01,K,5,"])
+    assert MedsReader(directory).read_events()["numeric_value"].to_list() == [5]

@@ -607,3 +607,10 @@ def test_the_age_100_is_no_placeholder_in_a_stay_that_starts_in_2000(tmp_path):
 def test_one_result_at_midnight_among_times_with_minutes_is_chance(tmp_path):
     events = [(subject, subtract_hours(12 - subject / 60), "X", None) for subject in SUBJECTS]
     assert list_known_subjects(tmp_path, events) == list(SUBJECTS)
+
+
+def test_a_daily_offset_is_no_date_beside_hourly_ones(tmp_path):
+    rows = [f"{s},{hours},Y" for s in range(9) for hours in range(49)]
+    rows += [f"{s},{hours},X" for s in range(9) for hours in (0, 24, 48)]
+    import_texts(tmp_path, ["subject_id,time,code", *rows], time_unit="hours")
+    assert set(MedsReader(tmp_path / "meds").read_events().filter(code="X")["time"].dt.hour()) == {0}

@@ -73,3 +73,17 @@ def localize_day_ends(events: pl.DataFrame, utc_offset: timedelta) -> pl.DataFra
         time=pl.when(is_moved).then(time - utc_offset).otherwise(time),
         local_time=pl.when(is_moved).then(time).otherwise("local_time"),
     )
+
+
+def may_be_utc_in_winter(utc_offset: timedelta) -> bool:
+    return timedelta() <= utc_offset <= timedelta(hours=1)
+
+
+def localize_midnights(events: pl.DataFrame, utc_offset: timedelta) -> pl.DataFrame:
+    """Give the hospital's midnight as `local_time` to the events that have that instant written in UTC."""
+    time = pl.col("time")
+    is_utc = (pl.col("local_time") == time) & (
+        pl.col(OFFSET_COLUMN).is_null() | (not may_be_utc_in_winter(utc_offset))
+    )
+    site_time = pl.when(is_utc, is_midnight(time + utc_offset)).then(time + utc_offset)
+    return events.with_columns(local_time=site_time.otherwise("local_time"))

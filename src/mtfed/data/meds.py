@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Iterator, Sequence
-from datetime import datetime, timedelta
+from datetime import datetime
 from pathlib import Path
 
 import polars as pl
@@ -30,6 +30,7 @@ from mtfed.data.local_times import (
     is_utc_day_end,
     localize_day_ends,
     localize_times,
+    may_be_utc_in_winter,
     read_daylight_zone,
     read_utc_offset,
     read_zone_record,
@@ -37,7 +38,7 @@ from mtfed.data.local_times import (
 )
 from mtfed.data.mapping import CodeMapping, read_directory_mapping
 from mtfed.data.parquet import ParquetReader, read_table, translate_errors
-from mtfed.data.placeholders import Placeholders, SubjectSpans
+from mtfed.data.placeholders import Placeholders, SubjectSpans, is_short_offset
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.result_words import (
     BOOLEAN_UNIT,
@@ -136,6 +137,8 @@ class MedsReader:
             has_only_date &= is_midnight(pl.col(column))
             if self.policy.isolates_subjects:
                 has_only_date &= ~is_origin(pl.col(column)) & ~is_offset & ~is_birth("code")
+            elif self._has_relative_times:
+                has_only_date &= ~is_short_offset(pl.col("time"))
             time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
         label_codes = [*self.label_codes, *self._list_untested_label_codes(mapping, matcher)]
         if matcher:
@@ -258,7 +261,7 @@ class MedsReader:
                         raise DataError(f"{file.path}: column {column} is null in {null_count} rows")
                 tables.append(batch.with_columns(self._convert_times(file, batch["prediction_time"])))
         rows, utc_offset = pl.concat(tables, how="diagonal_relaxed"), read_utc_offset(self.directory)
-        if timedelta() <= utc_offset <= timedelta(hours=1):  # UTC may be the local time in winter.
+        if may_be_utc_in_winter(utc_offset):
             return rows
         time = pl.col("prediction_time")
         return rows.with_columns(pl.when(is_utc_day_end(time)).then(time - utc_offset).otherwise(time))

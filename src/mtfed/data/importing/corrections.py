@@ -6,7 +6,7 @@ import polars as pl
 
 from mtfed.data.dates import is_date, is_midnight, survey_times
 from mtfed.data.mapping import CodeMapping, MappingRule
-from mtfed.data.placeholders import SubjectSpans
+from mtfed.data.placeholders import SubjectSpans, is_short_offset
 from mtfed.data.text_results import NUMERIC_CODE_PATTERN
 from mtfed.data.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_spelling
@@ -46,6 +46,7 @@ def create_event_key(
     survey, spans = survey_times([events]), SubjectSpans(has_relative_times=has_relative_times)
     spans.observe_events(events.rename({"local_time": "time"}))
     is_literal = pl.col("has_verified_time") | (survey.has_only_whole_days and spans.has_common_offsets())
+    is_literal |= is_short_offset(time) & has_relative_times
     is_dated = is_date(time) & code.is_in([*kinds.filter("is_dated")["code"], *survey.date_codes])
     is_dated &= ~(is_midnight(time) & is_literal)
     common_code = code.replace(_select_common_spellings(stored, rows, mapping))

@@ -18,7 +18,13 @@ from mtfed.data.importing.shards import ShardSet, convert_stored_rows
 from mtfed.data.importing.truncation import check_cut_corrections
 from mtfed.data.importing.units import LITER_PATTERN
 from mtfed.data.importing.zones import ZoneTracker
-from mtfed.data.local_times import OFFSET_COLUMN, localize_day_ends, localize_times, select_local_time
+from mtfed.data.local_times import (
+    OFFSET_COLUMN,
+    localize_day_ends,
+    localize_midnights,
+    localize_times,
+    select_local_time,
+)
 from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import TIME_TYPE
 from mtfed.data.placeholders import SubjectSpans, is_placeholder_birth
@@ -129,7 +135,9 @@ class EventImporter:
         rows = _complete_units(rows, comparable)
         rows = rows.with_columns(local_time=select_local_time(rows, zone, utc_offset))
         rows, comparable = (
-            table.with_columns(has_verified_time=has_verified_time(table, mapping))
+            localize_midnights(table, utc_offset).with_columns(
+                has_verified_time=has_verified_time(table, mapping)
+            )
             for table in (rows, comparable)
         )
         has_relative_times = self._zones.has_stored_relative_times or self._options.time_unit is not None

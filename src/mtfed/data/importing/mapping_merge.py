@@ -2,6 +2,7 @@
 
 import csv
 import io
+import itertools
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -41,7 +42,11 @@ def stage_mapping(
             read_mapping(stored_path)
             stored_lines = read_mapping_lines(stored_path)
         except DataError as error:
-            (backup_path := staged_path.with_suffix(".invalid.csv")).write_bytes(stored_path.read_bytes())
+            if any(map(history.is_repeated_line, lines)):  # A job's own file is no repair of an edit.
+                raise DataError(f"{error}. Correct that file, or delete it to replace all of it") from error
+            suffixes = (f".invalid{number or ''}.csv" for number in itertools.count())
+            suffix = next(suffix for suffix in suffixes if not stored_path.with_suffix(suffix).exists())
+            (backup_path := staged_path.with_suffix(suffix)).write_bytes(stored_path.read_bytes())
             warnings.append(f"{error}. {path} replaces all of that file, which is now {backup_path.name}")
     stored_by_key = {line.key: list[MappingLine]() for line in (*stored_lines, *lines)}
     for line in stored_lines:
