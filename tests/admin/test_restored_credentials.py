@@ -5,7 +5,9 @@ import contextlib
 import pytest
 
 from mtfed.admin.directory import AdminDirectory, get_pending_path
-from mtfed.protocol.errors import ConfigurationError, RequestError
+from mtfed.protocol.errors import ConfigurationError, RequestError, UnavailableError
+from mtfed.simulation.ports import HOST, reserve_ports
+from mtfed.site.client import SiteClient
 from tests.admin.commands import run_command
 from tests.admin.test_site_keys import restore_backup
 
@@ -68,6 +70,27 @@ async def test_a_list_of_invitations_between_two_restores_costs_no_key(
                 accepted_names.append(name)
     assert accepted_names == ["alpha", "pending", "added"]
     assert "alpha pending" in invite_output
+
+
+@pytest.mark.parametrize("rank", [1, 2])
+async def test_a_site_accepts_the_epoch_while_its_preferred_replica_is_gone(
+    start_cluster, small_cohort, tmp_path, monkeypatch, rank
+):
+    cluster = await start_cluster()
+    monkeypatch.setenv("MTFED_ADMIN_DIRECTORY", str(cluster.admin_directory))
+    monkeypatch.chdir(tmp_path)
+    await run_command("coordinator", "backup", "--output-directory", "backup")
+    await run_command("admin", "invite", "alpha")
+    options = ("--data-directory", small_cohort / "sites/site-000", "--state-directory", "alpha")
+    await run_command("site", "enroll", "alpha.invitation.json", *options)
+    output = ""
+    async with restore_backup(cluster, tmp_path):
+        with reserve_ports() as port, contextlib.suppress(UnavailableError):
+            urls = [f"https://{HOST}:{port + index}" for index in range(2)]
+            urls.insert(rank, cluster.replicas["replica-1"].url)
+            monkeypatch.setattr(SiteClient, "_rank_urls", lambda *_: urls)
+            output = await run_command("site", "accept-epoch", 2, "--state-directory", "alpha")
+    assert "Accepted epoch 2" in output
 
 
 @pytest.mark.parametrize("name", ["missing", "admin"])

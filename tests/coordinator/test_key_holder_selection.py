@@ -1,3 +1,5 @@
+import dataclasses
+
 import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -77,6 +79,12 @@ def test_a_round_waits_while_two_key_holders_have_answered_or_still_have_their_k
     assert can_answer(holders, ("c",), sites.table, create_context(20))
     assert not can_answer(holders, ("a", "c"), sites.table, create_context(20))
     assert can_answer(holders, ("b", "c"), sites.table, create_context(20))
+
+
+def test_a_round_waits_for_silent_key_holders_while_a_replica_is_unreachable():
+    sites = Sites(dict.fromkeys("abc"))
+    context = dataclasses.replace(create_context(20), has_unreachable_peer=True)
+    assert can_answer(sites.select_holders(), (), sites.table, context)
 
 
 def test_a_key_holder_that_gives_wrong_answers_is_soon_avoided():

@@ -2,12 +2,15 @@
 
 import asyncio
 import itertools
+from collections import Counter
+
+from msgspec.structs import replace
 
 from mtfed.protocol import site_api
 from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.loop import run_site
-from tests.site.federation import REPLICA_URLS, cancel_task, decode_piece, wait_until
+from tests.site.federation import REPLICA_URLS, cancel_task, decode_piece, wait_for_installation, wait_until
 from tests.site.inspecting_proxy import InspectingProxy
 
 
@@ -25,7 +28,10 @@ async def test_a_round_robin_gateway_receives_each_byte_of_an_update_once(
 
     def has_repeated_pieces():
         pieces = [piece for exchange in proxy.exchanges if (piece := decode_piece(exchange))]
-        return bool(pieces) and sum(len(piece.data) for piece in pieces) > 1.5 * pieces[0].size
+        sent_sizes = Counter()
+        for piece in pieces:  # A refused round is repeated with another update.
+            sent_sizes[piece.round_number] += len(piece.data)
+        return any(sent_sizes[piece.round_number] > 1.5 * piece.size for piece in pieces)
 
     async def has_ended():
         return has_repeated_pieces() or (await cluster.admin.get_latest()).version == 1
@@ -50,3 +56,30 @@ async def test_a_round_robin_gateway_receives_each_byte_of_an_update_once(
         finally:
             await cancel_task(task)
     assert not has_repeated_pieces()
+
+
+async def test_a_request_that_a_gateway_loses_is_repeated_before_its_timeout(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site(network=replace(federation.network, urls=REPLICA_URLS[:1]))
+    lost_paths, pending_paths, hedged_paths = set(), set(), set()
+
+    async def lose_first_requests(exchange, forward):
+        path = exchange.path
+        if path in pending_paths:
+            hedged_paths.add(path)
+        is_affected = path in (site_api.POLL.path, site_api.UPLOAD.path) or path.endswith("/step")
+        if path in lost_paths or not is_affected:
+            return await forward()
+        lost_paths.add(path)
+        pending_paths.add(path)
+        try:
+            await asyncio.Event().wait()  # As a paused replica does, until the site closes the connection.
+        finally:
+            pending_paths.remove(path)
+
+    federation.proxy.intercept = lose_first_requests
+    federation.start_site(site)
+    await wait_for_installation(site, 1)
+    assert len(lost_paths) == 3
+    assert site_api.UPLOAD.path in hedged_paths
+    assert await federation.list_contributors(1) == ["alpha"]

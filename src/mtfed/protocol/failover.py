@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 
 from mtfed.protocol.base import T
-from mtfed.protocol.errors import MtfedError, UnavailableError
+from mtfed.protocol.errors import MtfedError, RequestError, UnavailableError
 
 _INITIAL_BACKOFF_SECONDS = 0.15
 _MAXIMUM_BACKOFF_SECONDS = 5.0
@@ -42,6 +42,9 @@ class Failover:
             await self.wait_before_retry(failure_count)
         if not isinstance(errors[url], UnavailableError):
             raise errors[url]
+        for refusal in errors.values():  # A replica that does not answer must not hide another's answer.
+            if isinstance(refusal, RequestError):
+                raise refusal
         raise UnavailableError(
             "no replica is available:" + "".join(f"\n  {item}" for item in errors.values())
         )

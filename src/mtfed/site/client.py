@@ -43,6 +43,7 @@ from mtfed.protocol.trust import follow_chain
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.site.egress import Egress
 from mtfed.site.egress_log import EgressLog
+from mtfed.site.hedging import RequestHedger
 from mtfed.site.link import LinkEstimator
 from mtfed.site.state import AnnouncedUrls, Identity, SiteState, SiteTrust, read_recomputable_file
 
@@ -89,6 +90,7 @@ class SiteClient(Failover):
         self.on_masking_terms: Callable[[MaskingTerms], None] = lambda _: None
         self._read_identity = read_identity
         self._parent = self
+        self._hedger = RequestHedger()
         self._is_idle: asyncio.Event | None = None
         self._expected_round_time = self._start_time = self._release_time = time.monotonic()
 
@@ -113,6 +115,24 @@ class SiteClient(Failover):
         usable = {url.rstrip("/") for url in self.egress.network.urls or urls if url.startswith("https://")}
         return sorted(usable, key=lambda url: hash_bytes(encode((self.egress.identity.site_id, url))))
 
+    async def call_url(
+        self,
+        url: str,
+        endpoint: Endpoint[RequestT, ResponseT],
+        request: RequestT,
+        *,
+        expected_seconds: float,
+        timeout_seconds: float,
+        check_permission: Callable[[], None] = lambda: None,
+    ) -> ResponseT:
+        """Call only `url`. At a gateway that loses requests, repeat one that exceeds `expected_seconds`."""
+
+        async def send_copy() -> ResponseT:
+            check_permission()
+            return await self.egress.call_endpoint(url, endpoint, request, timeout_seconds=timeout_seconds)
+
+        return await self._hedger.send_request(send_copy, expected_seconds=expected_seconds)
+
     async def call_endpoint(
         self,
         endpoint: Endpoint[RequestT, ResponseT],
@@ -127,9 +147,13 @@ class SiteClient(Failover):
         """
 
         async def send_request(url: str) -> ResponseT:
-            check_permission()
-            return await self.egress.call_endpoint(
-                url, endpoint, request, timeout_seconds=self.timeout_seconds + wait_seconds
+            return await self.call_url(
+                url,
+                endpoint,
+                request,
+                expected_seconds=wait_seconds,
+                timeout_seconds=self.timeout_seconds + wait_seconds,
+                check_permission=check_permission,
             )
 
         response = await self.retry_operation(send_request)
@@ -233,15 +257,18 @@ class SiteClient(Failover):
             start_time, first_byte_time = time.monotonic(), math.inf
             segment_size = min(self._segment_size, self.link.maximum_burst_size)
             try:
-                actual_digest = await self.egress.download_artifact(
-                    url,
-                    version,
-                    artifact,
-                    path,
-                    maximum_size=size,
-                    segment_size=segment_size if segment_size < size else None,
-                    timeout_seconds=self.timeout_seconds,
-                    on_chunk=limit_bandwidth,
+                actual_digest = await self._hedger.resume_download(
+                    lambda timeout_seconds: self.egress.download_artifact(
+                        url,
+                        version,
+                        artifact,
+                        path,
+                        maximum_size=size,
+                        segment_size=segment_size if segment_size < size else None,
+                        timeout_seconds=timeout_seconds,
+                        on_chunk=limit_bandwidth,
+                    ),
+                    self.timeout_seconds,
                 )
             except UnavailableError as error:
                 if is_timeout(error) and first_byte_time == math.inf:
@@ -297,6 +324,8 @@ class SiteClient(Failover):
 
     async def leave_replica(self, url: str, error: Exception) -> None:
         """After a timeout, select the first replica to answer, so that more silent ones cost no more time."""
+        if is_timeout(error) and len(self.egress.network.urls) == 1:  # The site cannot leave its gateway.
+            self._hedger.record_loss()
         if self.url == url and len(self.urls) > 2 and is_timeout(error):
             answering_url = await self._find_answering_replica(self._list_urls_after(url)[:-1])
             if answering_url in self.urls:
@@ -323,6 +352,9 @@ class SiteClient(Failover):
         match error:
             case RequestError(code=ErrorCode.UNAUTHORIZED):
                 self._select_next_credential()
+                # Only this replica may answer, so each further key needs a cycle through all.
+                cycle_count = len(self.egress.identity.credentials) - 1
+                self.minimum_retry_count = 1 + cycle_count * len(self.urls)
             case RequestError(code=ErrorCode.UNKNOWN_VERSION) if failure_count <= len(self.urls):
                 pass
             case UnavailableError() | VerificationError() if not isinstance(error, StorageError):

@@ -225,5 +225,5 @@ def can_answer(
         holder.site_id in answered_sites or (holder.site_id, holder.instance_id) in running
         for holder in holders
     )
-    possible_count = KEY_HOLDER_COUNT if context.is_recovering else count
+    possible_count = KEY_HOLDER_COUNT if context.is_recovering or context.has_unreachable_peer else count
     return possible_count >= max(REQUIRED_ANSWER_COUNT, len(answered_sites) + 1)

@@ -119,6 +119,8 @@ class RoundContext:
     outage_started_at: float
     outage_ended_at: float
     """The last period in which this replica was down or cut off from the majority."""
+    has_unreachable_peer: bool = False
+    """A gateway may keep sending that replica some requests, so a running site can seem absent."""
 
     @property
     def is_recovering(self) -> bool:

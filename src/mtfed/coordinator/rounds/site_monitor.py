@@ -97,6 +97,7 @@ class SiteMonitor:
             latest_version=view.round.latest.version,
             outage_started_at=outage[0],
             outage_ended_at=outage[1],
+            has_unreachable_peer=bool(self._unreachable_peers),
         )
 
     def require_majority(self, *, tolerated_seconds: float = 0.0) -> None:

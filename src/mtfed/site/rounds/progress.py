@@ -137,8 +137,12 @@ class PhaseTracker:
             closed_round=self.closed_round,
             uplink_kilobits_per_second=client.link.kilobits_per_second,
         )
-        response = await client.egress.call_endpoint(
-            url, site_api.HEARTBEAT, request, timeout_seconds=HEARTBEAT_SECONDS + client.timeout_seconds
+        response = await client.call_url(
+            url,
+            site_api.HEARTBEAT,
+            request,
+            expected_seconds=HEARTBEAT_SECONDS,
+            timeout_seconds=HEARTBEAT_SECONDS + client.timeout_seconds,
         )
         self.closed_round = response.closed_round
         if response.masking is not None:

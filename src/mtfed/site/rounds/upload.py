@@ -193,8 +193,8 @@ class _Upload:
         if not piece:
             # A replica that has the whole update holds the request for a moment, to answer with the receipt.
             timeout_seconds = client.timeout_seconds * (2 if self._has_sent_last_piece else 1)
-            return await client.egress.call_endpoint(
-                url, self._endpoint, request, timeout_seconds=timeout_seconds
+            return await client.call_url(
+                url, self._endpoint, request, expected_seconds=0.0, timeout_seconds=timeout_seconds
             )
         start_time = time.monotonic()
         response = await self._call_while_alive(url, request)
@@ -211,7 +211,14 @@ class _Upload:
         """
         timeout_seconds = 2 * self._client.timeout_seconds + len(request.data) / SLOWEST_BYTES_PER_SECOND
         call = asyncio.create_task(
-            self._client.egress.call_endpoint(url, self._endpoint, request, timeout_seconds=timeout_seconds)
+            self._client.call_url(
+                url,
+                self._endpoint,
+                request,
+                expected_seconds=2 * self._client.link.get_transfer_seconds(len(request.data)),
+                timeout_seconds=timeout_seconds,
+                check_permission=self._check_permission,
+            )
         )
         interval_seconds = 2 + max(
             self._client.link.get_transfer_seconds(len(request.data)), self._client.timeout_seconds / 2
