@@ -20,3 +20,12 @@ I did not find why the first round's key holders stopped advancing. Their proces
 and advised `exclude-absent`. Nothing sheds load, and 4,096 sites were not tested on machines of their own.
 
 **Cost.** One field in the replicas' liveness reports. **Tests.** `tests/cluster/test_envelope_backlog.py`. `tests/coordinator/test_limits.py` now also checks that the 4,097th invitation is refused, as it already was.
+
+**Open.** The overload itself remains. These were weighed on paper only:
+
+| Option | Why not |
+|---|---|
+| Refuse the 1,001st invitation | Released manuals state 4,096, and 2,000 sites commit every update on replicas with enough CPU. A replica with too little is overloaded by fewer |
+| Treat a lagging event loop as an outage, in which no site counts as absent | On any busy machine, each round would wait for a dead site until its deadline |
+
+`test_an_overloaded_replica_shows_no_running_site_as_missing` in `tests/coordinator/test_limits.py` is an expected failure. It injects the backlog of requests, and does not run thousands of sites.

@@ -12,9 +12,11 @@ from mtfed.protocol.base import encode
 from mtfed.protocol.errors import ConfigurationError, UnavailableError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import SiteSettings
+from mtfed.simulation.cluster import ClusterOptions
 from mtfed.storage import records, sqlite
 from mtfed.storage.metadata import take_batch
 from tests.coordinator.clusters import apply_settings
+from tests.coordinator.request_backlog import MARKER_NAME
 from tests.site.federation import wait_until
 from tests.storage.test_quota import QUOTA_OPTION, write_etcd_wrapper
 
@@ -74,6 +76,23 @@ async def test_an_invitation_beyond_the_largest_number_of_sites_is_refused(start
     assert errors == ["a federation has at most 4096 sites"] * 3
     await cluster.admin.invite_site("hospital-0")
     assert len((await cluster.admin.get_status()).sites) == 4096
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a replica takes its own backlog for silence")
+async def test_an_overloaded_replica_shows_no_running_site_as_missing(start_cluster):
+    options = ClusterOptions(replica_modules=["tests.coordinator.request_backlog"])
+    cluster = await start_cluster(site_count=1, options=options)
+
+    async def find_site(condition):
+        (site,) = (await cluster.admin.get_status()).sites
+        return site if condition(site) else None
+
+    await wait_until(lambda: find_site(lambda site: site.is_available))
+    (cluster.replicas["replica-1"].paths.root / MARKER_NAME).touch()
+    site = await wait_until(
+        lambda: find_site(lambda site: not site.is_available or site.seconds_since_seen > 60)
+    )
+    assert site.outcome != "absent"
 
 
 async def test_a_body_that_only_trickles_is_not_awaited(monkeypatch):
