@@ -614,3 +614,12 @@ def test_a_daily_offset_is_no_date_beside_hourly_ones(tmp_path):
     rows += [f"{s},{hours},X" for s in range(9) for hours in (0, 24, 48)]
     import_texts(tmp_path, ["subject_id,time,code", *rows], time_unit="hours")
     assert set(MedsReader(tmp_path / "meds").read_events().filter(code="X")["time"].dt.hour()) == {0}
+
+
+@pytest.mark.parametrize("unknown_time", [None, datetime(1900, 1, 1, 8)])
+def test_verified_times_do_not_cover_another_local_code_of_the_feature(tmp_path, unknown_time):
+    events = [(0, unknown_time, "BASELINE", None), (1, unknown_time, "LOCAL", None)]
+    events += [(subject, subtract_hours(-5), "LOCAL", None) for subject in SUBJECTS]
+    write_mapping(tmp_path, "LOCAL,X,no\nBASELINE,X,times")
+    with warnings.catch_warnings(action="ignore"):
+        assert list_known_subjects(tmp_path, events) == [0]

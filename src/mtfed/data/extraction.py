@@ -31,6 +31,7 @@ _EVENT_TYPES = {
     "code_index": np.uint16,
     "time": np.int64,
     "numeric_value": np.float32,
+    "has_verified_time": np.bool_,
 }
 _EVENT_RECORD = np.dtype(list(_EVENT_TYPES.items()))
 
@@ -90,19 +91,23 @@ class EventTableBuilder(contextlib.ExitStack):
         self._checkpoints = create_array(np.float64)
 
     def add_events(self, events: pl.DataFrame) -> None:
-        """Add `events`, which have `subject_id`, `code_index`, `time` and `numeric_value`."""
+        """Add `events`, which have `subject_id`, `code_index`, `time` and `numeric_value`.
+
+        The column `has_verified_time` is optional.
+        """
         table = events.select(
             "subject_id",
             "code_index",
             pl.col("time").cast(pl.Int64).fill_null(STATIC_TIME),
             pl.col("numeric_value").fill_null(math.nan),
+            has_verified_time=pl.lit(events.get_column("has_verified_time", default=False)),
             bucket=pl.col("subject_id").hash() % len(self._buckets),
         )
         for (bucket,), part in table.partition_by("bucket", as_dict=True, include_key=False).items():
             self._buckets[bucket].append(self._unsorted_events.append_items(part.to_numpy(structured=True)))
 
     def build_table(self, is_ignored: pl.Expr | None = None) -> EventTable:
-        """Sort the events, without those that `is_ignored` selects by their `code_index` and `time`."""
+        """Sort the events, without those that `is_ignored` selects by the columns of `add_events`."""
         # Sorting by value too makes repeats adjacent and the result independent of the row order.
         is_repeat = pl.all_horizontal(pl.all().eq_missing(pl.all().shift()))
         time = pl.when(pl.col("time") != STATIC_TIME).then("time").cast(pl.Datetime("us"))
@@ -113,7 +118,8 @@ class EventTableBuilder(contextlib.ExitStack):
             records = np.concatenate([self._unsorted_events.read_items(indexes) for indexes in ranges])
             events = pl.DataFrame({name: records[name].copy() for name in _EVENT_TYPES})
             if is_ignored is not None:
-                events = events.remove(events.select("code_index", time=time).select(is_ignored).to_series())
+                events = events.remove(events.with_columns(time=time).select(is_ignored).to_series())
+            events = events.drop("has_verified_time")
             self._append_series(events.sort(events.columns).filter(~is_repeat & ~is_negative))
         self._series_offsets.append_items(np.array([self._code_indexes.length]))
         self._event_offsets.append_items(np.array([self._times.length]))

@@ -20,7 +20,10 @@ _ABSENT_FRACTION_LIMIT = 0.1
 _EMPTY_FRACTION_LIMIT = 0.5
 _DENSE_EVENT_COUNT = 10
 _VERIFICATION_ADVICE = f"If a code's data is correct as it is, mark it as verified in {MAPPING_FILE}."
-_TIME_ADVICE = f"If a code's times are correct as they are, set verified to `times` in {MAPPING_FILE}."
+_TIME_ADVICE = (
+    f"If a code's times are correct as they are, set verified to `times` in {MAPPING_FILE}, on each line "
+    "that maps to it."
+)
 
 
 def inspect_profile(

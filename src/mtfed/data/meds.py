@@ -119,7 +119,7 @@ class MedsReader:
     def iterate_events(self, matcher: CodeMatcher | None = None) -> Iterator[pl.DataFrame]:
         """Yield the events that may be features in batches of `EVENT_SCHEMA`, after the code mapping.
 
-        `matcher` has the schema, if there is one already.
+        `matcher` has the schema, if there is one already. The batches then also have `has_verified_time`.
         """
         mapping, code = read_directory_mapping(self.directory), pl.col("code")
         time = pl.col("time")
@@ -143,14 +143,14 @@ class MedsReader:
         label_codes = [*self.label_codes, *self._list_untested_label_codes(mapping, matcher)]
         if matcher:
             self._record_label_warnings(mapping, matcher)
+        columns = EVENT_SCHEMA.names() + (["has_verified_time"] if matcher else [])
         word_record = read_word_codes(self.directory)
         # Another tool's 0 beside "negative" is that tool's statement.
         word_codes = self._survey.codes if has_own_origin(self.directory) else word_record.codes
         for events in self._iterate_stored_events(has_values=True):
             events = events.remove(code.is_in(label_codes))
-            events = events.with_columns(
-                pl.when(has_verified_time(events, mapping)).then("time").otherwise(time)
-            )
+            events = events.with_columns(has_verified_time=has_verified_time(events, mapping))
+            events = events.with_columns(pl.when("has_verified_time").then("time").otherwise(time))
             if events["text_value"].count() and not self.policy.isolates_subjects:
                 if word_codes:
                     events = remove_word_quantities(events, word_codes, mapping, matcher, lambda: self._words)
@@ -167,9 +167,9 @@ class MedsReader:
                     events, mapping, matcher, isolates_subjects=self.policy.isolates_subjects
                 )
             events = separate_bounds(self._convert_words(events, matcher))
-            yield apply_mapping(events.select(EVENT_SCHEMA.names()), mapping)
+            yield apply_mapping(events.select(columns), mapping)
             if events["text_value"].count():
-                yield derive_text_events(events, mapping, matcher).select(EVENT_SCHEMA.names())
+                yield derive_text_events(events, mapping, matcher).select(columns)
 
     def _select_stray_dates(self) -> pl.Expr:
         keys = self._stray_dates.select(pl.struct(SERIES_KEY)).to_series()

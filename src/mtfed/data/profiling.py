@@ -24,6 +24,7 @@ _MERGE_ROW_COUNT = 300_000
 _SAMPLE_KEY = ("code_index", "unit")
 _SERIES_KEY = (*_SAMPLE_KEY, "subject_id")
 _SENTINELS = pl.Series(SENTINELS, dtype=pl.Float32).implode()
+_HAS_VERIFIED_TIME = pl.col("has_verified_time")
 _SUBJECT_HASH = pl.col("subject_id").hash()
 
 
@@ -44,7 +45,7 @@ class Profile:
     time_counts: pl.DataFrame
     """The result of `TimeProfiler.count_subjects`."""
     static_events: pl.DataFrame
-    """The events without a time or at the birth, except those of the codes whose times are verified."""
+    """The events without a time or at the birth, except those whose times are verified."""
     unmatched_event_counts: Counter[str]
     unmatched_value_counts: Counter[str]
     """The number of events, and of events with a value, for each code outside the schema."""
@@ -57,7 +58,7 @@ class Profile:
         return subject_ids.filter(~subject_ids.is_in(self.subjects["subject_id"].implode()))
 
     def select_ignored_events(self) -> pl.Expr:
-        """Select the events of unknown time among those with `code_index` and `time`."""
+        """Select the events of unknown time among those with `code_index`, `time` and `has_verified_time`."""
         code_index, time = pl.col("code_index"), pl.col("time")
         indexes = self.time_counts.filter("has_lost_times")["code_index"].implode()
         outliers = self.time_counts.filter("ignores_outlier")
@@ -65,7 +66,7 @@ class Profile:
             outliers["code_index"], outliers["outlier_time"], default=None
         )
         is_outlier = (time == outlier_time).fill_null(False) if outliers.height else pl.lit(False)
-        return (code_index.is_in(indexes) & time.is_null()) | is_outlier
+        return ((code_index.is_in(indexes) & time.is_null()) | is_outlier) & ~_HAS_VERIFIED_TIME
 
 
 class EventProfiler:
@@ -84,10 +85,8 @@ class EventProfiler:
         self._unknown_mapped_codes = sorted(
             {str(rule.code) for rule, index in indexes.items() if index is None}
         )
-        self._verified_indexes, self._literal_time_indexes = (
-            frozenset(index for index in map(matcher.find_index, codes) if index is not None)
-            for codes in (mapping.list_verified_codes(has_times=has_times) for has_times in (False, True))
-        )
+        verified_indexes = map(matcher.find_index, mapping.list_verified_codes(has_times=False))
+        self._verified_indexes = frozenset(index for index in verified_indexes if index is not None)
         sentinels: list[list[float]] = [[] for _ in features]
         conversions = {(index, 1.0, 0.0) for index in range(len(features))} | {
             (index, rule.factor, rule.offset) for rule, index in indexes.items() if index is not None
@@ -113,7 +112,7 @@ class EventProfiler:
         has_offsets = pl.col("subject_id").is_in(spans.filter("has_offsets")["subject_id"].implode())
         self._is_placeholder = placeholders.match_times(time) & ~(
             (self._is_birth & (~is_placeholder_birth(time) | has_offsets))
-            | code_index.is_in(self._literal_time_indexes)
+            | _HAS_VERIFIED_TIME
             | is_maximum_date(time)
         )
         self._subjects: list[pl.DataFrame] = []
@@ -125,7 +124,9 @@ class EventProfiler:
         self._unmatched_event_counts: Counter[str] = Counter()
         self._unmatched_value_counts: Counter[str] = Counter()
         self._matched_value_count = 0
-        self.add_events(matcher.add_code_indexes(EVENT_SCHEMA.to_frame()))
+        self.add_events(
+            matcher.add_code_indexes(EVENT_SCHEMA.to_frame().with_columns(has_verified_time=False))
+        )
 
     def add_events(self, events: pl.DataFrame) -> pl.DataFrame:
         """Record `events`, and return those that have a `code_index` and no placeholder date.
@@ -155,14 +156,14 @@ class EventProfiler:
             )
         )
         self._matched_value_count += matched["valid_value"].count()
-        self._times.add_events(matched)
+        self._times.add_events(matched.remove(_HAS_VERIFIED_TIME))
         limited = matched.join(self._hash_limits, on=_SAMPLE_KEY, how="left", nulls_equal=True)
         self._series.append(_summarize_series(limited.remove(pl.col("hash_limit") < _SUBJECT_HASH)))
         matched = matched.filter(is_placeholder=False)
-        is_exempt = self._is_birth | pl.col("code_index").is_in(self._literal_time_indexes)
+        is_exempt = self._is_birth | _HAS_VERIFIED_TIME
         static_events = matched.filter(time.is_null() | pl.col("is_at_birth"), ~is_exempt)
         self._static_events.append(
-            static_events.group_by("code_index", "subject_id", "time").agg(value.max())
+            static_events.group_by("code_index", "subject_id", "time", _HAS_VERIFIED_TIME).agg(value.max())
         )
         self._subjects += [_summarize_subjects(matched), _summarize_unmatched_events(unmatched)]
         if sum(table.height for table in (*self._series[1:], *self._subjects[1:])) > _MERGE_ROW_COUNT:
@@ -179,7 +180,7 @@ class EventProfiler:
             rows=self._rows,
             subjects=self._subjects[0],
             series=self._series[0],
-            time_counts=self._times.count_subjects(self._literal_time_indexes),
+            time_counts=self._times.count_subjects(),
             static_events=pl.concat(self._static_events),
             unmatched_event_counts=self._unmatched_event_counts,
             unmatched_value_counts=+self._unmatched_value_counts,

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import polars as pl
 
-from mtfed.data.codes import CodeMatcher, apply_mapping
+from mtfed.data.codes import CodeMatcher, apply_mapping, has_verified_time
 from mtfed.data.csv_input.numbers import PAIR_PATTERN
 from mtfed.data.mapping import CodeMapping
 from mtfed.data.result_words import is_result_word
@@ -100,6 +100,7 @@ def derive_text_events(
         code=pl.when(has_line).then(full_code).otherwise("code"),
         suffix=pl.when(has_line).then(pl.lit("")).otherwise(suffix),
     )
+    derived = derived.with_columns(pl.col("has_verified_time") | has_verified_time(derived, mapping))
     derived = apply_mapping(derived, mapping).with_columns(code=full_code)
     optional_codes = derived.remove(pl.col("is_required"))["code"].unique()
     codes = [code for code in optional_codes if matcher and matcher.find_index(code) is not None]

@@ -1,6 +1,6 @@
 """Counting each code's subjects by the kind of their times. Every subject counts, not a sample."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from datetime import datetime, timedelta
 
 import polars as pl
@@ -65,7 +65,7 @@ class TimeProfiler:
             .unique(["code_index", "year"], keep="last")
         )
 
-    def count_subjects(self, exempt_indexes: Collection[int]) -> pl.DataFrame:
+    def count_subjects(self) -> pl.DataFrame:
         """Count the subjects of each code, in total and by kind of time.
 
         `has_lost_times` marks a code whose events without a time are not static: its other events are as
@@ -85,7 +85,6 @@ class TimeProfiler:
             pl.concat(self._subject_counts)
             .group_by("code_index")
             .agg(pl.exclude("placeholder_time").sum(), pl.min("placeholder_time"))
-            .remove(pl.col("code_index").is_in(list(exempt_indexes)))
             .join(repeated, "code_index", "left")
             .join(self._find_outliers(), "code_index", "left")
             .with_columns(
