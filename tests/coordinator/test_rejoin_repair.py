@@ -19,6 +19,7 @@ from tests.coordinator.clusters import (
     train_until,
 )
 from tests.coordinator.test_recovery import restart_without
+from tests.site.federation import wait_until
 from tests.support.system import corrupt_file
 
 
@@ -103,6 +104,25 @@ async def test_a_majority_that_is_catching_up_waits_for_no_expired_blob(start_cl
         "the catch-up",
     )
     assert not select_replicas(halt_text)
+
+
+async def test_a_replica_outlasts_the_absence_of_its_data_directory(start_cluster):
+    cluster = await start_cluster(replica_count=3)
+    replica = cluster.replicas["replica-3"]
+    directory, new_disk = replica.paths.data_directory, replica.paths.root / "new-disk"
+    log_offset = len(replica.log_path.read_text())
+    replica.pause()
+    directory.rename(replica.paths.root / "old-disk")
+    directory.symlink_to(new_disk)  # The replica cannot create the directory itself.
+    replica.resume()
+
+    def read_log():
+        return replica.log_path.read_text()[log_offset:]
+
+    await wait_until(lambda: "has under 1 GiB free" in read_log() or not replica.is_running)
+    assert replica.is_running
+    new_disk.mkdir()
+    await cluster.wait_until(lambda: "serving at" in read_log(), "the rejoin")
 
 
 async def test_a_migration_is_not_lost_while_a_replica_that_may_have_it_is_unreachable(start_cluster):

@@ -43,7 +43,13 @@ class ReplicaHealth:
 
     @property
     def free_disk_bytes(self) -> int:
-        return shutil.disk_usage(self._paths.data_directory).free
+        """It is 0 while the disk is being exchanged. A replica without peers could not rejoin, and fails."""
+        try:
+            return shutil.disk_usage(self._paths.data_directory).free
+        except OSError:
+            if not self._peers.get_names():
+                raise
+            return 0
 
     def require_ready(self) -> None:
         if not self.is_ready:
