@@ -179,3 +179,32 @@ def test_a_repeated_summary_keeps_the_sites_of_its_report():
     ]
     best_version, alert = rank_rounds(sizes, rounds)[-1]
     assert best_version == 11 and "is falling" in alert
+
+
+@pytest.mark.parametrize(
+    ("validation", "new_score", "expected_version"),
+    [({}, 0.8, 1), ({}, 0.6, 3), ({"check_version": 9}, 0.8, 3), (None, 0.6, 1)],
+)
+def test_the_report_after_an_upgrade_is_ranked_only_against_scores_of_the_same_data(
+    validation, new_score, expected_version
+):
+    """`validation` is the task's state after the end of the cycle, and None during it."""
+    ranking, cycle = VersionRanking(), {"base_version": 0}
+    for version, score in enumerate([0.5, 0.9, 0.8, new_score]):
+        summary = ValidationSummary(
+            site_count=5,
+            subject_count=1000,
+            coverage=1,
+            auroc=score,
+            score_standard_error=0.01,
+            is_clipped=False if version == 3 else None,
+        )
+        if version >= 2 and validation is not None:
+            cycle["validations"] = {"task": validation}
+        manifest = {
+            "version": version + 1,
+            "heads": {"task": {"changed_version": 1, "parent_validation": summary}},
+            "learning_state": {"cycle": cycle},
+        }
+        ranking.add_version(*extract_ranking_input(encode(manifest)))
+    assert ranking.find_best_versions()["task"].version == expected_version

@@ -67,6 +67,12 @@ class TaskRanking:
         if item.score + summary.coverage >= previous.score + previous.summary.coverage:
             self._candidates[index] = item
 
+    def is_first_report_after_upgrade(self, item: _ScoredVersion | None) -> bool:
+        """A converged model that release 0.4.0 has scored is scored again, as when a cycle starts."""
+        if item is None or self._latest is None:
+            return False
+        return self._latest.summary.is_clipped is None and item.summary.is_clipped is not None
+
     def start_cycle(self, item: _ScoredVersion | None, *, is_data_unchanged: bool) -> None:
         """Drop the versions so far, unless their scores are of the same data as the next ones.
 
@@ -111,6 +117,7 @@ class VersionRanking:
         self._tasks: defaultdict[str, TaskRanking] = defaultdict(TaskRanking)
         self._trained_tasks: tuple[str, ...] = ()
         self._unchanged_tasks: tuple[str, ...] = ()
+        self._has_cycle_ended = False
 
     def add_version(
         self, validation: VersionValidation, encoded_site_weights: Mapping[str, bytes] | None = None
@@ -120,10 +127,11 @@ class VersionRanking:
             task: _ScoredVersion(validation.version, summary, (encoded_site_weights or {}).get(task, b""))
             for task, summary in validation.tasks.items()
         }
-        if validation.cycle_reason is not None:
-            for task, ranking in self._tasks.items():
+        for task, ranking in self._tasks.items():
+            is_rescored = self._has_cycle_ended and ranking.is_first_report_after_upgrade(items.get(task))
+            if validation.cycle_reason is not None or is_rescored:
                 ranking.start_cycle(items.get(task), is_data_unchanged=task in self._unchanged_tasks)
-        self._unchanged_tasks = validation.unchanged_tasks
+        self._unchanged_tasks, self._has_cycle_ended = validation.unchanged_tasks, validation.has_cycle_ended
         for task, item in items.items():
             self._tasks[task].add_version(item, is_trained=task in self._trained_tasks)
         self._trained_tasks = validation.next_trained_tasks

@@ -136,6 +136,7 @@ def _convert_validation(manifest: _ManifestValidation) -> VersionValidation:
         tasks=summaries,
         next_trained_tasks=trained_tasks,
         cycle_reason=cycle.reason if cycle.base_version == manifest.version - 1 else None,
+        has_cycle_ended=bool(cycle.validations),
         unchanged_tasks=tuple(task for task, state in cycle.validations.items() if not state.check_version),
     )
 
