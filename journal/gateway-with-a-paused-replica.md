@@ -16,6 +16,7 @@ Each row is one run on a heavily loaded machine.
 | That wait, and hedged calls | 44 s | 0 |
 | **Also short first attempts of a download** | 16 s | 0 |
 
+Two more runs of the last design refused no round. Their longest times without a version were 22 s, and the last 28 s of the run.
 Shorter timeouts failed because losses often came in a row. In some runs the losses ended by themselves, in the last one after 48 s.
 
 **Fix.** A site with one configured URL hedges for 120 s after a timeout or a lost request. It sends up to three copies of a call, each 1 s after the previous was due, and takes the first answer. Every call is idempotent.
