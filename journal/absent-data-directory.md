@@ -9,3 +9,6 @@
 **Fix.** An unreadable `data/` has no free space, which raises the `disk_space` alert. A replica without peers still exits, because it has nothing to rejoin.
 
 **Cost.** None. **Test.** `test_a_replica_outlasts_the_absence_of_its_data_directory` in `tests/coordinator/test_rejoin_repair.py`.
+
+The same test once saw a replica exit on a read-only disk, with a file in `blobs/temporary/`. The deletions of partial blobs were unguarded, and now ignore an error.
+`test_a_partial_blob_on_a_read_only_disk_...` in `tests/coordinator/test_transfers.py` injects it. That exit was not repeated on a real process.

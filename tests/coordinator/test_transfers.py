@@ -1,7 +1,10 @@
 """Blobs that reach a peer in pieces."""
 
 import asyncio
+import contextlib
+import errno
 import os
+from pathlib import Path
 
 import pytest
 
@@ -104,3 +107,17 @@ async def test_forwarded_updates_are_durable_on_a_bare_majority(start_cluster):
                 == receipt.digest
             )
     assert (await audit_federation(cluster.admin)).violations == ()
+
+
+async def test_a_partial_blob_on_a_read_only_disk_is_discarded_without_an_error(blobs, monkeypatch):
+    def fail_deletion(path, **_):
+        raise OSError(errno.EROFS, os.strerror(errno.EROFS), str(path))
+
+    receiver, is_discarded = Receiver(blobs), False
+    await receive_piece(receiver, create_piece(0))
+    with monkeypatch.context() as patch, contextlib.suppress(OSError):
+        patch.setattr(Path, "unlink", fail_deletion)
+        receiver.discard_transfers(KEY.round_number)
+        is_discarded = True
+    assert is_discarded
+    assert [await receive_piece(receiver, create_piece(offset)) for offset in (0, 10, 20)] == [10, 20, None]

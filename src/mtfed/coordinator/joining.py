@@ -14,6 +14,7 @@ from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError, FormatError, UnavailableError
 from mtfed.storage import records
+from mtfed.storage.files import translate_write_errors
 from mtfed.storage.metadata import MetadataStore
 from mtfed.storage.records import RoundState
 from mtfed.storage.seed import apply_seed, read_seed
@@ -86,4 +87,5 @@ async def _seed_store(store: MetadataStore, seed_path: Path, *, has_peers: bool)
             raise
         await apply_seed(store, seed)
     # A seed that outlived its store would silently restart the history in the same epoch.
-    seed_path.unlink(missing_ok=True)
+    with translate_write_errors(seed_path):
+        seed_path.unlink(missing_ok=True)

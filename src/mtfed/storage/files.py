@@ -98,6 +98,12 @@ def remove_path(path: Path) -> None:
         path.unlink(missing_ok=True)
 
 
+def discard_temporary_file(path: Path) -> None:
+    """Delete `path` if possible. A disk that has become read-only keeps it."""
+    with contextlib.suppress(OSError):
+        path.unlink()
+
+
 def iterate_parts(data: Buffer | Iterable[Buffer]) -> Iterable[Buffer]:
     return [data] if isinstance(data, bytes | bytearray | memoryview) else data
 

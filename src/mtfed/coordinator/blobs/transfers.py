@@ -29,7 +29,7 @@ from mtfed.protocol.errors import StorageError, UnavailableError, VerificationEr
 from mtfed.runtime.batching import Batcher
 from mtfed.runtime.concurrency import process_cached_files
 from mtfed.storage.blobs import BlobStore, check_digest
-from mtfed.storage.files import read_range, translate_write_errors, write_range
+from mtfed.storage.files import discard_temporary_file, read_range, translate_write_errors, write_range
 
 _MAXIMUM_REQUEST_SIZE = 4 * 1024**2
 _MINIMUM_COUNTED_SIZE = 64 * 1024
@@ -196,7 +196,7 @@ class Receiver:
                 transfer.offset = max(transfer.offset, piece.offset + len(piece.data))
                 responses[index] = StoreBlobResponse(offset=transfer.offset)
             if self._transfers.get(piece.slot) is not transfer:  # It has failed, or was discarded meanwhile.
-                transfer.path.unlink(missing_ok=True)
+                discard_temporary_file(transfer.path)
         self._piece_written.notify_waiters()
         return [responses[index] for index in range(len(pieces))]
 
@@ -220,13 +220,13 @@ class Receiver:
         """Delete the partial blobs of the rounds up to `last_round_number`."""
         for slot, transfer in list(self._transfers.items()):
             if transfer.key.round_number <= last_round_number:
-                self._transfers.pop(slot).path.unlink(missing_ok=True)
+                discard_temporary_file(self._transfers.pop(slot).path)
 
     def _get_transfer(self, piece: StoreBlobRequest) -> _IncomingTransfer:
         if (transfer := self._transfers.get(piece.slot)) is not None:
             if transfer.transfer_id == piece.transfer_id:
                 return transfer
-            transfer.path.unlink(missing_ok=True)
+            discard_temporary_file(transfer.path)
         path = self._blobs.temporary_directory / uuid.uuid4().hex
         transfer = self._transfers[piece.slot] = _IncomingTransfer(piece.key, piece.transfer_id, path)
         return transfer

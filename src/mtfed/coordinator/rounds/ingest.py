@@ -30,7 +30,7 @@ from mtfed.protocol.site_api import UploadRequest, UploadResponse
 from mtfed.runtime.concurrency import create_shared_task, process_cached_files
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.storage import records
-from mtfed.storage.files import read_range, write_range
+from mtfed.storage.files import discard_temporary_file, read_range, write_range
 from mtfed.storage.records import ROUND_KEY, RoundState
 
 _RECEIPT_WAIT_SECONDS = 2.0
@@ -201,7 +201,7 @@ class Ingest:
         if self._uploads.get(site_id) is upload and (upload.completion is None or upload.completion.done()):
             del self._uploads[site_id]
             if not upload.is_stored:
-                upload.transfer.path.unlink(missing_ok=True)
+                discard_temporary_file(upload.transfer.path)
 
     async def _append_forwarded_bytes(self, site_id: str, upload: _Upload, end_offset: int) -> None:
         """Fill the gap up to `end_offset` with the pieces that a gateway has sent to other replicas."""
