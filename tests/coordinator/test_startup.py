@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import http.client
 import resource
 import socket
 import ssl
@@ -12,6 +13,7 @@ import uvloop
 from aiohttp import web
 
 from mtfed.admin.provisioning import initialize_cluster
+from mtfed.admin.rotation import rotate_authority
 from mtfed.coordinator.replica import _start_listeners, run_replica
 from mtfed.protocol.base import encode, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, ReplicaPaths
@@ -123,3 +125,24 @@ def test_a_port_that_is_taken_between_bind_and_listen_is_reported(address, monke
 def test_an_address_that_the_resolver_repeats_is_served(address):
     addresses = uvloop.run(list_listening_addresses([address.host] * 2, address.port))
     assert addresses == {(address.host, address.port)}
+
+
+async def test_a_handshake_that_spans_a_restart_does_not_reach_the_stopped_server(paths, tmp_path, address):
+    context = ssl.create_default_context(cafile=paths.ca_certificate)
+    async with run_replicas(paths.root):
+        await wait_for_status(tmp_path / "admin", are_replicas_ready)
+        with contextlib.ExitStack() as stack:
+            early, late = (
+                stack.enter_context(socket.create_connection((address.host, address.port), timeout=60))
+                for _ in range(2)
+            )
+            early = stack.enter_context(context.wrap_socket(early, server_hostname=address.host))
+            await rotate_authority(tmp_path / "admin")
+            assert early.recv(1) == b"", "the restart closes the established connection"
+            await wait_for_status(tmp_path / "admin", are_replicas_ready)
+
+            client = stack.enter_context(contextlib.closing(http.client.HTTPConnection(address.host)))
+            client.sock = context.wrap_socket(late, server_hostname=address.host)
+            client.request("GET", "/readyz")
+            with pytest.raises(ConnectionError):
+                client.getresponse().close()

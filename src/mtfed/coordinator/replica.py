@@ -20,6 +20,7 @@ from pathlib import Path
 import aiohttp
 import uvloop
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from mtfed import codec
 from mtfed.aggregation.whitening import compile_whitening_kernels
@@ -61,7 +62,7 @@ from mtfed.coordinator.rounds.migrations import Migrator
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import read_toml
-from mtfed.protocol.errors import ConfigurationError, MtfedError
+from mtfed.protocol.errors import ConfigurationError, MtfedError, UnavailableError
 from mtfed.protocol.masking import KEY_HOLDER_COUNT
 from mtfed.runtime.allocator import reuse_large_buffers
 from mtfed.runtime.concurrency import count_usable_cpus
@@ -319,8 +320,19 @@ class _Replica:
         self, service: Service, routes: Iterable[web.RouteDef], context: ssl.SSLContext
     ) -> AsyncIterator[None]:
         maximum_size = serving.MAXIMUM_REQUEST_SIZE if service is Service.API else peer_api.MAXIMUM_BLOB_SIZE
+
+        @web.middleware
+        async def disconnect_after_stop(request: web.Request, handler: Handler) -> web.StreamResponse:
+            """`runner.cleanup` does not close a connection whose TLS handshake is still in progress."""
+            if runner.sites:
+                return await handler(request)
+            if request.transport is not None:
+                request.transport.abort()
+            raise UnavailableError("the server has stopped")
+
         application = web.Application(
-            middlewares=[serving.create_error_middleware(self._metrics)], client_max_size=maximum_size
+            middlewares=[serving.create_error_middleware(self._metrics), disconnect_after_stop],
+            client_max_size=maximum_size,
         )
         application.add_routes(routes)
         runner = web.AppRunner(
