@@ -268,6 +268,24 @@ async def test_an_invitation_that_meets_a_corrupt_record_has_no_effect(cluster):
     assert get_sites(await cluster.admin.dump_metadata()) == sites
 
 
+@pytest.mark.parametrize(
+    ("old", "new", "has_checksum"),
+    [("alpha", "alphc", True), ("alpha", "alphc", False), ("round_number = 0", "round_number = 1", True)],
+)
+async def test_a_restore_refuses_an_altered_record_of_a_revocation(cluster, old, new, has_checksum):
+    await cluster.admin.invite_site("alpha")
+    dump = await cluster.admin.dump_metadata()
+    await cluster.admin.revoke_site("alpha")
+    (path,) = AdminDirectory(cluster.admin_directory).revocation_directory.iterdir()
+    if not has_checksum:  # As release 0.4.0 stores it.
+        path.write_text(path.read_text().partition("#")[0])
+    path.write_text(path.read_text(), newline="\r\n")
+    assert await is_revoked_by_restore(cluster, dump)
+    path.write_text(path.read_text().replace(old, new))
+    with pytest.raises(ConfigurationError, match=f"{path.name} is corrupt"):
+        await is_revoked_by_restore(cluster, dump)
+
+
 async def test_a_failed_revocation_keeps_the_record_of_a_concurrent_one(cluster):
     await cluster.admin.invite_site("alpha")
     dump, admin = await cluster.admin.dump_metadata(), AdminDirectory(cluster.admin_directory)

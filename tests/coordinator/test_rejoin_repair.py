@@ -125,6 +125,15 @@ async def test_a_replica_outlasts_the_absence_of_its_data_directory(start_cluste
     await cluster.wait_until(lambda: "serving at" in read_log(), "the rejoin")
 
 
+async def test_a_running_replica_repairs_its_emptied_blob_directory(start_cluster):
+    cluster = await start_cluster(replica_count=3)
+    replica = cluster.replicas["replica-3"]
+    (path,) = list_blob_paths(replica, BlobKind.MANIFEST)
+    replica.paths.blob_directory.rename(replica.paths.root / "old-blobs")
+    await wait_until(lambda: is_intact(path) and (replica.paths.blob_directory / "temporary").exists())
+    await cluster.wait_until_ready()
+
+
 async def test_a_migration_is_not_lost_while_a_replica_that_may_have_it_is_unreachable(start_cluster):
     cluster = await start_cluster(replica_count=3)
     reader, _, holder = cluster.replicas.values()

@@ -5,12 +5,12 @@ Each may have invalidated a site's key, and a restore of an older backup must no
 
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
 from mtfed.admin.directory import AdminDirectory
-from mtfed.protocol.base import Count, Digest, Name, Struct, T, decode, encode, hash_bytes
+from mtfed.protocol.base import Count, Digest, Name, Struct, decode, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError
@@ -42,25 +42,29 @@ class IssuedInvitation(Struct, frozen=True, kw_only=True):
     """From version 2. They identify an outdated record of the site, even with a higher round number."""
 
 
+_RecordT = TypeVar("_RecordT", Revocation, IssuedInvitation)
+_CHECKSUM_PREFIX = "# checksum: "
+
+
 def prepare_invitation_record(admin: AdminDirectory, site_id: str) -> int:
     """Return the lowest round number at which a new invitation follows the site's recorded revocation.
 
     Raise `ConfigurationError` if a record of the site is unreadable, before the cluster has changed.
     """
     if (path := _get_record_path(admin.invitation_directory, site_id)).exists():
-        read_toml(path, IssuedInvitation)
+        _read_record(path, IssuedInvitation)
     path = _get_record_path(admin.revocation_directory, site_id)
-    return read_toml(path, Revocation).round_number if path.exists() else 0
+    return _read_record(path, Revocation).round_number if path.exists() else 0
 
 
 def record_invitation(admin: AdminDirectory, invitation: IssuedInvitation) -> None:
     path = _get_record_path(admin.invitation_directory, invitation.site_id)
     if path.exists():
-        earlier = read_toml(path, IssuedInvitation)
+        earlier = _read_record(path, IssuedInvitation)
         invitation = replace(
             invitation, earlier_token_hashes=(*earlier.earlier_token_hashes, earlier.token_hash)
         )
-    write_atomically(path, format_toml(invitation))
+    write_atomically(path, _format_record(invitation))
 
 
 def record_revocation(admin: AdminDirectory, revocation: Revocation) -> None:
@@ -68,11 +72,11 @@ def record_revocation(admin: AdminDirectory, revocation: Revocation) -> None:
     path = _get_record_path(admin.invitation_directory, revocation.site_id)
     if path.exists():
         try:
-            revocation = replace(revocation, token_hash=read_toml(path, IssuedInvitation).token_hash)
+            revocation = replace(revocation, token_hash=_read_record(path, IssuedInvitation).token_hash)
         except ConfigurationError:  # Without the hash, it must follow every invitation of its round.
             revocation = replace(revocation, round_number=revocation.round_number + 1)
     write_atomically(
-        _get_record_path(admin.revocation_directory, revocation.site_id), format_toml(revocation)
+        _get_record_path(admin.revocation_directory, revocation.site_id), _format_record(revocation)
     )
 
 
@@ -178,5 +182,24 @@ def _get_record_path(directory: Path, site_id: str) -> Path:
     return directory / f"{hash_bytes(site_id.encode())}.toml"
 
 
-def _read_records(directory: Path, record_type: type[T]) -> Iterator[T]:
-    return (read_toml(path, record_type) for path in directory.glob("[!.]*.toml"))
+def _read_records(directory: Path, record_type: type[_RecordT]) -> Iterator[_RecordT]:
+    return (_read_record(path, record_type) for path in directory.glob("[!.]*.toml"))
+
+
+def _format_record(record: Revocation | IssuedInvitation) -> bytes:
+    """The checksum is a comment, so that release 0.4.0 can read the record."""
+    document = format_toml(record)
+    return document + f"\n{_CHECKSUM_PREFIX}{hash_bytes(document)}\n".encode()
+
+
+def _read_record(path: Path, record_type: type[_RecordT]) -> _RecordT:
+    """Raise `ConfigurationError` if it is corrupt. Without a checksum, only the site ID can be verified."""
+    record = read_toml(path, record_type)
+    document, _, checksum = path.read_text(encoding="utf-8-sig").partition("\n" + _CHECKSUM_PREFIX)
+    has_own_name = hash_bytes(record.site_id.encode()) in path.name
+    if not has_own_name or checksum.strip() not in ("", hash_bytes(document.encode())):
+        raise ConfigurationError(
+            f"{path} is corrupt. Take it from a copy of the administration directory, or delete it and "
+            "afterwards repeat its site's revocation or invitation"
+        )
+    return record

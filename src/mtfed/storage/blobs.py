@@ -24,6 +24,8 @@ from mtfed.storage.files import (
     write_atomically,
 )
 
+TEMPORARY_DIRECTORY_NAME = "temporary"
+
 _logger = logging.getLogger(__name__)
 _FILE_NAME = re.compile(r"([0-9]+)-([0-9a-f]{64})")
 
@@ -55,7 +57,7 @@ class BlobStore:
         self._write_start_times: dict[int, float] = {}
         """By thread."""
         self._damaged_keys: set[BlobKey] = set()
-        self.temporary_directory = directory / "temporary"
+        self.temporary_directory = directory / TEMPORARY_DIRECTORY_NAME
         """For files that `adopt_files` will move into the store. Emptied at construction."""
         with contextlib.suppress(OSError):  # The directory stays, because a full disk cannot create one.
             for path in self.temporary_directory.iterdir():

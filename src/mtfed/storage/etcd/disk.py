@@ -9,6 +9,7 @@ from pathlib import Path
 
 from mtfed.protocol.cluster import ReplicaPaths
 from mtfed.protocol.errors import ConfigurationError, FormatError, StorageError
+from mtfed.storage.blobs import TEMPORARY_DIRECTORY_NAME
 from mtfed.storage.etcd.database import DatabaseState, verify_database
 from mtfed.storage.etcd.wal import LogState, find_snapshot_index, read_log_state
 from mtfed.storage.files import (
@@ -42,6 +43,9 @@ class MemberDisk:
         self._inode_path = self._directory / "database-inode"
         self._token_path = self._directory / "token"
         self._token: bytes | None = None
+        self._blob_marker = paths.blob_directory / TEMPORARY_DIRECTORY_NAME
+        """Only a start or a catch-up creates it, so it shows a blob directory that was emptied by itself."""
+        self._had_blob_marker = False
 
     def read_log(self) -> LogState | None:
         """Return the state of the log, or None if the member cannot start from it."""
@@ -117,6 +121,7 @@ class MemberDisk:
     def reset_token(self) -> None:
         """Accept the current disk, whose log is about to be examined, by writing a random token to it."""
         self._token, token = None, secrets.token_bytes(_TOKEN_SIZE)
+        self._had_blob_marker = False
         with contextlib.suppress(StorageError):  # A full disk must still report its log.
             create_directory(self._directory)
             write_range(self._token_path, 0, token)
@@ -131,6 +136,10 @@ class MemberDisk:
             self.reset_token()
             return True
         try:
+            if self._blob_marker.exists():
+                self._had_blob_marker = True
+            elif self._had_blob_marker:
+                return False
             with self._token_path.open("r+b", buffering=0) as file:
                 if file.read(_TOKEN_SIZE) != self._token:
                     return False
