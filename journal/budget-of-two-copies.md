@@ -12,7 +12,10 @@ The ID is stored with the update, so a restart resumes the upload. It travels in
 
 Charging a second round after a `conflict` was not built. The second update has left by then, and a late one gets no `conflict`.
 
-**What remains.** Copies can learn of each other only from the coordinator, so against a malicious one each has its own budget. A total also counts only the larger charge if both copies release a new task's counts at once, or have different budgets.
+**What remains.** Both gaps have a test that is expected to fail.
+
+- Copies can learn of each other only from the coordinator. A malicious one can show each exactly what a single site would see, so no change to the site can stop both from spending the budget.
+- Counts claim nothing, so two copies that release them at once are charged once. A claim for counts was analysed, not built. The ledger stores counts before they are sent, so it would have to store whether they are claimed. Its record is part of every noise key, so a new field redraws all noise. Each lost claim would also cost 5% of the budget, and could recur while the other copy trains.
 
 **Cost.** Two more requests for each training round of a site with a budget.
 

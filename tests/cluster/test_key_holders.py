@@ -203,8 +203,9 @@ async def test_a_wrong_answer_refuses_no_round_and_names_its_key_holder(build, s
     assert f"wrong answer, and are avoided: {answering_wrongly.SITE_ID} in round 1" in alert
 
 
-async def start_three_key_holders(start_cluster, cohort, *, site_build, replica_build):
-    options = ClusterOptions(site_modules=[site_build.__name__], replica_modules=[replica_build.__name__])
+async def start_three_key_holders(start_cluster, cohort, *, site_build, replica_build=None):
+    replica_modules = [replica_build.__name__] if replica_build else []
+    options = ClusterOptions(site_modules=[site_build.__name__], replica_modules=replica_modules)
     cluster = await start_cluster(options=options, minimum_site_count=3, last_version=1)
     paths = sorted((cohort / "sites").iterdir())[:5]
     for path in paths:
@@ -233,6 +234,16 @@ async def test_a_wrong_answer_that_the_round_does_not_need_names_its_key_holder(
     await cluster.wait_for_version(1)
     (replica,) = (await cluster.admin.get_status()).replicas
     assert any(f"are avoided: {answering_wrongly.SITE_ID} in round 1" in alert for alert in replica.alerts)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a late answer is not checked")
+async def test_a_wrong_answer_after_the_aggregation_names_its_key_holder(start_cluster, small_cohort):
+    """Under load, the answer can arrive before the aggregation ends."""
+    cluster = await start_three_key_holders(start_cluster, small_cohort, site_build=answering_wrongly_last)
+    await cluster.wait_for_version(1)
+    await train_until(cluster, 2)
+    (replica,) = (await cluster.admin.get_status()).replicas
+    assert any(f"are avoided: {answering_wrongly.SITE_ID}" in alert for alert in replica.alerts)
 
 
 async def test_a_new_leader_avoids_the_key_holder_of_a_wrong_answer(start_cluster, small_cohort):

@@ -2,15 +2,18 @@
 
 import asyncio
 import shutil
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
 from mtfed.aggregation.terms import parse_terms
 from mtfed.codec.residues import CHECKSUM_LENGTH, decode_fixed_point
+from mtfed.coordinator.cluster import registry
 from mtfed.protocol import site_api
-from mtfed.protocol.base import decode
+from mtfed.protocol.base import decode, encode
 from mtfed.site.activity import read_activity
 from mtfed.site.client import connect_site
 from mtfed.site.configuration import Policy
@@ -31,20 +34,43 @@ def list_sent_noises(federation, site):
     return noises
 
 
-async def run_round_with_copy(start_federation, policy):
-    """The copy has one more subject. Neither process uploads before both have trained round 2."""
-    federation = await start_federation()
-    site = await federation.enroll_site(policy=policy)
-    await run_until_version(federation, site, 1)
+def count_sent_updates(federation):
+    return len({piece.digest for piece in federation.list_pieces()})
+
+
+def copy_site(federation, site):
+    """The copy has one more subject."""
     copy = SiteState(shutil.copytree(site.directory, federation.directory / "copy"))
     write_dataset(federation.directory / "newer-data", subject_count=301)
     update_site_configuration(copy, data_directory=federation.directory / "newer-data")
+    return copy
+
+
+async def get_spent_cost(site):
+    async with connect_site(site) as client:
+        return (await client.get_federation()).budget_spending.spent_cost
+
+
+async def run_round_with_copy(start_federation, policy, *, holds_pieces=False):
+    """Neither process uploads before both have trained round 2.
+
+    With `holds_pieces`, no receipt is issued before the other process has sent a piece or dropped its update.
+    """
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=policy)
+    await run_until_version(federation, site, 1)
+    copy = copy_site(federation, site)
     digests = set()
+
+    def list_finished_states():
+        return [item for item in (site, copy) if read_activity(item).rounds[0].round_number > last_round]
 
     async def wait_for_both(exchange, forward):
         if exchange.path == site_api.UPLOAD.path:
             digests.add(decode(exchange.body, site_api.UploadRequest).digest)
             await wait_until(lambda: len(digests) >= 2)
+        if holds_pieces and decode_piece(exchange):
+            await wait_until(lambda: count_sent_updates(federation) >= 2 or list_finished_states())
         return await forward()
 
     federation.proxy.exchanges.clear()
@@ -54,18 +80,75 @@ async def run_round_with_copy(start_federation, policy):
     for state in (site, copy):
         federation.start_site(state)
     await federation.wait_for_version(2)
-    await wait_until(
-        lambda: all(read_activity(item).rounds[0].round_number > last_round for item in (site, copy))
-    )
+    await wait_until(lambda: len(list_finished_states()) == 2)
     return federation, site
 
 
 async def test_two_running_copies_of_a_site_release_no_more_than_is_charged(start_federation):
     federation, site = await run_round_with_copy(start_federation, Policy(privacy_budget=BUDGET))
-    async with connect_site(site) as client:
-        spent_cost = (await client.get_federation()).budget_spending.spent_cost
-    charged_count = round((spent_cost - BUDGET.count_cost) / BUDGET.round_cost)
+    charged_count = round((await get_spent_cost(site) - BUDGET.count_cost) / BUDGET.round_cost)
     assert 1 + len(list_sent_updates(federation)) == charged_count
+
+
+@pytest.mark.parametrize("cost_ratio", [1, 0.8], ids=["equal_cost", "lower_cost"])
+async def test_a_site_charges_a_new_update_after_the_claim_of_a_stopped_copy(start_federation, cost_ratio):
+    """The copy claims `cost_ratio` of the site's round cost from the same total, just before the site."""
+    federation = await start_federation(round_seconds=3)
+    budget = replace(BUDGET, round_count=30)
+    site = await federation.enroll_site(policy=Policy(privacy_budget=budget))
+    claims = []
+
+    async def insert_claim(exchange, forward):
+        if exchange.path == site_api.UPLOAD.path and not claims:
+            spending = decode(exchange.body, site_api.UploadRequest).budget_spending
+            spent_cost = spending.spent_cost - (1 - cost_ratio) * budget.round_cost
+            claims.append(replace(spending, spent_cost=spent_cost, ledger_hash="c" * 64))
+            async with connect_site(copy) as client:
+                registration = site_api.get_registration(await client.get_federation())
+                request = replace(registration, budget_spending=claims[0])
+                await client.call_endpoint(site_api.REGISTER_TASKS, request)
+        return await forward()
+
+    def count_lost_claims():
+        return sum("another process" in item.detail for item in read_activity(site).rounds)
+
+    copy = copy_site(federation, site)
+    federation.proxy.intercept = insert_claim
+    federation.start_site(site)
+    await wait_until(lambda: federation.list_pieces() or count_lost_claims() > 1)
+    assert count_lost_claims() <= 1
+    await federation.wait_for_version(1)
+    assert await get_spent_cost(site) >= claims[0].spent_cost + budget.round_cost
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the coordinator sees both copies")
+async def test_two_copies_keep_the_budget_if_the_coordinator_stores_no_claim(start_federation, monkeypatch):
+    monkeypatch.setattr(registry, "record_spending", AsyncMock())
+    federation, _ = await run_round_with_copy(
+        start_federation, Policy(privacy_budget=BUDGET), holds_pieces=True
+    )
+    assert 1 + count_sent_updates(federation) <= BUDGET.round_count
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="counts are sent without a claim")
+async def test_the_counts_of_two_running_copies_are_both_charged(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
+    totals = {}
+
+    async def wait_for_both(exchange, forward):
+        if exchange.path == site_api.REGISTER_TASKS.path:
+            request = decode(exchange.body, site_api.RegisterTasksRequest)
+            if request.noisy_counts:
+                totals.setdefault(encode(request.noisy_counts), request.budget_spending.spent_cost)
+                await wait_until(lambda: len(totals) >= 2)
+        return await forward()
+
+    federation.proxy.intercept = wait_for_both
+    for state in (site, copy_site(federation, site)):
+        federation.start_site(state)
+    await wait_until(lambda: len(totals) >= 2)
+    assert max(totals.values()) >= 2 * BUDGET.count_cost
 
 
 async def test_a_site_that_restarts_after_its_claim_sends_the_stored_update(start_federation):

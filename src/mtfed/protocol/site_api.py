@@ -132,6 +132,10 @@ class ReinstateRequest(Struct, frozen=True, kw_only=True):
     enrollment_proof: Signature
 
 
+_UNOWNED_CLAIM_ID = "0" * 64
+"""No process has it, so a denied claim is denied again when its request is repeated."""
+
+
 class BudgetSpending(Struct, frozen=True, kw_only=True):
     """The coordinator's copy of a privacy ledger's total, from which the site repairs an outdated ledger."""
 
@@ -153,6 +157,13 @@ class BudgetSpending(Struct, frozen=True, kw_only=True):
             max(other, self, key=lambda spending: (spending.spent_cost, spending.ledger_hash is not None)),
             has_uncovered_releases=any(flags) if flags else None,
         )
+
+    def merge_claim(self, stored: "BudgetSpending | None", release_cost: float) -> "BudgetSpending":
+        """Like `merge_copy`, but deny this claim if `stored` has charged a part of its `release_cost`."""
+        merged = self.merge_copy(stored)
+        if stored and stored.spent_cost < self.spent_cost < stored.spent_cost + release_cost:
+            return replace(merged, ledger_hash=stored.ledger_hash or _UNOWNED_CLAIM_ID)
+        return merged
 
 
 class FederationResponse(Struct, frozen=True, kw_only=True):
@@ -277,7 +288,7 @@ class VersionsResponse(Struct, frozen=True, kw_only=True):
     versions: tuple[VersionRecord, ...]
 
 
-class UploadRequest(Struct, frozen=True, kw_only=True):
+class UploadRequest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One piece of an update. A piece with empty `data` only asks for the status.
 
     A piece whose `offset` differs from the replica's is ignored. A receipt for the same digest is
@@ -294,6 +305,8 @@ class UploadRequest(Struct, frozen=True, kw_only=True):
     data: Annotated[bytes, Meta(max_length=MAXIMUM_PIECE_SIZE)]
     budget_spending: BudgetSpending | None = None
     """It includes this update. The replica stores it before the piece."""
+    release_cost: NonNegative | None = None
+    """The part of the total that `budget_spending` claims. It is omitted without a claim."""
 
 
 class UploadResponse(Struct, frozen=True, kw_only=True):

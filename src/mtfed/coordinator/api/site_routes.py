@@ -215,7 +215,9 @@ class SiteRoutes:
             transfer_size=max(0, request.size - request.offset - len(request.data)),
             uplink_kilobits_per_second=request.uplink_kilobits_per_second,
         )
-        await registry.record_spending(self._view, site.site_id, request.budget_spending)
+        await registry.record_spending(
+            self._view, site.site_id, request.budget_spending, release_cost=request.release_cost or 0.0
+        )
         try:
             response = await self._ingest.receive_piece(site.site_id, site.public_key, request)
         except RequestError as error:

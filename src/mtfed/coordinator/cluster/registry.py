@@ -104,11 +104,14 @@ async def register_tasks(view: ClusterView, site_id: str, request: RegisterTasks
     await _update_site(view, site_id, replace_registration)
 
 
-async def record_spending(view: ClusterView, site_id: str, spending: BudgetSpending | None) -> None:
+async def record_spending(
+    view: ClusterView, site_id: str, spending: BudgetSpending | None, *, release_cost: float = 0.0
+) -> None:
     """Raise the copy of the site's spent privacy budget. It never falls, so an outdated view is safe."""
 
     def add_spending(site: SiteRecord) -> SiteRecord:
-        merged = site.budget_spending if spending is None else spending.merge_copy(site.budget_spending)
+        stored = site.budget_spending
+        merged = stored if spending is None else spending.merge_claim(stored, release_cost)
         return replace(site, budget_spending=merged, is_spending_outdated=False)
 
     if add_spending(view.sites[site_id]) != view.sites[site_id]:

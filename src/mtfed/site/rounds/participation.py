@@ -57,6 +57,8 @@ class Participation:
     ) -> None:
         self._ledger_file = ledger_file
         self._claim_id = secrets.token_hex(32)
+        self._conflict_round: int | None = None
+        """The last round in which a copy of the site may have taken the charge of this process's release."""
         self._state = state
         self._client = client
         self._store = store
@@ -114,6 +116,10 @@ class Participation:
         replaced_digest = (
             earlier.digest if earlier and earlier.round_number == assignment.round_number else None
         )
+        if self._conflict_round == assignment.round_number - 1:
+            # Reused sums would claim the same total again, which the copy holds even after it has stopped.
+            directive = replace(assignment.directive, is_last_round_unread=False)
+            assignment = replace(assignment, directive=directive)
 
         def train_model() -> TrainingResult:
             result = trainer.run_round(
@@ -184,7 +190,7 @@ class Participation:
     async def _upload_update(self, pending: PendingUpdate, *, is_resumed: bool) -> bool:
         """Return False if the update was dropped, because its policy no longer applies."""
         epoch, round_number = pending.epoch, pending.round_number
-        spending = self._ledger_file.get_spending()
+        spending, budget = self._ledger_file.get_spending(), pending.policy.privacy_budget
         try:
             receipt = await upload_update(
                 self._client,
@@ -192,11 +198,14 @@ class Participation:
                 payload=pending.payload,
                 is_resumed=is_resumed,
                 budget_spending=spending and replace(spending, ledger_hash=pending.claim_id),
+                release_cost=budget.round_cost if budget and pending.claim_id else 0.0,
                 check_permission=functools.partial(check_policy_is_current, self._state, pending.policy),
             )
         except DeclineError:
             return False
         except RequestError as error:
+            if error.code == ErrorCode.CONFLICT:
+                self._conflict_round = round_number
             if error.code in _UPDATE_REFUSED_CODES:
                 await self.decline_round(
                     epoch, round_number, DeclineError(DeclineReason.UPDATE_REFUSED, str(error))

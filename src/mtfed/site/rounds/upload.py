@@ -30,13 +30,14 @@ async def upload_update(
     is_resumed: bool = True,
     endpoint: Endpoint[UploadRequest, UploadResponse] = site_api.UPLOAD,
     budget_spending: BudgetSpending | None = None,
+    release_cost: float = 0.0,
     check_permission: Callable[[], None] = lambda: None,
 ) -> Receipt:
     """Send `payload` until it has a receipt, or raise the replica's `RequestError`, such as `LATE`.
 
     Without `is_resumed`, no replica has a part of the update yet. `check_permission` is called before each
     piece with data, and ends the upload by raising. If `budget_spending` has a claim, no data is sent before
-    the coordinator has granted it.
+    the coordinator has granted it the last `release_cost` of the total.
     """
     upload = _Upload(
         client,
@@ -45,6 +46,7 @@ async def upload_update(
         payload,
         is_resumed=is_resumed,
         budget_spending=budget_spending,
+        release_cost=release_cost,
         check_permission=check_permission,
     )
     if budget_spending is not None and budget_spending.ledger_hash is not None:
@@ -64,9 +66,11 @@ class _Upload:
         *,
         is_resumed: bool,
         budget_spending: BudgetSpending | None,
+        release_cost: float,
         check_permission: Callable[[], None],
     ) -> None:
         self._budget_spending = budget_spending
+        self._release_cost = release_cost
         self._check_permission = check_permission
         self._endpoint = endpoint
         self._client = client
@@ -189,6 +193,7 @@ class _Upload:
             offset=offset,
             data=piece,
             budget_spending=self._budget_spending,
+            release_cost=self._release_cost or None,
         )
         if not piece:
             # A replica that has the whole update holds the request for a moment, to answer with the receipt.
