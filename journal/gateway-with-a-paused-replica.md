@@ -20,7 +20,7 @@ Two more runs of the last design refused no round. Their longest times without a
 Shorter timeouts failed because losses often came in a row. In some runs the losses ended by themselves, in the last one after 48 s.
 
 **Fix.** A site with one configured URL hedges for 120 s after a timeout or a lost request. It sends up to three copies of a call, each 1 s after the previous was due, and takes the first answer. Every call is idempotent.
-A download starts again after 1 s of silence instead. While a replica is unreachable, a sealed round waits for silent key holders until its answer timeout.
+A download starts again instead, after a silence of 1 s plus twice the recent time to a first byte. With a fixed 1 s, an independent test got 240 kbit/s of a 1 Mbps link behind a gateway that buffers responses; it now gets 931. While a replica is unreachable, a sealed round waits for silent key holders until its answer timeout.
 
 **Cost.** After a timeout for another reason, such as an overload, those sites send up to four times the requests. With a replica and two key holders lost, the refusal takes at least 30 s.
 Rounds are still slower behind such a gateway, and can miss a site's update, so it should check `/readyz`.

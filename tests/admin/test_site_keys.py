@@ -255,7 +255,12 @@ async def test_an_invitation_follows_a_revocation_that_met_a_corrupt_record(clus
     await cluster.admin.revoke_site("alpha")
     path.write_bytes(record)
     await cluster.admin.invite_site("alpha")
-    assert not await is_revoked_by_restore(cluster, await cluster.admin.dump_metadata())
+    dump, record = await cluster.admin.dump_metadata(), path.read_bytes()
+    assert not await is_revoked_by_restore(cluster, dump)
+    path.write_bytes(bytes(100))
+    await cluster.admin.revoke_site("alpha")
+    path.write_bytes(record)
+    assert await is_revoked_by_restore(cluster, dump)
 
 
 async def test_an_invitation_that_meets_a_corrupt_record_has_no_effect(cluster):

@@ -7,6 +7,8 @@ from collections import Counter
 from msgspec.structs import replace
 
 from mtfed.protocol import site_api
+from mtfed.protocol.errors import UnavailableError
+from mtfed.site.client import connect_site
 from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.loop import run_site
@@ -83,3 +85,23 @@ async def test_a_request_that_a_gateway_loses_is_repeated_before_its_timeout(sta
     assert len(lost_paths) == 3
     assert site_api.UPLOAD.path in hedged_paths
     assert await federation.list_contributors(1) == ["alpha"]
+
+
+async def test_a_download_through_a_buffering_gateway_is_not_repeated_each_time(start_federation, tmp_path):
+    federation = await start_federation()
+    site = await federation.enroll_site(network=replace(federation.network, urls=REPLICA_URLS[:1]))
+    record = await federation.admin.get_version(0)
+
+    async def buffer_response(_, forward):
+        await asyncio.sleep(2)
+        return await forward()
+
+    federation.proxy.intercept = buffer_response
+    timeout = UnavailableError("no response")
+    timeout.__cause__ = TimeoutError()
+    async with connect_site(site, retries_forever=True) as client:
+        await client.leave_replica(client.url, timeout)
+        await client.download_manifest(record, tmp_path / "first")
+        federation.proxy.exchanges.clear()
+        await client.download_manifest(record, tmp_path / "second")
+    assert len(federation.proxy.exchanges) == 1

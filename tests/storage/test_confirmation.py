@@ -1,7 +1,11 @@
 """The confirmation of revisions needs only a majority, and survives the loss of the watched history."""
 
 import asyncio
+import contextlib
 
+import pytest
+
+from mtfed.protocol.errors import UnavailableError
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.storage.etcd.comparison import compare_databases
 from mtfed.storage.etcd.confirmation import ConfirmedStore, RevisionConfirmer
@@ -30,3 +34,36 @@ async def test_a_comparison_confirms_compacted_revisions_while_a_member_is_down(
         assert await retry_until_available(lambda: store.commit_transaction(conditions={}, puts={"key": b""}))
     finally:
         await cancel_tasks([task])
+
+
+@pytest.mark.parametrize(
+    "has_received_change",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a read asks no peer")
+        ),
+    ],
+)
+async def test_a_member_that_has_rejected_a_write_returns_no_stale_read(cluster, has_received_change):
+    """The member is cut off from one peer. Its store is a stub, which stays at the earlier revision."""
+    peer, _, stopped = cluster.replicas
+    stopped.kill()
+    stale_listing = await retry_until_available(lambda: peer.store.get_range("data/"))
+
+    class StaleStore:
+        async def get_range(self, *_, **__):
+            return stale_listing
+
+    confirmer = RevisionConfirmer(lambda: [stopped.gateway, peer.gateway, stopped.gateway])
+    confirmer.confirm_revision(stale_listing.revision)
+    await cluster.write_keys(peer)
+    task, listing = asyncio.create_task(confirmer.follow_members(asyncio.Event().wait)), None
+    try:
+        if has_received_change:
+            await cluster.wait_until(lambda: confirmer.get_peer_revision() > stale_listing.revision)
+        with contextlib.suppress(UnavailableError):
+            listing = await ConfirmedStore(StaleStore(), confirmer).get_range("data/")
+    finally:
+        await cancel_tasks([task])
+    assert listing is None

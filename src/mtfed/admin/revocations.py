@@ -3,6 +3,7 @@
 Each may have invalidated a site's key, and a restore of an older backup must not undo that.
 """
 
+import contextlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Literal, TypeVar
@@ -53,6 +54,10 @@ def prepare_invitation_record(admin: AdminDirectory, site_id: str) -> int:
     """
     if (path := _get_record_path(admin.invitation_directory, site_id)).exists():
         _read_record(path, IssuedInvitation)
+    return _read_revocation_round(admin, site_id)
+
+
+def _read_revocation_round(admin: AdminDirectory, site_id: str) -> int:
     path = _get_record_path(admin.revocation_directory, site_id)
     return _read_record(path, Revocation).round_number if path.exists() else 0
 
@@ -73,8 +78,12 @@ def record_revocation(admin: AdminDirectory, revocation: Revocation) -> None:
     if path.exists():
         try:
             revocation = replace(revocation, token_hash=_read_record(path, IssuedInvitation).token_hash)
-        except ConfigurationError:  # Without the hash, it must follow every invitation of its round.
-            revocation = replace(revocation, round_number=revocation.round_number + 1)
+        except ConfigurationError:
+            # Without the hash it must follow every invitation, which can have the last revocation's round.
+            round_number = revocation.round_number
+            with contextlib.suppress(ConfigurationError):
+                round_number = max(round_number, _read_revocation_round(admin, revocation.site_id))
+            revocation = replace(revocation, round_number=round_number + 1)
     write_atomically(
         _get_record_path(admin.revocation_directory, revocation.site_id), _format_record(revocation)
     )

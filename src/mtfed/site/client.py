@@ -253,23 +253,27 @@ class SiteClient(Failover):
             await asyncio.sleep(self._release_time - now)
 
         async def download_segment(url: str) -> bool:
-            nonlocal first_byte_time
-            start_time, first_byte_time = time.monotonic(), math.inf
+            start_time = time.monotonic()
             segment_size = min(self._segment_size, self.link.maximum_burst_size)
-            try:
-                actual_digest = await self._hedger.resume_download(
-                    lambda timeout_seconds: self.egress.download_artifact(
-                        url,
-                        version,
-                        artifact,
-                        path,
-                        maximum_size=size,
-                        segment_size=segment_size if segment_size < size else None,
-                        timeout_seconds=timeout_seconds,
-                        on_chunk=limit_bandwidth,
-                    ),
-                    self.timeout_seconds,
+
+            async def send_request(timeout_seconds: float) -> Digest | None:
+                nonlocal start_time, first_byte_time
+                start_time, first_byte_time = time.monotonic(), math.inf
+                result = await self.egress.download_artifact(
+                    url,
+                    version,
+                    artifact,
+                    path,
+                    maximum_size=size,
+                    segment_size=segment_size if segment_size < size else None,
+                    timeout_seconds=timeout_seconds,
+                    on_chunk=limit_bandwidth,
                 )
+                self._hedger.record_download_latency(min(first_byte_time, time.monotonic()) - start_time)
+                return result
+
+            try:
+                actual_digest = await self._hedger.resume_download(send_request, self.timeout_seconds)
             except UnavailableError as error:
                 if is_timeout(error) and first_byte_time == math.inf:
                     self._segment_size = _MINIMUM_SEGMENT_SIZE

@@ -13,6 +13,7 @@ from mtfed.runtime.concurrency import cancel_tasks
 _ACTIVE_SECONDS = 120.0
 _MARGIN_SECONDS = 1.0
 _MAXIMUM_COPY_COUNT = 4
+_LATENCY_DECAY = 0.8
 
 
 class RequestHedger:
@@ -20,6 +21,11 @@ class RequestHedger:
 
     def __init__(self) -> None:
         self._active_until = -math.inf
+        self._download_latency_seconds = 0.0
+
+    def record_download_latency(self, seconds: float) -> None:
+        """Record the time until a response began. A gateway that buffers it needs the whole transfer's."""
+        self._download_latency_seconds = max(seconds, _LATENCY_DECAY * self._download_latency_seconds)
 
     def record_loss(self) -> None:
         self._active_until = time.monotonic() + _ACTIVE_SECONDS
@@ -56,5 +62,6 @@ class RequestHedger:
         """Await `download(timeout_seconds)`. Copies would write one file, so early ones time out instead."""
         for _ in range(_MAXIMUM_COPY_COUNT - 1 if time.monotonic() < self._active_until else 0):
             with contextlib.suppress(UnavailableError):
-                return await download(_MARGIN_SECONDS)
+                # The next segment can be twice as large.
+                return await download(_MARGIN_SECONDS + 2 * self._download_latency_seconds)
         return await download(timeout_seconds)

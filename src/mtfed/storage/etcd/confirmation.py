@@ -30,19 +30,19 @@ class RevisionConfirmer:
     def __init__(self, list_gateways: Callable[[], Sequence[Gateway]]) -> None:
         """`list_gateways` returns those of all members in a fixed order, with the local one first."""
         self._list_gateways = list_gateways
-        member_count = len(list_gateways())
-        self._majority = get_majority(member_count)
+        self._member_count = len(list_gateways())
+        self._majority = get_majority(self._member_count)
         self._confirmed_revision = 0
         self._has_baseline = asyncio.Event()
         self._digests: dict[int, dict[int, Digest]] = {}
         """By unconfirmed revision and member index, the hash of that revision's changes."""
-        self._latest_revisions = [0] * member_count
+        self._latest_revisions: dict[int, int] = {}
+        """By the index of each watched peer, until its watch ends or differs from a confirmed revision."""
         self._waiters: dict[asyncio.Event, int] = {}
 
     def get_peer_revision(self) -> int:
-        """Return the highest revision that a majority has reached without the local member, or 0."""
-        revisions = sorted(self._latest_revisions[1:], reverse=True)
-        return max(revisions[self._majority - 1 :], default=0)
+        """Return the highest revision that a connected peer has applied, unless that peer has diverged."""
+        return max(self._latest_revisions.values(), default=0)
 
     def confirm_revision(self, revision: int) -> None:
         """Accept `revision`, at which a majority has the member's database, and equal later changes."""
@@ -77,7 +77,7 @@ class RevisionConfirmer:
         await self._has_baseline.wait()
         has_stalled = False
         while True:
-            indexes = range(len(self._latest_revisions))
+            indexes = range(self._member_count)
             tasks = [asyncio.create_task(self._follow_member(index)) for index in indexes]
             try:
                 if has_stalled:
@@ -98,19 +98,26 @@ class RevisionConfirmer:
     async def _follow_member(self, index: int) -> NoReturn:
         while True:
             store = EtcdStore(self._list_gateways()[index])
+            if index:
+                self._latest_revisions[index] = 0
             with contextlib.suppress(UnavailableError):
                 async for changes in store.watch_changes(self._confirmed_revision):
                     for revision, group in itertools.groupby(changes, key=lambda change: change.revision):
-                        self._latest_revisions[index] = revision
+                        if index in self._latest_revisions:
+                            self._latest_revisions[index] = revision
                         if revision > self._confirmed_revision:
                             self._digests.setdefault(revision, {})[index] = hash_bytes(encode(list(group)))
                     self._advance_revision()
+            self._latest_revisions.pop(index, None)
             await asyncio.sleep(_RETRY_SECONDS)
 
     def _advance_revision(self) -> None:
         while 0 in (digests := self._digests.get(self._confirmed_revision + 1, {})):
             if sum(digest == digests[0] for digest in digests.values()) < self._majority:
                 break
+            for index, digest in digests.items():
+                if digest != digests[0]:
+                    self._latest_revisions.pop(index, None)
             self._confirmed_revision += 1
             del self._digests[self._confirmed_revision]
         for is_confirmed, revision in self._waiters.items():
