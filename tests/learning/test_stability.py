@@ -13,11 +13,13 @@ from mtfed.aggregation.ranges import RangeOverflowError
 from mtfed.data.dataset import SiteDataset
 from mtfed.protocol.learning import CycleReason
 from tests.learning.linear_sites import (
+    BINARY,
     REGRESSION,
     compute_skill,
     create_federation,
     create_migrated_version,
     create_rows,
+    define_outcome,
     define_value,
     finish_cycle,
 )
@@ -70,6 +72,48 @@ def test_a_federation_recovers_from_a_cycle_at_a_hundred_times_the_rate(tmp_path
     federation.retraining_count += 1
     finish_cycle(federation)
     assert compute_lowest_r2(federation) > 0.75
+
+
+OUTCOMES = {
+    f"outcome-{index}": lambda values, generator, index=index: define_outcome(index - 4, index)(
+        2 * values, generator
+    )
+    for index in range(3)
+}
+
+
+def create_outcome_sites(directory):
+    datasets = [create_rows(2500, OUTCOMES, seed=seed) for seed in range(2)]
+    return create_federation(directory, dict.fromkeys(OUTCOMES, BINARY), datasets)
+
+
+def assert_outcomes_recover(federation):
+    federation.retraining_count += 1
+    finish_cycle(federation)
+    holdout = create_rows(4000, OUTCOMES, seed=1000)
+    skills = [compute_skill(federation, task, holdout) for task in OUTCOMES]
+    np.testing.assert_array_less([0.15, 0.26, 0.32], skills)
+
+
+def test_binary_heads_recover_from_a_first_cycle_at_a_high_local_rate(tmp_path):
+    federation = create_outcome_sites(tmp_path)
+    settings = federation.manifest.settings
+    training = replace(settings.training, learning_rate=100 * settings.training.learning_rate)
+    federation.apply_settings(replace(settings, training=training))
+    finish_cycle(federation)
+    federation.apply_settings(settings)
+    assert_outcomes_recover(federation)
+
+
+@pytest.mark.parametrize(("field", "factor", "offset"), [("heads", 20, 0), ("training_heads", 1, -100)])
+def test_saturated_binary_heads_recover_without_validation_subjects(tmp_path, field, factor, offset):
+    federation = create_outcome_sites(tmp_path)
+    finish_cycle(federation)
+    heads = {task: np.float32(factor) * head for task, head in getattr(federation.model, field).items()}
+    for head in heads.values():
+        head[-1] += offset
+    federation.model = dataclasses.replace(federation.model, **{field: heads})
+    assert_outcomes_recover(federation)
 
 
 def measure_upgrade_drop(directory, version, *, seed=0):

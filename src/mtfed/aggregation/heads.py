@@ -24,6 +24,7 @@ from mtfed.aggregation.linear_algebra import (
     multiply_arrays,
     orthonormalize_vectors,
 )
+from mtfed.aggregation.saturation import compute_excess_drift, compute_excess_scale
 from mtfed.aggregation.schedule import RESTART_PEAK_RATE, compute_head_rate
 from mtfed.aggregation.terms import (
     BIAS_INPUT,
@@ -218,7 +219,7 @@ def _update_head(
         step, output_variance, signal = _compute_step(
             plan, task, head, get_training_head(layout, parent, task), terms, prior, pooled_mean
         )
-        head = head + compute_head_rate(settings, plan.rate) * delivered_fraction * step
+        head = _move_head(plan, task, head.astype(np.float64), step, terms, delivered_fraction)
         direction = np.rint(127 * step[:-1] / (np.abs(step[:-1]).max() or 1)).astype(np.int8).tobytes()
         steps = (direction, *state.steps)[: PROBE_COUNT - 2]
         if settings.type == "regression":
@@ -230,6 +231,8 @@ def _update_head(
         head = training_head if training_head[:-1].any() else head
     if task in parent.heads:
         state = replace(state, unit_factor=_adapt_unit_factor(settings, state, terms))
+    mean_embedding = (plan.learning_state.embedding_norm or 1) * pooled_mean
+    training_head[-1] -= compute_excess_drift(training_head - head, mean_embedding)
     return FreshHead(
         head=head.astype(np.float32),
         training_head=training_head.astype(np.float32),
@@ -237,6 +240,24 @@ def _update_head(
         squared_error=max(squared_error_sum / subject_count, _MINIMUM_SQUARED_ERROR),
         lending_tasks=prior.lending_tasks,
     )
+
+
+def _move_head(
+    plan: RoundPlan, task: str, head: Doubles, step: Doubles, terms: Terms, delivered_fraction: float
+) -> Doubles:
+    """Return `head` after its part of `step`, or scaled down if that shrinks a saturated head faster."""
+    settings, state = plan.settings.tasks[task], plan.learning_state.get_task(task)
+    change = compute_head_rate(settings, plan.rate) * delivered_fraction * step
+    if settings.type == "binary":
+        shrinkage = delivered_fraction * compute_excess_scale(
+            head,
+            terms,
+            embedding_norm=plan.learning_state.embedding_norm or 1,
+            gain=math.sqrt(state.row_ratio) / (state.unit_factor or 1),  # A cube root is not bit-exact.
+        )
+        if shrinkage > _measure_shrinkage(change[:-1], head[:-1]):
+            return (1 - shrinkage) * head
+    return head + change
 
 
 def _compute_step(
@@ -320,9 +341,14 @@ def _compute_bias_step(
     return step * variance / (variance + noise_variance)
 
 
+def _measure_shrinkage(step: Doubles, weights: Doubles) -> float:
+    """Return the fraction of `weights` that `step` removes, from 0 to 1."""
+    return min(max(-compute_dot(step, weights) / (compute_dot(weights, weights) or 1), 0), 1)
+
+
 def _limit_step(step: Doubles, weights: Doubles, limit: float) -> Doubles:
     """Limit the norm of `step`, apart from its component that shrinks `weights` toward a constant head."""
-    shrinkage = min(max(-compute_dot(step, weights) / (compute_dot(weights, weights) or 1), 0), 1)
+    shrinkage = _measure_shrinkage(step, weights)
     remainder = step + shrinkage * weights
     return (
         remainder * (limit / max(math.sqrt(compute_dot(remainder, remainder)), limit)) - shrinkage * weights
