@@ -111,6 +111,33 @@ def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):
     assert compute_mean_ratio(federation, "death", datasets) == pytest.approx(1, abs=0.15)
 
 
+def train_under_budget(directory, datasets):
+    tasks, policy = dict.fromkeys(datasets[0].labels, BINARY), Policy(privacy_budget=PrivacyBudget(epsilon=8))
+    federation = create_federation(directory, tasks, datasets, policy)
+    for _ in range(policy.privacy_budget.round_count):
+        federation.run_round()
+    return federation
+
+
+def test_outcomes_that_occur_together_are_calibrated_under_a_privacy_budget(tmp_path):
+    """Their common cause is in no code."""
+    datasets = [create_rows(1500, {"a": define_outcome(-2, 0)}, seed=seed) for seed in range(3)]
+    for dataset in datasets:
+        dataset.labels.update(dict.fromkeys("bcd", dataset.labels["a"]))
+    federation = train_under_budget(tmp_path, datasets)
+    ratios = [compute_mean_ratio(federation, task, datasets) for task in "abcd"]
+    assert ratios == pytest.approx([1] * 4, abs=0.15)
+
+
+def test_an_outcome_that_lasts_a_few_hours_is_calibrated_under_a_privacy_budget(tmp_path):
+    labels = {"sepsis": define_outcome(-2.5, 0)}
+    datasets = [create_rows(600, labels, seed=seed, rows_per_subject=40) for seed in range(6)]
+    for dataset in datasets:
+        dataset.labels["sepsis"][np.arange(dataset.row_count) % 40 < 30] = 0
+    federation = train_under_budget(tmp_path, datasets)
+    assert compute_mean_ratio(federation, "sepsis", datasets) == pytest.approx(1, abs=0.2)
+
+
 def test_the_default_scaling_predicts_the_mean_of_labels_that_often_exceed_20(tmp_path):
     labels = {
         "days": lambda values, generator: (

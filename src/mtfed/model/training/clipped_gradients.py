@@ -49,8 +49,8 @@ class Block:
     subject_indexes: Tensor
 
 
-def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> tuple[Tensor, Tensor]:
-    """Return the block's embeddings and its gradient sum, to which a subject adds a norm of at most 1.
+def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> Tensor:
+    """Return the block's gradient sum, to which a subject adds a norm of at most 1.
 
     Of a built-in encoder, only the input layer trains, since each further parameter would add noise. A
     custom encoder trains whole, and its `block` must have one subject.
@@ -75,8 +75,8 @@ def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> tuple[
     )
     if isinstance(module, BuiltinEncoder):
         layer_inputs = _normalize(module.filter_codes(block.features).detach())
-        return embeddings, ((layer_inputs.T * norms) @ _normalize(gradients[0])).flatten()
-    return embeddings, norms.sum() * _normalize(torch.cat([gradient.flatten() for gradient in gradients]))
+        return ((layer_inputs.T * norms) @ _normalize(gradients[0])).flatten()
+    return norms.sum() * _normalize(torch.cat([gradient.flatten() for gradient in gradients]))
 
 
 def _compute_gradients(loss: Tensor, variables: list[Tensor], module: nn.Module) -> Sequence[Tensor]:

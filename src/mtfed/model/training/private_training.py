@@ -35,6 +35,7 @@ from mtfed.model.noise import KeyedNoise, derive_key, draw_normal_vector
 from mtfed.model.task_types import create_task_type
 from mtfed.model.training.clipped_gradients import Block, PublicHeads, sanitize_values, sum_gradients
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
+from mtfed.model.training.joint_bound import estimate_unclipped_terms, get_joint_bound, sum_clipped_terms
 from mtfed.model.training.sampling import Rows
 from mtfed.model.training.trainer import LocalRound
 from mtfed.protocol.base import encode
@@ -42,8 +43,9 @@ from mtfed.protocol.definition import Definition, Subspace
 from mtfed.protocol.learning import TrainingDirective
 
 _HEAD_COST_FRACTION = 0.6
-_TASK_NORM_FRACTION = 0.3
-"""A subject seldom has a large error in all tasks, so their joint bound allows this fraction of each's."""
+_HEAD_ROW_COUNT = 8
+"""A subject's head terms use this many rows of a task. A single positive hour that stood for the whole stay
+would exceed the bound."""
 _SQUARED_ERROR_FACTOR = 0.5
 """The weight of a subject's squared error in its terms."""
 _ROW_COUNT_FACTOR = 0.1
@@ -110,7 +112,7 @@ class PrivateTrainer:
         )
         trains_encoder = bool(directive.training.step_count and (public.heads[:, :-1].T * loss_weights).any())
         fraction = _HEAD_COST_FRACTION if trains_encoder else 1.0
-        head_factor = math.sqrt(fraction) / _get_joint_bound(len(names))
+        head_factor = math.sqrt(fraction) / get_joint_bound(len(names))
         query = _encode_query(inputs)
         if (noisy_sums := self._find_unread_release(inputs, query)) is None:
             head_sums, encoder_sum = self._sum_subjects(inputs, public, key)
@@ -121,8 +123,13 @@ class PrivateTrainer:
         # From here on, no data is read.
         encoder_size = len(range(encoder.layout.parameter_count)[self._trained_indexes])
         noisy_heads, noisy_encoder = np.split(noisy_sums, [len(noisy_sums) - encoder_size])
-        noisy_heads = noisy_heads.reshape(len(names), -1) / head_factor
-        noise_scale = 1 / math.sqrt(self._release_cost) / head_factor
+        noisy_heads, noise_scale = estimate_unclipped_terms(
+            noisy_heads / head_factor,
+            task_count=len(names),
+            head_size=encoder.layout.head_size,
+            subject_count=max(self._subject_counts[name] for name in names),
+            noise_scale=1 / math.sqrt(self._release_cost) / head_factor,
+        )
         return TrainingResult(
             tasks={
                 name: self._create_terms(inputs, name, values, noise_scale, float(error_limit), key)
@@ -148,7 +155,7 @@ class PrivateTrainer:
 
     def _sum_subjects(self, inputs: LocalRound, public: PublicHeads, key: bytes) -> tuple[Tensor, Tensor]:
         """Return the sums of `_sum_head_terms` and of `sum_gradients`."""
-        encoder, (rows, targets, row_counts) = self._encoder, self._draw_rows(inputs.directive, key)
+        encoder, (rows, targets, row_counts) = self._encoder, self._draw_rows(inputs.directive, key, 1)
         subject_indexes = np.unique(self._dataset.subject_ids[rows], return_inverse=True)[1]
         row_ratios = torch.tensor(
             [inputs.directive.get_task_state(name).row_ratio or 1.0 for name in inputs.directive.loss_weights]
@@ -156,7 +163,6 @@ class PrivateTrainer:
         # The second divisor leaves room within the bound for a stay of twice the mean length.
         weights = row_counts / row_ratios / row_ratios.clamp(max=2)
         values = torch.tensor(compute_training_encoder(encoder.layout, inputs.base), device=encoder.device)
-        embeddings = torch.empty(len(rows), encoder.layout.head_size - 1)
         encoder_sum = torch.zeros(len(values[self._trained_indexes]), dtype=torch.float64)
         # Without dropout, whose masks would depend on the number of earlier subjects.
         with (
@@ -171,14 +177,25 @@ class PrivateTrainer:
                     weights=weights[part],
                     subject_indexes=torch.from_numpy(subject_indexes[part] - subject_indexes[part.start]),
                 )
-                embeddings[part], gradient_sum = sum_gradients(encoder, public, block)
-                encoder_sum += gradient_sum
+                encoder_sum += sum_gradients(encoder, public, block)
+            head_rows, targets, row_counts = self._draw_rows(inputs.directive, key, _HEAD_ROW_COUNT)
+            subject_indexes = np.unique(self._dataset.subject_ids[head_rows], return_inverse=True)[1]
+            embeddings = self._embed_rows(head_rows, subject_indexes)
         return _sum_head_terms(inputs, public, embeddings, targets, row_counts, subject_indexes), encoder_sum
 
-    def _draw_rows(self, directive: TrainingDirective, key: bytes) -> tuple[Rows, Tensor, Tensor]:
-        """Return one row for each subject and task, by subject, with its targets and the rows it stands for.
+    @torch.no_grad()
+    def _embed_rows(self, rows: Rows, subject_indexes: Rows) -> Tensor:
+        encoder = self._encoder
+        embeddings = torch.empty(len(rows), encoder.layout.head_size - 1)
+        for part in self._iterate_blocks(subject_indexes):
+            features = gather_features(self._dataset.features, rows[part], encoder.device)
+            embeddings[part] = encoder.embed(features).cpu()
+        return embeddings
 
-        No subject changes another's rows.
+    def _draw_rows(self, directive: TrainingDirective, key: bytes, limit: int) -> tuple[Rows, Tensor, Tensor]:
+        """Return rows by subject, with their targets and the number of rows that each stands for.
+
+        Each subject and task has up to `limit` evenly spaced ones. No subject changes another's rows.
         """
         dataset = self._dataset
         targets = torch.full((dataset.row_count, len(directive.loss_weights)), torch.nan)
@@ -189,8 +206,12 @@ class PrivateTrainer:
             subjects, starts, counts = np.unique(
                 dataset.subject_ids[rows], return_index=True, return_counts=True
             )
-            rows = rows[starts + (counts * KeyedNoise(key, subjects).draw_uniform()).astype(np.intp)]
-            row_counts[rows, index] = torch.from_numpy(counts).float()
+            indexes, ranks = np.nonzero(np.arange(limit) < counts[:, None])
+            strides = np.maximum(counts / limit, 1)[indexes]
+            offsets = (counts * KeyedNoise(key, subjects).draw_uniform()).astype(np.intp)[indexes]
+            offsets = (offsets + ranks * counts[indexes]) // np.minimum(counts, limit)[indexes]
+            rows = rows[starts[indexes] + offsets]
+            row_counts[rows, index] = torch.from_numpy(strides).float()
             labels = torch.from_numpy(dataset.labels[name][rows])
             targets[rows, index] = create_task_type(directive.tasks[name]).scale_labels(labels)
         rows = by_subject[~targets.isnan().all(1).numpy()[by_subject]]
@@ -278,10 +299,6 @@ def _encode_query(inputs: LocalRound) -> bytes:
     return encode([inputs.base_model_hash, list(directive.loss_weights), directive])
 
 
-def _get_joint_bound(task_count: int) -> float:
-    return SUBJECT_BOUND * max(_TASK_NORM_FRACTION * math.sqrt(task_count), 1)
-
-
 def _sum_head_terms(
     inputs: LocalRound,
     public: PublicHeads,
@@ -290,7 +307,7 @@ def _sum_head_terms(
     row_counts: Tensor,
     subject_indexes: Rows,
 ) -> Tensor:
-    """Return each task's head terms and scalars. A subject adds at most `_get_joint_bound` to all."""
+    """Return `sum_clipped_terms` of each task's head terms and scalars."""
     squared_errors = _SQUARED_ERROR_FACTOR * public.compute_errors(embeddings, targets).square()
     size = len(flatten_terms(create_terms(public.heads.shape[1])["head"]))
     terms = torch.zeros(
@@ -298,19 +315,21 @@ def _sum_head_terms(
     )
     for index, name in enumerate(inputs.directive.loss_weights):
         if len(rows := np.flatnonzero(~targets[:, index].isnan().numpy())):
-            counts, row_ratio = row_counts[rows, index], inputs.directive.get_task_state(name).row_ratio
+            weights, row_ratio = row_counts[rows, index], inputs.directive.get_task_state(name).row_ratio
+            subjects, indexes = np.unique(subject_indexes[rows], return_inverse=True)
+            counts = torch.bincount(torch.from_numpy(indexes), weights)
             relative_counts = ((counts - 1) / (row_ratio or 1)).clamp(max=_MAXIMUM_RELATIVE_ROW_COUNT)
+            error_sums = torch.bincount(torch.from_numpy(indexes), weights * squared_errors[rows, index])
             head_rows = HeadRows(
                 embeddings=embeddings[rows],
                 targets=targets[rows, index],
-                weights=counts / row_ratio if row_ratio else torch.ones(len(rows)),
-                subject_indexes=np.arange(len(rows)),
+                weights=weights / (row_ratio or counts[indexes]),
+                subject_indexes=indexes,
             )
             parts = map(
                 sanitize_values, compute_subject_terms(name, inputs.base, inputs.directive, head_rows)
             )
-            terms[subject_indexes[rows], index] = torch.column_stack(
-                [*parts, _ROW_COUNT_FACTOR * relative_counts, squared_errors[rows, index]]
+            terms[subjects, index] = torch.column_stack(
+                [*parts, _ROW_COUNT_FACTOR * relative_counts, error_sums / counts]
             )
-    factors = (_get_joint_bound(len(public.heads)) / terms.flatten(1).norm(dim=1)).clamp(max=1)
-    return torch.einsum("s,stv->tv", factors, terms)
+    return sum_clipped_terms(terms, public.heads.shape[1])

@@ -1,0 +1,71 @@
+"""The bound on a subject's head terms of all tasks together, under a privacy budget.
+
+A subject with several positive labels exceeds it most often, so clipping alone would lower every predicted
+risk. The release therefore also has what clipping omits. See journal/budget-lowered-the-risks.md.
+"""
+
+import math
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from mtfed.aggregation.terms import SUBJECT_BOUND, Doubles
+
+_TASK_NORM_FRACTION = 0.3
+"""A subject seldom has a large error in all tasks, so their joint bound allows this fraction of each's."""
+_OMITTED_ERROR_FACTOR = 2.0
+"""The weight of the omitted part of a bias's gradient. It adds a quarter to the variance of its noise."""
+_OMITTED_COUNT_FACTOR = 0.5
+"""The weight of the omitted fraction of a subject, relative to the bound."""
+_OMITTED_FRACTION_VARIANCE = 0.1
+"""The expected square of the mean of those fractions."""
+
+
+def get_joint_bound(task_count: int) -> float:
+    return SUBJECT_BOUND * max(_TASK_NORM_FRACTION * math.sqrt(task_count), 1)
+
+
+def sum_clipped_terms(terms: Tensor, head_size: int) -> Tensor:
+    """Return a vector of sums to which a subject adds a norm of at most `get_joint_bound`.
+
+    `terms` is `[subject_count, task_count, value_count]`, and its values start with the `head` field. The
+    vector has the clipped terms, the omitted part of each bias's gradient, and the omitted count of subjects.
+    """
+    bound = get_joint_bound(terms.shape[1])
+    omitted = torch.nn.functional.pad(
+        _OMITTED_ERROR_FACTOR * terms[:, :, head_size - 1], (0, 1), value=_OMITTED_COUNT_FACTOR * bound
+    )
+    terms = terms.flatten(1)
+    # The largest factor f for which f² |terms|² + (1 - f)² |omitted|² is at most bound², or else smallest.
+    omitted_energy = omitted.square().sum(1, keepdim=True)
+    energy = terms.square().sum(1, keepdim=True) + omitted_energy
+    discriminant = omitted_energy.square() - energy * (omitted_energy - bound**2)
+    factors = ((omitted_energy + discriminant.clamp(min=0).sqrt()) / energy).clamp(max=1)
+    values = torch.cat([factors * terms, (1 - factors) * omitted], dim=1)
+    sums: Tensor = (bound / values.norm(dim=1)).clamp(max=1) @ values
+    return sums
+
+
+def estimate_unclipped_terms(
+    sums: Doubles, *, task_count: int, head_size: int, subject_count: float, noise_scale: float
+) -> tuple[Doubles, float]:
+    """Return each task's terms and their noise, from `sum_clipped_terms` with noise of `noise_scale`.
+
+    Each bias gets its whole gradient. The weights get the same error at the task's mean embedding, because
+    the coordinator centers their gradient there.
+    """
+    clipped, omitted_errors, (omitted_count,) = np.split(sums, [-task_count - 1, -1])
+    clipped = clipped.reshape(task_count, -1)
+    count = _OMITTED_COUNT_FACTOR * get_joint_bound(task_count) * subject_count
+    omitted_fraction = omitted_count * count / (count**2 + noise_scale**2 / _OMITTED_FRACTION_VARIANCE)
+    mean_factor = min(max(1 - float(omitted_fraction), _TASK_NORM_FRACTION), 1)
+    terms, noise_scale = clipped / mean_factor, noise_scale / mean_factor
+
+    gradients, curvatures = terms[:, :head_size], terms[:, head_size : 2 * head_size]
+    floor, pooled = 2 * noise_scale, curvatures.sum(0)
+    pooled_mean = pooled[:-1] / max(pooled[-1], floor * math.sqrt(task_count))
+    means = (curvatures[:, :-1] + floor * pooled_mean) / (curvatures[:, -1:].clip(min=0) + floor)
+    errors = clipped[:, head_size - 1] + omitted_errors / _OMITTED_ERROR_FACTOR - gradients[:, -1]
+    gradients += errors[:, None] * np.c_[means, np.ones(task_count)]
+    return terms, noise_scale
