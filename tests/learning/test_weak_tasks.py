@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from scipy.special import expit
 
 from mtfed.data.dataset import SiteDataset
@@ -11,6 +12,7 @@ from tests.learning.linear_sites import (
     REGRESSION,
     compute_skill,
     create_federation,
+    create_migrated_version,
     create_rows,
     define_outcome,
     define_value,
@@ -91,6 +93,28 @@ def test_a_task_whose_labels_are_corrected_is_no_longer_held_back_as_weak(tmp_pa
     federation.retraining_count += 1
     finish_cycle(federation)
     assert compute_skill(federation, "days", create_rows(6000, labels, seed=1000)) > 0.5
+
+
+def test_a_migration_during_the_first_cycle_keeps_the_skill_of_a_rare_and_a_weak_task(tmp_path, monkeypatch):
+    monkeypatch.setattr(linear_sites, "CODE_COUNT", 20)
+    labels = {"rare": define_outcome(-4.3, 0), "days": draw_weak_value, "level": define_value(0)}
+    tasks = {"rare": BINARY, "days": REGRESSION, "level": REGRESSION}
+    datasets = [create_rows(600, labels, seed=seed) for seed in range(5)]
+    federation, holdout = create_federation(tmp_path, tasks, datasets), create_rows(10_000, labels, seed=1000)
+
+    def compute_skills():
+        return np.array([compute_skill(federation, task, holdout) for task in ("rare", "days")])
+
+    for _ in range(6):
+        parent = federation.run_round()
+    expected = compute_skills()
+    # The sites of one process keep their features, so only the learning state is migrated.
+    manifest = create_migrated_version(federation, tmp_path)[0]
+    federation.manifest = replace(manifest, model_hash=parent.model_hash, specification=parent.specification)
+    federation._optimizer_state = None
+    for _ in range(3):
+        federation.run_round()
+        np.testing.assert_array_less(expected - 0.005, compute_skills())
 
 
 @pytest.mark.xfail(

@@ -3,14 +3,14 @@
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from mtfed.aggregation.divergence import is_restart_pending, list_diverged_tasks
+from mtfed.aggregation.divergence import is_restart_pending
 from mtfed.aggregation.schedule import compute_migration_rate
 from mtfed.codec import Model, apply_step, hash_model
 from mtfed.codec.migration import parse_migration
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.definition import Definition, ModelSpecification
 from mtfed.protocol.errors import FormatError
-from mtfed.protocol.learning import Cycle, CycleReason, TaskState
+from mtfed.protocol.learning import Cycle, CycleReason
 from mtfed.protocol.manifest import HeadRecord, Manifest, SpecificationReference
 from mtfed.protocol.validation import ValidationSummary
 
@@ -37,13 +37,14 @@ def migrate_version(
         )
     model, version = apply_step(definition.layout, parent, step), parent_manifest.version + 1
     cycle = _start_cycle(migration.specification, parent_manifest, has_heads=bool(model.heads))
-    diverged_tasks = {
-        task: TaskState(is_diverged=True)
-        for task in list_diverged_tasks(parent_manifest.learning_state)
+    # A kept head has the same outputs, so its state stays valid. New features can have another signal.
+    tasks = {
+        task: replace(state, signal=UNSET)
+        for task, state in (parent_manifest.learning_state.tasks or {}).items()
         if task in model.heads
     }
     learning_state = replace(
-        parent_manifest.learning_state, cycle=cycle, tasks=diverged_tasks or UNSET, expected_rms=UNSET
+        parent_manifest.learning_state, cycle=cycle, tasks=tasks or UNSET, expected_rms=UNSET
     )
     if not migration.head_runs:
         learning_state = replace(learning_state, squared_errors={}, removed_heads={}, embedding_norm=UNSET)
