@@ -164,7 +164,6 @@ def test_a_model_whose_weights_have_exploded_is_trained_anew(tmp_path, cause):
     assert compute_lowest_r2(federation) > 0.75
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="too few heads fail, and no norm is stored")
 def test_a_moderately_diverged_model_of_release_020_is_trained_anew(tmp_path):
     for noise_scale in (0.44, 0.4, 0.48):  # With a single scale, enough heads can fail by chance.
         assert recover_from_weight_noise(tmp_path, noise_scale) > 0.75

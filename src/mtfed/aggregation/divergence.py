@@ -55,7 +55,18 @@ def is_restart_pending(definition: Definition | ModelSpecification, manifest: Ma
     cycle = manifest.learning_state.cycle
     if cycle is None or cycle.head_lags is UNSET:
         return has_diverged(definition, manifest, CycleReason.START)
+    if has_upgrade_found_divergence(definition, manifest):
+        return True
     return not definition.is_pretrained and _get_restart_age(cycle, manifest.version) in (0, 1)
+
+
+def has_upgrade_found_divergence(definition: Definition | ModelSpecification, manifest: Manifest) -> bool:
+    """Return whether an upgrade's cycle has measured far too long embeddings. Release 0.2.0 had no norm."""
+    cycle, norm = manifest.learning_state.cycle, manifest.learning_state.embedding_norm or 0
+    if cycle is None or definition.is_pretrained or definition.encoder not in BUILTIN_ENCODERS:
+        return False
+    is_upgrading = cycle.reason is CycleReason.START and cycle.base_version > 0 and not cycle.has_ended
+    return is_upgrading and norm > _EMBEDDING_NORM_RANGE[1]
 
 
 def _may_be_useful(head: HeadRecord) -> bool:

@@ -11,7 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.counts import list_subject_counts
-from mtfed.aggregation.divergence import has_diverged, is_restart_pending
+from mtfed.aggregation.divergence import has_diverged, has_upgrade_found_divergence, is_restart_pending
 from mtfed.aggregation.returns import TaskReturn, advance_attempts
 from mtfed.aggregation.weights import estimate_event_counts
 from mtfed.codec import UNCHANGED_STEP_HASH
@@ -82,7 +82,7 @@ def plan_cycle(
     )
     returns = {task: TaskReturn(base, task, site_counts) for task in base.heads if cycle}
     reason: CycleReason | None
-    if cycle is None or cycle.head_lags is UNSET:
+    if cycle is None or cycle.head_lags is UNSET or has_upgrade_found_divergence(definition, base):
         # The heads of an earlier release can be biased, or belong to an earlier encoder.
         reason, peak_rate = CycleReason.START, max(peak_rate, FINE_TUNING_PEAK_RATE)
     elif reason := _find_restart_reason(
