@@ -61,7 +61,7 @@ changes to the features of that data set, it has .782, and a small transformer .
 without noise, -.036 with a third of the clipping's target, -.042 with a prior 39 times as narrow, -.025 with both, and -.067 with ten times the damping. None beats a constant: its outputs explain 1 to 2% of the variance, so
 the encoder has memorized the few long stays. `test_pooled_fixed_point.py` has the biased mean as an expected failure.
 
-**Also not fixed.** After a cycle at 25 times the local rate on PhysioNet 2012, `creatinine_rise` was worse than a constant with 5 of 12 seeds, and `admin retrain` repaired one. At 0.4.0 it was so with 4 of 5, and two were repaired, one by a `divergence` cycle.
-From the same damaged state, turning off the limit of weak tasks, the bias's damping and the wider lending changed nothing. Its training head is ruined too, and no generated data has shown it yet.
+**[Fixed later](saturated-heads.md).** After a cycle at 25 times the local rate on PhysioNet 2012, `creatinine_rise` was worse than a constant with 5 of 12 seeds, and `admin retrain` repaired one. At 0.4.0 it was so with 4 of 5, and two were repaired, one by a `divergence` cycle.
+From the same damaged state, turning off the limit of weak tasks, the bias's damping and the wider lending changed nothing. Its training head is ruined too.
 
 **Tests.** `tests/learning/test_stability.py`.

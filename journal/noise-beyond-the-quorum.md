@@ -12,6 +12,11 @@ the RMS of the logarithm of predicted over observed fell from .78 to .29.
 
 **Not fixed.** With seeds 7 to 9, `sepsis_next_12h` has a mean AUROC of .56 (before: .53), and predicts 1.1 to 2.1 times its test risk (before: 1.3 to 4.0; pooled: 1.3). The ranking of such a head stays limited by the noise, which is the price of ac5b36f. Sharing it among the sites that the encoder's quorum implies was rejected, because an update can omit a task.
 
+A quorum of 100 for every task leaves 1.6 times the variance. With the same seeds, the task then predicts 0.84 to 1.14 times its risk and is level with a constant, where its skill was -.02 to -.06. `aki_after_24h` rises from .760 to .784
+and predicts .82 of its risk, but `sepsis_next_12h` stays at .56 and `sepsis_hourly` at .66. So the surplus noise explains the calibration, and not the ranking. Nor has the model a much better direction to borrow: the task's training head has an
+AUROC of .51 to .56, and the head of `sepsis_hourly` .52 to .62. The training head of `sepsis_hourly` ranks better than its head (.687 for .657), but with a skill of .009 for .049.
+`test_a_rare_task_at_many_small_sites_ranks_like_a_pooled_model` is the expected failure.
+
 At 3 sites, a head with 30 positives still falls by up to .018 from its best, with two of six seeds by over the .01 of the expected failure in `tests/learning/test_targets.py`. Before the damping of a weak signal and of the bias, it fell by up to .05.
 
 **Test.** `test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task`.

@@ -14,6 +14,6 @@ the manifest of a release that diverged. The case now ends at .861, .835 and .85
 **Test.** `test_a_request_after_a_change_of_labels_keeps_the_other_tasks`. `test_some_heads_that_are_far_worse_than_a_constant_recover_in_the_next_cycle`
 expected a reset for 3 of 6 heads on a healthy encoder, which was this bug. It now expects that for 6 of 6, and the same recovery for all.
 
-**Not fixed.** Release 0.2.0 stored no embedding norm. With noise of 0.36, 0.42 and 0.48 added to its weights, the lowest R² was .67, -.02 and -2.9,
-and after the upgrade's cycle .77, .75 and .71, against .775. Too few heads had failed for a reset. A lower count is what erased healthy models above, so
-`test_a_moderately_diverged_model_of_release_020_is_trained_anew` is an expected failure.
+**Not fixed then.** Release 0.2.0 stored no embedding norm. With noise of 0.36, 0.42 and 0.48 added to its weights, the lowest R² was .67, -.02 and -2.9,
+and after the upgrade's cycle .77, .75 and .71, against .775. Too few heads had failed for a reset. A lower count is what erased healthy models above.
+[The measured norm](divergence-without-a-stored-norm.md) now decides.

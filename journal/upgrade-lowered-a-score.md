@@ -19,6 +19,10 @@ Treating such a head as a new one, with its shrinkage, was worse (-.19), because
 
 Stopping the encoder until the heads can step only moved the fall: it was at most .036 in the next four versions, and up to .079 later, when the momentum of the stopped rounds arrived. Without that, it is .026 to .056 at b411226.
 
+Dropping the encoder's delta until a head has stepped, so that no momentum builds up, took the generated fall from .056 to .009 in five of six runs. The sixth kept .034, in the first version, which releases the step that 0.2.0
+had left pending. On models that 0.2.0 itself had trained, the largest fall went from .024 to .015 on PhysioNet 2012. At 12 natural sites it stayed at .044 and lasted two versions longer, so it was not kept. Keeping the old head in those
+rounds lost .41.
+
 **Settings.** A stored `learning_rate` of 1.4 or `task_weight_exponent` of 0.85 is still replaced. Release 0.2.0 stored every key, so a file that sets them and one that does not give the same record. The next
 `admin apply` of a file that sets them restores them.
 

@@ -81,6 +81,23 @@ once before the last correction.
 With 400 to 500 stays, an independent test found a strong regression .01 to .05 of R² lower than before.
 
 **Limits.** No held-out subject checks the result. A label without any signal ends at -1 to -4, like a pooled linear model. With 500 more codes that have no signal, memorized labels raise the signal and lift both limits: `los_over_14d` ends at -3 to -36,
-against -420 before and 103 for a pooled linear model. That is an expected failure in the test, and held-out subjects are the next attempt. An encoder that has memorized under an earlier release keeps its high signal.
+against -420 before and 103 for a pooled linear model. That is an expected failure in the test. An encoder that has memorized under an earlier release keeps its high signal.
+
+The limit also holds back a strong task whose first signal is small. With one informative code among 600 and 1,700 subjects, R² is .04, against .22 in release 0.4.0 and .34 for pooled ridge regression. Its signal after three rounds is .05,
+and that of a weak task .04, so no threshold separates them. With 200 codes it has .34 against .19, and with 6,000 subjects .41 against .27.
+
+## Held-out subjects
+
+Each final head was scaled toward its mean by a slope from 188 validation subjects, under a prior of 1 ± 0.5. Cells are the mean and the lowest skill ×1,000 of six seeds, with 1,700 training subjects at two sites.
+
+| Source of the slope | Weak task, 600 codes | Weak task, 40 codes | R² of .08, 40 codes |
+|---|---|---|---|
+| None | -14, -29 | 1, -13 | 57, 43 |
+| The reported R², whose standard error is .17 | -14, -27 | 2, -12 | 58, 45 |
+| The same without the prior | -3, -7 | 0, -2 | 48, 27 |
+| The covariance of outputs and labels, without noise | -4, -13 | 5, -1 | 57, 45 |
+
+So today's reports are too noisy, and a new sum of that covariance would remove most of the loss. It was not built. It is a new field that leaves a site, it lets a faulty report change a head, and it must be centered
+at each site, or else different case mixes would shrink a good head.
 
 **Tests.** `tests/learning/test_weak_tasks.py`.

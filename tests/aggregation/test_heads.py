@@ -188,10 +188,8 @@ def test_lending_fades_as_the_label_count_grows():
     assert 0.1 < measure_influence(6000) < measure_influence(60) / 3
 
 
-def test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task():
-    """Any 30 of the 180 sites add all of the noise, so the sum has 6 times its variance."""
-    embeddings, _ = draw_rows(BINARY, 1800, seed=1)
-    labels, ratios = np.float64(np.arange(1800) % 120 == 0), []
+def iterate_noisy_heads(embeddings, labels):
+    """Yield the head for 8 draws of the noise of 180 sites. Any 30 add all of it, so it is 6 times that."""
     for seed in range(8):
         federation, _ = create_federation({"task": BINARY}, [split_rows((embeddings, labels), 180)])
         generator = np.random.default_rng(seed)
@@ -218,5 +216,28 @@ def test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_t
                 embedding_norm=1.0,
             )
             federation.manifest = replace(federation.manifest, learning_state=state)
-        ratios.append(expit(embeddings @ fresh.head[:-1] + fresh.head[-1]).mean() / labels.mean())
+        yield fresh.head
+
+
+def test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task():
+    embeddings, _ = draw_rows(BINARY, 1800, seed=1)
+    labels = np.float64(np.arange(1800) % 120 == 0)
+    ratios = [
+        expit(embeddings @ head[:-1] + head[-1]).mean() / labels.mean()
+        for head in iterate_noisy_heads(embeddings, labels)
+    ]
     assert np.sqrt(np.mean(np.square(np.log(ratios)))) < 0.4
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the noise exceeds the gradient of 15 positives"
+)
+def test_a_rare_task_at_many_small_sites_ranks_like_a_pooled_model():
+    def draw_rare_rows(row_count, seed):
+        embeddings, risks = draw_rows(REGRESSION, row_count, seed=seed)
+        return embeddings, np.float64(risks > np.quantile(risks, 119 / 120))
+
+    rows, (embeddings, labels) = draw_rare_rows(1800, 1), draw_rare_rows(30_000, 2)
+    expected = roc_auc_score(labels, LogisticRegression().fit(*rows).decision_function(embeddings))
+    scores = [roc_auc_score(labels, embeddings @ head[:-1]) for head in iterate_noisy_heads(*rows)]
+    assert np.mean(scores) > expected - 0.02

@@ -142,6 +142,17 @@ def test_a_weak_task_with_hundreds_of_codes_ends_no_worse_than_a_constant(tmp_pa
     assert compute_skill(federation, "days", create_rows(3000, labels, seed=1000)) > -0.01
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its first signal looks like memorized labels")
+def test_a_strong_task_with_hundreds_of_codes_is_not_held_back_as_weak(tmp_path, monkeypatch):
+    """Pooled ridge regression has an R² of 0.34."""
+    monkeypatch.setattr(linear_sites, "CODE_COUNT", 600)
+    labels = {"days": lambda values, generator: 0.7 * (values[:, 0] + generator.normal(size=len(values)))}
+    datasets = [create_rows(850, labels, seed=seed) for seed in range(2)]
+    federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
+    finish_cycle(federation)
+    assert compute_skill(federation, "days", create_rows(3000, labels, seed=1000)) > 0.2
+
+
 def test_an_outcome_that_lasts_a_few_hours_is_not_held_back_as_weak(tmp_path):
     """A tenth of the subjects is positive, each in a fifth of its rows."""
     datasets = [

@@ -11,7 +11,7 @@ from mtfed.aggregation.linear_algebra import compute_dot
 from mtfed.aggregation.terms import BIAS_INPUT, Doubles, Terms, compute_noise_scale
 
 _MAXIMUM_DRIFT = 3.0
-"""In logits or standardized labels. The noise of 180 sites with 10 subjects each causes about 2."""
+"""In logits or standardized labels. The noise of 180 sites with 10 subjects each causes up to 2.8."""
 _MAXIMUM_SCALE_CURVATURE = 0.44
 """The maximum of p (1 - p) logit², which is a row's curvature along the scale of its head."""
 _SATURATED_SLOPE = 0.05

@@ -18,8 +18,11 @@ _OMITTED_ERROR_FACTOR = 2.0
 """The weight of the omitted part of a bias's gradient. It adds a quarter to the variance of its noise."""
 _OMITTED_COUNT_FACTOR = 0.5
 """The weight of the omitted fraction of a subject, relative to the bound."""
-_OMITTED_FRACTION_VARIANCE = 0.1
-"""The expected square of the mean of those fractions."""
+_NOISE_MARGIN = 3
+"""In standard deviations. A gain that followed the noise would give a small site a random weight."""
+_MEAN_VARIANCE = 0.04
+_TASK_MEAN_VARIANCE = 0.004
+"""The expected square of a value of the mean embedding over `BIAS_INPUT`, and of a task's offset from it."""
 
 
 def get_joint_bound(task_count: int) -> float:
@@ -50,22 +53,29 @@ def sum_clipped_terms(terms: Tensor, head_size: int) -> Tensor:
 def estimate_unclipped_terms(
     sums: Doubles, *, task_count: int, head_size: int, subject_count: float, noise_scale: float
 ) -> tuple[Doubles, float]:
-    """Return each task's terms and their noise, from `sum_clipped_terms` with noise of `noise_scale`.
+    """Return each task's terms and their gain, from `sum_clipped_terms` with noise of `noise_scale`.
 
-    Each bias gets its whole gradient. The weights get the same error at the task's mean embedding, because
-    the coordinator centers their gradient there.
+    The gain undoes the mean subject's clipping. Each bias gets its whole gradient. The weights get the same
+    error at the task's mean embedding, because the coordinator centers their gradient there.
     """
     clipped, omitted_errors, (omitted_count,) = np.split(sums, [-task_count - 1, -1])
     clipped = clipped.reshape(task_count, -1)
     count = _OMITTED_COUNT_FACTOR * get_joint_bound(task_count) * subject_count
-    omitted_fraction = omitted_count * count / (count**2 + noise_scale**2 / _OMITTED_FRACTION_VARIANCE)
-    mean_factor = min(max(1 - float(omitted_fraction), _TASK_NORM_FRACTION), 1)
-    terms, noise_scale = clipped / mean_factor, noise_scale / mean_factor
+    omitted_fraction = (omitted_count - _NOISE_MARGIN * noise_scale) / max(count, 1)
+    gain = 1 / min(max(1 - float(omitted_fraction), _TASK_NORM_FRACTION), 1)
+    terms = gain * clipped
 
     gradients, curvatures = terms[:, :head_size], terms[:, head_size : 2 * head_size]
-    floor, pooled = 2 * noise_scale, curvatures.sum(0)
-    pooled_mean = pooled[:-1] / max(pooled[-1], floor * math.sqrt(task_count))
-    means = (curvatures[:, :-1] + floor * pooled_mean) / (curvatures[:, -1:].clip(min=0) + floor)
+    pooled = curvatures.sum(0, keepdims=True)
+    variance = (gain * noise_scale) ** 2
+    means = _estimate_ratio(pooled[:, :-1], pooled[:, -1:], task_count * variance / _MEAN_VARIANCE)
+    offsets = curvatures[:, :-1] - curvatures[:, -1:] * means
+    means = means + _estimate_ratio(offsets, curvatures[:, -1:], variance / _TASK_MEAN_VARIANCE)
     errors = clipped[:, head_size - 1] + omitted_errors / _OMITTED_ERROR_FACTOR - gradients[:, -1]
     gradients += errors[:, None] * np.c_[means, np.ones(task_count)]
-    return terms, noise_scale
+    return terms, gain
+
+
+def _estimate_ratio(numerators: Doubles, denominators: Doubles, noise_ratio: float) -> Doubles:
+    """Return the ratios' posterior means. `noise_ratio` is the noise's variance over that of the prior."""
+    return numerators * denominators.clip(min=0) / (denominators**2 + noise_ratio)

@@ -123,16 +123,19 @@ class PrivateTrainer:
         # From here on, no data is read.
         encoder_size = len(range(encoder.layout.parameter_count)[self._trained_indexes])
         noisy_heads, noisy_encoder = np.split(noisy_sums, [len(noisy_sums) - encoder_size])
-        noisy_heads, noise_scale = estimate_unclipped_terms(
+        noise_scale = 1 / math.sqrt(self._release_cost) / head_factor
+        noisy_heads, gain = estimate_unclipped_terms(
             noisy_heads / head_factor,
             task_count=len(names),
             head_size=encoder.layout.head_size,
             subject_count=max(self._subject_counts[name] for name in names),
-            noise_scale=1 / math.sqrt(self._release_cost) / head_factor,
+            noise_scale=noise_scale,
         )
         return TrainingResult(
             tasks={
-                name: self._create_terms(inputs, name, values, noise_scale, float(error_limit), key)
+                name: self._create_terms(
+                    inputs, name, values, noise_scale, float(error_limit), key, gain=gain
+                )
                 for name, values, error_limit in zip(names, noisy_heads, public.error_limits, strict=True)
             },
             coefficients=self._create_coefficients(
@@ -170,7 +173,7 @@ class PrivateTrainer:
             encoder.report_batches(inputs.report_progress),
             torch.enable_grad(),
         ):
-            for part in self._iterate_blocks(subject_indexes):
+            for part in self._iterate_blocks(subject_indexes, 1):
                 block = Block(
                     features=gather_features(self._dataset.features, rows[part], encoder.device),
                     targets=targets[part],
@@ -187,7 +190,7 @@ class PrivateTrainer:
     def _embed_rows(self, rows: Rows, subject_indexes: Rows) -> Tensor:
         encoder = self._encoder
         embeddings = torch.empty(len(rows), encoder.layout.head_size - 1)
-        for part in self._iterate_blocks(subject_indexes):
+        for part in self._iterate_blocks(subject_indexes, _HEAD_ROW_COUNT):
             features = gather_features(self._dataset.features, rows[part], encoder.device)
             embeddings[part] = encoder.embed(features).cpu()
         return embeddings
@@ -217,38 +220,48 @@ class PrivateTrainer:
         rows = by_subject[~targets.isnan().all(1).numpy()[by_subject]]
         return rows, targets[rows], row_counts[rows]
 
-    def _iterate_blocks(self, subject_indexes: Rows) -> Iterator[slice]:
-        size = INFERENCE_BATCH_SIZE if self._is_builtin else 1
+    def _iterate_blocks(self, subject_indexes: Rows, rows_per_subject: int) -> Iterator[slice]:
+        size = INFERENCE_BATCH_SIZE // rows_per_subject if self._is_builtin else 1
         starts = subject_indexes.searchsorted(range(0, subject_indexes.max(initial=-1) + 1 + size, size))
         return itertools.starmap(slice, itertools.pairwise(starts.tolist()))
 
     def _create_terms(
-        self, inputs: LocalRound, name: str, sums: Doubles, noise_scale: float, error_limit: float, key: bytes
+        self,
+        inputs: LocalRound,
+        name: str,
+        sums: Doubles,
+        noise_scale: float,
+        error_limit: float,
+        key: bytes,
+        *,
+        gain: float,
     ) -> Terms:
         """Weigh a task's released `sums`, so that they count like as many exact subjects as are as precise.
 
         The task's sum needs this site's share of noise anyway, so the weight is at least that of this share.
+        The noise of `sums` is from `noise_scale` to about `gain` times that, and only the former counts.
         """
         directive, count = inputs.directive, self._subject_counts[name]
         share = NOISE_SCALE / math.sqrt(directive.noise_site_counts[name])
         weight = min(max(count / (count + noise_scale**2 / _TERM_VARIANCE), share / noise_scale), 1)
-        factor = weight / self._estimate_growth(sums, count, noise_scale)
+        factor = weight / self._estimate_growth(sums, count, gain * noise_scale)
         missing_scale = math.sqrt(max(share**2 - (factor * noise_scale) ** 2, 0))
         sums = factor * sums + missing_scale * draw_normal_vector(derive_key(key, name), len(sums))
 
         terms, state = create_terms(self._encoder.layout.head_size), directive.get_task_state(name)
         terms["subject_count"] = weight * count
         clipped_sum, row_sum, squared_error_sum = sums[-_SCALAR_COUNT:]
-        # A sum that could be only noise leaves the row ratio and the unit to the other sites.
+        # A sum that could be only noise leaves the row ratio to the other sites.
         threshold, row_ratio = (
-            _SIGNIFICANT_NOISE_RATIO * max(weight * noise_scale, share),
+            _SIGNIFICANT_NOISE_RATIO * max(weight * gain * noise_scale, share),
             state.row_ratio or 1,
         )
         terms["row_count"] = weight * count * row_ratio
         if row_sum > threshold:
             terms["row_count"] = weight * count + row_ratio * row_sum / _ROW_COUNT_FACTOR
-        terms["clipped_sum"] = share * draw_normal_vector(derive_key(key, name, "clipped"), 1)[0]
-        terms["clipped_sum"] += clipped_sum * (abs(clipped_sum) > threshold)
+        # Many small sites' clipped sums are significant together, with the noise that the plan expects.
+        noise_ratio = max(factor * noise_scale / share, 1)
+        terms["clipped_sum"] = clipped_sum / (1 if abs(clipped_sum) > threshold else noise_ratio)
         terms["squared_error_sum"] = squared_error_sum * error_limit**2 / _SQUARED_ERROR_FACTOR
         flatten_terms(terms["head"])[:] = sums[:-_SCALAR_COUNT]
         if name not in inputs.base.heads or state.warmup_round_count:

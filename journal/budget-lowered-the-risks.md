@@ -1,0 +1,38 @@
+# Under a privacy budget, risks were predicted too low
+
+**Found** from a tester's lead: with ε = 8 at all sites, a model predicted half of the true risk. On PhysioNet 2019, `sepsis_hourly` had .47 to .58 of it, and on PhysioNet 2012, mortality .63 to .74.
+
+**Cause.** Three kinds of clipping removed more from positives than from negatives.
+
+1. One drawn row stood for a whole stay, so a positive hour was several times the bound.
+2. All tasks share one bound, which a subject with several positive labels exceeds.
+3. A site passed on its clipped sum only if that was significant by itself, so small sites never widened a task's unit.
+
+**Fix.** The release has the same norm per subject, so ε is unchanged.
+
+1. The heads use up to 8 evenly spaced rows of a subject. The encoder still uses one.
+2. The release also has what the shared bound omits of each bias's gradient and of the subject count. The site adds it back (`model/training/joint_bound.py`).
+3. An insignificant clipped sum is scaled down to the site's share of the noise, and no longer dropped.
+
+Cells are before and after, at round 10. Skill is 1 minus the loss over a constant's, ×1,000. Seed 0 showed the bug; these seeds also chose among the variants below. The runs on PhysioNet 2012, whose tasks have no
+unit to widen, lack the third part.
+
+| Cohort | Runs | Mean score | Mean skill | Lowest predicted over observed, averaged |
+|---|---|---|---|---|
+| 12 natural sites, ε = 8 | 3 | .667, .672 | 138, 151 | .51, .86 |
+| The same, ε = 1 | 1 | .540, .567 | 66, 65 | .45, .59 |
+| PhysioNet 2012 at 12 sites, ε = 8 | 3 | .725, .730 | 37, 46 | .68, .88 |
+| The same, ε = 2 | 4 | .688, .688 | 2, 13 | .65, .82 |
+| The same, ε = 1 | 1 | .659, .605 | 2, 4 | .74, .85 |
+| `hospital` at 24 sites, ε = 8 | 1 | .656, .651 | 78, 86 | .33, .68 |
+| The same, ε = 3 | 3 | .612, .621 | 45, 51 | .36, .60 |
+| The same, ε = 1 | 1 | .542, .555 | -53, -7 | .49, .70 |
+
+With a budget at three of six generated sites, the mean skill changes by .001.
+
+**Cost.** A site with a budget embeds up to 8 more rows per subject and task, without a backward pass. Where the noise dominates, the correction adds some: at 40 generated sites of 60 subjects and ε = 3, regressions fall from
+R² .73 to .69. That was .63 while the omitted count had no margin for its noise and the mean embedding only a floor, and .65 with a shrunk mean alone.
+
+**What remains.** At ε = 50, `death_within_1y` still has .75 of its risk, against .96 without a budget. The encoder's gradient is clipped too, and the budget ends while the heads still lag it.
+
+**Tests.** The three tests of calibration with a budget in `tests/learning/test_pooled_fixed_point.py`, and `tests/model/test_joint_bound.py`.
