@@ -11,7 +11,7 @@ and `admin retrain` seldom repaired it. It takes sites with thousands of subject
 
 **Fix.** Both parts are in `aggregation/saturation.py`, and use only the existing sums.
 
-- A training head's mean output stays within 3 of its head's.
+- A training head's mean output stays within 3 of the range from 0 to its head's. Within 3 of the head's alone, a diverged regression head ruined its training head.
 - The head times its gradient is the slope `G` of the mean loss along the head's scale. The curvature along that scale is at most 0.44, so the factor `0.44 / (0.44 + G)` cannot overshoot. It replaces the step
   if `G` less three times its noise exceeds 0.05, and it shrinks the head more.
 
@@ -25,7 +25,7 @@ Cells are the skill of `creatinine_rise` ×1,000, after the faulty cycle and aft
 | **Both** | 116, 158 | 114, 151 | 133, 164 |
 | Both, from the first row's damaged model | 175 | 146 | 146 |
 
-These runs had a limit of 2. It is 3 because the noise of 180 sites with 10 stays each reaches 2.8.
+These runs had a limit of 2 around the head's output. It is 3 because the noise of 180 sites with 10 stays each reaches 2.8.
 
 **Cost.** In the nine runs of the experiment `natural` and two of the three of `speed`, neither part ever applied. On `default`, one head was scaled once, in round 5. The mean score ends at .8129 for .8130, and no task is
 over .003 lower at any version.

@@ -232,7 +232,7 @@ def _update_head(
     if task in parent.heads:
         state = replace(state, unit_factor=_adapt_unit_factor(settings, state, terms))
     mean_embedding = (plan.learning_state.embedding_norm or 1) * pooled_mean
-    training_head[-1] -= compute_excess_drift(training_head - head, mean_embedding)
+    training_head[-1] -= compute_excess_drift(training_head, head.astype(np.float64), mean_embedding)
     return FreshHead(
         head=head.astype(np.float32),
         training_head=training_head.astype(np.float32),

@@ -20,14 +20,16 @@ _NOISE_MARGIN = 3
 """In standard deviations."""
 
 
-def compute_excess_drift(difference: Doubles, mean_embedding: Doubles) -> float:
-    """Return the part of the mean output of `difference` beyond `_MAXIMUM_DRIFT`.
+def compute_excess_drift(training_head: Doubles, head: Doubles, mean_embedding: Doubles) -> float:
+    """Return how far the mean output of `training_head` is beyond `_MAXIMUM_DRIFT` from its valid range.
 
-    `difference` is a training head minus its head. The sites fit the former to their local encoders, which
-    can be far outside the trust region, so its bias can drift without limit.
+    The sites fit it to their local encoders, which can be far outside the trust region, so its bias can drift
+    without limit. The range is from 0 to the mean output of `head`, so that a diverged head does not move it.
     """
-    drift = compute_dot(mean_embedding, difference[:-1]) + float(difference[-1])
-    return drift - min(max(drift, -_MAXIMUM_DRIFT), _MAXIMUM_DRIFT)
+    output, limit = (
+        compute_dot(mean_embedding, values[:-1]) + float(values[-1]) for values in (training_head, head)
+    )
+    return output - min(max(output, min(limit, 0) - _MAXIMUM_DRIFT), max(limit, 0) + _MAXIMUM_DRIFT)
 
 
 def compute_excess_scale(head: Doubles, terms: Terms, *, embedding_norm: float, gain: float) -> float:
