@@ -7,6 +7,7 @@ from scipy.special import expit
 
 from mtfed.data.dataset import SiteDataset
 from tests.learning import linear_sites
+from tests.learning.cohort import VALUE_CHANNELS
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
@@ -151,6 +152,22 @@ def test_a_strong_task_with_hundreds_of_codes_is_not_held_back_as_weak(tmp_path,
     federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
     finish_cycle(federation)
     assert compute_skill(federation, "days", create_rows(3000, labels, seed=1000)) > 0.2
+
+
+def test_the_encoder_does_not_memorize_the_few_stays_of_a_common_hourly_outcome(tmp_path):
+    def create_stays(subject_count, seed):
+        """The first code is the hour, and each stay is positive from a random hour on."""
+        onsets = {"discharge": lambda values, generator: generator.normal(15, 10, len(values))}
+        rows = create_rows(subject_count, onsets, seed=seed, rows_per_subject=30)
+        hours = np.arange(rows.row_count) % 30
+        rows.features[:, 0, VALUE_CHANNELS] = (hours[:, None] - 15) / 9
+        rows.labels["discharge"][:] = hours > rows.labels["discharge"]
+        return rows
+
+    datasets = [create_stays(100, seed) for seed in range(5)]
+    federation = create_federation(tmp_path, {"discharge": BINARY}, datasets)
+    finish_cycle(federation)
+    assert compute_skill(federation, "discharge", create_stays(1000, 1000)) > 0.2
 
 
 def test_an_outcome_that_lasts_a_few_hours_is_not_held_back_as_weak(tmp_path):

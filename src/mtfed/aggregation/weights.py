@@ -29,6 +29,8 @@ _FULL_EVIDENCE_PER_CODE = 10
 """Or once it is this much for each code, because few codes memorize little."""
 _MEMORIZED_EVIDENCE_RATIO = 3
 """Memorized labels account for no more evidence than this multiple of the half-weight event count."""
+_COMMON_SQUARED_ERROR = 0.1
+"""From this squared error on, an outcome's events count most subjects, so its rows add no evidence."""
 _MINIMUM_EVIDENCE = 15
 """Every task keeps the weight of this evidence, so that the encoder can find a signal that it lacks yet."""
 
@@ -143,13 +145,21 @@ def limit_task_weights(
     trained_tasks = [task for task in task_weights if task not in idle_tasks]
     total, weights = math.fsum(task_weights[task] for task in trained_tasks), dict(task_weights)
     for task in trained_tasks:
-        limit = _compute_weight_limit(tasks[task], state.get_task(task), event_counts[task], code_count)
+        limit = _compute_weight_limit(
+            tasks[task],
+            state.get_task(task),
+            event_counts[task],
+            code_count,
+            state.squared_errors.get(task, DEFAULT_SQUARED_ERROR),
+        )
         weights[task] = min(weights[task], total * limit)
     step_factor = math.fsum(weights[task] for task in trained_tasks) / total if total else 1.0
     return normalize_weights(weights), step_factor
 
 
-def _compute_weight_limit(task: TaskSettings, state: TaskState, event_count: float, code_count: int) -> float:
+def _compute_weight_limit(
+    task: TaskSettings, state: TaskState, event_count: float, code_count: int, squared_error: float
+) -> float:
     """Return the task's evidence, which is its events times its signal, as a share of the encoder's loss."""
     half_weight_count, signal = _compute_half_weight_count(code_count), estimate_signal(state, event_count)
     row_gain = compute_row_gain(state.row_ratio)
@@ -157,6 +167,7 @@ def _compute_weight_limit(task: TaskSettings, state: TaskState, event_count: flo
         # An outcome that lasts a few hours has more positive subjects than events. One that all rows of a
         # subject share has not, and has widened its unit by the time that its signal is measured.
         row_gain = 1 if state.signal is UNSET else max(row_gain / (state.unit_factor or 1), 1) ** 2
+        row_gain = min(row_gain, max(_COMMON_SQUARED_ERROR / squared_error, 1) ** 2)
     evidence = event_count * row_gain * signal
     # Most of a signal below 1 can be memorized labels, unless it rests on many events.
     evidence = max(evidence * min(signal, 1), evidence - _MEMORIZED_EVIDENCE_RATIO * half_weight_count)
