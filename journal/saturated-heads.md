@@ -22,10 +22,11 @@ Cells are the skill of `creatinine_rise` ×1,000, after the faulty cycle and aft
 | Before | -14, 84 | -1,029, -41,059 | -1,527, -40,313 |
 | Only the limit of the drift | -23, 164 | -261, 148 | -1,947, -70 |
 | Only the scaling. The embeddings' norm ends at 21, and mortality at 184, not 266 | | | 108, 140 |
-| **Both** | 116, 158 | 114, 151 | 133, 164 |
+| Both | 116, 158 | 114, 151 | 133, 164 |
 | Both, from the first row's damaged model | 175 | 146 | 146 |
+| **Both, with the final limit** | 146, 185 | 122, 150 | 132, 171 |
 
-These runs had a limit of 2 around the head's output. It is 3 because the noise of 180 sites with 10 stays each reaches 2.8.
+The other rows had a limit of 2 around the head's output. It is 3 because the noise of 180 sites with 10 stays each reaches 2.8.
 
 **Cost.** In the nine runs of the experiment `natural` and two of the three of `speed`, neither part ever applied. On `default`, one head was scaled once, in round 5. The mean score ends at .8129 for .8130, and no task is
 over .003 lower at any version.

@@ -75,8 +75,8 @@ def sum_gradients(encoder: Encoder, public: PublicHeads, block: Block) -> Tensor
     )
     if isinstance(module, BuiltinEncoder):
         layer_inputs = _normalize(module.filter_codes(block.features).detach())
-        return ((layer_inputs.T * norms) @ _normalize(gradients[0])).flatten()
-    return norms.sum() * _normalize(torch.cat([gradient.flatten() for gradient in gradients]))
+        return torch.flatten((layer_inputs.T * norms) @ _normalize(gradients[0]))
+    return torch.sum(norms) * _normalize(torch.cat([gradient.flatten() for gradient in gradients]))
 
 
 def _compute_gradients(loss: Tensor, variables: list[Tensor], module: nn.Module) -> Sequence[Tensor]:

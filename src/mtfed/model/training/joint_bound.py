@@ -78,4 +78,5 @@ def estimate_unclipped_terms(
 
 def _estimate_ratio(numerators: Doubles, denominators: Doubles, noise_ratio: float) -> Doubles:
     """Return the ratios' posterior means. `noise_ratio` is the noise's variance over that of the prior."""
-    return numerators * denominators.clip(min=0) / (denominators**2 + noise_ratio)
+    ratios: Doubles = numerators * denominators.clip(min=0) / (denominators**2 + noise_ratio)
+    return ratios
