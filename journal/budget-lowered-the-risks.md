@@ -28,7 +28,7 @@ unit to widen, lack the third part.
 | The same, ε = 3 | 3 | .612, .621 | 45, 51 | .36, .60 |
 | The same, ε = 1 | 1 | .542, .555 | -53, -7 | .49, .70 |
 
-With a budget at three of six generated sites, the mean skill changes by .001.
+With a stay's outcome at every hour and 12 generated sites of 150 stays, the third part alone takes predicted over observed from .63 to .91, over six seeds. With a budget at three of six generated sites, the mean skill changes by .001.
 
 **Cost.** A site with a budget embeds up to 8 more rows per subject and task, without a backward pass. Where the noise dominates, the correction adds some: at 40 generated sites of 60 subjects and ε = 3, regressions fall from
 R² .73 to .69. That was .63 while the omitted count had no margin for its noise and the mean embedding only a floor, and .65 with a shrunk mean alone.

@@ -111,9 +111,11 @@ def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):
     assert compute_mean_ratio(federation, "death", datasets) == pytest.approx(1, abs=0.15)
 
 
-def train_under_budget(directory, datasets):
+def train_under_budget(directory, datasets, *, seed=0):
     policy = Policy(privacy_budget=PrivacyBudget(epsilon=8))
-    federation = create_federation(directory, dict.fromkeys(datasets[0].labels, BINARY), datasets, policy)
+    federation = create_federation(
+        directory, dict.fromkeys(datasets[0].labels, BINARY), datasets, policy, seed=seed
+    )
     for _ in range(policy.privacy_budget.round_count):
         federation.run_round()
     return federation
@@ -141,8 +143,11 @@ def test_an_outcome_that_lasts_a_few_hours_is_calibrated_under_a_privacy_budget(
 def test_a_stays_outcome_at_every_hour_is_calibrated_at_small_sites_with_a_privacy_budget(tmp_path):
     labels = {"death": define_outcome(-2.5, 0)}
     datasets = [create_rows(150, labels, seed=seed, rows_per_subject=40) for seed in range(12)]
-    federation = train_under_budget(tmp_path, datasets)
-    assert compute_mean_ratio(federation, "death", datasets) == pytest.approx(1, abs=0.2)
+    ratios = [  # One draw of the noise moves the ratio by about 0.15.
+        compute_mean_ratio(train_under_budget(tmp_path, datasets, seed=seed), "death", datasets)
+        for seed in range(6)
+    ]
+    assert np.mean(ratios) == pytest.approx(1, abs=0.2)
 
 
 def test_the_default_scaling_predicts_the_mean_of_labels_that_often_exceed_20(tmp_path):
