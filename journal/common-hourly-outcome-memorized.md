@@ -14,10 +14,10 @@ Cells are the skill ×1,000 on 5,000 other stays, each from one run with site pr
 | None | -34 | -186 | 193 | |
 | 0.25 over the squared error | 35 | 7 | 192 | 91, 93 |
 | 0.1 over the squared error | | 62 | | 76, 79 |
-| **The square of that** | 70 | 35 | 184 | SEPSIS |
+| **The square of that** | 70 | 35 | 184 | 96, 95 |
 
-A sample of 500 stays that chose nothing has NEW.
+A sample of 500 stays that was not used for the choice rose from 83 to 105.
 
-**Cost.** The task loses .01 with 3,000 stays. NATURAL
+**Cost.** The task loses .01 with 3,000 stays. The final scores of the experiment `natural` are unchanged. `speed` ran before this fix: its hourly task has a gain of at most 4.2, where the new limit ends at 10 or more.
 
 **Test.** `test_the_encoder_does_not_memorize_the_few_stays_of_a_common_hourly_outcome`.
