@@ -327,6 +327,25 @@ def test_a_task_that_has_its_quorum_only_in_validation_rounds_starts_no_endless_
     assert len(reasons) <= 3
 
 
+@pytest.mark.parametrize(
+    "crash_count",
+    [
+        2,
+        pytest.param(
+            3, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="it looks like a slow site")
+        ),
+    ],
+)
+def test_sites_that_crash_before_their_first_update_of_each_cycle_start_another(crash_count):
+    federation = ValidatingFederation()
+    federation.run_rounds(2)
+    for _ in range(1 + crash_count):
+        federation.finish_cycle(site_ids=SITE_IDS[3:])
+        federation.run_rounds(1)
+    assert federation.finish_cycle() == [CycleReason.RETURN]
+    assert federation.manifest.heads["rare"].state == "converged"
+
+
 def run_with_slow_sites(federation, round_count, slow_sites, *, absent_sites=(), trained_round_count=0):
     """Of each cycle's training rounds, `slow_sites` deliver only the first `trained_round_count`."""
     reasons = []
@@ -380,11 +399,11 @@ def test_the_slow_sites_of_two_tasks_do_not_start_cycles_in_turn():
     counts = {site_id: dict.fromkeys(TASKS, 100) for site_id in SITE_IDS[2:7]}
     counts |= {SITE_IDS[0]: {"common": 1000}, SITE_IDS[1]: {"rare": 1000}}
     federation, reasons = ValidatingFederation(label_counts=counts), []
-    for index in range(8):
+    for index in range(10):
         federation.finish_cycle(site_ids=SITE_IDS[2:7])
         reasons += federation.run_rounds(1, site_ids=[SITE_IDS[index % 2], *SITE_IDS[2:7]])
         reasons += federation.run_rounds(1, site_ids=SITE_IDS[2:7])
-    assert reasons == [CycleReason.RETURN] * 4
+    assert reasons == [CycleReason.RETURN] * 6  # Three attempts for each task.
 
 
 def test_a_deferred_cycle_starts_after_a_growing_backoff(monkeypatch):

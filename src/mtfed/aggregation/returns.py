@@ -8,7 +8,6 @@ that the next would differ. See journal/return-attempts.md.
 import math
 from collections.abc import Collection, Mapping
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.counts import limit_counts
@@ -21,6 +20,8 @@ _HEAD_RETURN_FACTOR = 1.25
 """Or the head, at this multiple of the count that it was fitted to. Absences of a tenth stay below it."""
 _MAXIMUM_RETRY_COUNT = 2
 """A site that delivers only a cycle's first rounds, such as one with a slow downlink, does so every time."""
+_OFFLINE_ROUND_COUNT = 3
+"""After a repeated attempt, a site that misses fewer validation rounds is taken to have been catching up."""
 _MINIMUM_BACKOFF_VERSION_COUNT = 1008
 """A week at the default pace. Only a training round can show that a link or a machine has become faster."""
 _BACKOFF_FACTOR = 3
@@ -138,7 +139,10 @@ def advance_attempts(cycle: Cycle, task_sites: Mapping[str, Collection[str]]) ->
         missing_sites = tuple(sorted(set(attempt.untrained_sites).difference(site_ids)))
         if not cycle.has_ended:
             attempt = replace(attempt, untrained_sites=missing_sites)
-        elif cycle.validations is UNSET and attempt.first_version == cycle.base_version:
-            attempt = replace(attempt, offline_sites=missing_sites)
+        elif not (round_count := attempt.validation_round_count):
+            attempt = replace(attempt, offline_sites=missing_sites, validation_round_count=1)
+        elif round_count < _OFFLINE_ROUND_COUNT and attempt.first_version < cycle.base_version:
+            offline_sites = tuple(sorted(set(attempt.offline_sites).difference(site_ids)))
+            attempt = replace(attempt, offline_sites=offline_sites, validation_round_count=round_count + 1)
         attempts[task] = attempt
     return attempts

@@ -163,7 +163,9 @@ class ReturnAttempt(Struct, frozen=True, kw_only=True):
     untrained_sites: tuple[Name, ...]
     """Those of `site_ids` that have delivered it in no training round since."""
     offline_sites: tuple[Name, ...] = ()
-    """Those of `untrained_sites` that also missed the first cycle's first validation round."""
+    """Those of `untrained_sites` that also missed the first validation rounds after the last cycle."""
+    validation_round_count: Count = 0
+    """The number of rounds that `offline_sites` covers."""
     retry_count: Count = 0
     """The number of those cycles that needed no site beyond the ones of the earlier cycles."""
 
