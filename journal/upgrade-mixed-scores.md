@@ -6,6 +6,8 @@
 
 **Cause.** The upgrade scores a converged model once more. That score of the new data was ranked with the earlier ones. The [check at a cycle's start](best-version-across-a-shift.md) then compared two scores of the new data, and found no change.
 
-**Fix.** That check also runs for the report after the upgrade. Dropping all earlier scores there would have lost a true best version and its alert.
+**Fix.** The earlier scores are dropped if the report after the upgrade is significantly lower. That report has no change flag, so a cycle that directly follows it drops them too.
 
-**Cost.** One field in the listing of metrics. **Test.** `test_the_report_after_an_upgrade_is_ranked_only_against_scores_of_the_same_data`.
+**Failed attempt.** 3ae6595 ran the whole check at that report. An independent test found that 30 appended subjects then cleared a true alert, and moved the best version from AUROC .867 to .644. It also missed the change if one of three sites was upgraded a round late.
+
+**Cost.** One field in the listing of metrics. **Tests.** The last two of `tests/aggregation/test_ranking.py`.

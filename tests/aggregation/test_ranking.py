@@ -183,7 +183,13 @@ def test_a_repeated_summary_keeps_the_sites_of_its_report():
 
 @pytest.mark.parametrize(
     ("validation", "new_score", "expected_version"),
-    [({}, 0.8, 1), ({}, 0.6, 3), ({"check_version": 9}, 0.8, 3), (None, 0.6, 1)],
+    [
+        ({}, 0.8, 1),
+        ({}, 0.6, 3),
+        ({"check_version": 9}, 0.8, 1),
+        ({"check_version": 9}, 0.6, 3),
+        (None, 0.6, 1),
+    ],
 )
 def test_the_report_after_an_upgrade_is_ranked_only_against_scores_of_the_same_data(
     validation, new_score, expected_version
@@ -208,3 +214,22 @@ def test_the_report_after_an_upgrade_is_ranked_only_against_scores_of_the_same_d
         }
         ranking.add_version(*extract_ranking_input(encode(manifest)))
     assert ranking.find_best_versions()["task"].version == expected_version
+
+
+def test_the_report_after_an_upgrade_does_not_show_that_the_data_is_unchanged():
+    """A third of the sites miss that report, so its lower score proves nothing."""
+    old = ValidationSummary(site_count=3, subject_count=900, coverage=1, auroc=0.9, score_standard_error=0.01)
+    new = replace(old, auroc=0.6, is_clipped=False)
+    ranking, options = VersionRanking(), {"next_trained_tasks": ("task",)}
+    for version, summary in enumerate([old, old, replace(new, subject_count=600, coverage=2 / 3)]):
+        ranking.add_version(
+            VersionValidation(
+                version=version,
+                tasks={"task": summary},
+                has_cycle_ended=True,
+                unchanged_tasks=("task",),
+                **options,
+            )
+        )
+    ranking.add_version(VersionValidation(version=3, tasks={"task": new}, cycle_reason="request", **options))
+    assert ranking.find_best_versions()["task"].version == 3

@@ -116,7 +116,7 @@ class VersionRanking:
     def __init__(self) -> None:
         self._tasks: defaultdict[str, TaskRanking] = defaultdict(TaskRanking)
         self._trained_tasks: tuple[str, ...] = ()
-        self._unchanged_tasks: tuple[str, ...] = ()
+        self._unchanged_tasks: set[str] = set()
         self._has_cycle_ended = False
 
     def add_version(
@@ -127,11 +127,15 @@ class VersionRanking:
             task: _ScoredVersion(validation.version, summary, (encoded_site_weights or {}).get(task, b""))
             for task, summary in validation.tasks.items()
         }
+        unchanged_tasks = set(validation.unchanged_tasks)
         for task, ranking in self._tasks.items():
-            is_rescored = self._has_cycle_ended and ranking.is_first_report_after_upgrade(items.get(task))
-            if validation.cycle_reason is not None or is_rescored:
+            if validation.cycle_reason is not None:
                 ranking.start_cycle(items.get(task), is_data_unchanged=task in self._unchanged_tasks)
-        self._unchanged_tasks, self._has_cycle_ended = validation.unchanged_tasks, validation.has_cycle_ended
+            elif self._has_cycle_ended and ranking.is_first_report_after_upgrade(items.get(task)):
+                # Only the score decides, because a reported change drops no version before the next cycle.
+                ranking.start_cycle(items[task], is_data_unchanged=True)
+                unchanged_tasks.discard(task)  # A report has no change flag.
+        self._unchanged_tasks, self._has_cycle_ended = unchanged_tasks, validation.has_cycle_ended
         for task, item in items.items():
             self._tasks[task].add_version(item, is_trained=task in self._trained_tasks)
         self._trained_tasks = validation.next_trained_tasks
