@@ -9,6 +9,9 @@
 **Fix.** The site also registers `n`, the noisy count that its budget has already paid for, and `coverage` divides by it. The weights stay as they were. Giving no `coverage` beside such a site
 would have turned off the best version and both alerts of its tasks.
 
+An independent test of this fix found a `coverage` of 1 once the budgets were spent, which by default is before the first cycle ends: such a site withdraws its tasks. Its last
+noisy counts now stay in its record, and count until it is revoked or registers otherwise.
+
 **Cost.** `noisy_counts` in the registration, the site's record and the plan. From both counts the coordinator can derive what one update costs of the site's budget, which it also sees in the spending. A site of
 0.4.0 counts with its weight until it is upgraded.
 

@@ -5,7 +5,7 @@ import pytest
 from mtfed.protocol import site_api
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
-from tests.site.federation import wait_for_installation
+from tests.site.federation import get_site_status, wait_for_installation, wait_until
 
 
 async def test_a_site_with_a_budget_counts_toward_coverage_and_registers_once(start_federation):
@@ -18,3 +18,24 @@ async def test_a_site_with_a_budget_counts_toward_coverage_and_registers_once(st
     assert summary.coverage == pytest.approx(0.5, abs=0.07)
     bodies = [exchange.body for exchange in federation.proxy.select_exchanges(site_api.REGISTER_TASKS.path)]
     assert len(set(bodies)) == len(bodies)
+
+
+async def test_a_site_counts_toward_coverage_after_its_budget_is_spent_until_it_is_revoked(start_federation):
+    federation = await start_federation(minimum_site_count=2, encoder_quorum=2, last_version=1)
+    policy = Policy(privacy_budget=PrivacyBudget(epsilon=3, round_count=1))
+    federation.start_site(await federation.enroll_site("beta", policy=policy))
+    federation.start_site(await federation.enroll_site("alpha"))
+
+    async def has_withdrawn():
+        return (await get_site_status(federation.admin, "beta")).excluded_tasks
+
+    async def measure_coverage(version):
+        await federation.apply_settings(last_version=version, encoder_quorum=1)
+        await federation.wait_for_version(version)
+        return (await federation.admin.get_manifest(version)).heads["mortality"].parent_validation.coverage
+
+    await wait_until(has_withdrawn)
+    assert await measure_coverage(3) == pytest.approx(0.5, abs=0.07)
+    await federation.stop_site(next(iter(federation.site_tasks)))
+    await federation.admin.revoke_site("beta")
+    assert await measure_coverage(4) == 1

@@ -266,7 +266,6 @@ def plan_round(
         members={
             site_id: Member(
                 label_counts=counts,
-                noisy_counts=dict(policies[site_id].noisy_counts),
                 noise_scope=policies[site_id].noise_scope,
                 allows_reduced_encoder_noise=policies[site_id].allows_reduced_encoder_noise,
                 weight_factor=weight_factors[site_id],
@@ -288,6 +287,9 @@ def plan_round(
         quorums=quorums,
         task_weights=task_weights,
         total_label_counts=totals,
+        noisy_counts=select_label_counts(
+            settings, {site_id: policy.noisy_counts for site_id, policy in site_policies.items()}
+        ),
         event_counts=event_counts,
         encoder_noise_variances=scale_noise_variances(
             compute_noise_variances(totals, event_counts, base.learning_state, noise_strength),

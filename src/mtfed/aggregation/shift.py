@@ -43,9 +43,9 @@ def advance_validations(
         subject_counts = {site_id: member_counts[task][site_id] for site_id in task_sites[task]}
         delivered_fraction = sum(subject_counts.values()) / sum(member_counts[task].values())
         if scope == "report":
-            total_count = sum(
-                max(count, plan.members[site_id].noisy_counts.get(task, 0))
-                for site_id, count in member_counts[task].items()
+            total_count = sum(member_counts[task].values()) + sum(
+                max(counts.get(task, 0) - member_counts[task].get(site_id, 0), 0)
+                for site_id, counts in plan.noisy_counts.items()
             )
             share_count = sum(plan.members[site_id].noise_scope == "all" for site_id in subject_counts)
             if summary := summarize_validation(

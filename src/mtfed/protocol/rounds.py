@@ -38,8 +38,6 @@ class Member(Struct, frozen=True, kw_only=True):
     """The tasks that the site trains in this round, with their capped label counts."""
     uncapped_counts: dict[Name, PositiveCount] = {}
     """The registered counts of those that are capped."""
-    noisy_counts: dict[Name, PositiveCount] = {}
-    """The subjects of a site with a privacy budget, whose `label_counts` are only weights."""
     noise_scope: NoiseScope = "all"
     allows_reduced_encoder_noise: bool = False
     weight_factor: NonNegative = 1.0
@@ -71,6 +69,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     quorums: Quorums
     task_weights: dict[Name, NonNegative]
     total_label_counts: dict[Name, Count]
+    noisy_counts: dict[Name, dict[Name, PositiveCount]] = {}
+    """By site and task, the subjects under a privacy budget, also a spent one. They only lower `coverage`."""
     event_counts: dict[Name, NonNegative] = {}
     """For each task that has labels: about its positives, if they are rare."""
     encoder_noise_variances: dict[Name, NonNegative] = {}

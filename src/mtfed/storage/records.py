@@ -170,6 +170,8 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Whether the site has sent no counts or update since a restore, which may have lost its spending."""
     withdrawal_times: dict[Name, float] = {}
     """The Unix time at which the site stopped registering each former task. The time is for display only."""
+    withdrawn_noisy_counts: dict[Name, PositiveCount] = {}
+    """The last `noisy_counts` of each former task."""
     loss_generations: dict[Name, Count] = {}
     """The `SettingsRecord.generation` in which the site stopped training each task. See `cluster.quorums`."""
     revoked_at: float | None = None
@@ -195,10 +197,27 @@ class SiteRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
             has_registered=True,
             masked_only_tasks=tuple(task for task in self.masked_only_tasks if task in label_counts),
             withdrawal_times={task: times[task] for task in times if task not in label_counts},
+            withdrawn_noisy_counts={
+                task: count
+                for task, count in (self.withdrawn_noisy_counts | self.noisy_counts).items()
+                if task not in label_counts
+            },
             loss_generations={
                 task: losses[task] for task in losses if self.has_departed or task not in label_counts
             },
         )
+
+    def select_noisy_counts(self) -> dict[str, int]:
+        """Return the noisy counts of the tasks that the site trains, or did until its budget was spent."""
+        return {
+            task: count
+            for task, count in (self.withdrawn_noisy_counts | self.noisy_counts).items()
+            if not self.has_departed
+            and (
+                task in self.label_counts
+                or self.excluded_tasks.get(task) is ExclusionReason.PRIVACY_BUDGET_SPENT
+            )
+        }
 
     def select_tasks(self, tasks: Container[str]) -> Self:
         """Return a copy whose registration has only `tasks`."""

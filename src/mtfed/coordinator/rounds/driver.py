@@ -178,7 +178,7 @@ class RoundDriver:
                     site.noise_scope,
                     site.masked_only_tasks,
                     site.allows_reduced_encoder_noise,
-                    site.noisy_counts,
+                    site.select_noisy_counts(),
                 )
                 for site_id, site in view.sites.items()
             },
