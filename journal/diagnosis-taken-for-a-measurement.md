@@ -15,3 +15,7 @@ Under another name, `4280` has [two readings](ambiguous-inputs.md), and a mappin
 
 **Test.** `test_a_derived_schema_has_an_imported_diagnosis_of_only_digits`, `test_a_diagnosis_of_only_digits_follows_spellings_and_the_mapping`,
 and for `DAYS_SINCE_DIAGNOSIS` and the like, `test_a_derived_schema_has_a_measurement_in_the_form_of_a_diagnosis`.
+
+**An independent check of the fix** found that a few codes without their leading zeros, such as the DRG 65, still gave a mean, under which the
+directory was refused. Once such a code has one result in the full form, none of its numbers enters a summary:
+`test_a_code_without_its_leading_zeros_is_no_measurement`.

@@ -25,3 +25,6 @@ label now gives a warning. A small site whose predictor separates its subjects b
 
 **Test.** `test_a_gestational_age_that_predicts_nearly_all_labels_is_a_feature`,
 `test_an_event_at_the_birth_is_static_unless_the_subject_is_an_infant`.
+
+**An independent check of the fix** found that 18% infants hid a discharge status that was dated at every birth: their events were left out, but their
+labels were not. All events count again. A code that only infants have at their birth gives a warning, and any other is refused.

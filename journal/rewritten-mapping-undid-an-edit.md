@@ -10,3 +10,6 @@ stored line differs or is gone, the stored one was edited, and the import refuse
 import by this release. The cost: that file has format 2, so release 0.4.0 appends only once it is deleted.
 
 **Test.** `test_a_rewritten_mapping_does_not_undo_an_edit`.
+
+**An independent check of the fix** found that the first import after the upgrade still undid an edit. Without a record, a differing line is now
+refused: `test_a_mapping_replaces_no_line_before_its_source_is_recorded`.

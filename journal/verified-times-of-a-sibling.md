@@ -9,3 +9,6 @@ stays, without a warning.
 the temporary file. And a line `X,X,times` no longer covers the codes that are mapped to `X`.
 
 **Test.** `test_verified_times_do_not_cover_another_local_code_of_the_feature`.
+
+**An independent check of the fix** found that a local code without any time was still static, because the inspection no longer saw the verified
+times. They count as evidence again: `test_verified_times_show_that_another_local_code_is_not_static`.

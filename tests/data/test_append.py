@@ -769,3 +769,23 @@ def test_an_invalid_edit_of_the_mapping_is_never_lost(append_rows, directory, tm
             append_rows("1,,K,4", mapping_path=path)
     assert stored_path.read_text() == edits[-1]
     assert sorted(other.read_text() for other in stored_path.parent.glob("*.csv")) == edits
+
+
+@pytest.mark.parametrize("hours", [8, -8])
+def test_a_label_that_an_earlier_release_stored_twice_is_corrected(append_rows, directory, hours):
+    append_rows("1,2024-01-05 09:00Z,HR,80\n")
+    (directory / "metadata/import.json").write_text(f'{{"utc_offset_seconds": {3600 * hours}}}')
+    times = [datetime(2024, 1, 6) - timedelta(hours=offset, microseconds=1) for offset in (0, hours)]
+    columns = {"subject_id": [1, 1], "prediction_time": times, "boolean_value": [False, False]}
+    write_stored_table(directory / "labels/death/0.parquet", pa.timestamp("us"), **columns)
+    append_rows("", "1,2024-01-05,1", prediction_date="end")
+    assert read_labels(directory) == [(1, 1)]
+
+
+def test_a_mapping_replaces_no_line_before_its_source_is_recorded(append_rows, directory, tmp_path):
+    append_rows("1,,K,4")
+    (stored_path := directory / "metadata/code_mapping.csv").write_text(edited := "local_code,code\nK,\n")
+    (path := tmp_path / "mapping.csv").write_text("local_code,code\nK,POTASSIUM\n")
+    with contextlib.suppress(DataError):
+        append_rows("2,,K,4", mapping_path=path)
+    assert stored_path.read_text() == edited

@@ -111,3 +111,15 @@ def test_a_dated_correction_replaces_a_summer_midnight_in_utc(tmp_path):
     (directory / "metadata/import.json").write_text('{"utc_offset_seconds": -18000}')
     import_rows(tmp_path, ["1,2024-06-01,K,5,"])
     assert MedsReader(directory).read_events()["numeric_value"].to_list() == [5]
+
+
+@mark_known_issue("a subject's only label at 00:00 UTC equals a date from before the offset was stated")
+def test_a_label_at_a_real_midnight_in_utc_lacks_the_dates_of_its_local_day(tmp_path):
+    events = [
+        (1, datetime(2024, 1, 5, 23, 59, 59, 999_999), "X", None),
+        (1, datetime(2024, 1, 4, 9), "Y", None),
+    ]
+    write_meds(tmp_path, events, {"death": create_labels([(1, datetime(2024, 1, 6), True)])})
+    (tmp_path / "metadata").mkdir()
+    (tmp_path / "metadata/import.json").write_text('{"utc_offset_seconds": -28800}')
+    assert not load_features(tmp_path, FEATURES)[0, 0].any()

@@ -623,3 +623,26 @@ def test_verified_times_do_not_cover_another_local_code_of_the_feature(tmp_path,
     write_mapping(tmp_path, "LOCAL,X,no\nBASELINE,X,times")
     with warnings.catch_warnings(action="ignore"):
         assert list_known_subjects(tmp_path, events) == [0]
+
+
+def test_verified_times_show_that_another_local_code_is_not_static(tmp_path):
+    events = [(1, None, "BEDSIDE", None), *((s, subtract_hours(-5), "LOCAL", None) for s in SUBJECTS)]
+    write_mapping(tmp_path, "LOCAL,X,times\nBEDSIDE,X,no")
+    with warnings.catch_warnings(action="ignore"):
+        assert list_known_subjects(tmp_path, events) == []
+
+
+def test_a_dated_label_keeps_the_previous_day_after_the_offset_is_stated(tmp_path):
+    events = [
+        "subject_id,time,code",
+        "1,2024-01-04 08:10Z,Y",
+        "1,2024-01-05,X",
+        "2,2024-01-04 08:10Z,Y",
+        "2,2024-01-05,X",
+    ]
+    import_texts(
+        tmp_path, events, ["subject_id,prediction_time,label", "1,2024-01-06,1", "2,2024-01-06 01:00Z,0"]
+    )
+    (tmp_path / "meds/metadata/import.json").write_text('{"utc_offset_seconds": -28800}')
+    features = load_features(tmp_path / "meds", [FeatureSpec(code="X"), FeatureSpec(code="Y")])
+    assert features[:, 0].any(axis=1).tolist() == [True, False]

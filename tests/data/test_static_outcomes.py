@@ -6,7 +6,7 @@ import pytest
 from mtfed.data.dataset import load_site_dataset
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataMismatchError
+from mtfed.protocol.errors import DataMismatchError, DataWarning
 from tests.data.samples import NOW, TASKS, create_labels, load_features, subtract_hours, write_meds
 
 SUBJECTS = range(200)
@@ -77,15 +77,16 @@ def test_a_gestational_age_that_predicts_nearly_all_labels_is_a_feature(tmp_path
     assert site.training.features[:].any(axis=2).all() and "predicts the labels" in site.warnings[0]
 
 
-@pytest.mark.parametrize("age_hours", [5, 500_005])
-def test_an_event_at_the_birth_is_static_unless_the_subject_is_an_infant(tmp_path, age_hours):
-    birth_time = subtract_hours(age_hours)
-    events = [(s, birth_time, "MEDS_BIRTH", None) for s in SUBJECTS]
-    events += [(s, birth_time, "PRETERM", None) for s in SUBJECTS if IS_POSITIVE[s]]
+@pytest.mark.parametrize("infant_count", [0, 40, len(SUBJECTS)])
+def test_an_event_at_the_birth_is_static_unless_the_subject_is_an_infant(tmp_path, infant_count):
+    birth_times = [subtract_hours(5 if subject < infant_count else 500_005) for subject in SUBJECTS]
+    events = [(s, birth_times[s], "MEDS_BIRTH", None) for s in SUBJECTS]
+    events += [(s, birth_times[s], "X", None) for s in SUBJECTS if IS_POSITIVE[s]]
     write_meds(tmp_path, events, DEATH)
-    features = [FeatureSpec(code="PRETERM"), FeatureSpec(code="MEDS_BIRTH")]
-    try:
-        is_used = (load_features(tmp_path, features)[:, 0].any(axis=1) == IS_POSITIVE).all()
-    except DataMismatchError:
-        is_used = False
-    assert is_used == (age_hours == 5)
+    features = [FeatureSpec(code="X"), FeatureSpec(code="MEDS_BIRTH")]
+    if infant_count < len(SUBJECTS):
+        with pytest.raises(DataMismatchError, match="gives the labels"):
+            load_features(tmp_path, features)
+    else:
+        with pytest.warns(DataWarning, match="predicts the labels"):
+            assert (load_features(tmp_path, features)[:, 0].any(axis=1) == IS_POSITIVE).all()

@@ -409,3 +409,15 @@ def test_a_flag_keeps_its_numbers_after_the_correction_of_its_only_quantity(tmp_
     expected = load_features(directory, features)[[0, 1, 1]]
     append_rows(tmp_path, ["2,2024-06-01 06:00,X,no,"])
     assert (load_features(directory, features) == expected).all()
+
+
+def test_a_code_without_its_leading_zeros_is_no_measurement(tmp_path):
+    directory = import_results(tmp_path, ["65", "871", "291", "8.45"] * 12, "X,DRG")
+    features = derive_features(directory)
+    assert [spec.mean for spec in features] == [None] * 5
+    assert load_features(directory, features).any(axis=2).sum(axis=1).tolist() == [2] * 48
+
+
+def test_a_count_of_diagnoses_is_a_measurement(tmp_path):
+    features = derive_features(import_results(tmp_path, ["3", "11"] * 12, "X,DIAGNOSES"))
+    assert [(spec.code, spec.mean) for spec in features] == [("DIAGNOSES", 7)]

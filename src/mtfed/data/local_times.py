@@ -63,12 +63,28 @@ def is_utc_day_end(time: pl.Expr) -> pl.Expr:
     return is_midnight(time - END_OF_DAY)
 
 
-def localize_day_ends(events: pl.DataFrame, utc_offset: timedelta) -> pl.DataFrame:
+def find_utc_date_subjects(rows: pl.DataFrame, utc_offset: timedelta) -> pl.Series | None:
+    """Find the subjects whose `rows` all have only a date, and one that starts in UTC.
+
+    West of Greenwich, such a row would precede the local end of the previous day, and lose its results.
+    """
+    if utc_offset >= timedelta():
+        return None
+    time = pl.col("prediction_time")
+    has_dates = is_midnight(time).any() & (is_midnight(time) | is_midnight(time + utc_offset)).all()
+    return rows.group_by("subject_id").agg(has_dates=has_dates).filter("has_dates")["subject_id"]
+
+
+def localize_day_ends(
+    events: pl.DataFrame, utc_offset: timedelta, exempt_subject_ids: pl.Series | None = None
+) -> pl.DataFrame:
     """Let a date that ends in UTC end at `utc_offset` instead. `events` have `time` and `local_time`."""
     if not utc_offset:
         return events
     time = pl.col("time")
     is_moved = is_utc_day_end(time) & (OFFSET_COLUMN not in events or pl.col(OFFSET_COLUMN).is_null())
+    if exempt_subject_ids is not None:
+        is_moved &= ~pl.col("subject_id").is_in(exempt_subject_ids.implode())
     return events.with_columns(
         time=pl.when(is_moved).then(time - utc_offset).otherwise(time),
         local_time=pl.when(is_moved).then(time).otherwise("local_time"),

@@ -27,6 +27,7 @@ from mtfed.data.import_records import has_own_origin, read_word_codes
 from mtfed.data.label_codes import count_label_repeats, list_label_candidates
 from mtfed.data.local_times import (
     OFFSET_COLUMN,
+    find_utc_date_subjects,
     is_utc_day_end,
     localize_day_ends,
     localize_times,
@@ -54,7 +55,12 @@ from mtfed.data.result_words import (
 )
 from mtfed.data.spark_appends import has_naive_appends, list_clock_warnings
 from mtfed.data.stray_dates import SERIES_KEY, StrayDateSurvey
-from mtfed.data.text_results import derive_text_events, remove_terminology_numbers, separate_bounds
+from mtfed.data.text_results import (
+    derive_text_events,
+    list_coded_fields,
+    list_terminology_fields,
+    separate_bounds,
+)
 from mtfed.protocol.errors import DataError
 
 TIME_TYPE = pl.Datetime("us")
@@ -116,10 +122,13 @@ class MedsReader:
     def count_events(self) -> int:
         return sum(ParquetReader(path).row_count for path in layout.list_event_files(self.directory))
 
-    def iterate_events(self, matcher: CodeMatcher | None = None) -> Iterator[pl.DataFrame]:
+    def iterate_events(
+        self, matcher: CodeMatcher | None = None, rows: pl.DataFrame | None = None
+    ) -> Iterator[pl.DataFrame]:
         """Yield the events that may be features in batches of `EVENT_SCHEMA`, after the code mapping.
 
         `matcher` has the schema, if there is one already. The batches then also have `has_verified_time`.
+        `rows` has `ROW_KEY` of the rows that will use the events.
         """
         mapping, code = read_directory_mapping(self.directory), pl.col("code")
         time = pl.col("time")
@@ -147,7 +156,13 @@ class MedsReader:
         word_record = read_word_codes(self.directory)
         # Another tool's 0 beside "negative" is that tool's statement.
         word_codes = self._survey.codes if has_own_origin(self.directory) else word_record.codes
-        for events in self._iterate_stored_events(has_values=True):
+        # A stored schema may have a code such as DIAGNOSIS as a measurement.
+        fields = [] if matcher else list_terminology_fields(self._survey.codes, mapping)
+        coded_fields = list_coded_fields(self._iterate_stored_events(has_values=True), fields)
+        utc_subject_ids = (
+            None if rows is None else find_utc_date_subjects(rows, read_utc_offset(self.directory))
+        )
+        for events in self._iterate_stored_events(has_values=True, utc_subject_ids=utc_subject_ids):
             events = events.remove(code.is_in(label_codes))
             events = events.with_columns(has_verified_time=has_verified_time(events, mapping))
             events = events.with_columns(pl.when("has_verified_time").then("time").otherwise(time))
@@ -158,8 +173,8 @@ class MedsReader:
                     events = restore_flag_numbers(
                         events, word_record.mixed_codes, mapping, matcher, lambda: self._words
                     )
-                else:  # A stored schema may have such a code as a measurement.
-                    events = remove_terminology_numbers(events, mapping)
+            if coded_fields:
+                events = events.with_columns(pl.when(~code.is_in(coded_fields)).then("numeric_value"))
             if matcher and word_codes and self.policy.isolates_subjects:
                 events = remove_none_numbers(events, word_codes, mapping, matcher)
             if matcher and events["text_value"].count():
@@ -264,7 +279,13 @@ class MedsReader:
         if may_be_utc_in_winter(utc_offset):
             return rows
         time = pl.col("prediction_time")
-        return rows.with_columns(pl.when(is_utc_day_end(time)).then(time - utc_offset).otherwise(time))
+        moved, others = rows.filter(is_utc_day_end(time)), rows.remove(is_utc_day_end(time))
+        # Release 0.4.0 stored such a label again, or its correction, once the offset was stated.
+        return (
+            pl.concat([others, moved.with_columns(time - utc_offset).join(others, ROW_KEY, "anti")])
+            if moved.height
+            else rows
+        )
 
     def infer_task_type(self, task: str) -> str | None:
         """Return the type that the values of `task` suggest, or None if none is Boolean or numeric."""
@@ -414,7 +435,9 @@ class MedsReader:
             codes += set(standard_codes).difference(list_fixed_offset_codes(batches))
         return codes
 
-    def _iterate_stored_events(self, *, has_values: bool) -> Iterator[pl.DataFrame]:
+    def _iterate_stored_events(
+        self, *, has_values: bool, utc_subject_ids: pl.Series | None = None
+    ) -> Iterator[pl.DataFrame]:
         """Yield the columns of `EVENT_SCHEMA`, with the local codes, and `text_value`.
 
         `local_time` is the time as its source wrote it. Where that is UTC, `site_time` is the hospital's.
@@ -442,7 +465,7 @@ class MedsReader:
                     if batch["time"].dtype == pl.Date:
                         events = events.with_columns(select_event_date_time())
                     events = events.with_columns(local_time=select_local_time(events, zone, utc_offset))
-                    events = localize_day_ends(events, utc_offset)
+                    events = localize_day_ends(events, utc_offset, utc_subject_ids)
                     zone_time = pl.lit(localize_times(events["time"], zone, utc_offset))
                     site_time = pl.coalesce(
                         *(pl.when(other != time).then(other) for other in (pl.col("local_time"), zone_time)),

@@ -156,7 +156,7 @@ class EventProfiler:
             )
         )
         self._matched_value_count += matched["valid_value"].count()
-        self._times.add_events(matched.remove(_HAS_VERIFIED_TIME))
+        self._times.add_events(matched)
         limited = matched.join(self._hash_limits, on=_SAMPLE_KEY, how="left", nulls_equal=True)
         self._series.append(_summarize_series(limited.remove(pl.col("hash_limit") < _SUBJECT_HASH)))
         matched = matched.filter(is_placeholder=False)

@@ -31,15 +31,19 @@ class _Counts(NamedTuple):
     positive_count: int
 
 
-def remove_infant_events(events: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
-    """Tools date static facts at the birth, but that time is real for a subject with `rows` as an infant."""
+def list_infant_indexes(events: pl.DataFrame, rows: pl.DataFrame) -> list[int]:
+    """List each `code_index` that only infants have, at their birth. That time may be the real one."""
     first_rows = rows.group_by("subject_id").agg(pl.min("prediction_time"))
-    age = pl.col("prediction_time") - pl.col("time")
-    return events.join(first_rows, "subject_id").remove(age < _INFANT_AGE_LIMIT).select(events.columns)
+    is_infant = (pl.col("prediction_time") - pl.col("time") < _INFANT_AGE_LIMIT).fill_null(False)
+    codes = events.join(first_rows, "subject_id").group_by("code_index").agg(is_infant=is_infant.all())
+    return codes.filter("is_infant")["code_index"].to_list()
 
 
 def inspect_static_events(
-    events: pl.DataFrame, labels: Mapping[str, pl.DataFrame], features: Sequence[FeatureSpec]
+    events: pl.DataFrame,
+    labels: Mapping[str, pl.DataFrame],
+    features: Sequence[FeatureSpec],
+    infant_indexes: Sequence[int],
 ) -> Iterator[Finding]:
     """`events` has `code_index`, `subject_id` and `numeric_value`. `labels` has one row per subject."""
     has_mean = pl.col("code_index").is_in(
@@ -59,13 +63,13 @@ def inspect_static_events(
             if index in indexes or not (_has_threshold(table) if is_binary else _is_proportional(table)):
                 continue
             (gradual_indexes if is_binary and not _has_step(table) else indexes).add(index)
-        for index in sorted(gradual_indexes):
+        for index in sorted(gradual_indexes | indexes.intersection(infant_indexes)):
             yield Finding(
-                f"code {features[index].code!r} has no time, and predicts the labels of task {task} for "
+                f"code {features[index].code!r} is static, and predicts the labels of task {task} for "
                 "nearly all subjects; unless it is known at every prediction time, add its times, or discard "
                 "it in the mapping"
             )
-        for index in sorted(indexes):
+        for index in sorted(indexes.difference(infant_indexes)):
             yield Finding(
                 f"code {features[index].code!r} has no time, and gives the labels of task {task} for nearly "
                 "all subjects, so an outcome would count as known at every prediction time; add its times, "

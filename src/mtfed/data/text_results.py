@@ -21,6 +21,8 @@ _TERMINOLOGY_CODE = r"^(?:[[:alnum:]]{4,7}|[[:alpha:]]\d[[:alnum:]]\.[[:alnum:]]
 """A whole text that is a code of ICD, CPT or LOINC, such as I5023, H40.1131 or 2160-0."""
 NUMERIC_CODE_PATTERN = r"^(?:\d{3,5}|\d{2,3}\.\d{1,2})$"
 """A code of ICD-9 or CPT, which the import also reads as a number."""
+UNPADDED_CODE_PATTERN = r"^\d{1,5}(?:\.\d{1,2})?$"
+"""Such a code, which may have lost its leading zeros."""
 _TERMINOLOGY_WORD = (
     r"diagnos[ie]s|diag|dx|icd|cpt|hcpcs|drg|proc(?:edure)?[\W_]?code|诊断|(?:手术|疾病)[编代]码"
 )
@@ -47,12 +49,11 @@ def _get_mapped_code(code: str, mapping: CodeMapping) -> str:
     return mapping.renamed_codes.get(mapping.get_key(code), code) or ""
 
 
-def remove_terminology_numbers(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
-    """Remove the number of a result such as a `DIAGNOSIS` of 428.0, which then gives its own code."""
+def list_coded_fields(batches: Iterable[pl.DataFrame], fields: list[str]) -> list[str]:
+    """List the terminology `fields` with a result such as 428.0. One without may be a flag or a count."""
     is_numeric_code = pl.col("text_value").str.contains(NUMERIC_CODE_PATTERN) & pl.col("unit").is_null()
-    codes = list_terminology_fields(events.filter(is_numeric_code)["code"].unique(), mapping)
-    is_category = is_numeric_code & pl.col("code").is_in(codes)
-    return events.with_columns(numeric_value=pl.when(is_category).then(None).otherwise("numeric_value"))
+    tables = (events.filter(pl.col("code").is_in(fields), is_numeric_code) for events in batches)
+    return sorted({code for table in tables for code in table["code"].unique()}) if fields else []
 
 
 def derive_text_events(
@@ -77,7 +78,7 @@ def derive_text_events(
     categorical_codes = list_terminology_fields(local_codes, mapping) + [
         code for code in local_codes if normalize_spelling(_get_mapped_code(code, mapping)) in spellings
     ]
-    is_numeric_code = pl.col("code").is_in(categorical_codes) & text.str.contains(NUMERIC_CODE_PATTERN)
+    is_numeric_code = pl.col("code").is_in(categorical_codes) & text.str.contains(UNPADDED_CODE_PATTERN)
     is_category = (~has_number | is_result_word(text) | is_numeric_code) & (category != "")
     derived = (
         events.drop_nulls("text_value")

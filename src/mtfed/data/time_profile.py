@@ -30,7 +30,11 @@ class TimeProfiler:
         self._old_times: list[pl.DataFrame] = []
 
     def add_events(self, events: pl.DataFrame) -> None:
-        """`events` have `code_index`, `is_placeholder`, `is_at_birth`, `valid_time` and `valid_value`."""
+        """`events` have `code_index`, `is_placeholder`, `is_at_birth`, `valid_time` and `valid_value`.
+
+        An event with `has_verified_time` is no defect, but its time still shows that its code is not static.
+        """
+        events = events.remove(pl.col("has_verified_time"), pl.col("time").is_null())
         time, key = pl.col("valid_time"), ("code_index", "subject_id")
         series = events.group_by(key).agg(
             is_untimed=pl.col("time").has_nulls(),
@@ -54,11 +58,11 @@ class TimeProfiler:
             untimed.group_by(key).agg(low=pl.min("valid_value"), high=pl.max("valid_value"))
         )
         timed = events.filter(time.is_not_null(), ~pl.col("is_at_birth")).select(
-            *key, time, year=time.dt.year()
+            *key, time, "has_verified_time", year=time.dt.year()
         )
         self._year_counts.append(timed.group_by("code_index", "year").len("event_count"))
         self._old_times.append(
-            timed.filter(time < self._old_time_limit)
+            timed.filter(time < self._old_time_limit, has_verified_time=False)
             .group_by("code_index", "year", time)
             .agg(event_count=pl.len(), outlier=pl.n_unique("subject_id"))
             .sort("event_count", time)

@@ -7,13 +7,13 @@ import polars as pl
 from mtfed.data.dates import is_date, is_midnight, survey_times
 from mtfed.data.mapping import CodeMapping, MappingRule
 from mtfed.data.placeholders import SubjectSpans, is_short_offset
-from mtfed.data.text_results import NUMERIC_CODE_PATTERN
+from mtfed.data.text_results import UNPADDED_CODE_PATTERN
 from mtfed.data.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.errors import DataError
 
 _TEXT, _NUMBER = pl.col("text_value"), pl.col("numeric_value").cast(pl.String)
-_IS_NEW_TEXT = _TEXT.str.contains(f"(?i)^none$|{NUMERIC_CODE_PATTERN}")
+_IS_NEW_TEXT = _TEXT.str.contains(f"(?i)^none$|{UNPADDED_CODE_PATTERN}")
 """Releases up to 0.4.0 may have stored only the number of such a text."""
 _RESULT = pl.coalesce(pl.when(_IS_NEW_TEXT).then(_NUMBER), _TEXT, _NUMBER)
 RESULT_KEY = [*map(pl.col, ("subject_id", "time", "code", "unit")), _RESULT]

@@ -29,7 +29,7 @@ from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import TIME_TYPE
 from mtfed.data.placeholders import SubjectSpans, is_placeholder_birth
 from mtfed.data.result_words import ResultWords, select_word_number
-from mtfed.data.text_results import NUMERIC_CODE_PATTERN, list_terminology_fields
+from mtfed.data.text_results import NUMERIC_CODE_PATTERN, UNPADDED_CODE_PATTERN, list_terminology_fields
 from mtfed.data.unit_names import is_volume_unit
 from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.errors import DataError
@@ -204,7 +204,6 @@ class EventImporter:
         """Rewrite each batch with its final values, sorted by shard so that a shard reads few row groups."""
         is_text = pl.col("numeric_value").is_null() & ~is_missing("value")
         is_terminology_field = pl.col("name").is_in(list_terminology_fields(self.codes, mapping))
-        may_be_code = (pl.col("value_column") == "text_value") | is_terminology_field
         code_text = pl.col("value").str.normalize("NFKC").str.replace(",", ".", literal=True)
         # The text is kept unless the number says all of it.
         has_text = pl.any_horizontal(
@@ -213,7 +212,8 @@ class EventImporter:
             pl.col("value_unit").is_not_null(),
             pl.col("value").str.contains("/"),
             pl.coalesce("number_0", "number_1").is_null(),
-            may_be_code & pl.col("value").str.contains(NUMERIC_CODE_PATTERN),
+            is_terminology_field & pl.col("value").str.contains(UNPADDED_CODE_PATTERN),
+            (pl.col("value_column") == "text_value") & pl.col("value").str.contains(NUMERIC_CODE_PATTERN),
             is_text,
         ) & ~is_missing("value")
         numbers = self._words.list_numbers()
@@ -230,7 +230,7 @@ class EventImporter:
             batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=number)
             self.word_codes.update(batch.filter(boolean.is_not_null())["name"].unique())
             if batch.select(is_terminology_field.any()).item():  # A spreadsheet may write 428.0 as 428,0.
-                is_code = is_terminology_field & code_text.str.contains(NUMERIC_CODE_PATTERN)
+                is_code = is_terminology_field & code_text.str.contains(UNPADDED_CODE_PATTERN)
                 batch = batch.with_columns(value=pl.when(is_code).then(code_text).otherwise("value"))
             is_in_liters = _MAY_BE_LITERS & pl.col("name").is_in(self._liter_codes)
             batch = batch.with_columns(unit=pl.when(is_in_liters).then(pl.lit("L")).otherwise("unit"))

@@ -72,6 +72,10 @@ class ExportHistory:
     def add_mapping_lines(self, lines: Iterable[MappingLine]) -> None:
         self._record.mapping_lines.update(map(_encode_line, lines))
 
+    @property
+    def has_mapping_lines(self) -> bool:
+        return bool(self._stored.mapping_lines)
+
     def is_repeated_line(self, line: MappingLine) -> bool:
         """Decide whether the last `--mapping` with the local code and unit of `line` had the same rule."""
         return _encode_line(line) in self._stored.mapping_lines.items()

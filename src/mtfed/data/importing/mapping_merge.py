@@ -64,6 +64,11 @@ def stage_mapping(
                 f"{line.location} maps {line.local_code!r} differently than {stored_path}, which was "
                 "changed later. Make that line equal in both files, or omit --mapping"
             )
+        if replaced[line.number] and not history.has_mapping_lines:
+            raise DataError(
+                f"{line.location} maps {line.local_code!r} differently than {stored_path}, and no earlier "
+                "import has recorded which is newer. Make that line equal in both files, or omit --mapping"
+            )
     history.add_mapping_lines(lines)
     replaced_numbers = {old.number for old_lines in replaced.values() for old in old_lines}
     kept_lines = [line for line in stored_lines if line.number not in replaced_numbers]
