@@ -6,8 +6,7 @@ unit with a precision and recall above 90%, so the site was refused. Giving it t
 **Cause.** The check assumed that no fact from before a stay predicts that well, and that every event at a birth is a static one.
 
 **Fix.** A predictor has its errors next to the threshold, whereas a label that was computed from the value has a step there. A value is
-refused only if 90% of the nearest subjects agree too, and otherwise gives a warning. An event at the birth has a real time if the subject
-has a row within a year of it.
+refused only if 90% of the nearest subjects agree too, and otherwise gives a warning.
 
 | Refused, of 40 generated sites with 60, 200, 1,000 and 10,000 subjects | Before | After |
 |---|---|---|
@@ -23,8 +22,8 @@ PhysioNet 2012's own `Length_of_stay` and `In-hospital_death` are still refused.
 label now gives a warning. A small site whose predictor separates its subjects by chance, or a label that a protocol derives from it, has the
 [same table](ambiguous-inputs.md) as an outcome, and is still refused until the code is verified.
 
-**Test.** `test_a_gestational_age_that_predicts_nearly_all_labels_is_a_feature`,
-`test_an_event_at_the_birth_is_static_unless_the_subject_is_an_infant`.
+**Test.** `test_a_gestational_age_that_predicts_nearly_all_labels_is_a_feature`.
 
-**An independent check of the fix** found that 18% infants hid a discharge status that was dated at every birth: their events were left out, but their
-labels were not. All events count again. A code that only infants have at their birth gives a warning, and any other is refused.
+**Failed attempt.** An event at an infant's birth counted as timed. An independent check showed that a discharge status that was dated at every birth then
+leaked, from 18% infants on, with an AUROC of .995. That is worse than a refusal, so it was undone. Tests:
+`test_an_outcome_that_is_dated_at_the_birth_is_refused_also_for_infants`, and the expected failure `test_a_preterm_birth_that_selects_the_positives_is_a_feature`.

@@ -123,3 +123,9 @@ def test_a_label_at_a_real_midnight_in_utc_lacks_the_dates_of_its_local_day(tmp_
     (tmp_path / "metadata").mkdir()
     (tmp_path / "metadata/import.json").write_text('{"utc_offset_seconds": -28800}')
     assert not load_features(tmp_path, FEATURES)[0, 0].any()
+
+
+@mark_known_issue("a fact from the birth that selects the positives equals an outcome without a time")
+def test_a_preterm_birth_that_selects_the_positives_is_a_feature(tmp_path):
+    events = [(s, None, "X", None) for s in SUBJECTS[1::2]] + [(s, NOW, "Y", None) for s in SUBJECTS]
+    assert load_first_code(tmp_path, events).any()

@@ -646,3 +646,9 @@ def test_a_dated_label_keeps_the_previous_day_after_the_offset_is_stated(tmp_pat
     (tmp_path / "meds/metadata/import.json").write_text('{"utc_offset_seconds": -28800}')
     features = load_features(tmp_path / "meds", [FeatureSpec(code="X"), FeatureSpec(code="Y")])
     assert features[:, 0].any(axis=1).tolist() == [True, False]
+
+
+def test_a_whole_day_beside_fractions_of_days_is_unknown_until_it_ends(tmp_path):
+    rows = [f"{s},{days},{code}" for s in range(9) for days, code in ((0.31, "Y"), (1.62, "Y"), (1, "X"))]
+    import_texts(tmp_path, ["subject_id,time,code", *rows], time_unit="days")
+    assert set(MedsReader(tmp_path / "meds").read_events().filter(code="X")["time"].dt.hour()) == {23}

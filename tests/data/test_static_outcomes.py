@@ -6,7 +6,7 @@ import pytest
 from mtfed.data.dataset import load_site_dataset
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.protocol.definition import FeatureSpec
-from mtfed.protocol.errors import DataMismatchError, DataWarning
+from mtfed.protocol.errors import DataMismatchError
 from tests.data.samples import NOW, TASKS, create_labels, load_features, subtract_hours, write_meds
 
 SUBJECTS = range(200)
@@ -78,15 +78,11 @@ def test_a_gestational_age_that_predicts_nearly_all_labels_is_a_feature(tmp_path
 
 
 @pytest.mark.parametrize("infant_count", [0, 40, len(SUBJECTS)])
-def test_an_event_at_the_birth_is_static_unless_the_subject_is_an_infant(tmp_path, infant_count):
+def test_an_outcome_that_is_dated_at_the_birth_is_refused_also_for_infants(tmp_path, infant_count):
     birth_times = [subtract_hours(5 if subject < infant_count else 500_005) for subject in SUBJECTS]
     events = [(s, birth_times[s], "MEDS_BIRTH", None) for s in SUBJECTS]
     events += [(s, birth_times[s], "X", None) for s in SUBJECTS if IS_POSITIVE[s]]
     write_meds(tmp_path, events, DEATH)
     features = [FeatureSpec(code="X"), FeatureSpec(code="MEDS_BIRTH")]
-    if infant_count < len(SUBJECTS):
-        with pytest.raises(DataMismatchError, match="gives the labels"):
-            load_features(tmp_path, features)
-    else:
-        with pytest.warns(DataWarning, match="predicts the labels"):
-            assert (load_features(tmp_path, features)[:, 0].any(axis=1) == IS_POSITIVE).all()
+    with pytest.raises(DataMismatchError, match="gives the labels"):
+        load_features(tmp_path, features)

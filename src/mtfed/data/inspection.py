@@ -12,7 +12,7 @@ from mtfed.data.findings import MINIMUM_DEFECT_COUNT, Finding
 from mtfed.data.parquet import BATCH_ROW_COUNT
 from mtfed.data.profiling import DEFECT_FRACTION_LIMIT, Profile
 from mtfed.data.read_policy import ReadPolicy
-from mtfed.data.static_outcomes import inspect_static_events, list_infant_indexes
+from mtfed.data.static_outcomes import inspect_static_events
 from mtfed.data.value_inspection import inspect_values
 from mtfed.protocol.errors import DataMismatchError
 
@@ -36,8 +36,7 @@ def inspect_profile(
     if not profile.rows.height:
         return ()
     static_events = profile.static_events.remove(profile.select_ignored_events())
-    infant_indexes = list_infant_indexes(static_events, profile.rows)
-    outcomes = inspect_static_events(static_events, labels, profile.features, infant_indexes)
+    outcomes = inspect_static_events(static_events, labels, profile.features)
     findings = [
         *_inspect_subjects(profile),
         *inspect_codes(profile),

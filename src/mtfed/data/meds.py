@@ -146,7 +146,7 @@ class MedsReader:
             has_only_date &= is_midnight(pl.col(column))
             if self.policy.isolates_subjects:
                 has_only_date &= ~is_origin(pl.col(column)) & ~is_offset & ~is_birth("code")
-            elif self._has_relative_times:
+            elif self._has_relative_times and not read_zone_record(self.directory).has_day_offsets:
                 has_only_date &= ~is_short_offset(pl.col("time"))
             time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
         label_codes = [*self.label_codes, *self._list_untested_label_codes(mapping, matcher)]

@@ -6,7 +6,6 @@ predict an outcome as well, but its risk rises gradually with its value.
 
 import math
 from collections.abc import Iterator, Mapping, Sequence
-from datetime import timedelta
 from typing import NamedTuple
 
 import numpy as np
@@ -23,7 +22,6 @@ _EVIDENCE_LIMIT = 18.0
 _NEIGHBOR_FRACTION = 0.1
 _MINIMUM_NEIGHBOR_COUNT = 5
 """The subjects on each side of a threshold that show a step: that fraction of the smaller class, or this."""
-_INFANT_AGE_LIMIT = timedelta(days=365)
 
 
 class _Counts(NamedTuple):
@@ -31,19 +29,8 @@ class _Counts(NamedTuple):
     positive_count: int
 
 
-def list_infant_indexes(events: pl.DataFrame, rows: pl.DataFrame) -> list[int]:
-    """List each `code_index` that only infants have, at their birth. That time may be the real one."""
-    first_rows = rows.group_by("subject_id").agg(pl.min("prediction_time"))
-    is_infant = (pl.col("prediction_time") - pl.col("time") < _INFANT_AGE_LIMIT).fill_null(False)
-    codes = events.join(first_rows, "subject_id").group_by("code_index").agg(is_infant=is_infant.all())
-    return codes.filter("is_infant")["code_index"].to_list()
-
-
 def inspect_static_events(
-    events: pl.DataFrame,
-    labels: Mapping[str, pl.DataFrame],
-    features: Sequence[FeatureSpec],
-    infant_indexes: Sequence[int],
+    events: pl.DataFrame, labels: Mapping[str, pl.DataFrame], features: Sequence[FeatureSpec]
 ) -> Iterator[Finding]:
     """`events` has `code_index`, `subject_id` and `numeric_value`. `labels` has one row per subject."""
     has_mean = pl.col("code_index").is_in(
@@ -63,13 +50,13 @@ def inspect_static_events(
             if index in indexes or not (_has_threshold(table) if is_binary else _is_proportional(table)):
                 continue
             (gradual_indexes if is_binary and not _has_step(table) else indexes).add(index)
-        for index in sorted(gradual_indexes | indexes.intersection(infant_indexes)):
+        for index in sorted(gradual_indexes):
             yield Finding(
                 f"code {features[index].code!r} is static, and predicts the labels of task {task} for "
                 "nearly all subjects; unless it is known at every prediction time, add its times, or discard "
                 "it in the mapping"
             )
-        for index in sorted(indexes.difference(infant_indexes)):
+        for index in sorted(indexes):
             yield Finding(
                 f"code {features[index].code!r} has no time, and gives the labels of task {task} for nearly "
                 "all subjects, so an outcome would count as known at every prediction time; add its times, "

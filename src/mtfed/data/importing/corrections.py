@@ -6,7 +6,6 @@ import polars as pl
 
 from mtfed.data.dates import is_date, is_midnight, survey_times
 from mtfed.data.mapping import CodeMapping, MappingRule
-from mtfed.data.placeholders import SubjectSpans, is_short_offset
 from mtfed.data.text_results import UNPADDED_CODE_PATTERN
 from mtfed.data.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_spelling
@@ -21,16 +20,10 @@ RESULT_KEY = [*map(pl.col, ("subject_id", "time", "code", "unit")), _RESULT]
 
 
 def create_event_key(
-    stored: pl.DataFrame,
-    rows: pl.DataFrame,
-    mapping: CodeMapping,
-    dated_results: str | None,
-    *,
-    has_relative_times: bool,
+    stored: pl.DataFrame, rows: pl.DataFrame, mapping: CodeMapping, dated_results: str | None
 ) -> list[pl.Expr]:
-    """Return the key by which `rows` replace `stored` events.
+    """Return the key by which `rows` replace `stored` events. Both have `local_time` and `is_birth`.
 
-    Both have `local_time`, `is_birth` and `has_verified_time`.
     A time identifies a result, but one date can have several. Raise `DataError` if a result may correct a
     stored one of its date or add to it, and `dated_results` does not say which.
     """
@@ -43,12 +36,8 @@ def create_event_key(
     kinds = events.group_by("code").agg(
         is_dated=is_date(time).all() | (is_date(time) & ~is_midnight(time)).any()
     )
-    survey, spans = survey_times([events]), SubjectSpans(has_relative_times=has_relative_times)
-    spans.observe_events(events.rename({"local_time": "time"}))
-    is_literal = pl.col("has_verified_time") | (survey.has_only_whole_days and spans.has_common_offsets())
-    is_literal |= is_short_offset(time) & has_relative_times
-    is_dated = is_date(time) & code.is_in([*kinds.filter("is_dated")["code"], *survey.date_codes])
-    is_dated &= ~(is_midnight(time) & is_literal)
+    date_codes = [*kinds.filter("is_dated")["code"], *survey_times([events]).date_codes]
+    is_dated = is_date(time) & code.is_in(date_codes)
     common_code = code.replace(_select_common_spellings(stored, rows, mapping))
     has_time_key = ~pl.col("is_birth") | _RESULT.is_not_null()  # A subject has one birth.
     key = [

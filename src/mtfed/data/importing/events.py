@@ -7,7 +7,6 @@ from pathlib import Path
 
 import polars as pl
 
-from mtfed.data.codes import has_verified_time
 from mtfed.data.dates import is_birth
 from mtfed.data.importing.corrections import RESULT_KEY, create_event_key
 from mtfed.data.importing.exports import ExportHistory
@@ -134,16 +133,8 @@ class EventImporter:
         rows = self._skip_epoch_births(self._correct_births(rows, comparable), comparable)
         rows = _complete_units(rows, comparable)
         rows = rows.with_columns(local_time=select_local_time(rows, zone, utc_offset))
-        rows, comparable = (
-            localize_midnights(table, utc_offset).with_columns(
-                has_verified_time=has_verified_time(table, mapping)
-            )
-            for table in (rows, comparable)
-        )
-        has_relative_times = self._zones.has_stored_relative_times or self._options.time_unit is not None
-        key = create_event_key(
-            comparable, rows, mapping, self._options.dated_results, has_relative_times=has_relative_times
-        )
+        rows, comparable = localize_midnights(rows, utc_offset), localize_midnights(comparable, utc_offset)
+        key = create_event_key(comparable, rows, mapping, self._options.dated_results)
         check_cut_corrections(rows, comparable, key, "numeric_value")
         corrections = shards.merge_rows(index, stored, comparable, rows, _COLUMNS, key, RESULT_KEY)
         self._history.check_corrections(corrections)

@@ -28,7 +28,6 @@ class ZoneTracker(TimeZoneCheck):
         self._directory, self._shards = directory, shards
         self._record = read_record(directory / IMPORT_FILE, ZoneRecord)
         self._recorded_offset = (self._record and self._record.utc_offset_seconds) or 0
-        self.has_stored_relative_times = bool(self._record and self._record.has_relative_times)
         self._has_observed_time = False
         self._offsets_by_day: defaultdict[date, set[int]] = defaultdict(set)
         self._first_offsets: dict[bool, int] = {}
@@ -100,7 +99,8 @@ class ZoneTracker(TimeZoneCheck):
         )
         return pl.when(is_end_of_day).then(lowest).otherwise(highest)
 
-    def write_record(self, staging_directory: Path, *, has_relative_times: bool) -> None:
+    def write_record(self, staging_directory: Path, *, time_unit: str | None) -> None:
+        has_relative_times = time_unit is not None
         seconds = int(self.utc_offset.total_seconds()) if self.has_zone else None
         stored = self._record or ZoneRecord(utc_offset_seconds=None)
         # Another tool, or a release up to 0.3.1, may have stored times without their offsets.
@@ -109,6 +109,7 @@ class ZoneTracker(TimeZoneCheck):
             format_version=2 if has_relative_times or stored.has_relative_times or has_local_offsets else 1,
             utc_offset_seconds=seconds,
             has_relative_times=has_relative_times or stored.has_relative_times,
+            has_day_offsets=time_unit == "days" or stored.has_day_offsets,
             has_local_offsets=has_local_offsets,
         )
         if self._has_observed_time and record != self._record:
