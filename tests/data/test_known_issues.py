@@ -129,3 +129,12 @@ def test_a_label_at_a_real_midnight_in_utc_lacks_the_dates_of_its_local_day(tmp_
 def test_a_preterm_birth_that_selects_the_positives_is_a_feature(tmp_path):
     events = [(s, None, "X", None) for s in SUBJECTS[1::2]] + [(s, NOW, "Y", None) for s in SUBJECTS]
     assert load_first_code(tmp_path, events).any()
+
+
+@mark_known_issue("hour 24 is also the exact time of a daily result")
+def test_an_hour_offset_that_is_rounded_down_to_its_day_is_unknown_until_that_day_ends(tmp_path):
+    rows = [f"{subject},{hours},Y" for subject in range(9) for hours in range(49)]
+    rows += [f"{subject},{hours},X" for subject in range(9) for hours in (0, 24, 48)]
+    (path := tmp_path / "events.csv").write_text("\n".join(["subject_id,time,code", *rows, ""]))
+    import_csv([path], tmp_path / "meds", options=ImportOptions(time_unit="hours"))
+    assert set(MedsReader(tmp_path / "meds").read_events().filter(code="X")["time"].dt.hour()) == {23}

@@ -4,6 +4,7 @@ import dataclasses
 
 import numpy as np
 import pytest
+from scipy.special import expit
 
 from mtfed.aggregation.terms import NOISE_SCALE, flatten_terms
 from mtfed.data.dataset import SiteDataset
@@ -109,6 +110,17 @@ def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):
     federation = create_federation(tmp_path, {"death": BINARY}, datasets, policy)
     finish_cycle(federation)
     assert compute_mean_ratio(federation, "death", datasets) == pytest.approx(1, abs=0.15)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the mean risk ends about 20% too low")
+def test_a_single_outcome_of_an_interaction_is_calibrated(tmp_path):
+    def draw_labels(values, generator):
+        return generator.random(len(values)) < expit(-5 + 3 * values[:, 0] * values[:, 1])
+
+    datasets = [create_rows(1500, {"a": draw_labels}, seed=seed) for seed in range(3)]
+    federation = create_federation(tmp_path, {"a": BINARY}, datasets)
+    finish_cycle(federation)
+    assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=0.1)
 
 
 def train_under_budget(directory, datasets, *, seed=0):
