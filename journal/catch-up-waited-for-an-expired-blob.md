@@ -6,8 +6,8 @@
 
 **Cause.** The catch-up asks for every blob that retention would keep, and some of those no longer exist. A replica that is catching up is no witness of a loss, so two of them could never decide it.
 
-**Fix.** The catch-up skips a finished round's plan, update, optimizer state or snapshot once a majority has answered without it. It does not count as lost, so a later read or scrub asks again. Steps, manifests and the open round's blobs keep the strict rule.
+**Fix.** The catch-up skips a finished round's plan, update, optimizer state or snapshot once a majority has answered without it. It does not count as lost, so a later read or scrub asks again. Steps, manifests, the initial snapshot and the open round's blobs keep the strict rule.
 
-**Cost.** While a replica is unreachable, another can be ready without a dispensable blob that only the first has.
+**Cost.** While a replica is unreachable, another can be ready without a dispensable blob that only the first has. If that is the optimizer state, the next round resets it.
 
 **Test.** `test_a_majority_that_is_catching_up_waits_for_no_expired_blob` in `tests/coordinator/test_rejoin_repair.py`.

@@ -9,10 +9,12 @@ from pathlib import Path
 import pytest
 
 from mtfed.admin.audit import audit_federation
+from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.transfers import Receiver
 from mtfed.coordinator.cluster.peer_api import Acknowledgement, StoreBlobRequest
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind
+from mtfed.protocol.errors import ErrorCode, UnavailableError
 from mtfed.protocol.settings import CodecSettings
 from mtfed.site.link import LinkEstimator
 from mtfed.storage.blobs import BlobStore
@@ -121,3 +123,24 @@ async def test_a_partial_blob_on_a_read_only_disk_is_discarded_without_an_error(
         is_discarded = True
     assert is_discarded
     assert [await receive_piece(receiver, create_piece(offset)) for offset in (0, 10, 20)] == [10, 20, None]
+
+
+async def test_a_catch_up_skips_a_later_snapshot_but_not_the_initial_one(blobs):
+    class CatchingUpPeers:
+        majority = 2
+
+        def get_names(self):
+            return ["catching-up", "stopped"]
+
+        async def fetch_blob(self, name, _):
+            if name == "stopped":
+                raise UnavailableError("no response")
+            return ErrorCode.NOT_CAUGHT_UP
+
+    replicator = Replicator(blobs, CatchingUpPeers())
+    initial, later = (
+        BlobKey(kind=BlobKind.SNAPSHOT, round_number=number, digest=KEY.digest) for number in (0, 64)
+    )
+    assert await replicator.repair_blobs([later], skips_undecided=True) == []
+    with pytest.raises(UnavailableError, match="cannot fetch blob"):
+        await replicator.repair_blobs([initial], skips_undecided=True)

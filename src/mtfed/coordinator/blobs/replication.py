@@ -181,7 +181,8 @@ class Replicator:
             missing_count += data is not ErrorCode.NOT_CAUGHT_UP
         if errors and (missing_count < self._peers.majority or key.kind not in _DISPENSABLE_KINDS):
             has_majority = 1 + len(self._peers.get_names()) - len(errors) >= self._peers.majority
-            is_dispensable = has_majority and key.kind in _DISPENSABLE_KINDS
+            # The snapshot of round 0 has the initial weights, which no step can rebuild.
+            is_dispensable = has_majority and key.kind in _DISPENSABLE_KINDS and key.round_number > 0
             error_type = _UndecidedBlobError if is_dispensable else UnavailableError
             raise error_type(f"cannot fetch blob {key}: {'; '.join(errors)}")
         return None
