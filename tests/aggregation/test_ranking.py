@@ -233,3 +233,11 @@ def test_the_report_after_an_upgrade_does_not_show_that_the_data_is_unchanged():
         )
     ranking.add_version(VersionValidation(version=3, tasks={"task": new}, cycle_reason="request", **options))
     assert ranking.find_best_versions()["task"].version == 3
+
+
+@pytest.mark.parametrize(("new_scores", "expected_version"), [((0.6,), 1), ((0.95, 0.6), 3)])
+def test_a_corrected_coverage_after_an_upgrade_is_no_absence(new_scores, expected_version):
+    old = ValidationSummary(site_count=2, subject_count=900, coverage=1, auroc=0.9, score_standard_error=0.01)
+    new = [replace(old, auroc=score, coverage=0.5, is_clipped=False) for score in new_scores]
+    best, _ = rank_summaries([old, replace(old, auroc=0.6), *new])
+    assert best == expected_version

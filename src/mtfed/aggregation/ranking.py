@@ -64,7 +64,7 @@ class TaskRanking:
         self._latest = item
         index = round(math.log1p(summary.subject_count) / _POPULATION_BIN_WIDTH)
         previous = self._candidates.get(index, item)
-        if item.score + summary.coverage >= previous.score + previous.summary.coverage:
+        if item.score + _subtract_coverage(summary, previous.summary) >= previous.score:
             self._candidates[index] = item
 
     def is_first_report_after_upgrade(self, item: _ScoredVersion | None) -> bool:
@@ -176,7 +176,13 @@ def _compute_population_change(first: ValidationSummary, second: ValidationSumma
     A score is a mean over sites with a range of about 1, so those subjects move it by at most as much.
     """
     smaller_count, larger_count = sorted((first.subject_count, second.subject_count))
-    return max(abs(first.coverage - second.coverage), 1 - smaller_count / max(larger_count, 1))
+    return max(abs(_subtract_coverage(first, second)), 1 - smaller_count / max(larger_count, 1))
+
+
+def _subtract_coverage(first: ValidationSummary, second: ValidationSummary) -> float:
+    """Return 0 across the upgrade from release 0.4.0, whose `coverage` included sites without a report."""
+    is_comparable = (first.is_clipped is None) == (second.is_clipped is None)
+    return first.coverage - second.coverage if is_comparable else 0.0
 
 
 def _compute_weight_distance(first: _ScoredVersion, second: _ScoredVersion) -> float:
