@@ -10,7 +10,7 @@
 would have turned off the best version and both alerts of its tasks.
 
 An independent test of this fix found a `coverage` of 1 once the budgets were spent, which by default is before the first cycle ends: such a site withdraws its tasks. Its last
-noisy counts now stay in its record, and count until it is revoked or registers otherwise.
+noisy counts now stay in its record, and count until it is revoked or registers otherwise. The site also keeps registering them, because the record lacks those of a budget that was spent under 0.4.0.
 
 **Cost.** `noisy_counts` in the registration, the site's record and the plan. From both counts the coordinator can derive what one update costs of the site's budget, which it also sees in the spending. A site of
 0.4.0 counts with its weight until it is upgraded.

@@ -3,6 +3,7 @@
 import pytest
 
 from mtfed.protocol import site_api
+from mtfed.protocol.base import decode
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from tests.site.federation import get_site_status, wait_for_installation, wait_until
@@ -39,3 +40,18 @@ async def test_a_site_counts_toward_coverage_after_its_budget_is_spent_until_it_
     await federation.stop_site(next(iter(federation.site_tasks)))
     await federation.admin.revoke_site("beta")
     assert await measure_coverage(4) == 1
+
+
+async def test_a_site_registers_its_released_counts_after_its_budget_is_spent(start_federation):
+    """The coordinator lacks them if the budget was spent under release 0.4.0."""
+    federation = await start_federation()
+    policy = Policy(privacy_budget=PrivacyBudget(epsilon=3, round_count=1))
+    federation.start_site(await federation.enroll_site(policy=policy))
+
+    def list_registrations():
+        exchanges = federation.proxy.select_exchanges(site_api.REGISTER_TASKS.path)
+        return [decode(exchange.body, site_api.RegisterTasksRequest) for exchange in exchanges]
+
+    await wait_until(lambda: any(request.excluded_tasks for request in list_registrations()))
+    first, *_, last = list_registrations()
+    assert last.noisy_counts == first.noisy_counts != {}

@@ -146,6 +146,10 @@ class PrivacyLedger:
             has_uncovered_releases=bool(self._file.record.has_uncovered_releases),
         )
 
+    def get_released_counts(self) -> Mapping[str, float]:
+        """Return the last noisy counts, which are already paid for."""
+        return self._file.record.subject_counts
+
     def release_counts(self, subject_counts: Mapping[str, int]) -> dict[str, float]:
         """Return the counts with noise. Only a new task or a new budget is charged."""
         with self._update_record():

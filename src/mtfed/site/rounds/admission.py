@@ -43,7 +43,9 @@ class Admission:
             noise_scope=self.noise_scope,
             allows_reduced_encoder_noise=self.allows_reduced_encoder_noise,
             noisy_counts={
-                task: round(count) for task, count in self.noisy_counts.items() if task in self.label_counts
+                task: round(count)
+                for task, count in self.noisy_counts.items()
+                if task in self.label_counts or self.reasons[task] is ExclusionReason.PRIVACY_BUDGET_SPENT
             },
         )
 
@@ -92,6 +94,8 @@ def admit_tasks_privately(policy: Policy, training: Dataset, ledger: PrivacyLedg
     except BudgetSpentError as error:
         for task in subject_counts:
             admission.exclude_task(task, ExclusionReason.PRIVACY_BUDGET_SPENT, str(error))
+            if (count := ledger.get_released_counts().get(task, 0)) >= max(policy.minimum_subject_count, 1):
+                admission.noisy_counts[task] = count
         return admission
     for task, count in noisy_counts.items():
         if count >= max(policy.minimum_subject_count, 1):
