@@ -5,10 +5,11 @@ wrong, by up to .55.
 
 **Cause.** Without a budget, [the record of offsets](dates-in-2000.md) counted only if nearly all of the directory's events were whole days.
 
-**Fix.** With that record, no offset under 10 years is a date. Each event decides for itself. The cost: an export
-that rounds its offsets down to whole days states results before they were known, as it already did if all of its codes were rounded.
+**Failed attempts.** This is open. Hour 24 is an exact time, or a date that an export wrote as an offset. Independent checks found a leak in each
+attempt. That is worse than a late result, so both were undone.
 
-**Test.** `test_a_daily_offset_is_no_date_beside_hourly_ones`.
+1. With that record, no offset under 10 years was a date. With `--time-unit days`, 597 of 600 risks then depended on later results.
+2. Only `days` kept the earlier rule. With minutes since 00:00 of the admission date, 243 of 400 risks depended on later results, by up to .15.
 
-**An independent check of the fix** showed that cost with `--time-unit days`, where a day of the stay is usual: 597 of 600 risks depended on later
-results. `import.json` now records that unit, which keeps the earlier rule: `test_a_whole_day_beside_fractions_of_days_is_unknown_until_it_ends`.
+**Tests.** The expected failure is `test_a_daily_offset_is_no_date_beside_hourly_ones`. The leaks have
+`test_a_whole_day_beside_fractions_of_days_is_unknown_until_it_ends` and `test_an_offset_that_is_rounded_down_to_its_day_is_unknown_until_it_ends`.

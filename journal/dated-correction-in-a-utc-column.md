@@ -4,10 +4,12 @@
 
 **Cause.** The append looked for dates only in the time as it was written, which was 16:00 UTC. The reader also applies the stated offset.
 
-**Fix.** So does the append. The cost: another result at such a midnight needs `--dated-results`, like any date.
+**Failed attempt.** This is open. The append applied the offset too. An independent check showed that a timed result at 16:00 UTC was then a
+date at +08:00: `replace` deleted the stored date-only result of that day, and `add` kept a wrong value beside its correction. That loss is worse, so
+it was undone.
 
-**Still open.** A summer midnight is 23:00 at the standard offset, which has [two readings](ambiguous-inputs.md). The reader's guess only delays
-a result, whereas the append's would delete one. So that row stays until it is corrected with its stored time.
+A summer midnight is 23:00 at the standard offset, which also has [two readings](ambiguous-inputs.md). The reader's guess only delays
+a result, whereas the append's would delete one. So either row stays until it is corrected with its stored time.
 
-**Test.** `test_a_date_at_the_local_midnight_of_a_utc_column_is_corrected`, and the expected failure
-`test_a_dated_correction_replaces_a_summer_midnight_in_utc`.
+**Tests.** The loss has `test_a_result_in_utc_at_local_midnight_is_appended_as_timed`. The expected failures are
+`test_a_date_at_the_local_midnight_of_a_utc_column_is_corrected` and `test_a_dated_correction_replaces_a_summer_midnight_in_utc`.

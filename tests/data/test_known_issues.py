@@ -113,28 +113,7 @@ def test_a_dated_correction_replaces_a_summer_midnight_in_utc(tmp_path):
     assert MedsReader(directory).read_events()["numeric_value"].to_list() == [5]
 
 
-@mark_known_issue("a subject's only label at 00:00 UTC equals a date from before the offset was stated")
-def test_a_label_at_a_real_midnight_in_utc_lacks_the_dates_of_its_local_day(tmp_path):
-    events = [
-        (1, datetime(2024, 1, 5, 23, 59, 59, 999_999), "X", None),
-        (1, datetime(2024, 1, 4, 9), "Y", None),
-    ]
-    write_meds(tmp_path, events, {"death": create_labels([(1, datetime(2024, 1, 6), True)])})
-    (tmp_path / "metadata").mkdir()
-    (tmp_path / "metadata/import.json").write_text('{"utc_offset_seconds": -28800}')
-    assert not load_features(tmp_path, FEATURES)[0, 0].any()
-
-
 @mark_known_issue("a fact from the birth that selects the positives equals an outcome without a time")
 def test_a_preterm_birth_that_selects_the_positives_is_a_feature(tmp_path):
     events = [(s, None, "X", None) for s in SUBJECTS[1::2]] + [(s, NOW, "Y", None) for s in SUBJECTS]
     assert load_first_code(tmp_path, events).any()
-
-
-@mark_known_issue("hour 24 is also the exact time of a daily result")
-def test_an_hour_offset_that_is_rounded_down_to_its_day_is_unknown_until_that_day_ends(tmp_path):
-    rows = [f"{subject},{hours},Y" for subject in range(9) for hours in range(49)]
-    rows += [f"{subject},{hours},X" for subject in range(9) for hours in (0, 24, 48)]
-    (path := tmp_path / "events.csv").write_text("\n".join(["subject_id,time,code", *rows, ""]))
-    import_csv([path], tmp_path / "meds", options=ImportOptions(time_unit="hours"))
-    assert set(MedsReader(tmp_path / "meds").read_events().filter(code="X")["time"].dt.hour()) == {23}

@@ -197,7 +197,7 @@ def _extract_events(
         translate_errors(reader.directory),
         EventTableBuilder(features, reader.count_events(), temporary_directory) as builder,
     ):
-        for batch in reader.iterate_events(matcher, rows):
+        for batch in reader.iterate_events(matcher):
             events = profiler.add_events(matcher.add_code_indexes(batch))
             builder.add_events(events.filter(_has_subject(subject_ids)))
         profile = profiler.build_profile()

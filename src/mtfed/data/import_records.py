@@ -21,8 +21,6 @@ class ZoneRecord(Struct, frozen=True, kw_only=True):
     """The offset of the hospital's local time, or None for times without a zone."""
     has_relative_times: bool | msgspec.UnsetType = msgspec.UNSET
     """It is set by an import with `--time-unit`: 00:00 is then an offset of whole days."""
-    has_day_offsets: bool | msgspec.UnsetType = msgspec.UNSET
-    """It is set by `--time-unit days`. Beside fractions, a whole number may be only the day of the stay."""
     has_local_offsets: bool | msgspec.UnsetType = msgspec.UNSET
     """It is set if the local time of every stored event is known, unless the event was written in UTC."""
 

@@ -7,7 +7,6 @@ import polars as pl
 import pyarrow as pa
 from pyarrow import compute
 
-from mtfed.data.dates import END_OF_DAY, is_midnight
 from mtfed.data.directory import IMPORT_FILE
 from mtfed.data.import_records import ZoneRecord, read_record
 
@@ -56,50 +55,3 @@ def select_local_time(events: pl.DataFrame, zone: str | None, utc_offset: timede
     """Return the `time` of `events` as its source wrote it."""
     offset = pl.duration(seconds=OFFSET_COLUMN if OFFSET_COLUMN in events else pl.lit(None, pl.Int32))
     return pl.coalesce(pl.col("time") + offset, pl.lit(localize_times(events["time"], zone, utc_offset)))
-
-
-def is_utc_day_end(time: pl.Expr) -> pl.Expr:
-    """Select the dates of a DATE column, and those that were imported before the offset was stated."""
-    return is_midnight(time - END_OF_DAY)
-
-
-def find_utc_date_subjects(rows: pl.DataFrame, utc_offset: timedelta) -> pl.Series | None:
-    """Find the subjects whose `rows` all have only a date, and one that starts in UTC.
-
-    West of Greenwich, such a row would precede the local end of the previous day, and lose its results.
-    """
-    if utc_offset >= timedelta():
-        return None
-    time = pl.col("prediction_time")
-    has_dates = is_midnight(time).any() & (is_midnight(time) | is_midnight(time + utc_offset)).all()
-    return rows.group_by("subject_id").agg(has_dates=has_dates).filter("has_dates")["subject_id"]
-
-
-def localize_day_ends(
-    events: pl.DataFrame, utc_offset: timedelta, exempt_subject_ids: pl.Series | None = None
-) -> pl.DataFrame:
-    """Let a date that ends in UTC end at `utc_offset` instead. `events` have `time` and `local_time`."""
-    if not utc_offset:
-        return events
-    time = pl.col("time")
-    is_moved = is_utc_day_end(time) & (OFFSET_COLUMN not in events or pl.col(OFFSET_COLUMN).is_null())
-    if exempt_subject_ids is not None:
-        is_moved &= ~pl.col("subject_id").is_in(exempt_subject_ids.implode())
-    return events.with_columns(
-        time=pl.when(is_moved).then(time - utc_offset).otherwise(time),
-        local_time=pl.when(is_moved).then(time).otherwise("local_time"),
-    )
-
-
-def may_be_utc_in_winter(utc_offset: timedelta) -> bool:
-    return timedelta() <= utc_offset <= timedelta(hours=1)
-
-
-def localize_midnights(events: pl.DataFrame, utc_offset: timedelta) -> pl.DataFrame:
-    """Give the hospital's midnight as `local_time` to the events that have that instant written in UTC."""
-    time = pl.col("time")
-    is_utc = (pl.col("local_time") == time) & (
-        pl.col(OFFSET_COLUMN).is_null() | (not may_be_utc_in_winter(utc_offset))
-    )
-    site_time = pl.when(is_utc, is_midnight(time + utc_offset)).then(time + utc_offset)
-    return events.with_columns(local_time=site_time.otherwise("local_time"))

@@ -27,11 +27,7 @@ from mtfed.data.import_records import has_own_origin, read_word_codes
 from mtfed.data.label_codes import count_label_repeats, list_label_candidates
 from mtfed.data.local_times import (
     OFFSET_COLUMN,
-    find_utc_date_subjects,
-    is_utc_day_end,
-    localize_day_ends,
     localize_times,
-    may_be_utc_in_winter,
     read_daylight_zone,
     read_utc_offset,
     read_zone_record,
@@ -39,7 +35,7 @@ from mtfed.data.local_times import (
 )
 from mtfed.data.mapping import CodeMapping, read_directory_mapping
 from mtfed.data.parquet import ParquetReader, read_table, translate_errors
-from mtfed.data.placeholders import Placeholders, SubjectSpans, is_short_offset
+from mtfed.data.placeholders import Placeholders, SubjectSpans
 from mtfed.data.read_policy import UNRESTRICTED, ReadPolicy
 from mtfed.data.result_words import (
     BOOLEAN_UNIT,
@@ -122,13 +118,10 @@ class MedsReader:
     def count_events(self) -> int:
         return sum(ParquetReader(path).row_count for path in layout.list_event_files(self.directory))
 
-    def iterate_events(
-        self, matcher: CodeMatcher | None = None, rows: pl.DataFrame | None = None
-    ) -> Iterator[pl.DataFrame]:
+    def iterate_events(self, matcher: CodeMatcher | None = None) -> Iterator[pl.DataFrame]:
         """Yield the events that may be features in batches of `EVENT_SCHEMA`, after the code mapping.
 
         `matcher` has the schema, if there is one already. The batches then also have `has_verified_time`.
-        `rows` has `ROW_KEY` of the rows that will use the events.
         """
         mapping, code = read_directory_mapping(self.directory), pl.col("code")
         time = pl.col("time")
@@ -146,8 +139,6 @@ class MedsReader:
             has_only_date &= is_midnight(pl.col(column))
             if self.policy.isolates_subjects:
                 has_only_date &= ~is_origin(pl.col(column)) & ~is_offset & ~is_birth("code")
-            elif self._has_relative_times and not read_zone_record(self.directory).has_day_offsets:
-                has_only_date &= ~is_short_offset(pl.col("time"))
             time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
         label_codes = [*self.label_codes, *self._list_untested_label_codes(mapping, matcher)]
         if matcher:
@@ -159,10 +150,7 @@ class MedsReader:
         # A stored schema may have a code such as DIAGNOSIS as a measurement.
         fields = [] if matcher else list_terminology_fields(self._survey.codes, mapping)
         coded_fields = list_coded_fields(self._iterate_stored_events(has_values=True), fields)
-        utc_subject_ids = (
-            None if rows is None else find_utc_date_subjects(rows, read_utc_offset(self.directory))
-        )
-        for events in self._iterate_stored_events(has_values=True, utc_subject_ids=utc_subject_ids):
+        for events in self._iterate_stored_events(has_values=True):
             events = events.remove(code.is_in(label_codes))
             events = events.with_columns(has_verified_time=has_verified_time(events, mapping))
             events = events.with_columns(pl.when("has_verified_time").then("time").otherwise(time))
@@ -275,17 +263,7 @@ class MedsReader:
                     if null_count := batch[column].null_count():
                         raise DataError(f"{file.path}: column {column} is null in {null_count} rows")
                 tables.append(batch.with_columns(self._convert_times(file, batch["prediction_time"])))
-        rows, utc_offset = pl.concat(tables, how="diagonal_relaxed"), read_utc_offset(self.directory)
-        if may_be_utc_in_winter(utc_offset):
-            return rows
-        time = pl.col("prediction_time")
-        moved, others = rows.filter(is_utc_day_end(time)), rows.remove(is_utc_day_end(time))
-        # Release 0.4.0 stored such a label again, or its correction, once the offset was stated.
-        return (
-            pl.concat([others, moved.with_columns(time - utc_offset).join(others, ROW_KEY, "anti")])
-            if moved.height
-            else rows
-        )
+        return pl.concat(tables, how="diagonal_relaxed")
 
     def infer_task_type(self, task: str) -> str | None:
         """Return the type that the values of `task` suggest, or None if none is Boolean or numeric."""
@@ -435,9 +413,7 @@ class MedsReader:
             codes += set(standard_codes).difference(list_fixed_offset_codes(batches))
         return codes
 
-    def _iterate_stored_events(
-        self, *, has_values: bool, utc_subject_ids: pl.Series | None = None
-    ) -> Iterator[pl.DataFrame]:
+    def _iterate_stored_events(self, *, has_values: bool) -> Iterator[pl.DataFrame]:
         """Yield the columns of `EVENT_SCHEMA`, with the local codes, and `text_value`.
 
         `local_time` is the time as its source wrote it. Where that is UTC, `site_time` is the hospital's.
@@ -465,7 +441,6 @@ class MedsReader:
                     if batch["time"].dtype == pl.Date:
                         events = events.with_columns(select_event_date_time())
                     events = events.with_columns(local_time=select_local_time(events, zone, utc_offset))
-                    events = localize_day_ends(events, utc_offset, utc_subject_ids)
                     zone_time = pl.lit(localize_times(events["time"], zone, utc_offset))
                     site_time = pl.coalesce(
                         *(pl.when(other != time).then(other) for other in (pl.col("local_time"), zone_time)),

@@ -40,11 +40,6 @@ def is_maximum_date(time: pl.Expr) -> pl.Expr:
     return time >= _FUTURE_TIME
 
 
-def is_short_offset(time: pl.Expr) -> pl.Expr:
-    """An offset of decades from `--time-unit` is instead a date in Unix time or in a spreadsheet's days."""
-    return time < _OFFSET_LIMIT
-
-
 @dataclass(frozen=True)
 class Placeholders:
     """The kinds of date that stand for an unknown time in a dataset."""
@@ -85,7 +80,8 @@ class SubjectSpans:
     def build_table(self) -> pl.DataFrame:
         """`has_offsets` marks a subject whose times count from 2000-01-01, as those of `--time-unit` do."""
         has_offsets = pl.col("has_offset_zero").any() & (pl.max("last_time") < _OFFSET_LIMIT)
-        has_offsets |= is_short_offset(pl.min("first_time")) & self._has_relative_times
+        # An offset of decades is a date in Unix time or in a spreadsheet's days.
+        has_offsets |= (pl.min("first_time") < _OFFSET_LIMIT) & self._has_relative_times
         subjects = pl.concat(self._tables).group_by("subject_id")
         return subjects.agg(pl.min("first_time"), pl.max("last_time"), has_offsets=has_offsets)
 

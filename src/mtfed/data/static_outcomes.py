@@ -1,7 +1,6 @@
 """Finding a static code that reveals a task's labels, such as a discharge status without its time.
 
-A static event is known at every prediction time. A fact from before a stay, such as a gestational age, can
-predict an outcome as well, but its risk rises gradually with its value.
+A static event is known at every prediction time. No fact from before a stay predicts its outcome this well.
 """
 
 import math
@@ -19,9 +18,6 @@ _MINIMUM_AGREEMENT = 0.9
 _MINIMUM_CORRELATION = 0.999
 _EVIDENCE_LIMIT = 18.0
 """The negative logarithm of the probability with which one unrelated code may agree by chance."""
-_NEIGHBOR_FRACTION = 0.1
-_MINIMUM_NEIGHBOR_COUNT = 5
-"""The subjects on each side of a threshold that show a step: that fraction of the smaller class, or this."""
 
 
 class _Counts(NamedTuple):
@@ -39,7 +35,7 @@ def inspect_static_events(
     series = events.group_by("code_index", "subject_id").agg(value=pl.max("numeric_value").fill_nan(None))
     series = series.remove(~has_mean, pl.col("value") == 0)
     for task, subjects in labels.items():
-        labelled, indexes, gradual_indexes = series.join(subjects, "subject_id"), set[int](), set[int]()
+        labelled, indexes = series.join(subjects, "subject_id"), set[int]()
         if is_binary := subjects["label"].is_in([0.0, 1.0]).all():
             total = _Counts(subjects.height, subjects.filter(label=1).height)
             counts = labelled.group_by("code_index").agg(pl.len(), (pl.col("label") == 1).sum())
@@ -47,15 +43,8 @@ def inspect_static_events(
                 index for index, *pair in counts.iter_rows() if _selects_class(_Counts(*pair), total)
             )
         for (index,), table in labelled.filter(has_mean).drop_nulls("value").group_by("code_index"):
-            if index in indexes or not (_has_threshold(table) if is_binary else _is_proportional(table)):
-                continue
-            (gradual_indexes if is_binary and not _has_step(table) else indexes).add(index)
-        for index in sorted(gradual_indexes):
-            yield Finding(
-                f"code {features[index].code!r} is static, and predicts the labels of task {task} for "
-                "nearly all subjects; unless it is known at every prediction time, add its times, or discard "
-                "it in the mapping"
-            )
+            if _has_threshold(table) if is_binary else _is_proportional(table):
+                indexes.add(index)
         for index in sorted(indexes):
             yield Finding(
                 f"code {features[index].code!r} has no time, and gives the labels of task {task} for nearly "
@@ -100,31 +89,6 @@ def _has_threshold(table: pl.DataFrame) -> bool:
             if _selects_class(_Counts(int(is_selected.sum()), int((is_selected & is_positive).sum())), total):
                 return True
     return False
-
-
-def _has_step(table: pl.DataFrame) -> bool:
-    """Decide whether the labels also follow the best threshold among the subjects that are nearest to it.
-
-    A predictor has its errors there. The threshold's own value is omitted, as rounding mixes its classes.
-    """
-    groups = table.group_by("value").agg(pl.len(), (pl.col("label") == 1).sum()).sort("value")
-    counts, positive_counts = (groups[name].cast(pl.Int64).to_numpy() for name in ("len", "label"))
-    class_counts = np.array([positive_counts, counts - positive_counts])
-    below_counts = class_counts.cumsum(axis=1) - class_counts
-    above_counts = class_counts.sum(axis=1, keepdims=True) - below_counts - class_counts
-    upper_class, threshold_index = divmod(int((below_counts + above_counts[::-1]).argmin()), len(counts))
-    neighbor_count = max(_NEIGHBOR_FRACTION * class_counts.sum(axis=1).min(), _MINIMUM_NEIGHBOR_COUNT)
-    subject_count = hit_count = 0
-    for class_index, indexes in (
-        (1 - upper_class, np.arange(threshold_index)[::-1]),
-        (upper_class, np.arange(threshold_index + 1, len(counts))),
-    ):
-        nearest_indexes = indexes[: np.searchsorted(counts[indexes].cumsum(), neighbor_count) + 1]
-        if side_count := counts[nearest_indexes].sum():
-            # A common value must not outweigh the other side.
-            subject_count += (weight := min(side_count, neighbor_count))
-            hit_count += weight * class_counts[class_index, nearest_indexes].sum() / side_count
-    return bool(hit_count >= _MINIMUM_AGREEMENT * subject_count)
 
 
 def _is_proportional(table: pl.DataFrame) -> bool:

@@ -17,13 +17,7 @@ from mtfed.data.importing.shards import ShardSet, convert_stored_rows
 from mtfed.data.importing.truncation import check_cut_corrections
 from mtfed.data.importing.units import LITER_PATTERN
 from mtfed.data.importing.zones import ZoneTracker
-from mtfed.data.local_times import (
-    OFFSET_COLUMN,
-    localize_day_ends,
-    localize_midnights,
-    localize_times,
-    select_local_time,
-)
+from mtfed.data.local_times import OFFSET_COLUMN, localize_times, select_local_time
 from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import TIME_TYPE
 from mtfed.data.placeholders import SubjectSpans, is_placeholder_birth
@@ -125,7 +119,6 @@ class EventImporter:
         stored = shards.read_shard(index, pl.Schema({**schema, OFFSET_COLUMN: pl.Int32()}))
         comparable = convert_stored_rows(stored, schema)
         comparable = comparable.with_columns(local_time=select_local_time(comparable, zone, utc_offset))
-        comparable = localize_day_ends(comparable, utc_offset)
         has_other_offset = pl.col("local_time") != localize_times(rows["time"], zone, utc_offset)
         offset = (pl.col("local_time") - pl.col("time")).dt.total_seconds().cast(pl.Int32)
         rows = rows.with_columns(pl.when(has_other_offset).then(offset).alias(OFFSET_COLUMN))
@@ -133,7 +126,6 @@ class EventImporter:
         rows = self._skip_epoch_births(self._correct_births(rows, comparable), comparable)
         rows = _complete_units(rows, comparable)
         rows = rows.with_columns(local_time=select_local_time(rows, zone, utc_offset))
-        rows, comparable = localize_midnights(rows, utc_offset), localize_midnights(comparable, utc_offset)
         key = create_event_key(comparable, rows, mapping, self._options.dated_results)
         check_cut_corrections(rows, comparable, key, "numeric_value")
         corrections = shards.merge_rows(index, stored, comparable, rows, _COLUMNS, key, RESULT_KEY)

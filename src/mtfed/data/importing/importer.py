@@ -82,7 +82,7 @@ def import_csv(
         subjects = subjects.unique("subject_id", keep="first").sort("subject_id")
         _write_metadata(output_directory, staging, subjects, pl.Series("code", sorted(codes)))
         mapped_count = _write_identifiers(staging, subjects)
-        zones.write_record(staging, time_unit=options.time_unit)
+        zones.write_record(staging, has_relative_times=options.time_unit is not None)
         history.write_record(staging)
         _write_word_codes(output_directory, staging, event_importer)
     with contextlib.suppress(DataError):  # The import is committed, even if other stored files are invalid.

@@ -118,11 +118,7 @@ class LabelImporter:
                     f"{rows['identifier'][0]!r}, and the events have identifiers like "
                     f"{subjects.filter('has_events')['identifier'].min()!r}"
                 )
-            offsets = sorted(self._zones.offsets)
-            if self._options.prediction_date == "end":
-                # A day of an import without a stated offset ends in UTC. The reader prefers a local end.
-                offsets = [*filter(None, offsets), 0]
-            rows = _adopt_stored_times(shards, rows, offsets)
+            rows = _adopt_stored_times(shards, rows, self._zones.offsets)
             summaries[task] = _write_task(shards, task, rows, self._history)
             if summaries[task].type == "regression":
                 stage_label_unit(self._directory.parent, staging_directory, task, rows)
@@ -171,14 +167,14 @@ def _locate_row(rows: pl.DataFrame, index: int) -> str:
     return f"{rows['path'][index]}, line {rows['line'][index]}"
 
 
-def _adopt_stored_times(shards: ShardSet, rows: pl.DataFrame, offsets: list[int]) -> pl.DataFrame:
-    """Give a label that has only a date the time at which that date is stored under one of `offsets`."""
+def _adopt_stored_times(shards: ShardSet, rows: pl.DataFrame, offsets: set[int]) -> pl.DataFrame:
+    """Give a label that has only a date the time at which that date is stored under another offset."""
     if len(offsets) == 1 or not shards.files:
         return rows
     dates = rows.select("subject_id", "date_time").drop_nulls().unique()
     candidates = pl.concat(
         dates.with_columns(prediction_time=pl.col("date_time") - timedelta(seconds=offset))
-        for offset in offsets
+        for offset in sorted(offsets)
     )
     stored = pl.concat(batch.cast(ROW_SCHEMA) for batch in shards.iterate_batches(ROW_KEY))
     matches = candidates.join(stored, ROW_KEY, "semi", maintain_order="left").unique(

@@ -158,6 +158,11 @@ class ShardSet:
                 )
             )
             changed = others.filter(has_value).join(rows, result_key or columns, "anti", nulls_equal=True)
+            if result_key:  # Two texts, such as 250.1 and 250.10, can have the same number.
+                texts = others.filter(has_value).drop_nulls("text_value")
+                changed = changed.vstack(
+                    texts.join(rows, [*result_key, "text_value"], "anti", nulls_equal=True)
+                )
             corrections = rows.filter(has_value).join(changed, key, "semi", nulls_equal=True)
         self.changes.added_row_count += added.height
         self.changes.replaced_row_count += len(replaced_indexes)

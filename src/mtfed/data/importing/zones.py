@@ -99,8 +99,7 @@ class ZoneTracker(TimeZoneCheck):
         )
         return pl.when(is_end_of_day).then(lowest).otherwise(highest)
 
-    def write_record(self, staging_directory: Path, *, time_unit: str | None) -> None:
-        has_relative_times = time_unit is not None
+    def write_record(self, staging_directory: Path, *, has_relative_times: bool) -> None:
         seconds = int(self.utc_offset.total_seconds()) if self.has_zone else None
         stored = self._record or ZoneRecord(utc_offset_seconds=None)
         # Another tool, or a release up to 0.3.1, may have stored times without their offsets.
@@ -109,7 +108,6 @@ class ZoneTracker(TimeZoneCheck):
             format_version=2 if has_relative_times or stored.has_relative_times or has_local_offsets else 1,
             utc_offset_seconds=seconds,
             has_relative_times=has_relative_times or stored.has_relative_times,
-            has_day_offsets=time_unit == "days" or stored.has_day_offsets,
             has_local_offsets=has_local_offsets,
         )
         if self._has_observed_time and record != self._record:
