@@ -16,7 +16,7 @@ from mtfed.coordinator.api.site_status import (
     list_site_alerts,
     list_site_statuses,
 )
-from mtfed.coordinator.api.task_status import describe_task
+from mtfed.coordinator.api.task_status import describe_task, list_deferral_alerts
 from mtfed.coordinator.blobs.history import History
 from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.cluster.election import Election
@@ -129,6 +129,7 @@ class StatusReporter:
                 *([_DISCARDED_MIGRATION_ALERT] if settings.has_discarded_migration else []),
                 *list_site_alerts(sites, self._monitor.table, context.now),
                 *list_encoder_alerts(manifest),
+                *list_deferral_alerts(tasks),
                 *self._alerts.task_messages.values(),
             ),
         )

@@ -15,6 +15,7 @@ _REVOKED = "revoked"
 _SUSPENDED = "suspended"
 _RESTRICTED = "restricted in federation.toml"
 _EXCLUDED = "excluded until it returns"
+_DEFERRAL = "Its head lacks the labels of sites that validate but miss training rounds"
 _REMEDIES: dict[str, str] = {
     _REVOKED: "invite a revoked site again",
     _SUSPENDED: "invite a suspended site again",
@@ -80,12 +81,21 @@ def describe_task(
     )
 
 
+def list_deferral_alerts(tasks: Mapping[str, TaskStatus]) -> list[str]:
+    """A head whose cycle is deferred meets its quorum in validation rounds, so it may not be stale."""
+    return [
+        f"the training of {name} is deferred: {task.advice}"
+        for name, task in tasks.items()
+        if task.advice and task.advice.startswith(_DEFERRAL)
+    ]
+
+
 def _describe_deferral(task_return: TaskReturn) -> str | None:
     if not task_return.is_deferred:
         return None
     names = format_names(task_return.list_unable_sites())
     return (
-        f"Its head lacks the labels of sites that validate but miss training rounds{names and f': {names}'}. "
+        f"{_DEFERRAL}{names and f': {names}'}. "
         "Raise `round_seconds`, or repair those sites and run `mtfed admin retrain`. Otherwise the next "
         f"attempt follows version {task_return.retry_version}."
     )
