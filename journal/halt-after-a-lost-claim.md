@@ -8,6 +8,6 @@
 
 **Fix.** After a `conflict`, the next round does not reuse the sums. It is charged, and claims a new total.
 
-**Cost.** The round of the stopped copy is refused and stays charged. While both copies run, each repeat of a refused round can be charged.
+**Cost.** The round of the stopped copy is refused and stays charged. While both copies ran, this [drained the budget](copies-drained-the-budget.md).
 
 **Test.** `test_a_site_charges_a_new_update_after_the_claim_of_a_stopped_copy[equal_cost]`.

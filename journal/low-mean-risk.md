@@ -10,7 +10,7 @@
 | -5 + 1.2x² | .79 to .80 | .92 to .94 | .90 to .94 |
 | -5 + 3xy | .78 to .81 | .92 to .97 | .94 |
 
-**Cause.** Unknown. The head may lag the encoder at the cycle's end, or the bound on a subject's term may remove more from positives.
+**Cause.** Unknown. The last row's ratio is 1.31 at version 5, and falls steadily to .81. Without noise it ends at .75. The head may lag the encoder at the cycle's end, or the bound on a subject's term may remove more from positives.
 
 **Fix.** None was attempted yet.
 

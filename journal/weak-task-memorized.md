@@ -86,6 +86,9 @@ against -420 before and 103 for a pooled linear model. That is an expected failu
 The limit also holds back a strong task whose first signal is small. With one informative code among 600 and 1,700 subjects, R² is .04, against .22 in release 0.4.0 and .34 for pooled ridge regression. Its signal after three rounds is .05,
 and that of a weak task .04, so no threshold separates them. With 200 codes it has .34 against .19, and with 6,000 subjects .41 against .27.
 
+The narrower prior also halves a moderate head without a lender. On fixed embeddings, an independent test found its skill with 500, 1,000 and 1,500 labels at .025, .047 and .062, from .050, .082 and .095.
+`test_lending_fades_as_the_label_count_grows` had been moved to 6,000 labels, which hid that. Its case of 1,500 is back, as an expected failure.
+
 ## Held-out subjects
 
 Each final head was scaled toward its mean by a slope from 188 validation subjects, under a prior of 1 ± 0.5. Cells are the mean and the lowest skill ×1,000 of six seeds, with 1,700 training subjects at two sites.

@@ -176,7 +176,19 @@ def test_a_declared_relation_ranks_a_task_that_has_no_positive_yet(sign):
     assert roc_auc_score(labels, embeddings @ head[:-1]) > 0.7
 
 
-def test_lending_fades_as_the_label_count_grows():
+@pytest.mark.parametrize(
+    "large_count",
+    [
+        6000,
+        pytest.param(
+            1500,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="the head without a lender is shrunk as weak"
+            ),
+        ),
+    ],
+)
+def test_lending_fades_as_the_label_count_grows(large_count):
     def measure_influence(label_count):
         rows = draw_rows(BINARY, label_count, seed=5, weights=0.7 * WEIGHTS.sum(0))
         alone, lent = (
@@ -185,7 +197,7 @@ def test_lending_fades_as_the_label_count_grows():
         return np.linalg.norm(lent - alone) / np.linalg.norm(alone)
 
     # The lower limit shows that the task still has its lender.
-    assert 0.1 < measure_influence(6000) < measure_influence(60) / 3
+    assert 0.1 < measure_influence(large_count) < measure_influence(60) / 3
 
 
 def iterate_noisy_heads(embeddings, labels):

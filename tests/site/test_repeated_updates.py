@@ -14,6 +14,7 @@ from mtfed.codec.residues import CHECKSUM_LENGTH, decode_fixed_point
 from mtfed.coordinator.cluster import registry
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, encode
+from mtfed.protocol.cluster import ReplicaConfiguration
 from mtfed.site.activity import read_activity
 from mtfed.site.client import connect_site
 from mtfed.site.configuration import Policy
@@ -119,6 +120,42 @@ async def test_a_site_charges_a_new_update_after_the_claim_of_a_stopped_copy(sta
     assert count_lost_claims() <= 1
     await federation.wait_for_version(1)
     assert await get_spent_cost(site) >= claims[0].spent_cost + budget.round_cost
+
+
+@pytest.mark.parametrize(
+    ("round_count", "charge_limit"),
+    [
+        (12, 6),
+        pytest.param(
+            5,
+            1,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="each copy's first lost claim is charged"
+            ),
+        ),
+    ],
+)
+async def test_refused_rounds_do_not_drain_the_budget_of_two_running_copies(
+    start_federation, monkeypatch, round_count, charge_limit
+):
+    monkeypatch.setattr(ReplicaConfiguration, "minimum_extension_seconds", 0)
+    federation = await start_federation(
+        round_seconds=3, encoder_quorum=2, tasks={"sepsis": {"type": "binary", "quorum": 2}}
+    )
+    budget = replace(BUDGET, round_count=30)
+    site = await federation.enroll_site(policy=Policy(privacy_budget=budget), registers_tasks=True)
+    await federation.enroll_site("absent", registers_tasks=True)
+
+    def list_claims():
+        uploads = [item for item in federation.proxy.exchanges if item.path == site_api.UPLOAD.path]
+        return [decode(item.body, site_api.UploadRequest) for item in uploads]
+
+    for state in (site, copy_site(federation, site)):
+        federation.start_site(state)
+    for index in range(round_count):
+        await wait_until(lambda count=index + 1: len({item.round_number for item in list_claims()}) >= count)
+    assert len({item.budget_spending.ledger_hash for item in list_claims()}) == 2
+    assert len({item.budget_spending.spent_cost for item in list_claims()}) <= charge_limit
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the coordinator sees both copies")

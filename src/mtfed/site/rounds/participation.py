@@ -30,6 +30,8 @@ from mtfed.site.versions.store import VersionStore
 
 _ROUND_CLOSED_CODES = (ErrorCode.LATE, ErrorCode.CONFLICT, ErrorCode.NOT_MEMBER)
 _UPDATE_REFUSED_CODES = (ErrorCode.INVALID_UPDATE, ErrorCode.TOO_LARGE, ErrorCode.DIGEST_MISMATCH)
+_CHARGED_CONFLICT_COUNTS = (1, 64, 512)
+"""A new release follows this many conflicts on one model. After each, two copies would drain the budget."""
 
 
 class PendingUpdate(StateFile, frozen=True, kw_only=True):
@@ -59,6 +61,8 @@ class Participation:
         self._claim_id = secrets.token_hex(32)
         self._conflict_round: int | None = None
         """The last round in which a copy of the site may have taken the charge of this process's release."""
+        self._conflict_count = 0
+        """Since the last round that was read."""
         self._state = state
         self._client = client
         self._store = store
@@ -116,7 +120,10 @@ class Participation:
         replaced_digest = (
             earlier.digest if earlier and earlier.round_number == assignment.round_number else None
         )
-        if self._conflict_round == assignment.round_number - 1:
+        if not assignment.directive.is_last_round_unread:
+            self._conflict_count = 0
+        is_after_conflict = self._conflict_round == assignment.round_number - 1
+        if is_after_conflict and self._conflict_count in _CHARGED_CONFLICT_COUNTS:
             # Reused sums would claim the same total again, which the copy holds even after it has stopped.
             directive = replace(assignment.directive, is_last_round_unread=False)
             assignment = replace(assignment, directive=directive)
@@ -205,6 +212,7 @@ class Participation:
             return False
         except RequestError as error:
             if error.code == ErrorCode.CONFLICT:
+                self._conflict_count += self._conflict_round != round_number
                 self._conflict_round = round_number
             if error.code in _UPDATE_REFUSED_CODES:
                 await self.decline_round(
