@@ -86,6 +86,7 @@ guesses. An entry's figures are those of its time. [`docs/`](../docs) has the cu
 
 Each entry says who found a bug, how it showed, its cause, the fix or the failed attempts, the cost and the test.
 
+- [A replica exited while its disk was being exchanged](absent-data-directory.md)
 - [Adaptation on ten subjects worsens a correct head](adaptation-on-ten-subjects.md)
 - [After a restore, the status said that the sites rejoin by themselves](advice-after-a-restore.md)
 - [Inputs with two valid readings](ambiguous-inputs.md)
@@ -104,35 +105,53 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`>999` was dropped as a sentinel](bound-taken-for-a-sentinel.md)
 - [A spent budget ended without consent although the egress log had it](budget-known-only-to-the-log.md)
 - [A privacy budget ended without notice when site.toml was lost](budget-lost-with-configuration.md)
+- [Under a privacy budget, risks were predicted too low](budget-lowered-the-risks.md)
 - [Refused rounds spent a privacy budget](budget-of-refused-rounds.md)
+- [Two running copies of a site released twice and were charged once](budget-of-two-copies.md)
 - [A spent privacy budget started again](budget-restart.md)
 - [A killed site left patient data in `cache/`](cache-file-of-a-killed-writer.md)
 - [`predict` failed under the caller's PyTorch settings](callers-precision-settings.md)
+- [A majority never became ready, because it waited for an expired blob](catch-up-waited-for-an-expired-blob.md)
 - [`admin apply` ignored other `initial_weights`](changed-initial-weights-ignored.md)
 - [An independent reading of the changed tests](changed-tests-review.md)
+- [The checker reported the release of an outdated head](checker-blamed-an-outdated-head.md)
 - [The bound on a subject's term biased a head's mean](clipping-biased-the-mean.md)
 - [A change of the codes altered a custom encoder's predictions](code-changes-of-custom-encoders.md)
+- [A common hourly outcome with few stays ended worse than a constant](common-hourly-outcome-memorized.md)
 - [`site compare` tested on training subjects under a privacy budget](comparison-on-training-subjects.md)
 - [A member that reconnected copied a running leader's corrupt database](copied-corrupt-database.md)
+- [Two running copies spent a budget on refused rounds](copies-drained-the-budget.md)
 - [Correct sites were flagged and suspended](correct-sites-named-as-faulty.md)
 - [A corrected date of birth was stored beside the wrong one](corrected-birth.md)
+- [Correcting a flag's only 9 got the directory refused](corrected-stray-number.md)
+- [`--dated-results add` keeps a wrong result at a real 00:00](correction-at-a-literal-midnight.md)
 - [One corrupt etcd database spread to every replica](corrupt-database-spread.md)
-- [`coverage` is too high beside sites with a privacy budget](coverage-beside-budgets.md)
+- [A corrupt record of an invitation spoiled the next invitation](corrupt-invitation-record.md)
+- [`coverage` was too high beside sites with a privacy budget](coverage-beside-budgets.md)
 - [A crash just after a commit reset the optimizer](crash-reset-optimizer.md)
+- [Hour 24 was a date after `--time-unit hours`](daily-offset-taken-for-a-date.md)
+- [A dated correction missed a local midnight in a UTC column](dated-correction-in-a-utc-column.md)
 - [Dates were taken for offsets if records started in 2000](dates-in-2000.md)
 - [A same-day outcome was a feature if every time was 00:00](dates-without-any-time-of-day.md)
+- [A date ended in UTC although the offset was stated](day-ended-in-utc.md)
 - [A day ended at another file's UTC offset](day-ends-at-another-offset.md)
 - [A site that declined every round undid `exclude-absent`](declining-site-undid-exclusion.md)
+- [A head whose cycle was deferred raised no alert](deferred-cycle-without-alert.md)
 - [A delayed administrative request undid a later command](delayed-admin-commands.md)
 - [Held-out subjects of a Delta Lake table were trained on](delta-split-partitions.md)
 - [The stated ranges of the dependencies were not tested ones](dependency-ranges.md)
+- [A derived schema took the diagnosis 428.0 for a measurement](diagnosis-taken-for-a-measurement.md)
 - [A diagnosis with four digits was dropped as an identifier](diagnosis-taken-for-an-identifier.md)
 - [A disk that was exchanged under a running replica](disk-exchanged-while-running.md)
+- [One wrong database can halt the cluster until an operator decides](dispute-without-a-witness.md)
 - [A key holder was blamed for a site's invalid envelope](disputed-envelopes.md)
+- [An upgrade from 0.2.0 kept a moderately diverged model](divergence-without-a-stored-norm.md)
 - [Training diverged at small sites, and ended as `converged`](diverging-encoder-step.md)
 - [A divided audit skipped the refused rounds between its ranges](divided-audit.md)
 - [The backup from before an upgrade could not be restored with 0.3.1](downgrade-needs-the-admin-directory.md)
 - [`admin apply` printed "Applied", and dropped its settings](dropped-apply.md)
+- [`apply --dry-run` accepted a removed task with another type](dry-run-accepted-a-changed-task.md)
+- [A replica stayed ready after its blob directory was emptied](emptied-blob-directory.md)
 - [The administrator could turn off a site's encoder noise](encoder-noise-consent.md)
 - [The encoder was withheld beside a large site, and the cycle converged](encoder-withheld-beside-a-large-site.md)
 - [Standard errors assumed a constant shared noise](errors-assumed-constant-noise.md)
@@ -148,7 +167,13 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A faulty site's updates were sometimes committed](faulty-updates-committed.md)
 - [Fixes that caused other bugs](fixes-that-caused-bugs.md)
 - [A flag's F depended on the other patients](flags-judged-by-other-results.md)
+- [A replica that was cut off accepted the former token](former-token-at-a-cut-off-replica.md)
 - [A nearly full disk was taken for a corrupt one](full-disk-taken-for-corrupt.md)
+- [One paused replica behind a gateway stopped the rounds](gateway-with-a-paused-replica.md)
+- [A gestational age was refused as an outcome](gestational-age-refused.md)
+- [The surviving copy of a site dropped every update](halt-after-a-lost-claim.md)
+- [The cluster halted after a member lost the database that it had just received](halt-after-a-lost-copy.md)
+- [A connection could stay with a replica's stopped server](handshake-across-a-restart.md)
 - [The history filled etcd's quota](history-filled-etcd-quota.md)
 - [Under a privacy budget, an hourly task was fitted per subject](hourly-task-under-a-budget.md)
 - [ICD-9 procedure 96.04 was diagnosis 960.4](icd9-procedures.md)
@@ -156,6 +181,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A prediction depended on who else was scored](indicator-depended-on-other-subjects.md)
 - [An export's weights were loaded onto other codes](initial-weights-on-other-codes.md)
 - [An interrupted rotation blocked `restore` and `recover`](interrupted-rotation-restore.md)
+- [One mistyped cell let a nightly job drop the stored mapping](invalid-mapping-replaced-by-a-job.md)
 - [A key holder never answered after its disk had been full](key-holder-with-a-full-disk.md)
 - [With 4,096 sites, every round was refused](key-holders-behind-the-seal.md)
 - [A killed first import could not be completed](killed-first-import.md)
@@ -168,8 +194,12 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Tasks of one size lent each other nothing](lending-between-equal-tasks.md)
 - [Lending seemed to gain nothing, and to harm an unrelated task](lending-measured-with-paired-noise.md)
 - [A link to a Delta Lake partition had its removed files](linked-delta-partition.md)
+- [The rounds halt if etcd's leader loses only large packets (open)](lost-large-packets.md)
+- [A binary task's mean risk ends too low](low-mean-risk.md)
 - [Masks that turned off silently](masks-turned-off.md)
+- [A member with a corrupt database committed transactions alone](member-committed-alone.md)
 - [Wrong metrics and recalibration for labels far from `mean` and `std`](metrics-under-default-scaling.md)
+- [A migration lowered a rare task's skill](migration-dropped-head-states.md)
 - [A migration forgot the cycle that it interrupted](migration-replaced-the-cycle.md)
 - [Held-out subjects were trained on](misassigned-splits.md)
 - [Cells that the import misread](misread-cells.md)
@@ -177,16 +207,21 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [NaN kept `yes` and `no` from being read](nan-beside-a-word.md)
 - [Sites of negligible weight released one site's delta](negligible-second-site.md)
 - [A rare head at 180 sites followed its noise](noise-beyond-the-quorum.md)
+- [Two updates for one round had the same noise](noise-of-a-second-update.md)
 - [A capped site lowered the encoder's noise](noise-of-capped-sites.md)
 - [Sites without a report added no share of the noise](noise-of-sites-without-a-report.md)
+- [An older export undid the correction of 250.1 to 250.10](older-export-undid-a-trailing-zero.md)
 - [A site with one class sent a huge first delta](one-class-site-delta.md)
 - [One old or empty disk blocked a start](one-disk-blocked-start.md)
 - [Under a privacy budget, one subject changed how all others were read](one-subject-changed-the-reading.md)
 - [Current inpatients were scored in the year 9999](open-stays-scored-in-9999.md)
 - [A head from an earlier encoder was called `converged`](outdated-head-called-converged.md)
 - [An outdated ledger was not repaired from the egress log](outdated-ledger-and-log.md)
+- [Two copies with different budgets both got their claim](overlapping-budget-claims.md)
+- [An overstated label count hid returns and skewed `coverage`](overstated-count-hid-returns.md)
 - [One overstated label count stopped a head and hid growth](overstated-count-uncapped.md)
 - [A flipped bit in a Parquet footer was read silently](parquet-footer-checksum.md)
+- [A failed `exclude-absent` can exclude some of over 120 sites (open)](partial-exclusion.md)
 - [A partition by ward was taken for the unit](partition-by-ward.md)
 - [Partition columns and mapped columns were not read](partitioned-and-delta-tables.md)
 - [A pending migration was discarded while a replica had it](pending-migration-discarded.md)
@@ -203,22 +238,29 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`recover` preferred a stale survivor](recover-preferred-stale-data.md)
 - [`recover` stopped a running majority, or never ended](recover-stopped-running-majority.md)
 - [`site status` ended in a `KeyError` after a refused masked round](refusal-explanations.md)
+- [`accept-epoch` failed while the site's preferred replica was gone](refusal-hidden-by-a-dead-replica.md)
 - [Each further cycle on unchanged data lowers the scores](repeated-cycles-overfit.md)
+- [A repeated export undid corrections unless its file was older](repeated-export-with-a-later-time.md)
 - [A replica trusted its seed and its address file](replica-files-without-checksums.md)
 - [Four restarting sites stopped all versions](restarting-key-holders.md)
+- [After a restore, a shift of the data was never found again](restore-lost-a-shift.md)
 - [A restore undid a revocation](restore-revocations.md)
 - [A used invitation worked again after a restore](restore-used-invitation.md)
 - [A restore dropped valid site keys](restore-valid-keys.md)
 - [A leftover `ca.key.new` locked everybody out](retired-pending-secret.md)
 - [`admin retrain` after a change of labels erased the other tasks](retrain-erased-healthy-heads.md)
+- [A slow site started endless cycles, and a crashed one too few](return-attempts.md)
 - [A site that returned missed about 100 rounds](returning-site-stays-late.md)
 - [A reused address evicted a healthy replica](reused-address-evicted-replica.md)
+- [A restore accepted an altered record of a revocation](revocation-records-without-checksums.md)
 - [A revoked site cannot audit](revoked-site-audit.md)
+- [A nightly `--mapping` undid an edit of the stored mapping](rewritten-mapping-undid-an-edit.md)
 - [A rotation installed a secret that copies of `admin/` had](rotation-copied-secret.md)
 - [Uploads through a round-robin gateway repeated their bytes](round-robin-uploads.md)
 - [`predict` left out the rows whose outcome is unknown](rows-without-an-outcome-not-scored.md)
 - [`exclude-absent` excluded running sites](running-sites-excluded.md)
 - [A sample of 4,096 subjects was taken for the whole site](sample-taken-for-the-site.md)
+- [A binary head stayed worse than a constant after a high learning rate](saturated-heads.md)
 - [`--append` takes a second result of one time for a correction](second-result-of-one-time.md)
 - [A sentinel was a real, clipped value](sentinels-as-values.md)
 - [Rows without events were unmarked, and `recalibrate` fitted another unit](silent-scores-of-faulty-data.md)
@@ -228,10 +270,13 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`site export` went back to an older version, or stayed at one](site-export-order.md)
 - [One flipped bit in a site's file stopped it for good](site-file-checksums.md)
 - [A running site never recovered from a deleted `models/` or `retained/`](site-lost-directories.md)
+- [A power loss at a site could lose an exported version](site-power-loss.md)
 - [`site status` showed no problem for a site that could not take part](site-status-problems.md)
+- [A slow disk at the leader delays every round (open)](slow-disk-at-the-leader.md)
 - [Key holders on very slow links counted as lost](slow-key-holders.md)
 - [Haemoglobin in mmol/L passed for g/dL](small-unit-factor.md)
 - [A new site downloaded 159 MB for a model of 0.8 MB](snapshot-size-after-migration.md)
+- [A list of invitations between two restores cost a site its key](spare-invitation-after-a-restore.md)
 - [Spark's timestamps were read as local time](spark-timestamps.md)
 - [Another spelling escaped its mapping line and its correction](spellings-in-mappings-and-corrections.md)
 - [Equal spellings became separate features](spellings-of-one-code.md)
@@ -252,9 +297,11 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A task's new `unit` never reached a running site](task-settings-at-running-sites.md)
 - [Task `pe` trained on the labels of `PE`](tasks-that-differ-in-case.md)
 - [Four learning tests rested on one draw of the noise](tests-on-one-draw-of-noise.md)
+- [The trial round let a failing site return, and kept a working one out](trial-round-misjudged.md)
 - [A truncated export overwrote a result](truncated-export.md)
 - [A member restarted on a truncated log](truncated-log-after-election.md)
 - [One accepted setting ended every replica, at every start](undecodable-plan.md)
+- [A faulty delta above its limit was not flagged](unflagged-delta-above-its-limit.md)
 - [`~unknown-user/` in site.toml ended a running site](unknown-home-directory.md)
 - [Results of unknown time were features at a large site](unknown-times-at-large-sites.md)
 - [A site answered a plain round after masked ones](unmasked-round-consent.md)
@@ -262,14 +309,20 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [One replica dropped a migration after a read error, and halted on a lost plan](unreadable-migration-and-plan.md)
 - [A restore revived a key whose revocation had ended in an error](unrecorded-revocation.md)
 - [A replacement that never started evicted a healthy replica](unstarted-replacement-evicted-replica.md)
+- [Beside a site without reports, the upgrade cleared a true alert](upgrade-cleared-an-alert.md)
 - [An early upgrade from 0.2.0 lowered the scores](upgrade-lowered-a-score.md)
+- [After the upgrade from 0.4.0, the best version could be an obsolete one](upgrade-mixed-scores.md)
 - [One patient's value decided whether mEq/L is mmol/L](valence-from-one-patient.md)
 - [A large site always validated on the same prediction time](validation-stride.md)
+- [`verified` had no effect on a mapping line with a unit](verified-line-with-a-unit.md)
+- [`times` on one line verified every local code of its feature](verified-times-of-a-sibling.md)
 - [`verified` turned off the protection against leaks](verified-turned-off-leak-checks.md)
 - [The version before a migration had no metrics (partly open)](version-before-a-migration.md)
 - [A weak task ended worse than a constant](weak-task-memorized.md)
+- [`positive` was the value 1 in another tool's directory](word-appended-to-another-tool.md)
 - [`CULTURE//POSITIVE` never occurred in imported data](word-code-after-an-import.md)
 - [`positive` was the quantity 1](words-read-as-quantities.md)
 - [Wrapped sums were committed, and others refused for ever](wrapped-sums.md)
 - [Wrong answers of one key holder](wrong-answers.md)
+- [A key holder that always answered wrongly stayed a key holder](wrong-key-holder-stayed.md)
 - [The status and the dashboard gave wrong states and advice](wrong-status-advice.md)

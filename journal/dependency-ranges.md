@@ -21,4 +21,4 @@ minor release.
 shows the padding with PyTorch 2.5.
 
 **The GPU.** `device = "auto"` selects a working GPU. A run of `benchmarks.quality.devices` and `tests/model` on one was prepared, but no
-machine with a GPU could be obtained in eight attempts. Training on CUDA is still untested.
+machine with a GPU could be obtained in over a dozen attempts. Training on CUDA is still untested.
