@@ -11,3 +11,5 @@
 **Cost.** One read from etcd per request, which concurrent requests share. A backup pays it for each blob. The dashboard's sign-in fails at a replica that is not ready, with the reason.
 
 **Test.** `test_a_replica_that_is_cut_off_accepts_no_former_token` in `tests/admin/test_dashboard.py`.
+
+The script of case recovery/12 waits for a replica's `tls/trust.msgpack`, which this fix removed. A copy that waits for the key `live/trust` in the replica's log holds. Only its author has read that copy.
