@@ -76,7 +76,7 @@ async def test_sites_of_the_released_build_are_told_to_upgrade_and_then_continue
     await released.run_command("init", path, "--output-directory", "cluster", "--replica", f"{HOST}:{port}")
     with released.run_service("coordinator", "run", "cluster/replica-1"):
         for site_id in ("alpha", "beta"):
-            await wait_until(lambda: list((tmp_path / "cluster").rglob("metadata.sqlite")))
+            await wait_until((tmp_path / "cluster/replica-1/data/metadata/metadata.sqlite").exists)
             await released.run_command("admin", "invite", site_id)
             await released.enroll_site(site_id)
         with released.run_service("site", "run", "--state-directory", "alpha"):
