@@ -1,6 +1,6 @@
 # A slow site started endless cycles, and a crashed one too few
 
-**Found by** independent tests of the [fix for late returns](staggered-return.md).
+**Found by** independent tests of the [fix for late returns](staggered-return.md). [A later fix](crash-taken-for-a-slow-site.md) replaced the rule for what counts as a crash.
 
 **How it showed.** A site that delivers in validation rounds only started one cycle after another, if it had half of a task's labels or the quorum needed it. The latter looped as
 `new_task` for an untrained head, and as `return` for an outdated one. A site that crashed in two `return` cycles, or was back only for the end of one, started no other.

@@ -32,11 +32,13 @@ class ValidatingFederation(Federation):
         super().__post_init__()
         self.baselines = {}
 
-    def run_rounds(self, round_count, *, site_ids=None, loss_factor=1.0):
-        """Return the reason of each cycle that starts."""
+    def run_rounds(self, round_count, *, site_ids=None, slow_sites=(), loss_factor=1.0):
+        """Return the reason of each cycle that starts. Other absent sites than `slow_sites` are offline."""
         reasons = []
         for _ in range(round_count):
             plan = self.plan_round()
+            offline_sites = plan.members.keys() - {*(site_ids or plan.members), *slow_sites}
+            plan = replace(plan, offline_sites=tuple(offline_sites))
             results = {site_id: self.create_result(plan, site_id) for site_id in site_ids or plan.members}
             for site_id, result in results.items():
                 loss_sum = loss_factor * 50 * (1 + SITE_IDS.index(site_id))
@@ -277,7 +279,9 @@ def test_an_overstated_count_does_not_hide_the_return_of_other_sites():
 def test_a_large_site_that_validates_but_never_trains_starts_only_one_cycle():
     federation, reasons = create_federation_with_two_large_sites(), []
     for _ in range(MAXIMUM_CYCLE_LENGTH):
-        reasons += federation.run_rounds(1, site_ids=SITE_IDS[bool(federation.plan_round().code) : 7])
+        reasons += federation.run_rounds(
+            1, site_ids=SITE_IDS[bool(federation.plan_round().code) : 7], slow_sites=SITE_IDS[:1]
+        )
     assert reasons == [CycleReason.START, CycleReason.RETURN]
 
 
@@ -290,8 +294,8 @@ def test_slow_sites_that_miss_the_first_validation_too_start_no_endless_cycles(s
         site_ids = [site_id for index, site_id in enumerate(SITE_IDS[:7]) if index not in slow_indexes]
         if cycle and cycle.has_ended and not federation.plan_round().code:
             site_ids.append(SITE_IDS[slow_indexes[round_index % len(slow_indexes)]])
-        reasons += federation.run_rounds(1, site_ids=site_ids)
-    assert reasons.count(CycleReason.RETURN) == 2
+        reasons += federation.run_rounds(1, site_ids=site_ids, slow_sites=SITE_IDS[:2])
+    assert reasons.count(CycleReason.RETURN) == len(slow_indexes)
 
 
 @pytest.mark.parametrize("label_count", [20_000, 8000])
@@ -309,7 +313,9 @@ def test_a_site_with_most_labels_that_only_validates_starts_only_one_cycle():
     federation, reasons = create_federation_with_two_large_sites(), []
     federation.label_counts[SITE_IDS[0]]["common"] = 20_000
     for _ in range(MAXIMUM_CYCLE_LENGTH):
-        reasons += federation.run_rounds(1, site_ids=SITE_IDS[bool(federation.plan_round().code) : 7])
+        reasons += federation.run_rounds(
+            1, site_ids=SITE_IDS[bool(federation.plan_round().code) : 7], slow_sites=SITE_IDS[:1]
+        )
     assert reasons == [CycleReason.START, CycleReason.RETURN]
 
 
@@ -323,19 +329,13 @@ def test_a_site_that_crashes_in_two_cycles_of_its_return_starts_a_third():
 def test_a_task_that_has_its_quorum_only_in_validation_rounds_starts_no_endless_cycles():
     federation, reasons = ValidatingFederation(), []
     for _ in range(2 * MAXIMUM_CYCLE_LENGTH):
-        reasons += federation.run_rounds(1, site_ids=SITE_IDS[3 * bool(federation.plan_round().code) :])
+        reasons += federation.run_rounds(
+            1, site_ids=SITE_IDS[3 * bool(federation.plan_round().code) :], slow_sites=SITE_IDS[:3]
+        )
     assert len(reasons) <= 3
 
 
-@pytest.mark.parametrize(
-    "crash_count",
-    [
-        2,
-        pytest.param(
-            3, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="it looks like a slow site")
-        ),
-    ],
-)
+@pytest.mark.parametrize("crash_count", [2, 3])
 def test_sites_that_crash_before_their_first_update_of_each_cycle_start_another(crash_count):
     federation = ValidatingFederation()
     federation.run_rounds(2)
@@ -346,6 +346,33 @@ def test_sites_that_crash_before_their_first_update_of_each_cycle_start_another(
     assert federation.manifest.heads["rare"].state == "converged"
 
 
+def test_sites_that_are_down_for_just_the_training_rounds_of_their_cycle_start_another():
+    federation = ValidatingFederation()
+    federation.run_rounds(2)
+    federation.finish_cycle(site_ids=SITE_IDS[3:])
+    federation.run_rounds(1)
+    while federation.plan_round().code:
+        federation.run_rounds(1, site_ids=SITE_IDS[3:])
+    assert federation.run_rounds(2) + federation.finish_cycle() == [CycleReason.RETURN]
+    assert federation.manifest.heads["rare"].state == "converged"
+
+
+@pytest.mark.parametrize("trained_round_count", [0, 1])
+def test_sites_that_crash_in_every_cycle_start_them_after_a_growing_backoff(trained_round_count):
+    federation, versions = ValidatingFederation(), []
+    federation.run_rounds(2)
+    while federation.manifest.version < 300:
+        plan = federation.plan_round()
+        is_down = (
+            bool(plan.code)
+            and plan.base_version - plan.learning_state.cycle.base_version >= trained_round_count
+        )
+        if federation.run_rounds(1, site_ids=SITE_IDS[3 * is_down :]):
+            versions.append(plan.base_version)
+    intervals = np.diff(versions).tolist()
+    assert max(intervals[:3]) <= 30 and intervals[3:] == [36, 144]  # A cycle has at most 29 rounds.
+
+
 def run_with_slow_sites(federation, round_count, slow_sites, *, absent_sites=(), trained_round_count=0):
     """Of each cycle's training rounds, `slow_sites` deliver only the first `trained_round_count`."""
     reasons = []
@@ -353,7 +380,9 @@ def run_with_slow_sites(federation, round_count, slow_sites, *, absent_sites=(),
         plan = federation.plan_round()
         age = plan.base_version - plan.learning_state.cycle.base_version
         missing_sites = {*absent_sites, *(slow_sites if plan.code and age >= trained_round_count else ())}
-        reasons += federation.run_rounds(1, site_ids=sorted(plan.members.keys() - missing_sites))
+        reasons += federation.run_rounds(
+            1, site_ids=sorted(plan.members.keys() - missing_sites), slow_sites=slow_sites
+        )
     return reasons
 
 
@@ -399,11 +428,12 @@ def test_the_slow_sites_of_two_tasks_do_not_start_cycles_in_turn():
     counts = {site_id: dict.fromkeys(TASKS, 100) for site_id in SITE_IDS[2:7]}
     counts |= {SITE_IDS[0]: {"common": 1000}, SITE_IDS[1]: {"rare": 1000}}
     federation, reasons = ValidatingFederation(label_counts=counts), []
+    options = {"slow_sites": SITE_IDS[:2]}
     for index in range(10):
-        federation.finish_cycle(site_ids=SITE_IDS[2:7])
-        reasons += federation.run_rounds(1, site_ids=[SITE_IDS[index % 2], *SITE_IDS[2:7]])
-        reasons += federation.run_rounds(1, site_ids=SITE_IDS[2:7])
-    assert reasons == [CycleReason.RETURN] * 6  # Three attempts for each task.
+        federation.finish_cycle(site_ids=SITE_IDS[2:7], **options)
+        reasons += federation.run_rounds(1, site_ids=[SITE_IDS[index % 2], *SITE_IDS[2:7]], **options)
+        reasons += federation.run_rounds(1, site_ids=SITE_IDS[2:7], **options)
+    assert reasons == [CycleReason.RETURN] * 2  # One attempt for each task.
 
 
 def test_a_deferred_cycle_starts_after_a_growing_backoff(monkeypatch):

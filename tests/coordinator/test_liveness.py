@@ -54,6 +54,22 @@ def test_a_site_whose_connection_closed_is_awaited_for_3_seconds():
     assert list_awaited_times(table, 105.9, 106) == [105.9]
 
 
+def test_a_site_is_offline_if_it_is_down_or_has_restarted_but_not_if_it_is_slow():
+    def is_offline(table, now, **options):
+        return table.list_offline_sites(["a"], create_context(now, **options)) == ["a"]
+
+    table = LivenessTable(1)
+    assert is_offline(table, 110) and not is_offline(table, 110, outage=(90, 105))
+    table.record_request(replace(SITE, uptime_seconds=60), Phase.CATCHING_UP, create_context(110))
+    assert not is_offline(table, 111) and is_offline(table, 125)
+    table.record_decline(SITE, 5, DeclineReason.OUT_OF_TIME)
+    assert not is_offline(table, 111)
+    table.record_decline(SITE, 5, DeclineReason.DISK_FULL)
+    assert is_offline(table, 111)
+    table.record_request(replace(SECOND_PROCESS, uptime_seconds=5), Phase.IDLE, create_context(130))
+    assert is_offline(table, 131) and not is_offline(table, 132, round_number=6, opened_at=131)
+
+
 def test_a_transfer_on_a_slow_link_postpones_the_timeout():
     table = create_table()
     table.record_request(

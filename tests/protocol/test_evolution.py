@@ -41,8 +41,8 @@ def test_codes_of_a_later_release_are_readable():
 
 def test_a_newer_site_may_announce_capabilities_that_the_coordinator_does_not_know():
     document = {"site_id": "a", "known_version": None, "capabilities": 2**31}
-    announced, required = decode(encode(document), site_api.Caller).capabilities, Capability.PLAN_VERSION_7
-    assert list_missing_capabilities(required=required, announced=announced) == ("plan_version_7",)
+    announced, required = decode(encode(document), site_api.Caller).capabilities, Capability.PLAN_VERSION_8
+    assert list_missing_capabilities(required=required, announced=announced) == ("plan_version_8",)
     assert list_missing_capabilities(required=required, announced=announced | required) == ()
 
 

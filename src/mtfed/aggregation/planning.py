@@ -153,6 +153,7 @@ def plan_round(
     retraining_count: int = 0,
     key_holders: KeyHolders | None = None,
     site_policies: Mapping[str, SitePolicy] = {},
+    offline_sites: Collection[str] = (),
 ) -> RoundPlan:
     """Freeze a round on top of `base`. It is masked if it has `key_holders`. See `select_members`.
 
@@ -275,6 +276,7 @@ def plan_round(
             )
             for site_id, counts in capped_counts.items()
         },
+        offline_sites=tuple(sorted(offline_sites)),
         code=code,
         downlink_bits=32 if code is None else select_downlink_bits(definition, settings, code),
         noise_site_counts=count_noise_sites(

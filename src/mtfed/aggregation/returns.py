@@ -11,8 +11,9 @@ from collections.abc import Collection, Mapping
 from msgspec.structs import replace
 
 from mtfed.aggregation.counts import limit_counts
-from mtfed.protocol.learning import Cycle, ReturnAttempt
+from mtfed.protocol.learning import ReturnAttempt
 from mtfed.protocol.manifest import Manifest
+from mtfed.protocol.rounds import RoundPlan
 
 _RETURN_FACTOR = 2
 """The encoder lacks labels if a task has this multiple of the mean count that the cycle trained on."""
@@ -20,8 +21,9 @@ _HEAD_RETURN_FACTOR = 1.25
 """Or the head, at this multiple of the count that it was fitted to. Absences of a tenth stay below it."""
 _MAXIMUM_RETRY_COUNT = 2
 """A site that delivers only a cycle's first rounds, such as one with a slow downlink, does so every time."""
-_OFFLINE_ROUND_COUNT = 3
-"""After a repeated attempt, a site that misses fewer validation rounds is taken to have been catching up."""
+_OUTAGE_BACKOFF_VERSION_COUNT = 9
+"""From the start of one attempt to the next, after further outages. It is below a cycle's length and grows
+fourfold with each outage, because training itself can crash a site."""
 _MINIMUM_BACKOFF_VERSION_COUNT = 1008
 """A week at the default pace. Only a training round can show that a link or a machine has become faster."""
 _BACKOFF_FACTOR = 3
@@ -65,7 +67,11 @@ class TaskReturn:
         """The version on which a deferred cycle starts."""
         assert self._attempt is not None
         version_count = _BACKOFF_FACTOR * (self._cycle.base_version - self._attempt.first_version)
-        return self._cycle.base_version + max(version_count, _MINIMUM_BACKOFF_VERSION_COUNT)
+        version_count = max(version_count, _MINIMUM_BACKOFF_VERSION_COUNT)
+        if self._has_failed_by_outage(self._attempt):
+            outage_count = max(self._attempt.retry_count - _MAXIMUM_RETRY_COUNT, 0)
+            version_count = min(version_count, _OUTAGE_BACKOFF_VERSION_COUNT * 4**outage_count)
+        return self._cycle.base_version + version_count
 
     def create_attempt(self, *, keeps_failures: bool) -> ReturnAttempt | None:
         """Return the task's attempt in a cycle that starts on `base`."""
@@ -79,6 +85,7 @@ class TaskReturn:
             deadline_seconds=self._base.settings.deadline_seconds,
             site_ids=tuple(sorted(self._site_ids)),
             untrained_sites=tuple(sorted(self._site_ids)),
+            pending_sites=tuple(sorted(self._site_ids)),
         )
         if failed is None:
             return attempt
@@ -91,8 +98,11 @@ class TaskReturn:
         )
 
     def list_unable_sites(self) -> list[str]:
-        """Return the sites of `base` that have delivered the task in validation rounds only."""
-        return sorted(self._site_ids & self._attempt.unable_sites) if self._attempt else []
+        """Return the sites of `base` that have delivered the task in validation rounds only, or crashed."""
+        if (attempt := self._attempt) is None:
+            return []
+        offline_sites = attempt.offline_sites if self._has_failed_by_outage(attempt) else ()
+        return sorted(self._site_ids & attempt.unable_sites.union(offline_sites))
 
     def _can_succeed(self, attempt: ReturnAttempt) -> bool:
         """Return whether labels are missing even without the sites that cannot train."""
@@ -110,6 +120,11 @@ class TaskReturn:
     def _is_retry(self, attempt: ReturnAttempt) -> bool:
         """Return whether labels are missing of those sites of `attempt` that may be able to train."""
         return self._lacks_labels(self._site_ids.intersection(attempt.site_ids) - attempt.unable_sites)
+
+    def _has_failed_by_outage(self, attempt: ReturnAttempt) -> bool:
+        """Return whether `_is_retry` holds only because of sites that were offline."""
+        online_sites = self._site_ids.intersection(attempt.site_ids).difference(attempt.offline_sites)
+        return self._is_retry(attempt) and not self._lacks_labels(online_sites - attempt.unable_sites)
 
     def _sum_counts(self, site_ids: Collection[str]) -> int:
         return sum(self._counts.get(site_id, 0) for site_id in site_ids)
@@ -130,19 +145,21 @@ class TaskReturn:
         return count > _RETURN_FACTOR * trained_count or count > _HEAD_RETURN_FACTOR * fitted_count
 
 
-def advance_attempts(cycle: Cycle, task_sites: Mapping[str, Collection[str]]) -> dict[str, ReturnAttempt]:
-    """Return the attempts of `cycle` after a round in which `task_sites` have delivered each task."""
-    attempts = {}
+def advance_attempts(plan: RoundPlan, task_sites: Mapping[str, Collection[str]]) -> dict[str, ReturnAttempt]:
+    """Return the attempts after the round of `plan`, in which `task_sites` have delivered each task."""
+    cycle, attempts = plan.learning_state.cycle, {}
+    assert cycle is not None
     for task, site_ids in task_sites.items():
         if (attempt := (cycle.return_attempts or {}).get(task)) is None:
             continue
-        missing_sites = tuple(sorted(set(attempt.untrained_sites).difference(site_ids)))
-        if not cycle.has_ended:
-            attempt = replace(attempt, untrained_sites=missing_sites)
-        elif not (round_count := attempt.validation_round_count):
-            attempt = replace(attempt, offline_sites=missing_sites, validation_round_count=1)
-        elif round_count < _OFFLINE_ROUND_COUNT and attempt.first_version < cycle.base_version:
-            offline_sites = tuple(sorted(set(attempt.offline_sites).difference(site_ids)))
-            attempt = replace(attempt, offline_sites=offline_sites, validation_round_count=round_count + 1)
-        attempts[task] = attempt
+        pending_sites = set(attempt.pending_sites or ())
+        offline_sites = pending_sites.intersection(plan.offline_sites).union(attempt.offline_sites)
+        untrained_sites = set(attempt.untrained_sites)
+        (pending_sites if cycle.has_ended else untrained_sites).difference_update(site_ids)
+        attempts[task] = replace(
+            attempt,
+            untrained_sites=tuple(sorted(untrained_sites)),
+            offline_sites=tuple(sorted(offline_sites)),
+            pending_sites=tuple(sorted(pending_sites)),
+        )
     return attempts

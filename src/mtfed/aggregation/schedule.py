@@ -234,7 +234,7 @@ def advance_cycle(
         delivered_counts={
             task: sum(list_subject_counts(plan, task, task_sites[task]).values()) for task in member_counts
         },
-        return_attempts=advance_attempts(plan.learning_state.cycle, task_sites) or UNSET,
+        return_attempts=advance_attempts(plan, task_sites) or UNSET,
     )
     if cycle.has_ended:
         shifted_count = max((state.shifted_count for state in validations.values()), default=0)

@@ -20,15 +20,15 @@ from mtfed.protocol.errors import FormatError
 class Capability(enum.IntFlag):
     """Something that a site's release can do. A bit is never reused."""
 
-    PLAN_VERSION_7 = 1 << 6
-    """The training, updates and steps of plan version 7. Earlier releases used the lower bits."""
+    PLAN_VERSION_8 = 1 << 7
+    """The training, updates and steps of plan version 8. Earlier releases used the lower bits."""
 
 
 CapabilityBits = Annotated[int, Meta(ge=0, lt=2**32)]
 """A set of capabilities. Bits that the reader does not know are valid."""
 
 SUPPORTED_CAPABILITIES = sum(Capability)
-BASELINE_CAPABILITIES = int(Capability.PLAN_VERSION_7)
+BASELINE_CAPABILITIES = int(Capability.PLAN_VERSION_8)
 """What every site needs, whatever the plan."""
 
 _inspect_type: Callable[[type], inspect.Type] = functools.cache(inspect.type_info)

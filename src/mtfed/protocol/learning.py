@@ -163,9 +163,11 @@ class ReturnAttempt(Struct, frozen=True, kw_only=True):
     untrained_sites: tuple[Name, ...]
     """Those of `site_ids` that have delivered it in no training round since."""
     offline_sites: tuple[Name, ...] = ()
-    """Those of `untrained_sites` that also missed the first validation rounds after the last cycle."""
-    validation_round_count: Count = 0
-    """The number of rounds that `offline_sites` covers."""
+    """Those of `site_ids` that were in `RoundPlan.offline_sites` while they were `pending_sites`."""
+    pending_sites: tuple[Name, ...] | UnsetType = UNSET
+    """Those of `site_ids` that have delivered no validation round since the last cycle started."""
+    validation_round_count: Count | UnsetType = UNSET
+    """Only release 0.4.1 set it."""
     retry_count: Count = 0
     """The number of those cycles that needed no site beyond the ones of the earlier cycles."""
 

@@ -24,7 +24,7 @@ from mtfed.protocol.learning import LearningState, TrainingDirective
 from mtfed.protocol.masking import BoundExponent, MaskingTerms, NoiseScope, RangeProof, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
 
-PLAN_VERSION: Final = 7
+PLAN_VERSION: Final = 8
 """An unfinished round whose plan has an earlier version is refused."""
 
 
@@ -56,7 +56,7 @@ class UplinkCode(Struct, frozen=True, kw_only=True):
 class RoundPlan(Struct, frozen=True, kw_only=True):
     """Everything that is frozen when a round opens."""
 
-    format_version: Literal[7] = PLAN_VERSION
+    format_version: Literal[8] = PLAN_VERSION
     """It identifies the arithmetic of aggregation."""
     required_capabilities: CapabilityBits = BASELINE_CAPABILITIES
     """A site that lacks one of these is told to upgrade, and the round does not wait for it."""
@@ -66,6 +66,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     base_model_hash: Digest
     settings: Settings
     members: dict[Name, Member]
+    offline_sites: tuple[Name, ...] = ()
+    """The members that the leader has seen down since the last round opened. A slow site is not one."""
     quorums: Quorums
     task_weights: dict[Name, NonNegative]
     total_label_counts: dict[Name, Count]

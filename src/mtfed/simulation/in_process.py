@@ -168,6 +168,7 @@ class InProcessFederation:
             retry_rms=self._retry_rms,
             tasks_below_minimum=self._tasks_below_minimum,
             retraining_count=self.retraining_count,
+            offline_sites=members.keys() - {update.receipt.site_id for update in self.manifest.updates},
             site_policies={
                 site_id: SitePolicy(
                     trainer.data.admission.noise_scope,

@@ -5,8 +5,8 @@ A process is ready from its first poll until it falls behind or is absent when a
 which a round waited in vain is not ready during a backoff that is proportional to that wait. A process
 that has just started gets a few seconds to become ready, since short rounds would otherwise outrun it.
 
-This decides only when a round seals and what the status shows, so it is kept outside the metadata store.
-journal/liveness.md explains the constants.
+This decides only when a round seals, when a cycle is repeated and what the status shows, so it is kept
+outside the metadata store. journal/liveness.md explains the constants.
 """
 
 import itertools
@@ -34,6 +34,13 @@ _BACKOFF_FACTORS = (2, 8, 32, 128)
 _MAXIMUM_BACKOFF_SECONDS = 3600.0
 """A repaired site is awaited again after this time, or after the first multiple of the wait if longer."""
 _CATCH_UP_PHASES = (Phase.IDLE, Phase.DOWNLOADING, Phase.CATCHING_UP)
+_TRAINING_DECLINE_REASONS = (
+    DeclineReason.POLICY,
+    DeclineReason.TRAINING_ERROR,
+    DeclineReason.OUT_OF_TIME,
+    DeclineReason.UPDATE_REFUSED,
+)
+"""A site that delivers every validation round can give these in every training round."""
 _MAXIMUM_TRANSFER_SECONDS = 30.0
 _ASSUMED_KILOBITS_PER_SECOND = 1000
 _UNQUEUED_KILOBITS_PER_SECOND = 4000
@@ -285,6 +292,15 @@ class LivenessTable:
             if is_awaited(process) and self.get_backoff(process.site_id).ends_at <= cutoff_time
         } | {site_id for site_id in members if context.is_recovering and site_id not in self._sites}
 
+    def list_offline_sites(self, members: Iterable[str], context: RoundContext) -> list[str]:
+        """Return the `members` without a process that has worked since the round of `context` opened."""
+        return [
+            site_id
+            for site_id in members
+            if (site_id in self._sites or not context.is_recovering)
+            and not any(_has_stayed_online(process, context) for process in self.list_processes([site_id]))
+        ]
+
     def is_copy(self, caller: Caller, now: float) -> bool:
         """Whether another running process of the site has precedence: the earliest without a failure."""
         running = [item for item in self.list_processes([caller.site_id]) if now < item.expires_at]
@@ -370,6 +386,17 @@ def is_running(process: ProcessRecord, context: RoundContext) -> bool:
         and process.expires_at > context.outage_started_at
     )
     return (context.now < process.expires_at or may_be_reconnecting) and not process.failure_reason
+
+
+def _has_stayed_online(process: ProcessRecord, context: RoundContext) -> bool:
+    if process.delivered_round >= context.round_number:
+        return True
+    has_failed = process.phase is Phase.STALLED or (
+        process.declined_round == context.round_number
+        and process.decline_reason not in _TRAINING_DECLINE_REASONS
+    )
+    started_at = min(process.first_seen_at, process.sent_at - process.uptime_seconds)
+    return is_running(process, context) and not has_failed and started_at <= context.round_opened_at
 
 
 def _compute_delay_seconds(previous: ProcessRecord, caller: Caller, now: float) -> float:
