@@ -680,7 +680,6 @@ def test_a_rewritten_mapping_does_not_undo_an_edit(append_rows, directory, tmp_p
 
 
 @pytest.mark.parametrize("hours", [8, -8])
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the stored date ends in UTC")
 def test_a_date_from_before_the_stated_offset_is_corrected(append_rows, directory, hours):
     options = {"dated_results": "replace", "prediction_date": "end"}
     append_rows(
@@ -691,7 +690,6 @@ def test_a_date_from_before_the_stated_offset_is_corrected(append_rows, director
     assert (read_values(directory), read_labels(directory)) == ([(1, 5), (1, 80), (1, 140)], [(1, 1)])
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a DATE column ends in UTC")
 def test_a_date_column_ends_at_the_stated_offset(directory):
     write_stored_table(
         directory / "data/0.parquet", pa.date32(), subject_id=[1], time=[date(2024, 1, 5)], code=["K"]
@@ -765,9 +763,7 @@ def test_an_invalid_edit_of_the_mapping_is_never_lost(append_rows, directory, tm
 
 
 @pytest.mark.parametrize("hours", [8, -8])
-def test_a_label_that_is_stored_under_two_offsets_is_readable_after_a_correction(
-    append_rows, directory, hours
-):
+def test_a_label_that_an_earlier_release_stored_twice_is_corrected(append_rows, directory, hours):
     append_rows("1,2024-01-05 09:00Z,HR,80\n")
     (directory / "metadata/import.json").write_text(f'{{"utc_offset_seconds": {3600 * hours}}}')
     times = [datetime(2024, 1, 6) - timedelta(hours=offset, microseconds=1) for offset in (0, hours)]
@@ -776,6 +772,7 @@ def test_a_label_that_is_stored_under_two_offsets_is_readable_after_a_correction
     append_rows("", "1,2024-01-05,1", prediction_date="end")
     labels = MedsReader(directory).read_labels("death", "binary")
     assert labels.filter(prediction_time=times[1])["label"].to_list() == [1]
+    assert read_labels(directory) == [(1, 1)]
 
 
 @pytest.mark.parametrize("hours", [8, -8])

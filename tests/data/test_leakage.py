@@ -652,7 +652,6 @@ def test_a_dated_label_keeps_the_previous_day_after_the_offset_is_stated(tmp_pat
     assert load_features_after_stating_offset(tmp_path)[0, 0].any()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the stored date ends in UTC")
 def test_a_timed_label_lacks_the_dates_of_its_day_after_the_offset_is_stated(tmp_path):
     assert not load_features_after_stating_offset(tmp_path)[1, 0].any()
 

@@ -197,6 +197,27 @@ def test_a_negative_flag_is_no_occurrence_before_or_after_the_first_positive(tmp
     assert (load_features(directory, features)[:, 0, LOG_COUNT] > 0).tolist() == [False, True]
 
 
+@pytest.mark.parametrize("spec", [FeatureSpec(code="X"), FeatureSpec(code="X", mean=0.5, std=0.5)])
+@pytest.mark.parametrize("cell", ["f", "none"])
+def test_verified_values_do_not_change_an_imported_flag(tmp_path, spec, cell):
+    directory = import_results(tmp_path, [cell] * 2)
+    expected = load_features(directory, [spec])
+    (directory / "metadata/code_mapping.csv").write_text("local_code,code,verified\nX,X,yes\n")
+    assert (load_features(directory, [spec]) == expected).all()
+
+
+@pytest.mark.parametrize(("unit", "factor"), [("yes/no", ""), ("", "1")])
+def test_verified_values_do_not_change_a_declared_flag(tmp_path, unit, factor):
+    spec = FeatureSpec(code="X", mean=0.5, std=0.5, **({"unit": unit} if unit else {}))
+    assert load_features(write_texts(tmp_path, ["f"], f"X,X,{factor},yes"), [spec])[0, 0, 0] == -1
+
+
+def test_verified_words_that_release_0_2_0_imported_stay_events(tmp_path):
+    directory = write_texts(tmp_path, ["t", "f"], "X,X,,yes")
+    (directory / "metadata/dataset.json").write_text('{"etl_name": "mtfed"}')
+    assert load_features(directory, [FeatureSpec(code="X")])[:, 0, LOG_COUNT].all()
+
+
 @pytest.mark.parametrize(("cell", "codes"), [("None", ["X"]), ("F", ["X", "X//F"]), ("F", ["GENDER"])])
 def test_a_missing_value_or_a_category_is_an_occurrence(tmp_path, cell, codes):
     directory = import_results(tmp_path, [cell] * 2, f"X,{codes[0]}")

@@ -6,8 +6,11 @@ import polars as pl
 import pytest
 import torch
 from msgspec.structs import replace
+from polars.testing import assert_frame_equal
 
 import mtfed
+from mtfed.data.importing.importer import import_csv
+from mtfed.data.importing.records import LabelSource
 from mtfed.model.inference.export import export_model
 from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.errors import ConfigurationError, DataWarning
@@ -66,6 +69,20 @@ def test_a_row_without_events_is_marked(export_directory, tmp_path):
     with pytest.warns(DataWarning, match="2 of 100 rows have no event"):
         predictions = mtfed.load_model(export_directory).predict(write_meds(tmp_path, EVENTS[4:], LABELS))
     assert set(predictions.filter(has_events=False)["subject_id"]) == {0, 1}
+
+
+def test_a_date_and_its_midnight_in_utc_keep_the_predictions_of_their_tasks(export_directory, tmp_path):
+    lines = [f"{s},2024-06-02,death,0\n{s},2024-06-02 00:00Z,stay,{3 + s % 5}\n" for s in SUBJECTS]
+    (tmp_path / "labels.csv").write_text("subject_id,prediction_time,task,label\n" + "".join(lines))
+    lines = [f"{s},2024-06-01 20:10Z,HR,{70 + s % 20}\n{s},2024-06-02 03:10Z,MAP,80\n" for s in SUBJECTS]
+    (tmp_path / "events.csv").write_text("subject_id,time,code,numeric_value\n" + "".join(lines))
+    import_csv([tmp_path / "events.csv"], tmp_path / "meds", labels=[LabelSource(tmp_path / "labels.csv")])
+    (tmp_path / "meds/metadata/import.json").write_text('{"utc_offset_seconds": -28800}')
+    model = mtfed.load_model(export_directory)
+    predictions = model.predict(tmp_path / "meds")
+    assert predictions["has_events"].all() and predictions["prediction_time"].dt.hour().max() == 0
+    for task in LABELS:
+        assert_frame_equal(predictions.filter(task=task), model.predict(tmp_path / "meds", tasks=[task]))
 
 
 def test_labels_in_another_stated_unit_recalibrate_no_head(export_directory, tmp_path):

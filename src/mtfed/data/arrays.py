@@ -14,7 +14,7 @@ Features = EventFeatures | NDArray[np.float32]
 
 @dataclass(frozen=True)
 class Dataset:
-    """One row per distinct (subject_id, prediction_time)."""
+    """One row per distinct (subject_id, prediction_time). In UTC data, a date and its 00:00 can be two."""
 
     features: Features
     labels: Mapping[str, NDArray[np.float32]]

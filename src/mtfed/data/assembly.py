@@ -1,5 +1,6 @@
 """Choosing a dataset's rows from the labels and splits, and attaching their features."""
 
+import itertools
 import warnings
 from collections.abc import Mapping, Sequence
 from datetime import datetime, timedelta
@@ -24,10 +25,19 @@ from mtfed.data.findings import MINIMUM_DEFECT_COUNT
 from mtfed.data.inspection import inspect_profile
 from mtfed.data.label_codes import MINIMUM_SCORING_REPEAT_COUNT, MINIMUM_TRAINING_REPEAT_COUNT
 from mtfed.data.mapping import read_directory_mapping
-from mtfed.data.meds import IS_REPEATED_ROW, ROW_KEY, ROW_SCHEMA, TIME_TYPE, MedsReader
+from mtfed.data.meds import (
+    EVENT_SCHEMA,
+    IS_REPEATED_ROW,
+    ROW_IDENTITY,
+    ROW_KEY,
+    ROW_SCHEMA,
+    TIME_TYPE,
+    MedsReader,
+)
 from mtfed.data.parquet import translate_errors
 from mtfed.data.profiling import EventProfiler, Profile
 from mtfed.data.read_policy import ReadPolicy
+from mtfed.data.utc_dates import DateAlignment, localize_day_end
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataWarning
 
@@ -57,12 +67,13 @@ def assemble_site_dataset(
         names = ", ".join(splits["split"].unique().sort())
         raise DataError(f"no labelled subject is in split {TRAIN_SPLIT!r}; {directory} has {names}")
     rows = rows.filter(_has_subject(subject_ids))
-    table, profile, messages = _extract_events(reader, rows, features, temporary_directory)
+    alignment = DateAlignment.from_rows(rows, reader.date_offset)
+    table, profile, messages = _extract_events(reader, rows, alignment, features, temporary_directory)
     rows = rows.filter(~_has_subject(profile.absent_subject_ids))
     is_validation = _has_subject(validation_ids)
     training_rows = rows.filter(~is_validation)
     rows = pl.concat([training_rows, rows.filter(is_validation)])
-    dataset = _create_dataset(table, rows, _list_labelled_tasks(training_rows))
+    dataset = _create_dataset(table, rows, alignment, _list_labelled_tasks(training_rows))
     return SiteDataset.split_at(dataset, training_rows.height, messages)
 
 
@@ -92,7 +103,7 @@ def assemble_unlabelled_dataset(
 
 
 def _read_rows(reader: MedsReader, paths: Sequence[Path]) -> pl.DataFrame:
-    rows = reader.read_label_rows(paths).select(ROW_KEY).sort(ROW_KEY).filter(~IS_REPEATED_ROW)
+    rows = reader.read_label_rows(paths).select(ROW_IDENTITY).sort(ROW_IDENTITY).filter(~IS_REPEATED_ROW)
     return reader.remove_placeholder_rows(rows, "rows")
 
 
@@ -102,11 +113,15 @@ def _find_last_events(reader: MedsReader) -> pl.DataFrame:
     is_real = ~reader.find_placeholders(ROW_SCHEMA.to_frame()).match_times(time)
 
     def read_rows(is_selected: pl.Expr) -> pl.DataFrame:
+        selected_time = pl.when(is_selected).then(time)
+        known_time = localize_day_end(selected_time, reader.date_offset)
         tables = (
-            events.group_by("subject_id").agg(prediction_time=pl.when(is_selected).then(time).max())
-            for events in reader.iterate_events()
+            events.select("subject_id", prediction_time=selected_time, known_time=known_time)
+            .group_by("subject_id")
+            .max()
+            for events in itertools.chain([EVENT_SCHEMA.to_frame()], reader.iterate_events())
         )
-        return pl.concat([ROW_SCHEMA.to_frame(), *tables]).group_by("subject_id").agg(last_time.max())
+        return pl.concat(tables).group_by("subject_id").max()
 
     rows = read_rows(is_real)
     # Open stays may end on any date, such as 2099-12-31, that is years after all other events.
@@ -122,7 +137,8 @@ def _find_last_events(reader: MedsReader) -> pl.DataFrame:
                 f"the events on {end_time.date()} are ignored: that looks like a placeholder"
             )
     # The features of a subject with only static events do not depend on the prediction time.
-    return rows.with_columns(last_time.fill_null(pl.lit(0).cast(TIME_TYPE))).sort(ROW_KEY)
+    known_time = pl.col("known_time").fill_null(pl.lit(0).cast(TIME_TYPE))
+    return reader.mark_timed_rows(rows.select("subject_id", prediction_time=known_time).sort(ROW_KEY))
 
 
 def hash_subjects(subject_ids: NDArray[np.int64]) -> NDArray[np.float64]:
@@ -136,14 +152,14 @@ def hash_subjects(subject_ids: NDArray[np.int64]) -> NDArray[np.float64]:
 def _read_labelled_rows(
     reader: MedsReader, task_types: Mapping[str, str], rows: pl.DataFrame | None = None
 ) -> pl.DataFrame:
-    """Return `ROW_KEY` of `rows` and of the labels, in sorted order, and one label column per task."""
-    rows = ROW_SCHEMA.to_frame() if rows is None else rows
+    """Return `ROW_IDENTITY` of `rows` and of the labels, in sorted order, and one label column per task."""
+    rows = reader.mark_timed_rows(ROW_SCHEMA.to_frame()) if rows is None else rows
     for task, task_type in task_types.items():
         column = _LABEL_PREFIX + task
         labels = reader.read_labels(task, task_type).rename({"label": column})
         # This full join needs no hash table: after the stable sort, a label follows the row with its key.
         label = pl.when(IS_REPEATED_ROW.shift(-1)).then(pl.col(column).shift(-1)).otherwise(column)
-        rows = pl.concat([rows, labels], how="diagonal").sort(ROW_KEY, maintain_order=True)
+        rows = pl.concat([rows, labels], how="diagonal").sort(ROW_IDENTITY, maintain_order=True)
         rows = rows.with_columns(label).filter(~IS_REPEATED_ROW)
     return rows
 
@@ -174,14 +190,19 @@ def _select_split(reader: MedsReader, rows: pl.DataFrame, split: str | None) -> 
 
 
 def _load_scored_rows(reader: MedsReader, rows: pl.DataFrame, features: Sequence[FeatureSpec]) -> Dataset:
-    table, _, messages = _extract_events(reader, rows, features, None)
+    alignment = DateAlignment.from_rows(rows, reader.date_offset)
+    table, _, messages = _extract_events(reader, rows, alignment, features, None)
     for message in messages:
         warnings.warn(message, DataWarning, stacklevel=4)
-    return _create_dataset(table, rows, _list_labelled_tasks(rows))
+    return _create_dataset(table, rows, alignment, _list_labelled_tasks(rows))
 
 
 def _extract_events(
-    reader: MedsReader, rows: pl.DataFrame, features: Sequence[FeatureSpec], temporary_directory: Path | None
+    reader: MedsReader,
+    rows: pl.DataFrame,
+    alignment: DateAlignment,
+    features: Sequence[FeatureSpec],
+    temporary_directory: Path | None,
 ) -> tuple[EventTable, Profile, tuple[str, ...]]:
     """Read the events once. Return those of the subjects in `rows`, their profile and its warnings."""
     matcher = CodeMatcher(features)
@@ -191,6 +212,7 @@ def _extract_events(
         rows,
         spans=reader.subject_spans.build_table(),
         placeholders=reader.find_placeholders(rows),
+        date_offset=reader.date_offset,
     )
     subject_ids = rows["subject_id"].unique()
     with (
@@ -199,7 +221,7 @@ def _extract_events(
     ):
         for batch in reader.iterate_events(matcher):
             events = profiler.add_events(matcher.add_code_indexes(batch))
-            builder.add_events(events.filter(_has_subject(subject_ids)))
+            builder.add_events(alignment.assign_events(events.filter(_has_subject(subject_ids))))
         profile = profiler.build_profile()
         labels = {
             task: rows.select("subject_id", label=_LABEL_PREFIX + task)
@@ -210,13 +232,20 @@ def _extract_events(
         }
         findings = inspect_profile(profile, reader.directory, labels, reader.policy)
         messages = (*dict.fromkeys(reader.warnings), *findings)
-        return builder.build_table(profile.select_ignored_events()), profile, messages
+        table = builder.build_table(profile.select_ignored_events(), alignment.select_event_time)
+        return table, profile, messages
 
 
-def _create_dataset(table: EventTable, rows: pl.DataFrame, tasks: Sequence[str]) -> Dataset:
+def _create_dataset(
+    table: EventTable, rows: pl.DataFrame, alignment: DateAlignment, tasks: Sequence[str]
+) -> Dataset:
     subject_ids, prediction_times = (rows[column].to_numpy(writable=True) for column in ROW_KEY)
+    features = EventFeatures(table, subject_ids, prediction_times)
+    if alignment.offset:
+        aligned_rows = alignment.assign_rows(rows)
+        features = EventFeatures(table, *(aligned_rows[column].to_numpy(writable=True) for column in ROW_KEY))
     return Dataset(
-        features=EventFeatures(table, subject_ids, prediction_times),
+        features=features,
         labels={task: rows[_LABEL_PREFIX + task].to_numpy(writable=True) for task in tasks},
         subject_ids=subject_ids,
         prediction_times=prediction_times,

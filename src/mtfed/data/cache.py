@@ -1,16 +1,18 @@
 """The feature cache: one file that is memory-mapped, so that a restart needs no extraction.
 
 Format: the header's length (8 bytes, little-endian) and the header (MessagePack), then the arrays of
-`EventArrays`, the rows' subject IDs and prediction times, and each task's labels. Each array is in native
-byte order and starts at a multiple of 64 bytes. The training rows come first. The BLAKE3 hash of all
-that ends the file. A file of another format version is rebuilt from the data.
+`EventArrays`, the rows' subject IDs and prediction times (those of the features, then those of the dataset),
+and each task's labels. Those of the features are empty if they equal the dataset's.
+
+Each array is in native byte order and starts at a multiple of 64 bytes. The training rows come first. The
+BLAKE3 hash of all that ends the file. A file of another format version is rebuilt from the data.
 """
 
 import contextlib
 import fcntl
 import mmap
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -31,7 +33,7 @@ _ALIGNMENT = 64
 
 
 class _Header(Struct, frozen=True, kw_only=True):
-    format_version: Literal[2] = 2
+    format_version: Literal[3] = 3
     key: Digest
     tasks: tuple[str, ...]
     training_row_count: Count
@@ -43,12 +45,16 @@ class _Header(Struct, frozen=True, kw_only=True):
 def write_cache(cache_directory: Path, key: Digest, dataset: SiteDataset) -> None:
     """Store `dataset`, whose two parts must be rows of one loaded dataset."""
     parts = (dataset.training, dataset.validation)
-    assert isinstance(dataset.training.features, EventFeatures)
-    table = dataset.training.features.table
+    features = [part.features for part in parts if isinstance(part.features, EventFeatures)]
+    assert len(features) == len(parts)
+    table = features[0].table
+    feature_keys, row_keys = _concatenate_keys(features), _concatenate_keys(parts)
+    if all(map(np.array_equal, feature_keys, row_keys)):
+        feature_keys = [array[:0] for array in row_keys]
     arrays: list[NDArray[Any]] = [
         *table.arrays,
-        np.concatenate([part.subject_ids for part in parts]),
-        np.concatenate([part.prediction_times for part in parts]),
+        *feature_keys,
+        *row_keys,
         *(np.concatenate([part.labels[task] for part in parts]) for task in dataset.training.labels),
     ]
     header = encode(
@@ -73,6 +79,13 @@ def write_cache(cache_directory: Path, key: Digest, dataset: SiteDataset) -> Non
         for path in cache_directory.glob(".*.tmp"):  # A killed writer leaves its patient data there.
             path.unlink()
         write_atomically(cache_directory / _FILE_NAME, _append_checksum(iterate_content()))
+
+
+def _concatenate_keys(parts: Sequence[Dataset | EventFeatures]) -> list[NDArray[Any]]:
+    return [
+        np.concatenate([part.subject_ids for part in parts]),
+        np.concatenate([part.prediction_times for part in parts]),
+    ]
 
 
 @contextlib.contextmanager
@@ -104,10 +117,13 @@ def read_cache(cache_directory: Path, key: Digest) -> SiteDataset | None:
         offset += arrays[-1].nbytes
     event_array_count = len(EventArrays._fields)
     table = EventTable(EventArrays(*arrays[:event_array_count]), (memory_map,))
-    subject_ids, prediction_times, *labels = (array.copy() for array in arrays[event_array_count:])
+    row_arrays = (array.copy() for array in arrays[event_array_count:])
+    timeline_ids, feature_times, subject_ids, prediction_times, *labels = row_arrays
+    if not len(timeline_ids):
+        timeline_ids, feature_times = subject_ids, prediction_times
     memory_map.madvise(mmap.MADV_DONTNEED)
     dataset = Dataset(
-        features=EventFeatures(table, subject_ids, prediction_times),
+        features=EventFeatures(table, timeline_ids, feature_times),
         labels=dict(zip(header.tasks, labels, strict=True)),
         subject_ids=subject_ids,
         prediction_times=prediction_times,

@@ -46,8 +46,12 @@ def is_midnight(local_time: pl.Expr) -> pl.Expr:
     return local_time.dt.epoch("us") % (24 * _MICROSECONDS_PER_HOUR) == 0
 
 
+def is_day_end(time: pl.Expr) -> pl.Expr:
+    return is_midnight(time - END_OF_DAY)
+
+
 def is_date(local_time: pl.Expr) -> pl.Expr:
-    return is_midnight(local_time) | is_midnight(local_time - END_OF_DAY)
+    return is_midnight(local_time) | is_day_end(local_time)
 
 
 def select_whole_hour(time: pl.Expr) -> pl.Expr:

@@ -8,7 +8,7 @@ import contextlib
 import math
 import mmap
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -106,8 +106,13 @@ class EventTableBuilder(contextlib.ExitStack):
         for (bucket,), part in table.partition_by("bucket", as_dict=True, include_key=False).items():
             self._buckets[bucket].append(self._unsorted_events.append_items(part.to_numpy(structured=True)))
 
-    def build_table(self, is_ignored: pl.Expr | None = None) -> EventTable:
-        """Sort the events, without those that `is_ignored` selects by the columns of `add_events`."""
+    def build_table(
+        self, is_ignored: pl.Expr | None = None, convert_time: Callable[[pl.Expr], pl.Expr] | None = None
+    ) -> EventTable:
+        """Sort the events, without those that `is_ignored` selects by the columns of `add_events`.
+
+        `convert_time` is applied to the times of the remaining events.
+        """
         # Sorting by value too makes repeats adjacent and the result independent of the row order.
         is_repeat = pl.all_horizontal(pl.all().eq_missing(pl.all().shift()))
         time = pl.when(pl.col("time") != STATIC_TIME).then("time").cast(pl.Datetime("us"))
@@ -119,6 +124,8 @@ class EventTableBuilder(contextlib.ExitStack):
             events = pl.DataFrame({name: records[name].copy() for name in _EVENT_TYPES})
             if is_ignored is not None:
                 events = events.remove(events.with_columns(time=time).select(is_ignored).to_series())
+            if convert_time is not None:
+                events = events.with_columns(time=convert_time(time).cast(pl.Int64).fill_null(STATIC_TIME))
             events = events.drop("has_verified_time")
             self._append_series(events.sort(events.columns).filter(~is_repeat & ~is_negative))
         self._series_offsets.append_items(np.array([self._code_indexes.length]))

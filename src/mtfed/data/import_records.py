@@ -15,8 +15,8 @@ ETL_NAME = "mtfed"
 class ZoneRecord(Struct, frozen=True, kw_only=True):
     """The content of `IMPORT_FILE`. MEDS timestamps do not show whether they were converted to UTC."""
 
-    format_version: Literal[1, 2] = 1
-    """2 if a field other than `utc_offset_seconds` is set."""
+    format_version: Literal[1, 2] | msgspec.UnsetType = msgspec.UNSET
+    """2 if a field other than `utc_offset_seconds` is set. Only a file that a user wrote lacks it."""
     utc_offset_seconds: int | None
     """The offset of the hospital's local time, or None for times without a zone."""
     has_relative_times: bool | msgspec.UnsetType = msgspec.UNSET

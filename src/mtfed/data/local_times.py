@@ -5,6 +5,7 @@ from pathlib import Path
 
 import polars as pl
 import pyarrow as pa
+from msgspec import UNSET
 from pyarrow import compute
 
 from mtfed.data.directory import IMPORT_FILE
@@ -12,6 +13,7 @@ from mtfed.data.import_records import ZoneRecord, read_record
 
 OFFSET_COLUMN = "utc_offset_seconds"
 """Not part of MEDS: the offset with which an event was imported, where it is not the directory's."""
+DAYLIGHT_SAVING_SECONDS = 3600
 _DAYLIGHT_ZONES = {
     -9: "America/Anchorage",
     -8: "America/Los_Angeles",
@@ -36,6 +38,16 @@ def read_zone_record(directory: Path) -> ZoneRecord:
 
 def read_utc_offset(directory: Path) -> timedelta:
     return timedelta(seconds=read_zone_record(directory).utc_offset_seconds or 0)
+
+
+def read_date_offset(directory: Path) -> timedelta:
+    """Return the offset at which to read a date that is stored as a day of UTC.
+
+    It is 0 if UTC may be the local time of another season: an import in London's summer records +01:00.
+    """
+    record = read_zone_record(directory)
+    seconds, is_stated = record.utc_offset_seconds or 0, record.format_version is UNSET
+    return timedelta(seconds=seconds if is_stated or abs(seconds) > DAYLIGHT_SAVING_SECONDS else 0)
 
 
 def read_daylight_zone(directory: Path) -> str | None:

@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Iterator, Sequence
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import polars as pl
@@ -25,9 +25,11 @@ from mtfed.data.dates import (
 from mtfed.data.findings import format_codes
 from mtfed.data.import_records import has_own_origin, read_word_codes
 from mtfed.data.label_codes import count_label_repeats, list_label_candidates
+from mtfed.data.label_dates import DATE_FLAG_COLUMN, read_date_flags
 from mtfed.data.local_times import (
     OFFSET_COLUMN,
     localize_times,
+    read_date_offset,
     read_daylight_zone,
     read_utc_offset,
     read_zone_record,
@@ -57,6 +59,7 @@ from mtfed.data.text_results import (
     list_terminology_fields,
     separate_bounds,
 )
+from mtfed.data.utc_dates import localize_day_end, resolve_date_flags
 from mtfed.protocol.errors import DataError
 
 TIME_TYPE = pl.Datetime("us")
@@ -75,8 +78,10 @@ EVENT_SCHEMA = pl.Schema(
     }
 )
 ROW_SCHEMA = pl.Schema({"subject_id": pl.Int64(), "prediction_time": TIME_TYPE})
-IS_REPEATED_ROW = pl.all_horizontal(pl.col(ROW_KEY).eq_missing(pl.col(ROW_KEY).shift()))
-"""For a table sorted by `ROW_KEY`. A hash table of 10 million keys would need several times the memory."""
+ROW_IDENTITY = [*ROW_KEY, f"^{DATE_FLAG_COLUMN}$"]
+"""Under a `date_offset`, rows also have that column, because a date differs from 00:00 UTC."""
+IS_REPEATED_ROW = pl.all_horizontal(pl.col(name).eq_missing(pl.col(name).shift()) for name in ROW_IDENTITY)
+"""For a table sorted by `ROW_IDENTITY`. A hash table of 10 million keys needs several times the memory."""
 
 VALUE_COLUMNS = ("numeric_value", "numerical_value")  # Early MEDS tools wrote the second.
 _TIME_RANGE = (datetime(1, 1, 1), datetime(9999, 12, 29))
@@ -122,6 +127,7 @@ class MedsReader:
         """Yield the events that may be features in batches of `EVENT_SCHEMA`, after the code mapping.
 
         `matcher` has the schema, if there is one already. The batches then also have `has_verified_time`.
+        `date_offset` is not applied.
         """
         mapping, code = read_directory_mapping(self.directory), pl.col("code")
         time = pl.col("time")
@@ -251,19 +257,34 @@ class MedsReader:
             self.warnings.append(f"{message}, such as {skipped['prediction_time'].dt.date().min()!s}")
         return rows.remove(is_placeholder)
 
+    @functools.cached_property
+    def date_offset(self) -> timedelta:
+        return read_date_offset(self.directory)
+
     def read_events(self) -> pl.DataFrame:
-        return pl.concat([EVENT_SCHEMA.to_frame(), *self.iterate_events()])
+        events = pl.concat([EVENT_SCHEMA.to_frame(), *self.iterate_events()])
+        return events.with_columns(localize_day_end(pl.col("time"), self.date_offset))
 
     def read_label_rows(self, paths: Sequence[Path]) -> pl.DataFrame:
-        """Read `ROW_KEY` and the numeric and Boolean value columns of the label files at `paths`."""
-        tables = [ROW_SCHEMA.to_frame()]
+        """Read `ROW_IDENTITY` and the numeric and Boolean value columns of the label files at `paths`."""
+        tables = [self.mark_timed_rows(ROW_SCHEMA.to_frame())]
         for file in map(self._open_file, paths):
-            for batch in file.iterate_batches(ROW_KEY, LABEL_COLUMNS["binary"]):
-                for column in ROW_KEY:
-                    if null_count := batch[column].null_count():
-                        raise DataError(f"{file.path}: column {column} is null in {null_count} rows")
-                tables.append(batch.with_columns(self._convert_times(file, batch["prediction_time"])))
+            if not file.row_count:
+                continue
+            stored = pl.concat(file.iterate_batches(ROW_KEY, LABEL_COLUMNS["binary"]))
+            for column in ROW_KEY:
+                if null_count := stored[column].null_count():
+                    raise DataError(f"{file.path}: column {column} is null in {null_count} rows")
+            rows = stored.with_columns(self._convert_times(file, stored["prediction_time"]))
+            if self.date_offset:
+                rows = rows.with_columns(read_date_flags(file, stored))
+                rows = resolve_date_flags(rows, self.date_offset, read_daylight_zone(self.directory))
+            tables.append(rows)
         return pl.concat(tables, how="diagonal_relaxed")
+
+    def mark_timed_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
+        """Complete `ROW_IDENTITY` for `rows` whose prediction times are no dates."""
+        return rows.with_columns(pl.lit(False).alias(DATE_FLAG_COLUMN)) if self.date_offset else rows
 
     def infer_task_type(self, task: str) -> str | None:
         """Return the type that the values of `task` suggest, or None if none is Boolean or numeric."""
@@ -275,7 +296,7 @@ class MedsReader:
         return "binary" if is_binary else "regression"
 
     def read_labels(self, task: str, task_type: str) -> pl.DataFrame:
-        """Read the distinct labels of `task` as `ROW_KEY` and `label`. Null and NaN labels are dropped."""
+        """Read the distinct labels of `task` as `ROW_IDENTITY` and `label`, without null and NaN labels."""
         path = self.directory / layout.LABELS_DIRECTORY / task
         table = self.read_label_rows(layout.list_label_files(self.directory, task))
         columns = [name for name in LABEL_COLUMNS[task_type] if name in table and table[name].count()]
@@ -286,7 +307,8 @@ class MedsReader:
             label = pl.coalesce(
                 *(pl.col(name).cast(pl.Float32) for name in columns), pl.lit(None, pl.Float32)
             )
-            table = table.select(*ROW_KEY, label=label).drop_nulls().drop_nans().sort(ROW_KEY)
+            table = table.select(*ROW_IDENTITY, label=label).drop_nulls("label").drop_nans()
+            table = table.sort(ROW_IDENTITY)
         table = self.remove_placeholder_rows(table, f"rows of task {task}")
         is_valid = table["label"].is_in([0.0, 1.0]) if task_type == "binary" else table["label"].is_finite()
         if not is_valid.all():

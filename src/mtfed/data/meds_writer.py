@@ -14,6 +14,7 @@ from pyarrow import parquet
 
 from mtfed.data import directory as layout
 from mtfed.data.import_records import ETL_NAME
+from mtfed.data.label_dates import DATE_FLAG_COLUMN, encode_date_flags
 from mtfed.data.meds import ROW_KEY
 from mtfed.data.parquet import insert_footer_checksum
 from mtfed.storage.files import translate_write_errors
@@ -30,11 +31,13 @@ _COLUMN_TYPES = {
 
 def write_table(path: Path, table: pl.DataFrame, column_types: Mapping[str, pa.DataType] = {}) -> None:
     """Write each column with its type in `column_types`, if that type can hold all of its values."""
+    footer_entries, table = encode_date_flags(table), table.drop(DATE_FLAG_COLUMN, strict=False)
     content = table.to_arrow()
     columns = {name: _cast_column(name, content[name], column_types.get(name)) for name in table.columns}
     with translate_write_errors(path):
         path.parent.mkdir(parents=True, exist_ok=True)
-        parquet.write_table(pa.table(columns), path, compression="zstd", write_page_checksum=True)
+        content = pa.table(columns, metadata=footer_entries or None)
+        parquet.write_table(content, path, compression="zstd", write_page_checksum=True)
         with path.open("r+b") as file:
             insert_footer_checksum(file)
 

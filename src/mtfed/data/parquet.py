@@ -87,6 +87,7 @@ class ParquetReader:
         with self._open_file() as file:
             self.row_count: int = file.metadata.num_rows
             types = {field.name: field.type for field in file.schema_arrow}
+            self.footer_entries: dict[bytes, bytes] = file.metadata.metadata or {}
             self.has_instants = _has_instants(file.metadata)
             if self.has_instants and not is_int96_naive:  # Spark and Hive store UTC in zoneless INT96.
                 paths = {column.path for column in file.schema if column.physical_type == "INT96"}

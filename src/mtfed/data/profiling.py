@@ -78,9 +78,10 @@ class EventProfiler:
         *,
         spans: pl.DataFrame,
         placeholders: Placeholders,
+        date_offset: timedelta,
     ) -> None:
         features = self._features = matcher.features
-        self._mapping, self._rows = mapping, rows.select(ROW_KEY)
+        self._mapping, self._rows, self._date_offset = mapping, rows.select(ROW_KEY), date_offset
         indexes = {rule: matcher.find_index(rule.code) for rule in mapping.list_rules() if rule.code}
         self._unknown_mapped_codes = sorted(
             {str(rule.code) for rule, index in indexes.items() if index is None}
@@ -134,7 +135,7 @@ class EventProfiler:
         A sentinel, such as -1 for a height, becomes an event without a value.
         """
         value, time = pl.col("numeric_value"), pl.col("time")
-        events = _mark_events_at_birth(self._remove_sentinels(events))
+        events = _mark_events_at_birth(self._remove_sentinels(events), self._date_offset)
         unmatched = events.filter(pl.col("code_index").is_null())
         for code, event_count, value_count in (
             unmatched.group_by("code").agg(pl.len(), value.is_finite().sum()).iter_rows()
@@ -234,9 +235,11 @@ def _summarize_unmatched_events(events: pl.DataFrame) -> pl.DataFrame:
     return events.with_columns(time=time).group_by("subject_id").agg(minimum_unmatched_time=pl.min("time"))
 
 
-def _mark_events_at_birth(events: pl.DataFrame) -> pl.DataFrame:
+def _mark_events_at_birth(events: pl.DataFrame, date_offset: timedelta) -> pl.DataFrame:
     birth_times = events.filter(is_birth("code")).group_by("subject_id").agg(birth_time=pl.min("time"))
-    is_at_birth = (pl.col("time") - pl.col("birth_time")).is_in([timedelta(0), END_OF_DAY])
+    # One of the two dates may be stored in UTC, and the other at `date_offset`.
+    ages = [timedelta(0), END_OF_DAY, END_OF_DAY - date_offset, END_OF_DAY + date_offset]
+    is_at_birth = (pl.col("time") - pl.col("birth_time")).is_in(ages)
     return events.join(birth_times, on="subject_id", how="left", maintain_order="left").select(
         *events.columns, is_at_birth=is_at_birth.fill_null(False)
     )

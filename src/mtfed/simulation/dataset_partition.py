@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from mtfed.data import directory as layout
 from mtfed.data.derivation import derive_features
 from mtfed.data.identifiers import read_original_identifiers
-from mtfed.data.meds import MedsReader
+from mtfed.data.meds import EVENT_SCHEMA, MedsReader
 from mtfed.data.meds_writer import write_events, write_labels, write_metadata, write_table
 from mtfed.data.output import (
     SITES_DIRECTORY,
@@ -21,6 +21,7 @@ from mtfed.data.output import (
     write_federation_files,
 )
 from mtfed.data.schema import DEFAULT_CODE_COUNT
+from mtfed.data.utc_dates import localize_tables
 from mtfed.protocol.errors import ConfigurationError, DataError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.runtime.progress import ProgressCallback, ignore_progress
@@ -87,7 +88,9 @@ def partition_dataset(
         write_federation_files(
             staging_directory, name=directory.resolve().name, seed=seed, features=features, tasks=tasks
         )
-        events = reader.read_events().drop("unit").join(site_indexes, on="subject_id", maintain_order="left")
+        events = pl.concat([EVENT_SCHEMA.to_frame(), *reader.iterate_events()])
+        events, labels = localize_tables(events, labels, reader.date_offset)
+        events = events.drop("unit").join(site_indexes, on="subject_id", maintain_order="left")
         site_events = events.partition_by("site_index", as_dict=True)
         for index in (*range(site_count), _TEST_INDEX):
             is_test = index == _TEST_INDEX

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import polars as pl
 
-from mtfed.data.dates import is_date, is_midnight, survey_times
+from mtfed.data.dates import is_date, is_day_end, is_midnight, survey_times
 from mtfed.data.mapping import CodeMapping, MappingRule
 from mtfed.data.text_results import UNPADDED_CODE_PATTERN
 from mtfed.data.unit_names import normalize_unit
@@ -15,7 +15,10 @@ _TEXT, _NUMBER = pl.col("text_value"), pl.col("numeric_value").cast(pl.String)
 _IS_NEW_TEXT = _TEXT.str.contains(f"(?i)^none$|{UNPADDED_CODE_PATTERN}")
 """Releases up to 0.4.0 may have stored only the number of such a text."""
 _RESULT = pl.coalesce(pl.when(_IS_NEW_TEXT).then(_NUMBER), _TEXT, _NUMBER)
-RESULT_KEY = [*map(pl.col, ("subject_id", "time", "code", "unit")), _RESULT]
+_IS_UTC_DATE = is_day_end(pl.col("time"))
+"""A value of a DATE column, or a date that was imported before the offset was stated."""
+_TIME_OR_DATE = pl.when(is_day_end(pl.col("local_time"))).then("local_time").otherwise("time")
+RESULT_KEY = [*map(pl.col, ("subject_id", "code", "unit")), _TIME_OR_DATE, _RESULT]
 """It is equal for one cell, whether or not an import has stored both its text and its number."""
 
 
@@ -37,21 +40,20 @@ def create_event_key(
         is_dated=is_date(time).all() | (is_date(time) & ~is_midnight(time)).any()
     )
     date_codes = [*kinds.filter("is_dated")["code"], *survey_times([events]).date_codes]
-    is_dated = is_date(time) & code.is_in(date_codes)
+    is_dated = (is_date(time) & code.is_in(date_codes)) | _IS_UTC_DATE
+    date = pl.when(~_IS_UTC_DATE).then(time).otherwise("time").dt.date()
     common_code = code.replace(_select_common_spellings(stored, rows, mapping))
     has_time_key = ~pl.col("is_birth") | _RESULT.is_not_null()  # A subject has one birth.
     key = [
         pl.col("subject_id"),
         common_code,
-        pl.when(has_time_key & is_dated).then(time.dt.date()),
+        pl.when(has_time_key & is_dated).then(date),
         pl.when(has_time_key & ~is_dated).then("time"),
     ]
     if dated_results is None:
         day_key = ["subject_id", "code", "date"]
         old, new = (
-            table.filter(is_dated)
-            .with_columns(common_code, date=time.dt.date(), result=_RESULT)
-            .drop_nulls("result")
+            table.filter(is_dated).with_columns(common_code, date=date, result=_RESULT).drop_nulls("result")
             for table in (stored, rows)
         )
         absent = old.join(new, [*day_key, "result"], "anti")

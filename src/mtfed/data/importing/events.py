@@ -124,8 +124,8 @@ class EventImporter:
         rows = rows.with_columns(pl.when(has_other_offset).then(offset).alias(OFFSET_COLUMN))
         rows, comparable = _mark_births(rows, mapping), _mark_births(comparable, mapping)
         rows = self._skip_epoch_births(self._correct_births(rows, comparable), comparable)
-        rows = _complete_units(rows, comparable)
         rows = rows.with_columns(local_time=select_local_time(rows, zone, utc_offset))
+        rows = _complete_units(_adopt_stored_dates(rows, comparable), comparable)
         key = create_event_key(comparable, rows, mapping, self._options.dated_results)
         check_cut_corrections(rows, comparable, key, "numeric_value")
         corrections = shards.merge_rows(index, stored, comparable, rows, _COLUMNS, key, RESULT_KEY)
@@ -226,6 +226,7 @@ class EventImporter:
                 "numeric_value",
                 "unit",
                 "has_century",
+                "is_date",
                 "line",
                 "unterminated_value",
                 batch_index=batch_index,
@@ -280,6 +281,18 @@ def _mark_births(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
     )
     birth_codes = pl.DataFrame({"code": codes, "mapped": mapped}).filter(is_birth("mapped"))["code"]
     return events.with_columns(is_birth=pl.col("code").is_in(birth_codes.implode()).fill_null(False))
+
+
+def _adopt_stored_dates(rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:
+    """Keep a date in UTC if its subject and code have it so in `stored`, so that a repeated row is equal."""
+    key = ["subject_id", "code", "local_time"]
+    dates = rows.with_row_index().filter("is_date", pl.col("time") != pl.col("local_time"))
+    dates = dates.join(stored.select(*key[:2], local_time="time"), key, "semi")
+    is_adopted = pl.int_range(pl.len()).is_in(dates["index"].implode())
+    return rows.with_columns(
+        pl.when(~is_adopted).then(OFFSET_COLUMN),
+        time=pl.when(is_adopted).then("local_time").otherwise("time"),
+    )
 
 
 def _write_batch(path: Path, batch: pl.DataFrame) -> None:

@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 import polars as pl
 
+from mtfed.data.dates import is_midnight
 from mtfed.data.directory import LABEL_COLUMNS_FILE, LABELS_DIRECTORY
 from mtfed.data.import_records import LabelColumnRecord, read_record
 from mtfed.data.importing.exports import ExportHistory
@@ -19,8 +20,10 @@ from mtfed.data.importing.shards import ShardSet, convert_stored_rows
 from mtfed.data.importing.truncation import check_cut_corrections
 from mtfed.data.importing.units import stage_label_unit
 from mtfed.data.importing.zones import ZoneTracker
+from mtfed.data.label_dates import DATE_FLAG_COLUMN
 from mtfed.data.meds import ROW_KEY, ROW_SCHEMA, TIME_TYPE
 from mtfed.data.placeholders import Placeholders, SubjectSpans
+from mtfed.data.utc_dates import localize_day_end
 from mtfed.protocol.base import Name, format_json
 from mtfed.protocol.errors import DataError
 from mtfed.runtime.text import has_control_character
@@ -95,6 +98,7 @@ class LabelImporter:
                 "line",
                 "unit",
                 "unterminated_value",
+                pl.col("is_date").alias(DATE_FLAG_COLUMN),
                 path=pl.lit(format_path(parser.summary.path)),
                 prediction_time="time",
                 date_time=pl.when("is_date").then("local_time"),
@@ -118,8 +122,8 @@ class LabelImporter:
                     f"{rows['identifier'][0]!r}, and the events have identifiers like "
                     f"{subjects.filter('has_events')['identifier'].min()!r}"
                 )
-            rows = _adopt_stored_times(shards, rows, self._zones.offsets)
-            summaries[task] = _write_task(shards, task, rows, self._history)
+            rows = _adopt_stored_times(shards, rows, self._zones)
+            summaries[task] = _write_task(shards, task, rows, self._history, self._zones.date_offset)
             if summaries[task].type == "regression":
                 stage_label_unit(self._directory.parent, staging_directory, task, rows)
         return summaries
@@ -167,16 +171,23 @@ def _locate_row(rows: pl.DataFrame, index: int) -> str:
     return f"{rows['path'][index]}, line {rows['line'][index]}"
 
 
-def _adopt_stored_times(shards: ShardSet, rows: pl.DataFrame, offsets: set[int]) -> pl.DataFrame:
+def _adopt_stored_times(shards: ShardSet, rows: pl.DataFrame, zones: ZoneTracker) -> pl.DataFrame:
     """Give a label that has only a date the time at which that date is stored under another offset."""
-    if len(offsets) == 1 or not shards.files:
-        return rows
+    offsets = [*sorted(zones.offsets - {0}), 0] if zones.date_offset else sorted(zones.offsets)
     dates = rows.select("subject_id", "date_time").drop_nulls().unique()
+    if len(offsets) == 1 or not (shards.files and dates.height):
+        return rows
     candidates = pl.concat(
         dates.with_columns(prediction_time=pl.col("date_time") - timedelta(seconds=offset))
-        for offset in sorted(offsets)
+        for offset in offsets
     )
-    stored = pl.concat(batch.cast(ROW_SCHEMA) for batch in shards.iterate_batches(ROW_KEY))
+    stored = pl.concat(
+        shards.read_shard(index, ROW_SCHEMA)
+        .remove(~pl.col(DATE_FLAG_COLUMN) & bool(zones.date_offset))
+        .select(ROW_KEY)
+        .cast(ROW_SCHEMA)
+        for index in range(len(shards.files))
+    )
     matches = candidates.join(stored, ROW_KEY, "semi", maintain_order="left").unique(
         dates.columns, keep="first"
     )
@@ -184,7 +195,16 @@ def _adopt_stored_times(shards: ShardSet, rows: pl.DataFrame, offsets: set[int])
     return rows.with_columns(prediction_time=pl.coalesce("prediction_time_stored", "prediction_time"))
 
 
-def _write_task(shards: ShardSet, task: str, rows: pl.DataFrame, history: ExportHistory) -> TaskSummary:
+def _update_date_flags(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
+    """Give each `stored` label at 00:00 that `rows` repeat the `DATE_FLAG_COLUMN` of its repeat."""
+    flags = rows.filter(is_midnight(pl.col("prediction_time"))).select(*ROW_KEY, DATE_FLAG_COLUMN)
+    flags = stored.select(ROW_KEY).cast(ROW_SCHEMA).join(flags, ROW_KEY, "left", maintain_order="left")
+    return stored.with_columns(flags[DATE_FLAG_COLUMN].fill_null(stored[DATE_FLAG_COLUMN]))
+
+
+def _write_task(
+    shards: ShardSet, task: str, rows: pl.DataFrame, history: ExportHistory, date_offset: timedelta
+) -> TaskSummary:
     rows = rows.unique([*ROW_KEY, "label"], keep="first", maintain_order=True)
     if (conflicts := rows.filter(rows.select(ROW_KEY).is_duplicated())).height:
         conflicts = conflicts.sort(ROW_KEY, maintain_order=True)
@@ -205,11 +225,20 @@ def _write_task(shards: ShardSet, task: str, rows: pl.DataFrame, history: Export
     value = label.cast(pl.Boolean).alias("boolean_value") if is_binary else label.alias("float_value")
     labels, schema = rows.with_columns(value), rows.select(*ROW_KEY, value).schema
     assignments = shards.assign_shards(labels.group_by("subject_id").len("row_count"))
+    # Releases up to 0.4.1 may have stored the end of one day both in UTC and at the stated offset.
+    key = [pl.col("subject_id"), localize_day_end(pl.col("prediction_time"), date_offset)]
+    result_key = [*key, pl.col(schema.names()[-1])]
     for (index,), group in labels.join(assignments, on="subject_id").group_by("shard_index"):
         stored = shards.read_shard(index, schema)
-        comparable, key = convert_stored_rows(stored, schema), list(map(pl.col, ROW_KEY))
-        check_cut_corrections(group, comparable, key, schema.names()[-1])
-        history.check_corrections(shards.merge_rows(index, stored, comparable, group, schema.names(), key))
+        updated = _update_date_flags(stored, group) if stored.height else stored
+        comparable, columns = convert_stored_rows(stored, schema), schema.names()
+        check_cut_corrections(group, comparable, key, columns[-1])
+        is_modified = not updated.equals(stored)
+        history.check_corrections(
+            shards.merge_rows(
+                index, updated, comparable, group, columns, key, result_key, is_modified=is_modified
+            )
+        )
     return TaskSummary(
         type="binary" if is_binary else "regression",
         label_count=rows.height,

@@ -11,6 +11,7 @@ from mtfed.data.dates import select_event_date_time
 from mtfed.data.delta_log import LOG_DIRECTORY
 from mtfed.data.directory import list_parquet_files
 from mtfed.data.importing.records import ChangeCounts
+from mtfed.data.label_dates import DATE_FLAG_COLUMN, read_date_flags
 from mtfed.data.local_times import OFFSET_COLUMN
 from mtfed.data.meds import TIME_TYPE, VALUE_COLUMNS
 from mtfed.data.meds_writer import write_table
@@ -118,6 +119,8 @@ class ShardSet:
             stored = pl.concat(file.iterate_batches(list(file.column_types)))
             missing = (pl.lit(None, schema[other]).alias(other) for other in schema if other not in stored)
             stored = stored.with_columns(missing)
+            if name == "prediction_time":
+                stored = stored.with_columns(read_date_flags(file, stored))
             if stored[name].dtype == pl.Date:
                 return stored.with_columns(self._select_date_time())
             has_nanoseconds = stored[name].dtype == pl.Datetime("ns")
@@ -132,12 +135,15 @@ class ShardSet:
         columns: Sequence[str],
         key: Sequence[pl.Expr],
         result_key: Sequence[pl.Expr] = (),
+        *,
+        is_modified: bool = False,
     ) -> pl.DataFrame:
         """Replace the `stored` rows that share a `key` with `rows`, and stage the shard if it changed.
 
         `comparable` is `stored` with the types of `rows`, and two rows are equal if their `columns` are. A
         row without a value, such as an order, corrects no value. The value of a birth is its time. Return the
         `rows` that correct a value, and so differ from the stored row in `result_key`, if that is given.
+        `is_modified` states that `stored` already differs from its file.
         """
         has_value = _HAS_VALUE | _IS_KNOWN_BIRTH.fill_null(False) if "is_birth" in rows else _HAS_VALUE
         primary_rows = rows.filter("is_primary")
@@ -158,7 +164,7 @@ class ShardSet:
                 )
             )
             changed = others.filter(has_value).join(rows, result_key or columns, "anti", nulls_equal=True)
-            if result_key:  # Two texts, such as 250.1 and 250.10, can have the same number.
+            if "text_value" in columns:  # Two texts, such as 250.1 and 250.10, can have the same number.
                 texts = others.filter(has_value).drop_nulls("text_value")
                 changed = changed.vstack(
                     texts.join(rows, [*result_key, "text_value"], "anti", nulls_equal=True)
@@ -167,9 +173,10 @@ class ShardSet:
         self.changes.added_row_count += added.height
         self.changes.replaced_row_count += len(replaced_indexes)
         self.changes.unchanged_row_count += primary_rows.height - added.height
-        if added.height or len(replaced_indexes):
+        if is_modified or added.height or len(replaced_indexes):
             kept = stored.filter(~pl.int_range(pl.len()).is_in(replaced_indexes.implode()))
-            self._write_shard(index, kept, added.select(*columns, pl.col(f"^{OFFSET_COLUMN}$")))
+            extensions = pl.col(f"^({OFFSET_COLUMN}|{DATE_FLAG_COLUMN})$")
+            self._write_shard(index, kept, added.select(*columns, extensions))
         return corrections
 
     def _select_date_time(self) -> pl.Expr:

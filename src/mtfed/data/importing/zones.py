@@ -7,16 +7,16 @@ from pathlib import Path
 
 import polars as pl
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from mtfed.data.directory import IMPORT_FILE
 from mtfed.data.import_records import ZoneRecord, read_record
 from mtfed.data.importing.shards import ShardSet
-from mtfed.data.local_times import OFFSET_COLUMN, localize_times
+from mtfed.data.local_times import DAYLIGHT_SAVING_SECONDS, OFFSET_COLUMN, localize_times, read_date_offset
 from mtfed.data.meds import TimeZoneCheck
 from mtfed.protocol.base import format_json
 from mtfed.protocol.errors import DataError
 
-_DAYLIGHT_SAVING_SECONDS = 3600
 _SEASONS = pl.Series([datetime(2020, 1, 1), datetime(2020, 7, 1)])
 
 
@@ -28,6 +28,9 @@ class ZoneTracker(TimeZoneCheck):
         self._directory, self._shards = directory, shards
         self._record = read_record(directory / IMPORT_FILE, ZoneRecord)
         self._recorded_offset = (self._record and self._record.utc_offset_seconds) or 0
+        has_local_offsets = self._record and self._record.has_local_offsets
+        self.date_offset = timedelta() if has_local_offsets else read_date_offset(directory)
+        """It is 0 unless an earlier import may have stored a date in UTC instead of at that offset."""
         self._has_observed_time = False
         self._offsets_by_day: defaultdict[date, set[int]] = defaultdict(set)
         self._first_offsets: dict[bool, int] = {}
@@ -81,7 +84,7 @@ class ZoneTracker(TimeZoneCheck):
         if zone and not localize_times(_SEASONS, zone, timedelta()).equals(_SEASONS):
             return local_time.map_batches(functools.partial(_find_zone_offsets, zone), pl.Int64)
         # Beside another zone, UTC is how a program writes times, and not the hospital's time.
-        is_utc_local = max(map(abs, self.offsets)) <= _DAYLIGHT_SAVING_SECONDS
+        is_utc_local = max(map(abs, self.offsets)) <= DAYLIGHT_SAVING_SECONDS and not self.date_offset
         offsets = self.offsets - (set() if is_utc_local else {0})
         if len(offsets) == 1:
             return pl.lit(min(offsets), pl.Int64)
@@ -110,7 +113,8 @@ class ZoneTracker(TimeZoneCheck):
             has_relative_times=has_relative_times or stored.has_relative_times,
             has_local_offsets=has_local_offsets,
         )
-        if self._has_observed_time and record != self._record:
+        # A file that a user wrote must stay without `format_version`.
+        if self._has_observed_time and self._record not in (record, replace(record, format_version=UNSET)):
             (staging_directory / IMPORT_FILE).write_bytes(format_json(record))
 
 

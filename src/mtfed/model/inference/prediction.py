@@ -17,7 +17,7 @@ from mtfed.data.directory import TRAIN_SPLIT, TUNING_SPLIT, select_labelled_task
 from mtfed.data.event_table import EventFeatures
 from mtfed.data.identifiers import read_original_identifiers
 from mtfed.data.label_scale import find_conflicting_units, has_clipped_mean
-from mtfed.data.meds import MedsReader
+from mtfed.data.meds import ROW_KEY, MedsReader
 from mtfed.data.output import stage_output
 from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.encoders.encoder_checks import check_trained_encoder
@@ -105,7 +105,7 @@ class Predictor:
         outputs = self.compute_outputs(dataset, selected)
         rows = _identify_rows(directory, dataset)
         assert isinstance(dataset.features, EventFeatures)
-        has_events = np.isin(dataset.subject_ids, dataset.features.table.arrays.subject_ids)
+        has_events = np.isin(dataset.features.subject_ids, dataset.features.table.arrays.subject_ids)
         unlabelled = np.full(dataset.row_count, np.nan, dtype=np.float32)
         predictions = pl.concat(
             rows.with_columns(
@@ -114,7 +114,7 @@ class Predictor:
                 label=pl.Series(dataset.labels.get(name, unlabelled), nan_to_null=True),
                 is_stale=pl.lit(name in self.stale_tasks),
                 has_events=has_events,
-            )
+            ).pipe(_remove_repeated_rows)
             for name, task in selected.items()
         )
         if not self.recalibrations:
@@ -275,6 +275,14 @@ def _use_float32() -> Iterator[None]:
 def _find_test_rows(directory: Path, dataset: Dataset) -> NDArray[np.bool_]:
     splits = MedsReader(directory).read_splits().filter(~pl.col("split").is_in([TRAIN_SPLIT, TUNING_SPLIT]))
     return np.isin(dataset.subject_ids, splits["subject_id"].to_numpy())
+
+
+def _remove_repeated_rows(predictions: pl.DataFrame) -> pl.DataFrame:
+    """Keep a task's own row where another task has a date for its 00:00 UTC, or the reverse."""
+    key, has_label = pl.struct(ROW_KEY).rle_id(), pl.col("label").is_not_null()
+    if predictions.select(key.max() + 1 == pl.len()).item():
+        return predictions
+    return predictions.filter(has_label | (key.is_first_distinct() & ~has_label.any().over(key)))
 
 
 def _identify_rows(directory: Path, dataset: Dataset) -> pl.DataFrame:
