@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from mtfed.data.directory import METADATA_FILE, WORD_CODES_FILE
+from mtfed.data.directory import EXPORTS_FILE, METADATA_FILE, WORD_CODES_FILE
 from mtfed.protocol.base import Struct, T
 from mtfed.protocol.errors import DataError
 
@@ -78,6 +78,12 @@ def read_record(path: Path, record_type: type[T]) -> T | None:
 
 def read_word_codes(directory: Path) -> WordCodeRecord:
     return read_record(directory / WORD_CODES_FILE, WordCodeRecord) or WordCodeRecord()
+
+
+def list_imported_codes(directory: Path) -> set[str]:
+    """List the codes that release 0.4.0 or a later one has imported."""
+    record = read_record(directory / EXPORTS_FILE, ExportRecord)
+    return set(record.codes if record else ())
 
 
 class _DatasetMetadata(msgspec.Struct):

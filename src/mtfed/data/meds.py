@@ -23,7 +23,7 @@ from mtfed.data.dates import (
     survey_times,
 )
 from mtfed.data.findings import format_codes
-from mtfed.data.import_records import has_own_origin, read_word_codes
+from mtfed.data.import_records import has_own_origin, list_imported_codes, read_word_codes
 from mtfed.data.label_codes import count_label_repeats, list_label_candidates
 from mtfed.data.label_dates import DATE_FLAG_COLUMN, read_date_flags
 from mtfed.data.local_times import (
@@ -153,6 +153,10 @@ class MedsReader:
         word_record = read_word_codes(self.directory)
         # Another tool's 0 beside "negative" is that tool's statement.
         word_codes = self._survey.codes if has_own_origin(self.directory) else word_record.codes
+        has_verified_codes = any(rule.is_verified for rule in mapping.list_rules())
+        converted_codes = (
+            list_imported_codes(self.directory) & set(word_codes) if has_verified_codes else set()
+        )
         # A stored schema may have a code such as DIAGNOSIS as a measurement.
         fields = [] if matcher else list_terminology_fields(self._survey.codes, mapping)
         coded_fields = list_coded_fields(self._iterate_stored_events(has_values=True), fields)
@@ -173,7 +177,11 @@ class MedsReader:
                 events = remove_none_numbers(events, word_codes, mapping, matcher)
             if matcher and events["text_value"].count():
                 events = apply_schema_to_words(
-                    events, mapping, matcher, isolates_subjects=self.policy.isolates_subjects
+                    events,
+                    mapping,
+                    matcher,
+                    converted_codes=converted_codes,
+                    isolates_subjects=self.policy.isolates_subjects,
                 )
             events = separate_bounds(self._convert_words(events, matcher))
             yield apply_mapping(events.select(columns), mapping)

@@ -131,6 +131,10 @@ def select_word_number(numbers: dict[str, dict[str, float]], code: str, text: pl
     return key.replace_strict(keys, default=None, return_dtype=pl.Float32) if keys else pl.lit(None)
 
 
+def _is_declared_flag(rule: MappingRule, spec: FeatureSpec) -> bool:
+    return spec.unit == BOOLEAN_UNIT or (rule.is_conversion and (rule.factor, rule.offset) == (1, 0))
+
+
 def is_read_as_number(
     code: str, numbers: dict[str, float], mapping: CodeMapping, matcher: CodeMatcher | None
 ) -> bool:
@@ -144,7 +148,7 @@ def is_read_as_number(
     if (index := matcher.find_index(rule.code)) is None:
         return False
     spec = matcher.features[index]
-    if spec.unit == BOOLEAN_UNIT or (rule.is_conversion and (rule.factor, rule.offset) == (1, 0)):
+    if _is_declared_flag(rule, spec):
         return True
     is_misread = 0 in numbers.values() if spec.mean is None else 0 <= spec.mean <= 1 and not spec.unit
     if numbers and is_misread and not rule.is_verified:
@@ -257,17 +261,26 @@ def _is_flag(code: str, rule: MappingRule, spec: FeatureSpec, get_words: Callabl
 
 
 def apply_schema_to_words(
-    events: pl.DataFrame, mapping: CodeMapping, matcher: CodeMatcher, *, isolates_subjects: bool
+    events: pl.DataFrame,
+    mapping: CodeMapping,
+    matcher: CodeMatcher,
+    *,
+    converted_codes: set[str],
+    isolates_subjects: bool,
 ) -> pl.DataFrame:
     """Let the schema settle the numbers of the words that the import judges by a code's other results.
 
     T, F and `none` are 1 and 0 for a flag. With `isolates_subjects`, no word is a value of a quantity.
+    `verified` keeps a code's words as events, unless it is a declared flag or one of `converted_codes`, whose
+    words an import converts to numbers.
     """
     value, text = pl.col("numeric_value"), pl.col("text_value")
     numbers, quantity_codes = {}, []
     for code in events.filter(is_result_word(text))["code"].unique():
         rule, spec = _find_spec(code, mapping, matcher)
-        if spec is None or rule.is_verified or (rule.factor, rule.offset) != (1, 0):
+        if spec is None or (rule.factor, rule.offset) != (1, 0):
+            continue
+        if rule.is_verified and not (code in converted_codes or _is_declared_flag(rule, spec)):
             continue
         if spec.mean is not None and not (
             0 <= spec.mean <= 1 and (spec.unit or BOOLEAN_UNIT) == BOOLEAN_UNIT
