@@ -12,6 +12,13 @@ readings, so no rule is right for both. Where a refusal would hit ordinary valid
 | `K,50` is stored, and a later export has only `K,5` for that subject and minute | A correction | A second result | Exporting both |
 | A code has only 00:00, beside times of day | Dates | A drug that is due at midnight | `verified` = `times` |
 | All times are UTC, and a code has only 16:00 | A daily event | Dates at +08:00 | `metadata/import.json` |
+| Another tool, or a release up to 0.4.1, has stored a label at 00:00 UTC | As in 0.4.1: timed results up to that instant, and dated ones up to the previous date | Only a date, or only a time | Appending it again, or the type DATE |
+| Such a label, and one at that date's local midnight; then a dated correction | Two labels, of which the second is corrected | One label that was stored twice | Importing the task's labels anew |
+| A summer date in UTC data at -07:00 | A day from 07:00 UTC, as in Phoenix | From 06:00 UTC, as in Denver | Times with their offset |
+| `{"format_version": 1, "utc_offset_seconds": 3600}` | London's summer, recorded by 0.4.0 | Berlin, stated by editing the number | Removing `format_version` |
+| Creatinine at hours 0, 24 and 48, beside hourly codes | Days of the stay | A test every 24 hours | `verified` = `times` |
+| `X,50` is stored at hour 24 or a verified 00:00, and `X,5` follows with `--dated-results add` | A second result of that day | A correction of that instant | `--dated-results replace` |
+| `K,50` is stored at 16:00 in a column with the zone UTC, at +08:00, and `K,5` follows with only the next date | A timed result, and a dated one | A date, and its correction | The stored time in the correction |
 | Under a budget, an event in UTC is at 23:00 of the standard offset in summer | A date with daylight saving time | A time of day | Times with their offset, or `verified` = `times` |
 | `DIABETES` never has a time, and does not select the positives | A history at admission | A discharge diagnosis | Its times |
 | One diagnosis on 1987-06-05; or many on one day within 5 years of the rest | Real | A placeholder | A listed placeholder date |
@@ -33,6 +40,7 @@ These are refused, with both remedies in the message:
 | Creatinine 7 without stated units | A renal ward; mg/L | Stated units, or `verified` |
 | Haemoglobin 7 under a schema of 11 g/dL, without a unit | Anaemic patients; mmol/L | Stated units, or `verified` |
 | A static code selects the positives | An outcome; a perfect predictor | Its times, or `verified` = `times` |
+| A static value is below 30 for 92% of the positives, and for few others | A discharge status with entry errors; a gestational age | Its times, or `verified` = `times` |
 | Few labels at a fifth of the task's mean | Short stays; another unit | `unit.txt` |
 | 3 subjects share a time 5 years before the rest | A study's start; a placeholder | `verified` = `times` |
 | `WEIGHT,720` is stored, and a file ends in `WEIGHT,72` for that subject and time, without a line break | A correction; the stored row, cut by one byte | A final line break. That the source never writes one does not show that this copy is complete |

@@ -276,3 +276,12 @@ def test_an_offset_of_one_hour_is_stated_by_editing_only_its_number(tmp_path):
     path = directory / "metadata/import.json"
     path.write_text(path.read_text().replace(": 0", ": 3600"))
     assert MedsReader(directory).read_events()["time"].max() == convert_cell(DAYS[1], 1, is_end=True)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the two rows equal two hourly labels")
+def test_the_start_of_a_day_that_an_earlier_release_stored_twice_is_corrected(tmp_path):
+    rows = [(1, convert_cell(DAYS[2], hours, is_end=False), False) for hours in (0, -8)]
+    directory = write_meds(tmp_path / "meds", EVENTS[:1], {"task_dated": create_labels(rows)})
+    state_offset(directory, -8)
+    append_rows(directory, [], [(1, DAYS[2], "task_dated", 1)])
+    assert MedsReader(directory).read_labels("task_dated", "binary")["label"].to_list() == [1]
