@@ -6,6 +6,7 @@ import pytest
 from mtfed.model.comparison.baseline import LocalBaseline
 from mtfed.model.comparison.confidence_intervals import compare_outputs
 from mtfed.model.task_types import create_task_type
+from mtfed.protocol.learning import TaskSettings
 from tests.model.training_setup import BINARY, TASKS, create_dataset, create_site_dataset, define_federation
 
 
@@ -50,6 +51,23 @@ def test_few_positive_subjects_give_no_verdict(noise, positive_count):
     labels = create_labels(positive_count)
     result = compare_rows(labels, noise, labels, rows_per_subject=10)
     assert (result.verdict, bool(result.metrics)) == ("too_few_subjects", positive_count > 0)
+
+
+def test_few_subjects_of_a_long_tail_do_not_make_the_true_model_worse():
+    task_type, generator = create_task_type(TaskSettings(type="regression")), np.random.default_rng(0)
+
+    def get_verdict(subject_count, local_factor):
+        values, noise = generator.normal(size=(2, subject_count))
+        return compare_outputs(
+            task_type,
+            federation_outputs=np.exp(values + 0.5),
+            local_outputs=local_factor * np.exp(values + 0.5),
+            labels=np.exp(values + noise),
+            subject_ids=np.arange(subject_count),
+        ).verdict
+
+    assert "worse" not in {get_verdict(17, 0.7) for _ in range(20)}
+    assert get_verdict(1000, 0.1) == "better"
 
 
 def test_the_local_baseline_learns_noisy_regression_labels_with_a_custom_encoder(tmp_path):

@@ -32,7 +32,7 @@ _VERDICT_TEXTS = {
     "better": "the federation's model is better",
     "worse": "the model of this site alone is better",
     "inconclusive": "no clear difference",
-    "too_few_subjects": "too few subjects with each outcome for a verdict",
+    "too_few_subjects": "too few subjects, in all or with each outcome, for a verdict",
 }
 
 
