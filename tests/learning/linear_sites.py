@@ -92,10 +92,10 @@ def compute_skill(federation, task, dataset):
     return 1 - np.mean(np.square(predict_means(federation, task, dataset) - labels)) / labels.var()
 
 
-def create_migrated_version(federation, directory):
-    """Return the manifest and the model of a migration to a reordered features.csv."""
+def create_migrated_version(federation, directory, features=None):
+    """Return the manifest and the model of a migration to `features`, by default in reverse order."""
     parent, path = federation.manifest, directory / "features.csv"
-    write_features(path, federation.definition.features[::-1])
+    write_features(path, features or federation.definition.features[::-1])
     configuration = FederationConfiguration(name="test", features=path, tasks=parent.settings.tasks)
     return migrate_version(
         plan_migration(configuration, federation.definition, federation.model, specification_version=0).step,

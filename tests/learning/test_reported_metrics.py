@@ -174,6 +174,26 @@ def test_the_best_version_after_a_change_of_the_labels_is_one_that_was_trained_o
     assert not ranking.list_alerts(["sepsis"])
 
 
+def test_a_migration_that_ruins_a_task_keeps_the_best_version_and_raises_an_alert(tmp_path):
+    federation, ranking = create_federation(tmp_path, {"value": REGRESSION}, []), VersionRanking()
+    set_sites(federation, {"value": define_value(0)})
+    for _ in range(20):
+        ranking.add_version(extract_validation(encode(federation.run_round())))
+    assert federation.manifest.learning_state.cycle.has_ended
+    features = federation.definition.features[1:]
+    federation.manifest, federation.model = create_migrated_version(federation, tmp_path, features)
+    federation.definition = federation.definition.apply_specification(federation.model.specification)
+    ranking.add_version(extract_validation(encode(federation.manifest)))
+    for index in range(3):
+        rows = create_rows(1600, {"value": define_value(0)}, seed=index)
+        rows = dataclasses.replace(rows, features=rows.features[:, 1:])
+        federation.set_dataset(f"site-{index}", SiteDataset.split_at(rows, 800))
+    for _ in range(4):
+        ranking.add_version(extract_validation(encode(federation.run_round())))
+    assert ranking.find_best_versions()["value"].version <= 20
+    assert "is falling" in ranking.list_alerts(["value"])["value"]
+
+
 @pytest.mark.parametrize(
     "is_converged",
     [

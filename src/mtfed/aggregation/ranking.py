@@ -118,6 +118,8 @@ class VersionRanking:
         self._trained_tasks: tuple[str, ...] = ()
         self._unchanged_tasks: set[str] = set()
         self._has_cycle_ended = False
+        self._is_migration = False
+        """Whether the next version to be added is one. Its score is then of another model than the last."""
 
     def add_version(
         self, validation: VersionValidation, encoded_site_weights: Mapping[str, bytes] | None = None
@@ -130,12 +132,15 @@ class VersionRanking:
         unchanged_tasks = set(validation.unchanged_tasks)
         for task, ranking in self._tasks.items():
             if validation.cycle_reason is not None:
-                ranking.start_cycle(items.get(task), is_data_unchanged=task in self._unchanged_tasks)
+                rescored = None if self._is_migration else items.get(task)
+                ranking.start_cycle(rescored, is_data_unchanged=task in self._unchanged_tasks)
             elif self._has_cycle_ended and ranking.is_first_report_after_upgrade(items.get(task)):
                 # Only the score decides, because a reported change drops no version before the next cycle.
                 ranking.start_cycle(items[task], is_data_unchanged=True)
                 unchanged_tasks.discard(task)  # A report has no change flag.
-        self._unchanged_tasks, self._has_cycle_ended = unchanged_tasks, validation.has_cycle_ended
+        if not validation.precedes_migration:  # A migration has no round, and so no news of the data.
+            self._unchanged_tasks = unchanged_tasks
+        self._has_cycle_ended, self._is_migration = validation.has_cycle_ended, validation.precedes_migration
         for task, item in items.items():
             self._tasks[task].add_version(item, is_trained=task in self._trained_tasks)
         self._trained_tasks = validation.next_trained_tasks

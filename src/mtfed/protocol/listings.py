@@ -83,9 +83,14 @@ class _LearningState(msgspec.Struct, gc=False):
     cycle: _Cycle | None = None
 
 
+class _Specification(msgspec.Struct, gc=False):
+    version: int = 0
+
+
 class _ManifestValidation(msgspec.Struct, gc=False):
     version: int
     heads: dict[str, _HeadValidation]
+    specification: _Specification = msgspec.field(default_factory=_Specification)
     learning_state: _LearningState = msgspec.field(default_factory=_LearningState)
 
 
@@ -136,6 +141,7 @@ def _convert_validation(manifest: _ManifestValidation) -> VersionValidation:
         tasks=summaries,
         next_trained_tasks=trained_tasks,
         cycle_reason=cycle.reason if cycle.base_version == manifest.version - 1 else None,
+        precedes_migration=manifest.specification.version == manifest.version,
         has_cycle_ended=bool(cycle.validations),
         unchanged_tasks=tuple(task for task, state in cycle.validations.items() if not state.check_version),
     )

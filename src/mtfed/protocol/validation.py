@@ -119,6 +119,7 @@ class VersionValidation(Struct, frozen=True, kw_only=True):
     """The tasks that have a trained head in the next version."""
     cycle_reason: str | None = None
     """The reason of the cycle that starts on this version, if one does. The sites then score it anew."""
+    precedes_migration: bool = False
     has_cycle_ended: bool = False
     unchanged_tasks: tuple[Name, ...] = ()
     """After a cycle's end, the tasks whose validation data has not changed since its model was scored."""
