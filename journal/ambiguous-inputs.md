@@ -10,6 +10,7 @@ readings, so no rule is right for both. Where a refusal would hit ordinary valid
 | `X` is 170 without a time, in a subject that has no other `X` | That of the other subjects; alone, static | A result that lost its time | Its time, or `verified` = `times` |
 | Code `X1` has the result `4280`, and there is no schema yet | A measurement, such as a birth weight | A diagnosis | A mapping line to `DIAGNOSIS` |
 | `K,50` is stored, and a later export has only `K,5` for that subject and minute | A correction | A second result | Exporting both |
+| An event file has an older modification time than an imported one, but a later row | A newer export that was copied first | A missed export, after a file of corrections | Importing in order |
 | A code has only 00:00, beside times of day | Dates | A drug that is due at midnight | `verified` = `times` |
 | All times are UTC, and a code has only 16:00 | A daily event | Dates at +08:00 | `metadata/import.json` |
 | Another tool, or a release up to 0.4.1, has stored a label at 00:00 UTC | As in 0.4.1: timed results up to that instant, and dated ones up to the previous date | Only a date, or only a time | Appending it again, or the type DATE |

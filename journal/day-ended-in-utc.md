@@ -33,7 +33,8 @@ Moving the labels at 00:00 UTC was rejected, because a real 00:00 UTC would then
 with rows of both kinds. In a directory whose results are already doubled, both copies are now known at the same time, until an append repairs them.
 
 **Measured.** A seeded model of appends, with the offset stated at a random point, failed 12 of 12 histories before the fix, and none of 120 at ten
-offsets after it. In 12 directories that 0.4.1 had written without doubled results, no row's event counts were further from the model than before.
+offsets after it. Of the first reports' 600 risks, 0 and 1 now differ; that row is at a summer midnight.
+In 12 directories that 0.4.1 had written without doubled results, no row's event counts were further from the model than before.
 
 **Still open.** Four inputs have [two readings](ambiguous-inputs.md): an unrecorded label at 00:00 UTC, a dated label that is stored at both
 midnights, a summer date, and +01:00 in a file with `format_version`. Assuming daylight saving time for dates would leak an hour in Phoenix or Lagos.

@@ -820,3 +820,89 @@ def test_a_correction_at_hour_24_replaces_its_result_although_dated_ones_are_add
     for value in (50, 5):
         append_rows(f"1,24,K,{value}\n", time_unit="hours", dated_results="add")
     assert read_values(directory) == [(1, 5)]
+
+
+def append_dated_export(directory, modification_time, events, labels, **options):
+    paths = [directory.with_name(name) for name in ("events.csv", "death.csv")]
+    for path, text in zip(
+        paths, (HEADER + events, "subject_id,prediction_time,label\n" + labels), strict=True
+    ):
+        path.write_text(text)
+        os.utime(path, (modification_time, modification_time))
+    options = ImportOptions(is_append=True, **options)
+    import_csv(paths[:1], directory, labels=[LabelSource(paths[1])], options=options)
+
+
+@pytest.mark.parametrize("events", ["", "2,2024-01-08 09:00,K,4,\n"])
+def test_a_missed_export_with_a_later_prediction_time_undoes_no_correction(directory, events):
+    append_dated_export(directory, 2000, "1,2024-01-09 09:00,K,4,\n", "1,2024-01-01 08:00,1\n")
+    with contextlib.suppress(DataError):
+        append_dated_export(directory, 1000, events, "1,2024-01-01 08:00,0\n2,2024-01-07 08:00,0\n")
+    assert read_labels(directory) == [(1, 1)]
+
+
+def test_a_copied_export_with_later_events_corrects_a_label(directory):
+    append_dated_export(directory, 2000, "1,2024-01-08 09:00,K,4,\n", "1,2024-01-01 08:00,0\n")
+    labels = "1,2024-01-01 08:00,1\n2,2024-01-07 08:00,0\n"
+    append_dated_export(directory, 1000, "2,2024-01-09 09:00,K,4,\n", labels)
+    assert read_labels(directory) == [(1, 1), (2, 0)]
+
+
+@pytest.mark.parametrize("date_order", [None, "day-first"])
+def test_a_missed_export_with_day_first_dates_undoes_no_correction(directory, date_order):
+    events = "1,31.05.2024 08:00,K,5,\n1,01.06.2024 08:00,K,4,\n"
+    append_dated_export(directory, 2000, events, "", date_order=date_order)
+    with contextlib.suppress(DataError):
+        events = "1,31.05.2024 08:00,K,50,\n1,31.05.2024 22:00,K,3,\n"
+        append_dated_export(directory, 1000, events, "", date_order=date_order)
+    assert read_values(directory) == [(1, 4), (1, 5)]
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="it equals a newer export that was copied first"
+)
+def test_a_missed_export_with_later_events_undoes_no_correction(directory):
+    append_export(directory, "1,2024-01-01 08:00,K,5,\n", 2000)
+    with contextlib.suppress(DataError):
+        append_export(directory, "1,2024-01-01 08:00,K,50,\n1,2024-01-02 08:00,K,4,\n", 1000)
+    assert (1, 5) in read_values(directory)
+
+
+@pytest.mark.parametrize("cell", ["", "NULL"])
+def test_a_last_row_without_a_value_or_a_line_break_erases_no_result(append_rows, directory, tmp_path, cell):
+    append_rows("1,2024-01-01 08:00,K,4\n")
+    (path := tmp_path / "orders.csv").write_text(
+        f"subject_id,time,code,numeric_value\n1,2024-01-01 08:00,K,{cell}"
+    )
+    import_csv([path], directory, options=ImportOptions(is_append=True))
+    assert pl.read_parquet(directory / "data")["numeric_value"].drop_nulls().to_list() == [4]
+
+
+@pytest.mark.parametrize(("dated_results", "expected"), [("add", ["038.9", "38.9"]), (None, ["038.9"])])
+def test_a_diagnosis_with_the_same_number_is_another_result(append_rows, directory, dated_results, expected):
+    append_rows("1,2024-01-01,ICD9_CODE,038.9\n")
+    with contextlib.suppress(DataError):
+        append_rows("1,2024-01-01,ICD9_CODE,38.9\n", dated_results=dated_results)
+    assert pl.read_parquet(directory / "data")["text_value"].to_list() == expected
+
+
+@pytest.mark.parametrize("identifier", [".", "<NA>", "-"])
+def test_a_missing_identifier_is_no_subject(append_rows, directory, identifier):
+    append_rows(f"1,,K,4\n{identifier},,K,5\n", f"1,2024-01-01 08:00,1\n{identifier},2024-01-01 08:00,0\n")
+    assert (read_values(directory), read_labels(directory)) == ([(1, 4)], [(1, 1)])
+
+
+def test_a_superscript_is_no_digit(append_rows, directory):
+    numbers = {
+        "10⁵": 1e5,
+        ">10⁵ CFU/mL": 1e5,
+        "<10³": 1e3,
+        "10⁻¹": pytest.approx(0.1),
+        "5\u00d710⁹/L": 5,
+        "24 kg/m²": 24,
+        "250 10⁹/L": None,
+        "5¹": None,
+        "5①": None,
+    }
+    append_rows("".join(f"{index},,X{index},{cell}\n" for index, cell in enumerate(numbers)))
+    assert read_values(directory) == list(enumerate(numbers.values()))

@@ -21,6 +21,9 @@ _UNIT = r"""
     | (?(temperature)[cf]|(?!))
     | [kmμunp]?g | mcg | lb | oz | 公斤 | 千克 | [cm]?m | in | inch | ft | 厘米 | [mdfu\u03bc]l
 """
+_SUPERSCRIPTS = "⁰¹²³⁴⁵⁶⁷⁸⁹"
+_POWER_OF_TEN = re.compile(rf"^([^\d.,]*)10(?=[⁺⁻]?[{_SUPERSCRIPTS}])")
+_ANNOTATED_DIGIT = re.compile(rf"(?P<unit>[xX\u00d7*] ?10[{_SUPERSCRIPTS}]+/)|\d(?=[{_SUPERSCRIPTS}₀-₉①-⑳])")
 _ACCOUNTING_NEGATIVE = re.compile(r"\((.+)\)|(.+)-")
 _FLAG = r"[(\[]?(?:[↑↓▲▼*!]|hh?|ll?|hi|lo|high|low|critical|abnormal|normal|偏?[高低]|危急值?){1,3}[)\]]?"
 _RESULT = re.compile(
@@ -56,9 +59,18 @@ def _compile_pattern(decimal_mark: str, group_mark: str) -> re.Pattern[str]:
 _PATTERNS = (_compile_pattern(".", ","), _compile_pattern(",", "."))
 
 
+def _normalize_text(text: str) -> str:
+    """Apply NFKC, without joining an exponent or a footnote mark to the digits before it."""
+    if text.isascii():
+        return text
+    text = _POWER_OF_TEN.sub(r"\g<1>1e", text)
+    text = _ANNOTATED_DIGIT.sub(lambda match: match["unit"] or f"{match[0]}^", text)
+    return unicodedata.normalize("NFKC", text)
+
+
 def parse_number(text: str) -> Readings[float]:
     """Read `text` with a decimal point and with a decimal comma. Thousands may be grouped."""
-    text = unicodedata.normalize("NFKC", text).replace("\u2212", "-")
+    text = _normalize_text(text).replace("\u2212", "-")
     if negative := _ACCOUNTING_NEGATIVE.fullmatch(text):
         text = f"-{negative[1] or negative[2]}"
     return _convert_match(_PATTERNS[0].fullmatch(text)), _convert_match(_PATTERNS[1].fullmatch(text))
@@ -75,7 +87,7 @@ def _convert_match(match: re.Match[str] | None) -> float | None:
 
 def split_result(text: str) -> ResultCell:
     """Separate the number of a result such as `<10`, `6.8 H`, `48 kg` or `120/80` from the rest."""
-    text = unicodedata.normalize("NFKC", text)
+    text = _normalize_text(text)
     if pair := _PAIR.fullmatch(text):
         return ResultCell(pair[1], unit=pair[3])
     if (match := _RESULT.fullmatch(text)) is None:

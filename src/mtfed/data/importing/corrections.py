@@ -50,10 +50,17 @@ def create_event_key(
         pl.when(has_time_key & is_dated).then(date),
         pl.when(has_time_key & ~is_dated).then("time"),
     ]
+    # 038.9 and 38.9 are two results, unless their date also has that number without a text.
+    number_key = pl.struct("subject_id", common_code, date, "numeric_value")
+    numbers = pl.concat(
+        table.filter(is_dated, _TEXT.is_null()).select(number_key).to_series()
+        for table in (stored, rows if stored.height else stored)
+    )
+    result = pl.when(number_key.is_in(numbers.implode())).then(_RESULT).otherwise(pl.coalesce(_TEXT, _NUMBER))
     if dated_results is None:
         day_key = ["subject_id", "code", "date"]
         old, new = (
-            table.filter(is_dated).with_columns(common_code, date=date, result=_RESULT).drop_nulls("result")
+            table.filter(is_dated).with_columns(common_code, date=date, result=result).drop_nulls("result")
             for table in (stored, rows)
         )
         absent = old.join(new, [*day_key, "result"], "anti")
@@ -65,7 +72,7 @@ def create_event_key(
                 "stored for that subject and date. Pass --dated-results replace if an export has all of a "
                 "date's results of a code, or --dated-results add if it has only new ones"
             )
-    return key if dated_results == "replace" else [*key, pl.when(is_dated).then(_RESULT)]
+    return key if dated_results == "replace" else [*key, pl.when(is_dated).then(result)]
 
 
 def _select_common_spellings(

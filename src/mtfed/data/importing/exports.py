@@ -38,7 +38,8 @@ class ExportHistory:
         """Record a file with the codes or tasks `names`, and return those that a newer file had.
 
         Copying changes a modification time, so a new file with later rows is never older. A known content
-        keeps its first time, and is older than the files that were first imported after it.
+        keeps its first time, and is older than the files that were first imported after it. A prediction time
+        follows the admission, not the export, so labels also need later events: add the event files first.
         """
         if not names:
             return []
@@ -57,7 +58,8 @@ class ExportHistory:
             sequence_number=sequence_number,
         )
         stored, ages = (record.tasks if is_label else record.codes for record in (self._stored, self._record))
-        outdated_names = [name for name in names if _is_older(age, stored.get(name, age))]
+        compared_age = replace(age, latest_time_us=0) if is_label and not self._has_later_events() else age
+        outdated_names = [name for name in names if _is_older(compared_age, stored.get(name, age))]
         for name in names:  # A newer file of corrections may have only early rows.
             ages[name] = ExportAge(
                 modification_time_ns=max(modification_time, ages.get(name, age).modification_time_ns),
@@ -65,6 +67,13 @@ class ExportHistory:
                 sequence_number=max(sequence_number, ages.get(name, age).sequence_number),
             )
         return outdated_names
+
+    def _has_later_events(self) -> bool:
+        stored_time, latest_time = (
+            max((age.latest_time_us for age in record.codes.values()), default=0)
+            for record in (self._stored, self._record)
+        )
+        return latest_time > stored_time
 
     def add_mapping(self, content: bytes, modification_time_ns: int) -> None:
         self._record.modification_times_ns[blake3(content).hexdigest()] = modification_time_ns

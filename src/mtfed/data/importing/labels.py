@@ -71,9 +71,7 @@ class LabelImporter:
             record_remark(parser.summary, description, rows.filter("is_date"), "time")
         parser.summary.imported_row_count = rows.height
         self.subject_ids.update(rows.select("identifier", "subject_id").unique().iter_rows())
-        tasks = self._history.add_file(source.path, set(names.values()), parser.latest_time_us, is_label=True)
-        rows = rows.with_columns(task=pl.col("name").replace(names))
-        self._files.append((parser, rows.with_columns(is_outdated=pl.col("task").is_in(tasks))))
+        self._files.append((parser, rows.with_columns(task=pl.col("name").replace(names))))
         return parser.summary
 
     def write_tasks(
@@ -87,6 +85,7 @@ class LabelImporter:
         """`subjects` has `subject_id` and `has_events` for each `identifier`."""
         if not self._files:
             return {}
+        self._mark_outdated_rows()
         self._skip_placeholders(measure_spans)
         if (record := LabelColumnRecord(columns=self._columns)) != self._stored_record:
             (staging_directory / LABEL_COLUMNS_FILE).write_bytes(format_json(record))
@@ -127,6 +126,13 @@ class LabelImporter:
             if summaries[task].type == "regression":
                 stage_label_unit(self._directory.parent, staging_directory, task, rows)
         return summaries
+
+    def _mark_outdated_rows(self) -> None:
+        for index, (parser, rows) in enumerate(self._files):
+            tasks = self._history.add_file(
+                parser.summary.path, set(rows["task"].unique()), parser.latest_time_us, is_label=True
+            )
+            self._files[index] = parser, rows.with_columns(is_outdated=pl.col("task").is_in(tasks))
 
     def _skip_placeholders(self, measure_spans: Callable[[], SubjectSpans]) -> None:
         """The events show whether such a date is instead the origin of relative times."""

@@ -34,7 +34,6 @@ _EPOCH = datetime(1970, 1, 1)
 _UTC_EPOCH = _EPOCH.replace(tzinfo=UTC)
 _FIRST_STANDARD_YEAR = 1972
 _MICROSECOND = timedelta(microseconds=1)
-_MISSING_IDENTIFIERS = ["", "null", "\\n", "nan", "na", "n/a", "#n/a", "none"]
 _EVENT_COLUMNS = {"identifier": "subject_id", "time": "time", "name": "code", "value": "numeric_value"}
 _LABEL_COLUMNS = {"identifier": "subject_id", "time": "prediction_time", "name": "task", "value": "label"}
 _FIELDS = ("identifier", "time", "name", "value", "unit", "value_column")
@@ -84,7 +83,13 @@ class FileParser:
         self._dates = DateOrderResolver(table.path, options.date_order)
         self._numbers = DecimalMarkResolver(table, options.number_format, "pass --number-format")
         self.summary = FileSummary(table.path)
-        self.latest_time_us = 0
+        self._latest_times_us = [0, 0]
+        """For each date order."""
+
+    @property
+    def latest_time_us(self) -> int:
+        """It is valid after the last batch."""
+        return self._latest_times_us[self._dates.resolve_index()]
 
     def iterate_batches(self, source: RowSource) -> Iterator[pl.DataFrame]:
         """Yield batches that have the same columns for every layout of a file."""
@@ -116,7 +121,7 @@ class FileParser:
         """
         index, is_end = self._dates.resolve_index(), pl.col("is_date") & is_end_of_day
         time_of_day = pl.when(is_end).then(END_OF_DAY // _MICROSECOND).otherwise(0)
-        time = (pl.coalesce(f"time_{index}", f"time_{1 - index}") + time_of_day).cast(TIME_TYPE)
+        time = (_select_time(index) + time_of_day).cast(TIME_TYPE)
         default_offset = self._zones.select_offset(time, is_end)
         return batch.with_columns(
             time=time
@@ -153,7 +158,7 @@ class FileParser:
                 value_column=pl.when(has_text).then(pl.lit("text_value")).otherwise("value_column"),
             )
         conditions = {
-            "identifier": pl.col("identifier").str.to_lowercase().is_in(_MISSING_IDENTIFIERS),
+            "identifier": is_missing("identifier"),
             "name": pl.col("name").is_in(["", "NULL", "\\N"]),
         } | {field: is_missing(field) for field in ("time", "value") if self._has_labels}
         for field, condition in conditions.items():
@@ -162,8 +167,11 @@ class FileParser:
             batch, "identifier", lambda _, text: (map_identifier(text),), {"subject_id": pl.Int64}
         )
         batch = self._parse_column(batch, "time", self._parse_time, _TIME_SCHEMA)
-        times = batch.remove(is_placeholder("time_0", "time_1")).select(pl.min_horizontal("time_0", "time_1"))
-        self.latest_time_us = max(self.latest_time_us, times.max().item() or 0)
+        times = batch.remove(is_placeholder("time_0", "time_1"))
+        for index, latest_time in enumerate(self._latest_times_us):
+            self._latest_times_us[index] = max(
+                latest_time, times.select(_select_time(index).max()).item() or 0
+            )
         parse_value = _parse_label if self._has_labels else _parse_result
         batch = self._parse_column(batch, "value", lambda _, text: parse_value(text), _VALUE_SCHEMA)
         if "text" in batch:  # A text such as 0389 is a code.
@@ -226,6 +234,10 @@ class FileParser:
             self._dates.observe_cell(line_number, text, cell.readings)
         flags = seconds, not cell.has_time_of_day, cell.has_century
         return _count_microseconds(first), _count_microseconds(second), *flags
+
+
+def _select_time(date_order_index: int) -> pl.Expr:
+    return pl.coalesce(f"time_{date_order_index}", f"time_{1 - date_order_index}")
 
 
 def _parse_result(text: str) -> tuple[object, ...]:

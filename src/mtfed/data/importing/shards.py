@@ -21,7 +21,7 @@ from mtfed.protocol.errors import DataError
 
 SHARD_ROW_COUNT = 2_000_000
 
-_HAS_VALUE = pl.any_horizontal(pl.col("^.*_value$").is_not_null())
+_HAS_VALUE = pl.any_horizontal(pl.col("^.*_value$").exclude("unterminated_value").is_not_null())
 _IS_KNOWN_BIRTH = (
     pl.col("is_birth") & ~is_placeholder_birth(pl.col("time")) & ~is_maximum_date(pl.col("time"))
 )

@@ -1,0 +1,17 @@
+# A missed export undid the next one's corrections
+
+**Found by** an independent test of the clients. Monday's export was appended after Tuesday's, without an error. It undid 3 of 3 corrected labels,
+as it would on 59 of 240 nights with PhysioNet 2012's lengths of stay. With events of 31.05. and 01.06., it undid 29 of 29 results.
+
+**Cause.** [An older modification time](append-of-an-older-export.md) is overruled by a later row, because copying a backlog reorders those times.
+But a prediction time follows the admission, not the export. And the latest row was the earlier of a date's two readings, so 01.06. was 6 January.
+
+**Fix.** The latest row has the file's resolved date order. A label file's later row counts only if the same import has later events than all earlier
+ones. The cost: of label files that were copied out of order and are appended without events, one with a correction is refused.
+
+**Still open.** An event file with an older modification time and a later row is a newer export that was copied first, or a missed one after a file
+of only corrections. Refusing both would stop every copied backlog, which
+`test_a_repeated_export_undoes_no_correction_whatever_its_modification_time` covers.
+
+**Tests.** `test_a_missed_export_with_a_later_prediction_time_undoes_no_correction`, `test_a_missed_export_with_day_first_dates_undoes_no_correction`,
+`test_a_copied_export_with_later_events_corrects_a_label`, and the expected failure `test_a_missed_export_with_later_events_undoes_no_correction`.
