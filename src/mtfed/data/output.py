@@ -39,7 +39,7 @@ def check_empty(output_directory: Path, advice: str = "choose a new one") -> Non
 @contextlib.contextmanager
 def stage_output(output_directory: Path) -> Iterator[Path]:
     """Yield a temporary directory whose entries move to `output_directory` if the block succeeds."""
-    with _create_staging_directory(output_directory) as staging_directory:
+    with create_staging_directory(output_directory) as staging_directory:
         check_empty(output_directory)
         yield staging_directory
         for path in list(staging_directory.iterdir()):
@@ -52,7 +52,7 @@ def stage_update(directory: Path) -> Iterator[Path]:
 
     One rename commits the update. If the process dies after it, the next update completes this one first.
     """
-    with _create_staging_directory(directory) as staging_directory:
+    with create_staging_directory(directory) as staging_directory:
         _apply_committed_update(directory, is_interrupted=True)
         update_directory = staging_directory / "update"
         update_directory.mkdir(mode=0o700)
@@ -79,9 +79,9 @@ def stage_update(directory: Path) -> Iterator[Path]:
 
 
 @contextlib.contextmanager
-def _create_staging_directory(directory: Path) -> Iterator[Path]:
+def create_staging_directory(directory: Path, *, timeout_seconds: float = 0.0) -> Iterator[Path]:
     """Lock `directory`, and remove the patient data that a killed process staged in it."""
-    with lock_directory(directory):
+    with lock_directory(directory, timeout_seconds=timeout_seconds):
         for path in directory.glob(f"{_STAGING_PREFIX}*"):
             shutil.rmtree(path)
         with tempfile.TemporaryDirectory(prefix=_STAGING_PREFIX, dir=directory) as name:

@@ -9,10 +9,13 @@
 | `definition.json` | The encoder's name, its layout and the feature schema |
 | `recalibration.json` | From format 2: the `Recalibration` of each head that a hospital changed |
 | `PRIVACY.txt` | With `recalibration.json`: a notice that the export depends on that hospital's data |
+
+One rename to `.committed-export` commits a new export, whose files then replace the old ones. Until all of
+them have, a reader takes the others from that directory.
 """
 
-import tempfile
-from collections.abc import Iterable, Mapping
+import contextlib
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Literal
@@ -26,6 +29,7 @@ from torch.utils.dlpack import from_dlpack
 
 from mtfed.codec import Model, Vector, hash_model
 from mtfed.codec.snapshot import add_training_state, serialize_training_state
+from mtfed.data.output import create_staging_directory
 from mtfed.protocol.base import (
     Count,
     Digest,
@@ -39,10 +43,16 @@ from mtfed.protocol.base import (
     hash_bytes,
 )
 from mtfed.protocol.definition import BUILTIN_ENCODERS, Definition
-from mtfed.protocol.errors import ConfigurationError, FormatError, StorageError, VerificationError
+from mtfed.protocol.errors import ConfigurationError, FormatError, MtfedError, StorageError, VerificationError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.manifest import Manifest
-from mtfed.storage.files import create_directory, replace_durably, write_atomically
+from mtfed.storage.files import (
+    remove_path,
+    replace_durably,
+    synchronize_path,
+    translate_write_errors,
+    write_atomically,
+)
 
 _TENSORS_FILE_NAME = "model.safetensors"
 _TRAINING_STATE_FILE_NAME = "training_state.bin"
@@ -51,6 +61,9 @@ _MANIFEST_FILE_NAME = "manifest.json"
 _DEFINITION_FILE_NAME = "definition.json"
 _RECALIBRATION_FILE_NAME = "recalibration.json"
 _NOTICE_FILE_NAME = "PRIVACY.txt"
+_COMMITTED_DIRECTORY_NAME = ".committed-export"
+_LOCK_TIMEOUT_SECONDS = 60.0
+"""The wait for another export to the same directory."""
 _NOTICE = b"""\
 The heads that recalibration.json lists were fitted to one hospital's patient data. Their parameters and the
 figures in that file can reveal single patients and their labels, and no minimum count or privacy budget
@@ -207,19 +220,76 @@ def write_export(output_directory: Path, export: Export) -> None:
     if export.recalibrations:
         documents[_NOTICE_FILE_NAME] = _NOTICE
     mode = 0o600 if export.recalibrations else 0o644  # A changed head can reveal single patients.
-    _write_tensors(output_directory / _TENSORS_FILE_NAME, tensors, mode=mode)
-    for file_name, text in (documents | {_SUMMARY_FILE_NAME: format_json(summary)}).items():
-        write_atomically(output_directory / file_name, text, mode=mode)
-    for file_name in _OPTIONAL_FILE_NAMES - documents.keys():
-        (output_directory / file_name).unlink(missing_ok=True)
+    with (
+        translate_write_errors(output_directory),
+        create_staging_directory(output_directory, timeout_seconds=_LOCK_TIMEOUT_SECONDS) as temporary_path,
+    ):
+        _move_committed_files(output_directory)
+        (staging_directory := temporary_path / "export").mkdir()
+        _write_tensors(staging_directory / _TENSORS_FILE_NAME, tensors, mode=mode)
+        for file_name, text in (documents | {_SUMMARY_FILE_NAME: format_json(summary)}).items():
+            write_atomically(staging_directory / file_name, text, mode=mode)
+        replace_durably(staging_directory, output_directory / _COMMITTED_DIRECTORY_NAME)
+        _move_committed_files(output_directory)
+
+
+def _move_committed_files(directory: Path) -> None:
+    """The notice comes before any changed head and is removed after it. The summary is moved last."""
+    committed_directory = directory / _COMMITTED_DIRECTORY_NAME
+    if (summary_path := committed_directory / _SUMMARY_FILE_NAME).exists():
+        names = [_TENSORS_FILE_NAME, *_read_json(summary_path, ExportSummary).file_hashes]
+        if _RECALIBRATION_FILE_NAME in names:
+            names.append(_NOTICE_FILE_NAME)
+        for path in sorted(committed_directory.iterdir(), key=lambda path: path.name != _NOTICE_FILE_NAME):
+            if path.name in names:
+                path.replace(directory / path.name)
+        for name in sorted(_OPTIONAL_FILE_NAMES.difference(names), key=_NOTICE_FILE_NAME.__eq__):
+            (directory / name).unlink(missing_ok=True)
+        synchronize_path(directory)
+        replace_durably(summary_path, directory / _SUMMARY_FILE_NAME)
+    remove_path(committed_directory)
 
 
 def load_export(directory: Path) -> Export:
     """Read an export. Raise `VerificationError` unless all of its files belong to one version."""
-    summary = _read_json(directory / _SUMMARY_FILE_NAME, ExportSummary)
-    definition = _read_json(directory / _DEFINITION_FILE_NAME, Definition)
-    manifest = _read_json(directory / _MANIFEST_FILE_NAME, Manifest)
-    path = directory / _TENSORS_FILE_NAME
+
+    def find_committed_file(name: str) -> Path:
+        path = directory / _COMMITTED_DIRECTORY_NAME / name
+        return path if path.exists() else directory / name
+
+    while True:
+        inodes = _list_inodes(directory)
+        try:
+            if (directory / _COMMITTED_DIRECTORY_NAME).exists():
+                with contextlib.suppress(MtfedError, OSError):  # Another export may have been copied here.
+                    return _read_export(directory.joinpath)
+            return _read_export(find_committed_file)
+        except (MtfedError, OSError):
+            if _list_inodes(directory) == inodes:  # Otherwise a concurrent export has replaced a file.
+                raise
+
+
+def _list_inodes(directory: Path) -> dict[str, tuple[int, int]]:
+    """Return each file's inode number, and its modification time, because the numbers are reused."""
+    inodes = {}
+    for name in (
+        _TENSORS_FILE_NAME,
+        _SUMMARY_FILE_NAME,
+        _MANIFEST_FILE_NAME,
+        _DEFINITION_FILE_NAME,
+        *_OPTIONAL_FILE_NAMES,
+    ):
+        with contextlib.suppress(OSError):
+            status = (directory / name).stat()
+            inodes[name] = (status.st_ino, status.st_mtime_ns)
+    return inodes
+
+
+def _read_export(find_file: Callable[[str], Path]) -> Export:
+    summary = _read_json(find_file(_SUMMARY_FILE_NAME), ExportSummary)
+    definition = _read_json(find_file(_DEFINITION_FILE_NAME), Definition)
+    manifest = _read_json(find_file(_MANIFEST_FILE_NAME), Manifest)
+    path = find_file(_TENSORS_FILE_NAME)
     try:
         tensors = safetensors.torch.load_file(path)
         encoder = _concatenate_tensors(tensors[f"encoder.{spec.name}"] for spec in definition.layout.tensors)
@@ -235,7 +305,7 @@ def load_export(directory: Path) -> Export:
     model = Model(encoder, heads, specification=specification)
     if _TRAINING_STATE_FILE_NAME in summary.file_hashes:
         try:
-            training_state = (directory / _TRAINING_STATE_FILE_NAME).read_bytes()
+            training_state = find_file(_TRAINING_STATE_FILE_NAME).read_bytes()
         except OSError as error:
             raise ConfigurationError(f"cannot read {error.filename}: {error.strerror}") from error
         model = add_training_state(definition.layout, model, training_state)
@@ -243,16 +313,16 @@ def load_export(directory: Path) -> Export:
     recalibrations: dict[str, Recalibration] = {}
     if _RECALIBRATION_FILE_NAME in summary.file_hashes:
         file_names.append(_RECALIBRATION_FILE_NAME)
-        recalibrations = _read_json(directory / _RECALIBRATION_FILE_NAME, dict[Name, Recalibration])
+        recalibrations = _read_json(find_file(_RECALIBRATION_FILE_NAME), dict[Name, Recalibration])
     hashes = {
         _TENSORS_FILE_NAME: (hash_model(_restore_heads(path, model, recalibrations)), manifest.model_hash)
     }
     for name in file_names:
-        hashes[name] = (hash_bytes((directory / name).read_bytes()), summary.file_hashes.get(name, "none"))
+        hashes[name] = (hash_bytes(find_file(name).read_bytes()), summary.file_hashes.get(name, "none"))
     for file_name, (actual, expected) in hashes.items():
         if actual != expected:
             raise VerificationError(
-                f"{directory / file_name} has hash {actual}, but version {summary.version} records "
+                f"{find_file(file_name)} has hash {actual}, but version {summary.version} records "
                 f"{expected}; export the version again"
             )
     return Export(definition, manifest, model, recalibrations, summary.manifest_hash)
@@ -292,16 +362,13 @@ def _concatenate_tensors(tensors: Iterable[torch.Tensor]) -> Vector:
 
 
 def _write_tensors(path: Path, tensors: dict[str, torch.Tensor], *, mode: int) -> None:
-    """Write atomically, without the two copies in memory that `safetensors.torch.save` makes."""
-    create_directory(path.parent)
-    with tempfile.TemporaryDirectory(prefix=".incomplete-", dir=path.parent) as directory:
-        temporary_path = Path(directory, path.name)
-        try:
-            safetensors.torch.save_file(tensors, temporary_path)
-        except safetensors.SafetensorError as error:
-            raise StorageError(f"cannot write {path}: {error}") from error
-        temporary_path.chmod(mode)
-        replace_durably(temporary_path, path)
+    """Write durably, without the two copies in memory that `safetensors.torch.save` makes."""
+    try:
+        safetensors.torch.save_file(tensors, path)
+    except safetensors.SafetensorError as error:
+        raise StorageError(f"cannot write {path}: {error}") from error
+    path.chmod(mode)
+    synchronize_path(path)
 
 
 def _read_json(path: Path, value_type: type[T]) -> T:

@@ -1,0 +1,89 @@
+"""An export that replaces another leaves one of the two whole, wherever it is interrupted."""
+
+import errno
+import os
+import shutil
+
+import pytest
+import safetensors.torch
+
+from mtfed.model.inference.export import Export, load_export, shift_head, write_export
+from mtfed.protocol.errors import MtfedError, StorageError
+from tests.learning.cohort import Cohort, create_federation
+
+
+@pytest.fixture(scope="module")
+def versions(tmp_path_factory):
+    """Return an export of version 1, and a recalibrated one of version 2."""
+    federation = create_federation(tmp_path_factory.mktemp("federation"), Cohort(600, seed=1).split_sites(4))
+    exports = []
+    for _ in range(2):
+        manifest = federation.run_round()
+        exports.append(Export(federation.definition, manifest, federation.model))
+    return exports[0], shift_head(exports[1], "common", 0.5, row_count=9, mean_label=0.2, mean_prediction=0.1)
+
+
+@pytest.fixture(params=[1, -1], ids=["to_recalibrated", "to_shared"])
+def exports(request, versions):
+    return versions[:: request.param]
+
+
+def load_version(directory):
+    try:
+        return load_export(directory).manifest.version
+    except MtfedError as error:
+        return str(error)
+
+
+def read_files(directory):
+    return {path.name: (path.stat().st_mode, path.read_bytes()) for path in directory.iterdir()}
+
+
+def test_a_crash_at_any_rename_leaves_a_version_that_the_next_export_replaces(exports, tmp_path, monkeypatch):
+    (old, new), directory, crashed_directories = exports, tmp_path / "model", []
+    write_export(directory, old)
+    (directory / "notes.txt").write_text("a file of the user")
+    expected_files, replace_path = read_files(directory), os.replace
+
+    def replace_and_copy(source, destination):
+        replace_path(source, destination)
+        crashed_directories.append(shutil.copytree(directory, tmp_path / str(len(crashed_directories))))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "replace", replace_and_copy)
+        write_export(directory, new)
+    assert set(map(load_version, crashed_directories)) == {1, 2}
+    for crashed_directory in crashed_directories:
+        if load_export(crashed_directory).recalibrations:
+            assert list(crashed_directory.rglob("PRIVACY.txt"))
+        write_export(crashed_directory, old)
+        assert read_files(crashed_directory) == expected_files
+
+
+@pytest.mark.parametrize("file_count", range(3))
+def test_a_full_disk_leaves_the_old_export_unchanged(exports, tmp_path, monkeypatch, file_count):
+    write_export(tmp_path, exports[0])
+    expected_files, change_mode, permits = read_files(tmp_path), os.fchmod, iter(range(file_count))
+
+    def change_mode_or_fail(descriptor, mode):
+        if next(permits, None) is None:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        change_mode(descriptor, mode)
+
+    monkeypatch.setattr(os, "fchmod", change_mode_or_fail)
+    with pytest.raises(StorageError, match="No space"):
+        write_export(tmp_path, exports[1])
+    assert load_version(tmp_path) == exports[0].manifest.version
+    assert read_files(tmp_path) == expected_files
+
+
+def test_an_export_loads_while_it_is_replaced(exports, tmp_path, monkeypatch):
+    write_export(tmp_path, exports[0])
+
+    def replace_and_load(path):
+        monkeypatch.undo()
+        write_export(tmp_path, exports[1])
+        return safetensors.torch.load_file(path)
+
+    monkeypatch.setattr(safetensors.torch, "load_file", replace_and_load)
+    assert load_version(tmp_path) == exports[1].manifest.version
