@@ -10,6 +10,6 @@
 
 Ranking a wrong key holder last for good was not built. Beside two that never answer, one transient wrong answer would refuse 1,000 rounds.
 
-**Cost.** The leader combines the shares twice more if it has a third answer. No round waits for that answer, so one that arrives after the aggregation is still not checked: `test_a_wrong_answer_after_the_aggregation_names_its_key_holder` is expected to fail. Waiting for it would let one slow key holder delay every round.
+**Cost.** The leader combines the shares twice more if it has a third answer. One that always arrives after the aggregation needed [another fix](late-wrong-key-holder.md).
 
 **Tests.** `test_a_wrong_answer_does_not_hide_an_overflow`, `test_a_wrong_answer_that_the_round_does_not_need_names_its_key_holder` and `test_a_wrong_answer_outweighs_earlier_refusals_but_not_later_ones`.

@@ -236,9 +236,7 @@ async def test_a_wrong_answer_that_the_round_does_not_need_names_its_key_holder(
     assert any(f"are avoided: {answering_wrongly.SITE_ID} in round 1" in alert for alert in replica.alerts)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a late answer is not checked")
 async def test_a_wrong_answer_after_the_aggregation_names_its_key_holder(start_cluster, small_cohort):
-    """Under load, the answer can arrive before the aggregation ends."""
     cluster = await start_three_key_holders(start_cluster, small_cohort, site_build=answering_wrongly_last)
     await cluster.wait_for_version(1)
     await train_until(cluster, 2)

@@ -182,3 +182,16 @@ def test_disputed_envelopes_blame_the_side_that_they_have_in_common(
     holders = sites.select_holders(refusal_counts=history.count_refusals(9))
     assert "".join(holder.site_id for holder in holders) == expected_holders
     assert history.describe_wrong_answers(9).startswith(expected_alert)
+
+
+@pytest.mark.parametrize("answers_if_awaited", [True, False])
+def test_one_round_in_a_hundred_waits_for_a_key_holder_that_is_always_last(answers_if_awaited):
+    holders, history, awaited_rounds = Sites(dict.fromkeys("abc")).select_holders(), KeyHolderHistory(), []
+    for round_number in range(1, 250):
+        terms = MaskingTerms(
+            round_number=round_number, base_model_hash=hash_bytes(b""), key_holders=holders, segments={}
+        )
+        if is_awaited := "c" in history.list_unchecked_holders(terms):
+            awaited_rounds.append(round_number)
+        history.record_checked_answers(terms, set("abc" if is_awaited and answers_if_awaited else "ab"))
+    assert awaited_rounds == [2, 102, 202]

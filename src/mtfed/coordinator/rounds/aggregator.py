@@ -117,12 +117,15 @@ class Aggregator:
     async def check_unused_answers(
         self, record: RoundRecord, manifest: Manifest, answers: Sequence[Receipt]
     ) -> None:
-        """Record a wrong one of `answers` that the round's `manifest` does not use, if it is stored here."""
+        """Record a wrong one of `answers` that `manifest` does not use, if it is local or was awaited."""
         terms, pair = (await self._history.get_plan(record)).masking, manifest.answers or ()
+        if terms is None:
+            return
+        checked_sites = {answer.site_id for answer in pair}
 
         def check_answer(answer: Receipt) -> None:
-            assert terms is not None
             first, second, third = map(self._read_payload, (*pair, answer))
+            checked_sites.add(answer.site_id)
             check_stored_answer(terms, manifest.receipts, site_id=answer.site_id, payload=third)
             check_third_answer(terms, first, second, third)
 
@@ -130,10 +133,13 @@ class Aggregator:
             if answer.round_number == record.round_number and answer not in pair:
                 try:
                     with contextlib.suppress(UnavailableError):
+                        if answer.site_id in self.holder_history.list_unchecked_holders(terms):
+                            await self._replicator.repair_blobs([records.get_update_key(answer)])
                         await asyncio.to_thread(check_answer, answer)
                 except RoundRefusedError as error:
                     self.holder_history.record_wrong_answer(answer.site_id, record.round_number, error)
                     self._report_wrong_answers(record.round_number)
+        self.holder_history.record_checked_answers(terms, checked_sites)
 
     def _report_wrong_answers(self, round_number: int) -> None:
         message = self.holder_history.describe_wrong_answers(round_number)

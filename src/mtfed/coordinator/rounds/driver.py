@@ -25,6 +25,7 @@ from mtfed.coordinator.rounds.key_holders import (
     can_answer,
     compute_answer_timeout,
     count_received_batches,
+    is_answering,
     needs_answers,
     select_key_holders,
 )
@@ -234,6 +235,14 @@ class RoundDriver:
                 terms, receipts, plan.settings.deadline_seconds
             ):
                 expects_answer = can_answer(terms.key_holders, answered_sites, self._monitor.table, context)
+                unchecked_sites = self._holder_history.list_unchecked_holders(terms).difference(
+                    answered_sites
+                )
+                if len(receipts) >= plan.quorums.encoder and any(
+                    holder.site_id in unchecked_sites and is_answering(holder, self._monitor.table, context)
+                    for holder in terms.key_holders
+                ):
+                    return
             is_short = needs_answers(plan, receipt_count=len(receipts), answer_count=len(answers))
             if expects_answer and (is_short or answers == self._refused_answers):
                 return

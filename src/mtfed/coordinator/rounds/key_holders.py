@@ -1,6 +1,7 @@
 """Which sites a masked round names as key holders, and how long it waits for their answers. Pure."""
 
 import contextlib
+import math
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 
@@ -28,6 +29,8 @@ _FAILOVER_SECONDS = 30.0
 _MAXIMUM_DISPUTED_COUNT = 8
 """For each key holder, because the round's record stores them."""
 _AVOIDED_ROUND_COUNT = 1000
+_ANSWER_CHECK_INTERVAL = 100
+"""One in this many rounds waits for a key holder that always answers last."""
 ANSWER_REFUSAL_REASONS = (RefusalReason.KEY_HOLDERS_LOST, RefusalReason.IMPLAUSIBLE_SUM)
 """One wrong answer can cause these, so another pair may succeed. Any other needs two that agree."""
 
@@ -47,6 +50,22 @@ class KeyHolderHistory:
         self._suspects: list[tuple[int, str]] = []
         """A refused round, and a key holder that may have been its cause."""
         self._wrong_answers: dict[str, WrongAnswer] = {}
+        self._check_rounds: dict[str, int] = {}
+        """For each key holder, the first round that waits for its answer although two others suffice."""
+
+    def list_unchecked_holders(self, terms: MaskingTerms) -> set[str]:
+        return {
+            site_id
+            for site_id in terms.holder_ids
+            if self._check_rounds.get(site_id, math.inf) <= terms.round_number
+        }
+
+    def record_checked_answers(self, terms: MaskingTerms, site_ids: Collection[str]) -> None:
+        """Record an aggregated round. A key holder that it awaited in vain is not awaited again at once."""
+        for site_id in self.list_unchecked_holders(terms).union(site_ids):
+            self._check_rounds[site_id] = terms.round_number + _ANSWER_CHECK_INTERVAL
+        for site_id in terms.holder_ids:
+            self._check_rounds.setdefault(site_id, terms.round_number + 1)
 
     def record_wrong_answer(self, site_id: str, round_number: int, error: RoundRefusedError) -> None:
         previous = self.list_wrong_answers(round_number).get(site_id)
@@ -227,3 +246,13 @@ def can_answer(
     )
     possible_count = KEY_HOLDER_COUNT if context.is_recovering or context.has_unreachable_peer else count
     return possible_count >= max(REQUIRED_ANSWER_COUNT, len(answered_sites) + 1)
+
+
+def is_answering(holder: KeyHolder, table: LivenessTable, context: RoundContext) -> bool:
+    """Whether the process that has the key is connected and shows no sign of a fault."""
+    return any(
+        process.instance_id == holder.instance_id
+        and context.now < process.expires_at
+        and not (process.is_disconnected or process.failure_reason or process.phase is Phase.STALLED)
+        for process in table.list_processes([holder.site_id])
+    )
