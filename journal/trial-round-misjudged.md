@@ -8,8 +8,8 @@
 | A site stayed excluded for a task that fails there, although `[sites.NAME] tasks` omits it | The trial trained every task of the site | The coordinator sends `trial_tasks` |
 
 No round waits for a site without tasks. So it registers after one completed catch-up, however long that took; at the continuous pace it might never hold the latest version otherwise.
-A tolerated error of the connection no longer hides a failed trial from the coordinator either. That was found by reading, and has no test.
+A tolerated error of the connection no longer hides a failed trial from the coordinator either. That was found by reading.
 
 **Cost.** An excluded site counts toward the quorums one download later. One optional field in a response.
 
-**Tests.** The last two of `tests/site/test_exclusion.py`.
+**Tests.** The last three of `tests/site/test_exclusion.py`.

@@ -1,11 +1,15 @@
 """`coverage` counts the subjects of a site with a privacy budget, which reports no metrics."""
 
+import numpy as np
 import pytest
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
+from mtfed.site.privacy_ledger import PrivacyLedger
+from mtfed.site.rounds.admission import admit_tasks_privately
+from tests.model.training_setup import create_dataset
 from tests.site.federation import get_site_status, wait_for_installation, wait_until
 
 
@@ -55,3 +59,12 @@ async def test_a_site_registers_its_released_counts_after_its_budget_is_spent(st
     await wait_until(lambda: any(request.excluded_tasks for request in list_registrations()))
     first, *_, last = list_registrations()
     assert last.noisy_counts == first.noisy_counts != {}
+
+
+def test_a_count_below_its_standard_error_is_registered_alike_after_the_budget_is_spent():
+    budget, dataset = PrivacyBudget(epsilon=0.5, round_count=1), create_dataset(30)
+    ledger, policy = PrivacyLedger(budget, secret_seed=bytes(32)), Policy(privacy_budget=budget)
+    expected = admit_tasks_privately(policy, dataset, ledger).registration.noisy_counts
+    ledger.release_sums(np.zeros(1))
+    registration = admit_tasks_privately(policy, dataset, ledger).registration
+    assert registration.noisy_counts == expected != {} == registration.label_counts

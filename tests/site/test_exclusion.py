@@ -8,6 +8,7 @@ from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.settings import SiteSettings
 from mtfed.protocol.site_api import DeclineReason
 from mtfed.site.activity import read_activity
+from mtfed.site.client import SiteClient
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
 from mtfed.site.rounds.training import DeclineError, SiteTrainer
@@ -113,3 +114,21 @@ async def test_a_site_that_cannot_download_versions_stays_excluded(excluded_site
     assert await get_label_counts() == {}
     federation.proxy.intercept = forward_request
     await wait_until(get_label_counts)
+
+
+async def test_a_tolerated_error_does_not_hide_a_failed_trial(excluded_site, monkeypatch):
+    federation, site = excluded_site
+    break_task(monkeypatch, "sepsis")
+    poll_coordinator, reasons = SiteClient.poll_coordinator, []
+
+    async def fail_once_after_trial(client, **options):
+        if reasons or client.egress.failure_reason is DeclineReason.TRAINING_ERROR:
+            reasons.append(client.egress.failure_reason)
+            if len(reasons) == 1:
+                raise UnavailableError("the response is invalid")
+        return await poll_coordinator(client, **options)
+
+    monkeypatch.setattr(SiteClient, "poll_coordinator", fail_once_after_trial)
+    federation.start_site(site)
+    await wait_until(lambda: len(reasons) >= 2)
+    assert reasons[1] is DeclineReason.TRAINING_ERROR
