@@ -12,10 +12,11 @@ The ID is stored with the update, so a restart resumes the upload. It travels in
 
 Charging a second round after a `conflict` was not built. The second update has left by then, and a late one gets no `conflict`.
 
-**What remains.** Both gaps have a test that is expected to fail.
+[Counts](counts-of-two-copies.md) have a claim too.
 
-- Copies can learn of each other only from the coordinator. A malicious one can show each exactly what a single site would see, so no change to the site can stop both from spending the budget.
-- Counts claim nothing, so two copies that release them at once are charged once. A claim for counts was analysed, not built. The ledger stores counts before they are sent, so it would have to store whether they are claimed. Its record is part of every noise key, so a new field redraws all noise. Each lost claim would also cost 5% of the budget, and could recur while the other copy trains.
+**What remains.** Against a malicious coordinator, each copy can spend the whole budget, and no fix is possible. A site talks only to the coordinator, which can show each copy exactly what a single site would see.
+A single site must spend its budget in that run, so each copy does. Binding the ledger to an inode or a host would not help: a cloned virtual machine has the same ones, and a moved or restored directory, which must keep working, has others.
+`test_two_copies_keep_the_budget_if_the_coordinator_stores_no_claim` is an expected failure.
 
 **Cost.** Two more requests for each training round of a site with a budget.
 

@@ -23,13 +23,6 @@
 | A refused round, or a restore | The next round has another number |
 | The offsets of validation reports | Constant by design, against averaging |
 
-## Open
+## Replaced
 
-Two running copies of a state directory know nothing of each other's update. Without masks and without a budget, they add the same noise to different data. So does a site that loses `update.msgpack` during an upload.
-`test_two_running_copies_with_different_data_have_different_noise` is an expected failure. No fix was built:
-
-| Option | Obstacle |
-|---|---|
-| A random key for each process | A cluster would no longer give the model hashes of the in-process round |
-| The values in the key, only without masks | Masks would change the versions' bits |
-| The values in the key, always | It should work. But it draws all noise anew, so every learning result needs a new run, and comparisons of two devices or of a faulty and a correct site could no longer pair their noise |
+This fix gave unchanged values new noise, and did not cover two running copies. [The values now key the noise](noise-keyed-by-values.md).

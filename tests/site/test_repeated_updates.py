@@ -1,6 +1,7 @@
 """Two updates of one site for one round share no noise, and its budget is charged for both."""
 
 import asyncio
+import functools
 import shutil
 from unittest.mock import AsyncMock
 
@@ -22,7 +23,7 @@ from mtfed.site.state import SiteState
 from tests.formats.sample import update_site_configuration
 from tests.site.federation import decode_piece, wait_until, write_dataset
 from tests.site.test_privacy import list_sent_updates, set_policy
-from tests.site.test_privacy_budget import BUDGET, run_until_version
+from tests.site.test_privacy_budget import BUDGET, SPENT_TASKS, run_until_version
 
 
 def list_sent_noises(federation, site):
@@ -122,22 +123,7 @@ async def test_a_site_charges_a_new_update_after_the_claim_of_a_stopped_copy(sta
     assert await get_spent_cost(site) >= claims[0].spent_cost + budget.round_cost
 
 
-@pytest.mark.parametrize(
-    ("round_count", "charge_limit"),
-    [
-        (12, 6),
-        pytest.param(
-            5,
-            1,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="each copy's first lost claim is charged"
-            ),
-        ),
-    ],
-)
-async def test_refused_rounds_do_not_drain_the_budget_of_two_running_copies(
-    start_federation, monkeypatch, round_count, charge_limit
-):
+async def test_refused_rounds_do_not_drain_the_budget_of_two_running_copies(start_federation, monkeypatch):
     monkeypatch.setattr(ReplicaConfiguration, "minimum_extension_seconds", 0)
     federation = await start_federation(
         round_seconds=3, encoder_quorum=2, tasks={"sepsis": {"type": "binary", "quorum": 2}}
@@ -152,10 +138,48 @@ async def test_refused_rounds_do_not_drain_the_budget_of_two_running_copies(
 
     for state in (site, copy_site(federation, site)):
         federation.start_site(state)
-    for index in range(round_count):
+    for index in range(12):
         await wait_until(lambda count=index + 1: len({item.round_number for item in list_claims()}) >= count)
     assert len({item.budget_spending.ledger_hash for item in list_claims()}) == 2
-    assert len({item.budget_spending.spent_cost for item in list_claims()}) <= charge_limit
+    assert len({item.budget_spending.spent_cost for item in list_claims()}) <= 6
+
+
+async def test_a_copy_pays_for_a_refused_round_only_once_the_other_has_stopped(start_federation, monkeypatch):
+    """Each lower `encoder_quorum` refuses the open round, so that no round ends before both have answered."""
+    monkeypatch.setattr(ReplicaConfiguration, "minimum_extension_seconds", 0)
+    federation = await start_federation(encoder_quorum=6)
+    site = await federation.enroll_site(
+        policy=Policy(privacy_budget=replace(BUDGET, round_count=30)), registers_tasks=True
+    )
+    states, claims = [site, copy_site(federation, site)], []
+
+    async def wait_for_both(exchange, forward):
+        if exchange.path == site_api.UPLOAD.path:
+            claims.append(claim := decode(exchange.body, site_api.UploadRequest))
+            await wait_until(lambda: count_processes(claim.round_number) >= len(federation.site_tasks))
+        return await forward()
+
+    def count_processes(round_number):
+        return len({item.budget_spending.ledger_hash for item in claims if item.round_number == round_number})
+
+    def have_answered(round_number):
+        return all(
+            any(item.round_number == round_number for item in read_activity(state).rounds) for state in states
+        )
+
+    federation.proxy.intercept = wait_for_both
+    for state in states:
+        federation.start_site(state)
+    for index in range(5):
+        await federation.apply_settings(encoder_quorum=6 - index)
+        await wait_until(functools.partial(have_answered, index + 1))
+    assert len({item.budget_spending.spent_cost for item in claims}) == 1
+
+    await federation.stop_site(
+        next(state for state in states if read_activity(state).rounds[0].result == "acknowledged")
+    )
+    await federation.apply_settings(encoder_quorum=1, round_seconds=3)
+    await federation.wait_for_version(1)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the coordinator sees both copies")
@@ -167,7 +191,6 @@ async def test_two_copies_keep_the_budget_if_the_coordinator_stores_no_claim(sta
     assert 1 + count_sent_updates(federation) <= BUDGET.round_count
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="counts are sent without a claim")
 async def test_the_counts_of_two_running_copies_are_both_charged(start_federation):
     federation = await start_federation()
     site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
@@ -186,6 +209,53 @@ async def test_the_counts_of_two_running_copies_are_both_charged(start_federatio
         federation.start_site(state)
     await wait_until(lambda: len(totals) >= 2)
     assert max(totals.values()) >= 2 * BUDGET.count_cost
+
+
+async def test_counts_stay_at_the_site_if_a_copy_has_just_spent_the_budget(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
+    copy = copy_site(federation, site)
+
+    async def spend_budget_first(exchange, forward):
+        if b"spent_cost" in exchange.body:
+            federation.proxy.intercept = lambda _, forward: forward()
+            async with connect_site(copy) as client:
+                spending = site_api.BudgetSpending(spent_cost=BUDGET.total_cost)
+                request = site_api.RegisterTasksRequest(label_counts={}, budget_spending=spending)
+                await client.call_endpoint(site_api.REGISTER_TASKS, request)
+        return await forward()
+
+    def list_registrations():
+        exchanges = federation.proxy.select_exchanges(site_api.REGISTER_TASKS.path)
+        requests = [decode(exchange.body, site_api.RegisterTasksRequest) for exchange in exchanges]
+        return [request for request in requests if request.noise_scope == "budget"]
+
+    federation.proxy.intercept = spend_budget_first
+    federation.start_site(site)
+    first, *_ = await wait_until(list_registrations)
+    assert (first.label_counts, first.noisy_counts, first.excluded_tasks) == ({}, {}, SPENT_TASKS)
+
+
+async def test_a_site_that_restarts_during_the_claim_of_its_counts_is_charged_once(start_federation):
+    federation = await start_federation()
+    site = await federation.enroll_site(policy=Policy(privacy_budget=BUDGET))
+    is_granted = asyncio.Event()
+
+    async def hold_response(exchange, forward):
+        response = await forward()
+        if exchange.path == site_api.CLAIM_SPENDING.path:
+            is_granted.set()
+            await asyncio.Event().wait()
+        return response
+
+    federation.proxy.intercept = hold_response
+    federation.start_site(site)
+    await wait_until(is_granted.is_set)
+    await federation.stop_site(site)
+    federation.proxy.intercept = lambda _, forward: forward()
+    await run_until_version(federation, site, 1)
+    expected = BUDGET.count_cost + count_sent_updates(federation) * BUDGET.round_cost
+    assert await get_spent_cost(site) == pytest.approx(expected)
 
 
 async def test_a_site_that_restarts_after_its_claim_sends_the_stored_update(start_federation):
@@ -221,7 +291,27 @@ async def test_the_second_update_for_a_round_has_new_noise(start_federation):
     assert np.abs(first - second).max() > 0.1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="both copies have the same secret seed")
+@pytest.mark.parametrize(
+    "changes",
+    [{"allows_unmasked_updates": True}, {"reports_metrics": False}, {"allowed_tasks": ("sepsis",)}],
+    ids=lambda changes: next(iter(changes)),
+)
+async def test_a_policy_edit_adds_no_new_noise_to_unchanged_terms(start_federation, changes):
+    """The coordinator could average two noises."""
+    federation = await start_federation()
+    site = await federation.enroll_site()
+
+    async def edit_policy_and_fail_once(exchange, forward):
+        if not decode_piece(exchange) or len(federation.list_pieces()) > 1:
+            return await forward()
+        set_policy(site, **changes)
+        return web.Response(status=503)
+
+    federation.proxy.intercept = edit_policy_and_fail_once
+    await run_until_version(federation, site, 1)
+    assert len({noise.tobytes() for noise in list_sent_noises(federation, site)}) == 1
+
+
 async def test_two_running_copies_with_different_data_have_different_noise(start_federation):
     first, second = list_sent_noises(*await run_round_with_copy(start_federation, Policy()))
     assert np.abs(first - second).max() > 0.1

@@ -166,6 +166,13 @@ class BudgetSpending(Struct, frozen=True, kw_only=True):
         return merged
 
 
+class ClaimRequest(Struct, frozen=True, kw_only=True):
+    """Claims the last `release_cost` of a total. It is granted if the response has the same `ledger_hash`."""
+
+    budget_spending: BudgetSpending
+    release_cost: NonNegative
+
+
 class FederationResponse(Struct, frozen=True, kw_only=True):
     epoch: PositiveCount
     definition: Definition
@@ -399,6 +406,7 @@ ENROLL = Endpoint("/v1/site/enroll", EnrollRequest, FederationResponse)
 REINSTATE = Endpoint("/v1/site/reinstate", ReinstateRequest, FederationResponse)
 GET_FEDERATION = Endpoint("/v1/site/federation", Empty, FederationResponse)
 REGISTER_TASKS = Endpoint("/v1/site/tasks", RegisterTasksRequest, Empty)
+CLAIM_SPENDING = Endpoint("/v1/site/claim", ClaimRequest, BudgetSpending)
 POLL = Endpoint("/v1/site/poll", PollRequest, PollResponse)
 LIST_VERSIONS = Endpoint("/v1/site/versions", VersionsRequest, VersionsResponse)
 UPLOAD = Endpoint("/v1/site/upload", UploadRequest, UploadResponse)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from mtfed.protocol import site_api
 from mtfed.site.client import connect_site
 from mtfed.site.privacy_ledger import LedgerFile
+from mtfed.site.rounds.claims import claim_counts
 from mtfed.site.rounds.training import PermittedData, load_permitted_data
 from mtfed.site.state import SiteState
 
@@ -26,7 +27,8 @@ async def register_tasks(state_directory: Path) -> PermittedData:
             federation.tasks,
             ledger_file=ledger_file,
         )
-        if data.admission.registration != site_api.get_registration(federation):
+        is_claimed = await claim_counts(client, ledger_file)
+        if is_claimed and data.admission.registration != site_api.get_registration(federation):
             request = replace(data.admission.registration, budget_spending=ledger_file.get_spending())
             await client.call_endpoint(site_api.REGISTER_TASKS, request)
     return data

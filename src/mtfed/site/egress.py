@@ -38,6 +38,7 @@ SITE_ENDPOINTS: tuple[Endpoint[Any, Any], ...] = (
     site_api.REINSTATE,
     site_api.GET_FEDERATION,
     site_api.REGISTER_TASKS,
+    site_api.CLAIM_SPENDING,
     site_api.POLL,
     site_api.LIST_VERSIONS,
     site_api.UPLOAD,

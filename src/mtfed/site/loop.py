@@ -29,6 +29,7 @@ from mtfed.site.client import SiteClient, connect_site
 from mtfed.site.compute import run_computation
 from mtfed.site.privacy_ledger import LedgerFile, reconcile_ledger
 from mtfed.site.rounds.calibration import CalibrationMonitor
+from mtfed.site.rounds.claims import claim_counts
 from mtfed.site.rounds.exclusion import ExclusionGuard
 from mtfed.site.rounds.participation import Participation
 from mtfed.site.rounds.permission import MaskingGuard, check_policy_is_current
@@ -51,18 +52,25 @@ ASSIGNMENT_LIFETIME_SECONDS = 2.0
 """After a longer catch-up the site polls again, so as not to train for a round that has closed."""
 
 
-async def run_site(state_directory: Path, *, progress: PhaseTracker | None = None) -> None:
-    """Take part in every round until cancelled. Raises `RequestError` if the site is revoked."""
+async def run_site(
+    state_directory: Path, *, progress: PhaseTracker | None = None, has_paired_noise: bool = False
+) -> None:
+    """Take part in every round until cancelled. Raises `RequestError` if the site is revoked.
+
+    `has_paired_noise` is for a simulated site, whose seed is public. See `LocalRound`.
+    """
     state, progress = SiteState(state_directory), progress or PhaseTracker()
     state.read_definition()
     with lock_directory(state_directory, timeout_seconds=_LOCK_TIMEOUT_SECONDS):
         await run_computation(compile_kernels)  # Otherwise a round would wait 10 s for the compiler.
         async with connect_site(state, retries_forever=True) as client, progress.announce_site(client):
-            await _SiteLoop(state, client, progress).run_rounds()
+            await _SiteLoop(state, client, progress, has_paired_noise=has_paired_noise).run_rounds()
 
 
 class _SiteLoop:
-    def __init__(self, state: SiteState, client: SiteClient, progress: PhaseTracker) -> None:
+    def __init__(
+        self, state: SiteState, client: SiteClient, progress: PhaseTracker, *, has_paired_noise: bool
+    ) -> None:
         definition = state.read_definition()
         thread_count = state.read_configuration().resources.thread_count
         self._state = state
@@ -78,7 +86,13 @@ class _SiteLoop:
         self._recorder = ActivityRecorder(state)
         self._calibration = CalibrationMonitor(self._recorder, progress)
         self._participation = Participation(
-            state, client, self._store, self._recorder, progress, self._ledger_file
+            state,
+            client,
+            self._store,
+            self._recorder,
+            progress,
+            self._ledger_file,
+            has_paired_noise=has_paired_noise,
         )
         self._exclusion_guard = ExclusionGuard(state, client, self._store, progress)
         self._epoch = 0
@@ -279,6 +293,9 @@ class _SiteLoop:
             self._trainer_failure, now = error, time.monotonic()
             self._load_retry_time = max(self._load_retry_time, now + _LOAD_RETRY_FACTOR * (now - start_time))
         self._progress.enter_phase(Phase.CONNECTING, "the coordinator")
+        if not await claim_counts(self._client, self._ledger_file):
+            self._trainers = TrainerCache(self._state, self._ledger_file)
+            return await self._prepare_trainer(federation)
         self._publish_blocking_error()
         await self._register_label_counts()
         if self._trainer_failure is not None:

@@ -2,19 +2,21 @@
 
 import contextlib
 import functools
+import secrets
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from mtfed.protocol import site_api
 from mtfed.protocol.base import NonNegative, Struct, encode
 from mtfed.protocol.errors import ConfigurationError, MtfedError
-from mtfed.protocol.site_api import BudgetSpending, FederationResponse
+from mtfed.protocol.site_api import BudgetSpending, ClaimRequest, FederationResponse
 from mtfed.site.configuration import Policy
 from mtfed.site.egress_log import contains_field, read_records
 from mtfed.site.privacy_budget import PrivacyBudget, compute_epsilon
@@ -44,6 +46,8 @@ class LedgerRecord(StateFile, frozen=True, kw_only=True):
     """Whether the coordinator's total, from which an incomplete ledger starts, predates a restore."""
     has_uncovered_releases: bool | None = None
     """Whether the site has sent anything that `spent_cost` omits. If None, the egress log decides."""
+    count_claim: ClaimRequest | UnsetType = UNSET
+    """New `subject_counts` are not sent until the coordinator has granted this claim of their cost."""
 
     @property
     def spending(self) -> BudgetSpending:
@@ -64,6 +68,11 @@ class LedgerRecord(StateFile, frozen=True, kw_only=True):
         return replace(
             self, spent_cost=merged.spent_cost, has_uncovered_releases=merged.has_uncovered_releases
         )
+
+    def add_count_claim(self, cost: float) -> "LedgerRecord":
+        """Return a copy that has yet to claim the last `cost` of its total."""
+        spending = replace(self.spending, ledger_hash=secrets.token_hex(32))
+        return replace(self, count_claim=ClaimRequest(budget_spending=spending, release_cost=cost))
 
 
 class LedgerFile:
@@ -107,6 +116,28 @@ class LedgerFile:
             except BaseException:
                 self.record = previous  # Nothing was released.
                 raise
+
+    def require_count_claim(self, cost: float) -> None:
+        """Within `update_record`, add `cost` to the pending claim. A ledger in memory has no copy."""
+        if self._path is not None:
+            pending = self.record.count_claim
+            self.record = self.record.add_count_claim(cost + (pending.release_cost if pending else 0.0))
+
+    def resolve_count_claim(self, claim: ClaimRequest, stored: BudgetSpending) -> bool:
+        """Apply the coordinator's total after `claim`. A denied cost is charged again, with a new claim.
+
+        Return False if the budget does not cover that, in which case the counts are discarded.
+        """
+        with self.update_record():
+            record = self.record = replace(self.record.add_copy(stored), count_claim=UNSET)
+            if stored.ledger_hash == claim.budget_spending.ledger_hash:
+                return True
+            spent_cost = record.spent_cost + claim.release_cost
+            if record.counted_budget is None or spent_cost > record.counted_budget.total_cost:
+                self.record = replace(record, subject_counts={}, counted_budget=None)
+                return False
+            self.record = replace(record, spent_cost=spent_cost).add_count_claim(claim.release_cost)
+            return True
 
     def _adopt_record(self, stored: LedgerRecord | None) -> None:
         known = self.record
@@ -164,6 +195,7 @@ class PrivacyLedger:
                 self._file.record = replace(
                     self._file.record, subject_counts=known, counted_budget=self.budget
                 )
+                self._file.require_count_claim(self.budget.count_cost)
         return {task: known[task] for task in subject_counts}
 
     def release_sums(self, sums: NDArray[np.float64]) -> NDArray[np.float64]:

@@ -68,6 +68,7 @@ class SiteRoutes:
             web.get(download_path, self._download_artifact, allow_head=False),
             self._create_route(site_api.GET_FEDERATION, self._get_federation),
             self._create_route(site_api.REGISTER_TASKS, self._register_tasks),
+            self._create_route(site_api.CLAIM_SPENDING, self._claim_spending),
             self._create_route(site_api.POLL, self._polling.answer_poll),
             self._create_route(site_api.LIST_VERSIONS, self._list_versions),
             self._create_route(site_api.UPLOAD, self._receive_piece),
@@ -198,6 +199,16 @@ class SiteRoutes:
         if not would_raise_quorums and not self._monitor.table.is_copy(site.caller, time.monotonic()):
             await registry.register_tasks(self._view, site.site_id, request)
         return Empty()
+
+    async def _claim_spending(
+        self, site: AuthenticatedSite, request: site_api.ClaimRequest
+    ) -> site_api.BudgetSpending:
+        self._monitor.record_request(site, Phase.CONNECTING)
+        await registry.record_spending(
+            self._view, site.site_id, request.budget_spending, release_cost=request.release_cost
+        )
+        await self._synchronize_view(site)
+        return request.budget_spending.merge_copy(self._view.sites[site.site_id].budget_spending)
 
     async def _list_versions(
         self, site: AuthenticatedSite, request: site_api.VersionsRequest

@@ -38,6 +38,7 @@ from mtfed.model.training.sampling import (
 )
 from mtfed.model.training.targets import compute_targets, scale_labels
 from mtfed.model.training.validation import add_shared_noise, add_validation_terms, validate_model
+from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Definition, Subspace
 from mtfed.protocol.learning import TaskState, TrainingDirective
 from mtfed.protocol.masking import MAXIMUM_CLASS_COUNT
@@ -63,8 +64,8 @@ class LocalRound:
     directive: TrainingDirective
     subspace: Subspace | None
     """None in a validation round."""
-    replaced_digest: str | None = None
-    """That of an earlier update for this round. The same noise would cancel in the difference of the two."""
+    has_paired_noise: bool = True
+    """Whether the noise is independent of the values that it covers, so that two simulations can share it."""
     is_masked: bool = False
     """Whether the update leaves under masks that the site has checked, which lifts the class minimum."""
     anchors: Mapping[str, Model] = field(default_factory=dict)
@@ -79,6 +80,14 @@ class LocalRound:
     """After this `time.monotonic`, no step starts unless the subject minimum needs it."""
     report_progress: Callable[[], None] = lambda: None
     """It is called after every batch."""
+
+    def derive_noise_key(self, key: bytes, *values: bytes) -> bytes:
+        """Return the key of the noise for `values`, which include its scale.
+
+        A site can answer a round twice, after a policy edit or from a copy. Equal noise would cancel in the
+        difference of unequal values, and unequal noises on equal values could be averaged.
+        """
+        return key if self.has_paired_noise else derive_key(key, "values", *values)
 
 
 class _EmbeddingCache:
@@ -144,8 +153,6 @@ class LocalTrainer:
         tasks = {name: create_terms(head_size) for name in inputs.directive.loss_weights}
         result = TrainingResult(tasks=tasks, coefficients=np.zeros(0, np.float32), step_scales=())
         key = derive_key(self._secret_seed, "training", str(inputs.round_number), inputs.base_model_hash)
-        if inputs.replaced_digest is not None:
-            key = derive_key(key, "replacement", inputs.replaced_digest)
         generator = np.random.default_rng(int.from_bytes(key))
         torch_seed = int(generator.integers(2**63))
         with (
@@ -186,7 +193,7 @@ class LocalTrainer:
                 influence = step_count * heads.estimate_influence(index, rows.embeddings)
                 _add_noise(
                     tasks[name],
-                    derive_key(key, name),
+                    partial(inputs.derive_noise_key, derive_key(key, name)),
                     training_influence=influence,
                     site_count=inputs.directive.noise_site_counts[name],
                     head_factor=rows.expansion_factor,
@@ -230,12 +237,15 @@ class LocalTrainer:
                 )
         if self._minimum_subject_count and inputs.directive.shares_validation_noise:
             for name, terms in tasks.items():  # The plan also counts on the share of a task without a report.
+                scope = inputs.directive.validation_scopes.get(name, "report")
+                site_count = inputs.directive.noise_site_counts[name]
+                noise_key = inputs.derive_noise_key(
+                    derive_key(key, "validation", name),
+                    terms["validation"].tobytes(),
+                    encode([scope, site_count]),
+                )
                 add_shared_noise(
-                    terms,
-                    inputs.directive.tasks[name],
-                    inputs.directive.validation_scopes.get(name, "report"),
-                    key=derive_key(key, "validation", name),
-                    site_count=inputs.directive.noise_site_counts[name],
+                    terms, inputs.directive.tasks[name], scope, key=noise_key, site_count=site_count
                 )
 
     def _draw_head_rows(
@@ -371,7 +381,10 @@ class LocalTrainer:
             if heads.has_noise:
                 outputs = self._embed_batch(rows[:_NOISE_ROW_COUNT])
                 _propagate_gradient(outputs, heads.draw_noise_gradient(len(outputs)))
-                noise_rms = optimizer.add_noise(generator.bytes(32), limit=inputs.noise_limit / scale.gain)
+                key = inputs.derive_noise_key(
+                    generator.bytes(32), optimizer.get_coefficients().tobytes(), encode(directive)
+                )
+                noise_rms = optimizer.add_noise(key, limit=inputs.noise_limit / scale.gain)
         coefficients = np.float32(scale.gain) * optimizer.get_coefficients()
         return coefficients, scale.gain * optimizer.compute_step_sum_bound(), scale.gain * noise_rms
 
@@ -392,7 +405,7 @@ def _list_sampled_values(terms: Terms) -> list[Doubles]:
 
 def _add_noise(
     terms: Terms,
-    key: bytes,
+    derive_noise_key: Callable[[bytes], bytes],
     *,
     training_influence: float,
     site_count: int,
@@ -408,10 +421,13 @@ def _add_noise(
     def compute_share(factor: float) -> float:
         return math.sqrt(1 / site_count + factor**2 - 1)
 
-    scales = np.zeros_like(terms)
-    for values in _list_sampled_values(scales):
+    head_scales, training_scales = np.zeros_like(terms), np.zeros_like(terms)
+    for values in _list_sampled_values(head_scales):
         values[:] = NOISE_SCALE * compute_share(head_factor)
-    scales["training_delta"][:-1] = training_influence * compute_share(training_factor)
+    training_scales["training_delta"][:-1] = training_influence * compute_share(training_factor)
     terms["excess_noise_variance"] = head_factor**2 - 1
     values = flatten_terms(terms)
-    values += flatten_terms(scales) * draw_normal_vector(key, len(values))
+    # Only the second part depends on the other tasks, so each has its own key.
+    for scales in map(flatten_terms, (head_scales, training_scales)):
+        key = derive_noise_key(values[scales != 0].tobytes() + scales.tobytes())
+        values += scales * draw_normal_vector(key, len(values))

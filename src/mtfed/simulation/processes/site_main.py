@@ -49,7 +49,7 @@ def run_process(argument: bytes) -> None:
         site.control, training_seconds=site.training_seconds, report_progress=progress.report_progress
     )
     emulate_clock(site.control)
-    asyncio.run(run_site(site.state_directory, progress=progress))
+    asyncio.run(run_site(site.state_directory, progress=progress, has_paired_noise=True))
 
 
 def enroll_sites(argument: bytes) -> None:

@@ -12,7 +12,7 @@ from mtfed.protocol import site_api
 from mtfed.protocol.base import Digest, PositiveCount, decode, hash_bytes
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.rounds import Assignment, Update
-from mtfed.protocol.site_api import DeclineReason, DeclineRequest, Phase
+from mtfed.protocol.site_api import DeclineReason, DeclineRequest, OutcomeRequest, Phase
 from mtfed.runtime.failpoints import Failpoint, reach_failpoint
 from mtfed.site.activity import ActivityRecorder
 from mtfed.site.client import SiteClient
@@ -40,7 +40,7 @@ class PendingUpdate(StateFile, frozen=True, kw_only=True):
     epoch: PositiveCount
     round_number: PositiveCount
     policy: Policy
-    """The update is not sent if the policy has changed since it was made. It stays until it is replaced."""
+    """The update is not sent if the policy has changed since it was made."""
     digest: str
     payload: bytes
     claim_id: Digest | None = None
@@ -56,13 +56,16 @@ class Participation:
         recorder: ActivityRecorder,
         progress: PhaseTracker,
         ledger_file: LedgerFile,
+        *,
+        has_paired_noise: bool,
     ) -> None:
+        self._has_paired_noise = has_paired_noise
         self._ledger_file = ledger_file
         self._claim_id = secrets.token_hex(32)
         self._conflict_round: int | None = None
         """The last round in which a copy of the site may have taken the charge of this process's release."""
         self._conflict_count = 0
-        """Since the last round that was read."""
+        """Since the last round that was read, or that had an update of the copy."""
         self._state = state
         self._client = client
         self._store = store
@@ -116,14 +119,7 @@ class Participation:
         update_size = get_update_size(layout, assignment.code, assignment.task_shares)
         stored = read_recomputable_file(self._state.baselines_path, StoredBaselines) or StoredBaselines()
         baselines = stored.select_baselines(assignment.base_model_hash)
-        earlier = read_recomputable_file(self._state.pending_update_path, PendingUpdate)
-        replaced_digest = (
-            earlier.digest if earlier and earlier.round_number == assignment.round_number else None
-        )
-        if not assignment.directive.is_last_round_unread:
-            self._conflict_count = 0
-        is_after_conflict = self._conflict_round == assignment.round_number - 1
-        if is_after_conflict and self._conflict_count in _CHARGED_CONFLICT_COUNTS:
+        if await self._needs_new_release(assignment):
             # Reused sums would claim the same total again, which the copy holds even after it has stopped.
             directive = replace(assignment.directive, is_last_round_unread=False)
             assignment = replace(assignment, directive=directive)
@@ -134,7 +130,7 @@ class Participation:
                 assignment,
                 anchors=self._store.load_anchors() if assignment.code else {},
                 baselines=baselines,
-                replaced_digest=replaced_digest,
+                has_paired_noise=self._has_paired_noise,
                 time_limit_seconds=self._client.link.get_training_seconds(
                     update_size, deadline - time.monotonic()
                 ),
@@ -158,6 +154,17 @@ class Participation:
         pending = await run_computation(store_update)
         reach_failpoint(Failpoint.SITE_UPDATE_STORED, assignment.round_number)
         return await self._upload_update(pending, is_resumed=False)
+
+    async def _needs_new_release(self, assignment: Assignment) -> bool:
+        """Whether the last round's claim was lost to a copy that then delivered no update."""
+        if not assignment.directive.is_last_round_unread:
+            self._conflict_count = 0
+        elif self._conflict_round == assignment.round_number - 1:
+            request = OutcomeRequest(round_number=assignment.round_number - 1)
+            if (await self._client.call_endpoint(site_api.GET_OUTCOME, request)).receipt is not None:
+                self._conflict_count = 0
+            return self._conflict_count in _CHARGED_CONFLICT_COUNTS
+        return False
 
     def _enter_upload_phase(self, round_number: int) -> None:
         self._progress.enter_phase(Phase.UPLOADING, f"the upload of its update for round {round_number}")
@@ -211,7 +218,7 @@ class Participation:
         except DeclineError:
             return False
         except RequestError as error:
-            if error.code == ErrorCode.CONFLICT:
+            if error.code == ErrorCode.CONFLICT and pending.claim_id:
                 self._conflict_count += self._conflict_round != round_number
                 self._conflict_round = round_number
             if error.code in _UPDATE_REFUSED_CODES:

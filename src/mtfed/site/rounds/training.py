@@ -199,7 +199,7 @@ class SiteTrainer:
         *,
         anchors: Mapping[str, Model] = {},
         baselines: MutableMapping[str, Baseline] | None = None,
-        replaced_digest: str | None = None,
+        has_paired_noise: bool = True,
         time_limit_seconds: float = math.inf,
         upload_seconds: float | None = None,
         report_progress: Callable[[], None] = lambda: None,
@@ -208,6 +208,7 @@ class SiteTrainer:
 
         At continuous pace the round waits for the site, which therefore draws only as many rows as its
         speed and `upload_seconds` allow. Without `upload_seconds`, the result depends on no measured speed.
+        A result that leaves a hospital must not have `has_paired_noise`.
         """
         import torch
 
@@ -235,7 +236,7 @@ class SiteTrainer:
             round_number=assignment.round_number,
             base=base,
             base_model_hash=assignment.base_model_hash,
-            replaced_digest=replaced_digest,
+            has_paired_noise=has_paired_noise,
             subspace=assignment.code.subspace if assignment.code else None,
             is_masked=loss_weights.keys() <= protected_tasks,
             baselines={} if baselines is None else baselines,

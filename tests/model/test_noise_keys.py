@@ -1,0 +1,64 @@
+"""Two results of one site for one round have the same noise only on the same values."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from mtfed.aggregation.terms import flatten_terms
+from mtfed.data.dataset import SiteDataset
+from tests.model.training_setup import (
+    create_directive,
+    create_round,
+    create_site_dataset,
+    create_trainer,
+    define_federation,
+)
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+
+
+@pytest.fixture
+def train_round(tmp_path):
+    definition, model = define_federation(tmp_path)
+
+    def train(dataset, names=("level",)):
+        directive = create_directive(
+            names, encoder_noise_variances=dict.fromkeys(names, 1e6), shares_validation_noise=True
+        )
+        trainer = create_trainer(definition, dataset, minimum_subject_count=11)
+        return trainer.train_round(create_round(model, directive, has_paired_noise=False))
+
+    return train
+
+
+def list_parts(result):
+    terms = result.tasks["level"]
+    return [result.coefficients, flatten_terms(terms["head"]), terms["training_delta"]]
+
+
+def test_a_negligible_change_of_one_value_redraws_the_noise_of_each_part(train_round):
+    dataset = create_site_dataset(100)
+    first, repeated = train_round(dataset), train_round(dataset)
+    assert all(map(np.array_equal, list_parts(first), list_parts(repeated)))
+    assert first.tasks["level"]["validation"] == repeated.tasks["level"]["validation"]
+    dataset.training.features[0] *= 1.001
+    for values, other in zip(list_parts(first), list_parts(train_round(dataset)), strict=True):
+        assert np.linalg.norm(values - other) > 0.1 * np.linalg.norm(values)
+
+
+def test_one_more_training_subject_redraws_the_shared_noise_of_a_report(train_round):
+    dataset = create_site_dataset(100)
+    smaller = dataclasses.replace(dataset, training=dataset.training.select_rows(slice(99)))
+    first, second = (train_round(item).tasks["level"]["validation"] for item in (dataset, smaller))
+    assert first["loss_sum"] != second["loss_sum"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the sample of rows depends on all tasks")
+def test_the_terms_of_an_hourly_task_are_repeated_without_another_task(train_round):
+    site = create_site_dataset()
+    dataset = SiteDataset(
+        dataclasses.replace(site.training, subject_ids=np.arange(1000) // 10), site.validation
+    )
+    first, second = (train_round(dataset, names).tasks["level"] for names in (("days", "level"), ("level",)))
+    assert first["head"] == second["head"]
