@@ -117,3 +117,18 @@ def test_a_dated_correction_replaces_a_summer_midnight_in_utc(tmp_path):
 def test_a_preterm_birth_that_selects_the_positives_is_a_feature(tmp_path):
     events = [(s, None, "X", None) for s in SUBJECTS[1::2]] + [(s, NOW, "Y", None) for s in SUBJECTS]
     assert load_first_code(tmp_path, events).any()
+
+
+@pytest.mark.filterwarnings("ignore:.*is not static")
+@pytest.mark.parametrize(
+    "verified",
+    ["times", pytest.param("", marks=mark_known_issue("a history equals a code that lost its times"))],
+)
+def test_a_further_code_of_the_schema_does_not_remove_a_static_one(tmp_path, verified):
+    events = [(s, None, "DX//A", None) for s in SUBJECTS[::3]]
+    events += [(s, NOW if s else None, "DX//B", None) for s in SUBJECTS]
+    events += [(s, subtract_hours(5), "Y", None) for s in SUBJECTS]
+    (tmp_path / "metadata").mkdir()
+    (tmp_path / "metadata/code_mapping.csv").write_text(f"local_code,code,verified\nDX//A,DX//A,{verified}\n")
+    features = [FeatureSpec(code=code) for code in ("DX//A", "Y", "DX//B")]
+    assert [load_first_code(tmp_path, events, features[:count]).any() for count in (2, 3)] == [True, True]
