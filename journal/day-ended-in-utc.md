@@ -36,10 +36,10 @@ with rows of both kinds. In a directory whose results are already doubled, both 
 offsets after it. Of the first reports' 600 risks, 0 and 1 now differ; that row is at a summer midnight.
 In 12 directories that 0.4.1 had written without doubled results, no row's event counts were further from the model than before.
 
-**Still open.** Four inputs have [two readings](ambiguous-inputs.md): an unrecorded label at 00:00 UTC, a dated label that is stored at both
+**Still open.** Five inputs have [two readings](ambiguous-inputs.md): an event and an unrecorded label at 00:00 UTC, a dated label that is stored at both
 midnights, a summer date, and +01:00 in a file with `format_version`. Assuming daylight saving time for dates would leak an hour in Phoenix or Lagos.
 
-**Tests.** `tests/data/test_stated_offset.py` has the model and the four expected failures. The first reports have
+**Tests.** `tests/data/test_stated_offset.py` has the model and the five expected failures. The first reports have
 `test_a_date_column_ends_at_the_stated_offset`, `test_a_timed_label_lacks_the_dates_of_its_day_after_the_offset_is_stated` and
 `test_a_date_from_before_the_stated_offset_is_corrected`. The regressions of the failed attempts have
 `test_a_dated_label_keeps_the_previous_day_after_the_offset_is_stated`,
