@@ -1,5 +1,6 @@
 """Users' encoders, valid and invalid."""
 
+import numpy as np
 import torch
 from torch import nn
 from torch.utils.checkpoint import checkpoint
@@ -18,6 +19,15 @@ class Plain(nn.Module):
 class Wider(Plain):
     def __init__(self, code_count, channel_count):
         super().__init__(code_count, channel_count, width=9)
+
+
+class RandomAttribute(Plain):
+    def __init__(self, code_count, channel_count):
+        super().__init__(code_count, channel_count)
+        self.projection = torch.tensor(np.random.default_rng().normal(size=(8, 8))).float()
+
+    def forward(self, features):
+        return super().forward(features) @ self.projection
 
 
 class ParameterInputs(Plain):

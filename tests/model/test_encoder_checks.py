@@ -25,6 +25,7 @@ from tests.model.training_setup import (
         ("RowPositions", "depends on the other rows"),
         ("GatedBatchMean", "depends on the other rows"),
         ("PermanentDropout", "is random"),
+        ("RandomAttribute", "two instances .* register_buffer"),
         ("Squeezing", r"to \(1, 8\), but returns \(8,\)"),
         ("MeanOverPresentCodes", "output in evaluation mode .* NaN .* a row without events"),
         ("RootOfZero", "gradient .* NaN .* a row without events"),

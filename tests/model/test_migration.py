@@ -126,6 +126,15 @@ def test_added_reordered_and_removed_codes_preserve_outputs_and_the_pending_chan
     np.testing.assert_allclose(np.diff(federation.compute_outputs()), np.diff(expected_without_b), atol=1e-3)
 
 
+@pytest.mark.parametrize("name", ["OutputPerCode", "OutputByChannel"])
+@pytest.mark.parametrize("codes", ["ace", "acexy"], ids=["removed", "renamed"])
+def test_the_bias_takes_over_the_outputs_of_a_removed_code(tmp_path, name, codes):
+    federation = Federation(tmp_path, f"{MODULE}:{name}")
+    expected = federation.compute_outputs("ace")
+    assert federation.migrate_model(codes).output_error == 0
+    np.testing.assert_allclose(federation.compute_outputs()[0], expected[0], atol=1e-4)
+
+
 @pytest.mark.parametrize("encoder", ["small", PLAIN, SCALED, RECTIFIED])
 def test_an_added_code_receives_a_gradient(tmp_path, encoder):
     federation = Federation(tmp_path, encoder)

@@ -14,11 +14,13 @@ from numpy.typing import NDArray
 from mtfed.codec.framing import Reader, encode_header
 from mtfed.codec.geometry import Vector
 from mtfed.codec.snapshot import create_initial_model
-from mtfed.protocol.base import Buffer, Count, PositiveCount, Struct
+from mtfed.protocol.base import Buffer, Count, Finite, PositiveCount, Struct
 from mtfed.protocol.definition import Layout, ModelSpecification
 from mtfed.protocol.errors import FormatError
 
-MIGRATION_PREAMBLE = b"MTFG\x01"
+MIGRATION_PREAMBLE = b"MTFG\x02"
+_VERSION_1_PREAMBLE = b"MTFG\x01"
+"""Its header has no `removed_outputs`."""
 
 Indexes = tuple[NDArray[np.intp], ...]
 
@@ -52,6 +54,8 @@ class Migration(Struct, frozen=True, kw_only=True):
     seed: Count
     head_runs: tuple[IndexRun, ...]
     """The entries of each head that are copied. The others are zero. Without runs, the heads are removed."""
+    removed_outputs: tuple[Finite, ...] = ()
+    """The mean of each output of the encoder that `head_runs` omits. The biases take over their terms."""
 
 
 def encode_migration(migration: Migration, values: Sequence[Vector] = ()) -> bytes:
@@ -63,7 +67,7 @@ def encode_migration(migration: Migration, values: Sequence[Vector] = ()) -> byt
 def parse_migration(step: Buffer) -> tuple[Migration, Reader]:
     """Return the header of `step` and a reader of its values, or raise `FormatError`."""
     reader = Reader(step, "migration")
-    reader.read_preamble(MIGRATION_PREAMBLE)
+    reader.read_preamble(MIGRATION_PREAMBLE, _VERSION_1_PREAMBLE)
     return reader.read_header(Migration), reader
 
 
@@ -90,7 +94,18 @@ def migrate_heads(migration: Migration, heads: Mapping[str, Vector]) -> dict[str
     for task, source in heads.items() if migration.head_runs else ():
         head = migrated_heads[task] = np.zeros(migration.specification.layout.head_size, np.float32)
         _copy_entries(runs, source, head)
+        if migration.removed_outputs:
+            head[-1] = float(head[-1]) + _sum_removed_terms(migration, source)
     return migrated_heads
+
+
+def _sum_removed_terms(migration: Migration, head: Vector) -> float:
+    weights = np.delete(head, expand_runs((migration.head_runs,), "source_start", head.shape)[0])
+    if len(weights) != len(migration.removed_outputs):
+        raise FormatError(
+            f"the migration has {len(migration.removed_outputs)} removed outputs, expected {len(weights)}"
+        )
+    return math.fsum((weights * np.array(migration.removed_outputs)).tolist())
 
 
 def copy_mapped_entries(mapping: TensorMapping, source: Vector, layout: Layout, target: Vector) -> None:

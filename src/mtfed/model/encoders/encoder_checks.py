@@ -27,6 +27,7 @@ def check_initial_encoder(definition: Definition, values: Vector) -> None:
         # A layer that starts at zero would hide what precedes it until it is trained.
         for candidate in (weights, weights + _PERTURBATION_STD * torch.randn_like(weights)):
             _check_row_independence(encoder, definition.encoder, candidate, rows)
+        _check_second_instance(definition, encoder, candidate, rows)
 
 
 def check_trained_encoder(definition: Definition, values: Vector) -> None:
@@ -37,6 +38,7 @@ def check_trained_encoder(definition: Definition, values: Vector) -> None:
     with limit_threads(encoder.layout), seed_generators(0, encoder.device):
         rows = create_random_rows(len(definition.features))[:-1]  # The data may have no row without events.
         _check_row_independence(encoder, definition.encoder, torch.tensor(values), rows)
+        _check_second_instance(definition, encoder, torch.tensor(values), rows)
 
 
 def get_tolerance(encoder: Encoder) -> float:
@@ -67,25 +69,38 @@ def _check_finite_outputs(encoder: Encoder, name: str, weights: Tensor, rows: Te
 def _check_row_independence(encoder: Encoder, name: str, weights: Tensor, rows: Tensor) -> None:
     with encoder.bind_parameters(weights):
         expected = _embed_rows(encoder, name, rows)
-        scale = float(expected.nan_to_num(0, 0, 0).abs().max())
-
-        def matches_expected(actual: Tensor, tolerance: float) -> bool:
-            return actual.shape == expected.shape and torch.allclose(
-                actual, expected, rtol=0, atol=tolerance * scale, equal_nan=True
-            )
-
-        if not matches_expected(_embed_rows(encoder, name, rows), _FLOAT32_TOLERANCE):
+        if not _are_outputs_close(_embed_rows(encoder, name, rows), expected, _FLOAT32_TOLERANCE):
             raise ConfigurationError(
                 f"encoder {name!r} is random or keeps state in evaluation mode: the same rows gave two "
                 "different outputs; use nn.Dropout, or pass training=self.training to functional dropout"
             )
         alone = torch.cat([_embed_rows(encoder, name, row[None]) for row in rows])
-        if not matches_expected(alone, get_tolerance(encoder)):
+        if not _are_outputs_close(alone, expected, get_tolerance(encoder)):
             raise ConfigurationError(
                 f"the output of encoder {name!r} for a row depends on the other rows of the batch; dimension "
                 "0 is the rows, so set batch_first=True in recurrent and attention layers, and do not "
                 "normalize or pool over that dimension"
             )
+
+
+def _check_second_instance(definition: Definition, encoder: Encoder, weights: Tensor, rows: Tensor) -> None:
+    """Each process calls the factory, and gets only the parameters and the buffers from the federation."""
+    outputs = []
+    for instance in (encoder, load_encoder(definition, device="cpu")):
+        with instance.bind_parameters(weights):
+            outputs.append(_embed_rows(instance, definition.encoder, rows))
+    if not _are_outputs_close(outputs[1], outputs[0], _FLOAT32_TOLERANCE):
+        raise ConfigurationError(
+            f"two instances of encoder {definition.encoder!r} give different outputs for the same weights; "
+            "store each random constant with register_buffer, or draw it from a generator with a fixed seed"
+        )
+
+
+def _are_outputs_close(actual: Tensor, expected: Tensor, tolerance: float) -> bool:
+    scale = float(expected.nan_to_num(0, 0, 0).abs().max())
+    return actual.shape == expected.shape and torch.allclose(
+        actual, expected, rtol=0, atol=tolerance * scale, equal_nan=True
+    )
 
 
 def _embed_rows(encoder: Encoder, name: str, rows: Tensor) -> Tensor:

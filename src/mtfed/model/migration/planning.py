@@ -15,6 +15,7 @@ from mtfed.codec.migration import (
     Migration,
     TensorMapping,
     encode_migration,
+    expand_runs,
     iterate_tensors,
     mark_unmapped_entries,
 )
@@ -76,10 +77,16 @@ def plan_migration(
     is_complete = len(runs) == len(target.layout.tensors) == len(source.layout.tensors)
     keeps_heads = is_complete and (error is None or target.encoder == source.encoder)
     head_runs: tuple[IndexRun, ...] = ()
+    removed_outputs: tuple[float, ...] = ()
     if (axes := choices[EMBEDDING].runs) and (
         keeps_heads or (error is not None and error < _MAXIMUM_HEAD_ERROR)
     ):
         head_runs = (*axes[0], IndexRun(source.layout.head_size - 1, target.layout.head_size - 1, 1))
+        if reference is not None:
+            means = reference.mean_outputs.numpy()
+            removed_outputs = tuple(
+                np.delete(means, expand_runs(axes, "source_start", means.shape)[0]).tolist()
+            )
     fills, values = _select_fills(target, initial_values, choices)
     migration = Migration(
         base_specification_version=specification_version,
@@ -88,6 +95,7 @@ def plan_migration(
         fills=fills,
         seed=target.seed,
         head_runs=head_runs,
+        removed_outputs=removed_outputs,
     )
     return PlannedMigration(
         migration=migration,
@@ -135,8 +143,10 @@ def _evaluate_source(
     rows = torch.cat([create_random_rows(codes.target_count) for _ in range(_REFERENCE_BATCH_COUNT)])
     source_rows = rows.new_zeros(len(rows), codes.source_count, rows.shape[2])
     source_rows[:, list(codes.target_indexes)] = rows[:, list(codes.target_indexes.values())]
+    with encoder.bind_parameters(torch.tensor(model.encoder)):
+        means = encoder.embed(source_rows.clone()).nanmean(0).nan_to_num(0, 0, 0)
     with encoder.bind_parameters(torch.from_numpy(values)):
-        return tensors | encoder.get_constants(), ReferenceBatch(rows, encoder.embed(source_rows))
+        return tensors | encoder.get_constants(), ReferenceBatch(rows, encoder.embed(source_rows), means)
 
 
 def _select_fills(

@@ -32,6 +32,8 @@ class ReferenceBatch:
     rows: Tensor
     """They have the new schema, with events of the added codes."""
     expected_outputs: Tensor
+    mean_outputs: Tensor
+    """Those of the latest version, whose weights are not perturbed."""
 
 
 class WeightTransfer:
