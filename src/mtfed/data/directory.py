@@ -162,10 +162,21 @@ def compute_fingerprint(directory: Path, policy: ReadPolicy = UNRESTRICTED) -> s
     ]
     other_paths += [path / LABEL_UNIT_FILE for path in list_task_directories(directory, policy)]
     entries = [(os.fsencode(name), 0, 0) for name in list_excluded_tasks(directory, policy)]
-    for path in paths + list(filter(Path.exists, other_paths)):
-        status = path.stat()
-        entries.append((os.fsencode(path.relative_to(directory)), status.st_size, status.st_mtime_ns))
-    return hash_bytes(encode(entries))
+    return hash_bytes(
+        encode(entries + _describe_files(directory, [*paths, *filter(Path.exists, other_paths)]))
+    )
+
+
+def compute_label_fingerprint(directory: Path, task: str) -> str:
+    """Like `compute_fingerprint`, for only the label files of `task`."""
+    return hash_bytes(encode(_describe_files(directory, list_label_files(directory, task))))
+
+
+def _describe_files(directory: Path, paths: list[Path]) -> list[tuple[bytes, int, int]]:
+    return [
+        (os.fsencode(path.relative_to(directory)), (status := path.stat()).st_size, status.st_mtime_ns)
+        for path in paths
+    ]
 
 
 def list_excluded_tasks(directory: Path, policy: ReadPolicy) -> list[str]:

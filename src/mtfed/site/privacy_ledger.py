@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from mtfed.protocol import site_api
-from mtfed.protocol.base import NonNegative, Struct, encode
+from mtfed.protocol.base import Count, NonNegative, Struct, encode
 from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.protocol.site_api import BudgetSpending, ClaimRequest, FederationResponse
 from mtfed.site.configuration import Policy
@@ -28,10 +28,17 @@ INCOMPLETE_LEDGER_MESSAGE = (
     "the site may have run from another state directory; copy privacy/ledger.msgpack from there, "
     "or delete that file here to continue from the total that the coordinator has recorded"
 )
+_RECOUNTED_CHANGE_COUNTS = (1, 8, 64, 512)
+"""A task below the minimum is counted again only at these changes of its labels, to save the budget."""
 
 
 class BudgetSpentError(MtfedError):
     """A release would exceed the privacy budget."""
+
+
+class LabelChanges(Struct, frozen=True, kw_only=True):
+    fingerprint: str
+    change_count: Count = 0
 
 
 class LedgerRecord(StateFile, frozen=True, kw_only=True):
@@ -48,6 +55,8 @@ class LedgerRecord(StateFile, frozen=True, kw_only=True):
     """Whether the site has sent anything that `spent_cost` omits. If None, the egress log decides."""
     count_claim: ClaimRequest | UnsetType = UNSET
     """New `subject_counts` are not sent until the coordinator has granted this claim of their cost."""
+    label_changes: dict[str, LabelChanges] | UnsetType = UNSET
+    """For each task that had no released count at the last load, or one below the site's minimum."""
 
     @property
     def spending(self) -> BudgetSpending:
@@ -197,6 +206,26 @@ class PrivacyLedger:
                 )
                 self._file.require_count_claim(self.budget.count_cost)
         return {task: known[task] for task in subject_counts}
+
+    def expire_small_counts(self, label_fingerprints: Mapping[str, str], minimum_count: int) -> None:
+        """Make `release_counts` count again if a task below `minimum_count` may have gained labels.
+
+        That depends on when the label files change, and not on their contents.
+        """
+        with self._file.update_record():
+            record, label_changes, is_due = self._file.record, {}, False
+            for task, fingerprint in label_fingerprints.items():
+                if record.subject_counts.get(task, 0) < minimum_count:
+                    changes = (record.label_changes or {}).get(task)
+                    if changes is None or task not in record.subject_counts:
+                        changes = LabelChanges(fingerprint=fingerprint)
+                    elif changes.fingerprint != fingerprint:
+                        changes = LabelChanges(fingerprint=fingerprint, change_count=changes.change_count + 1)
+                        is_due |= changes.change_count in _RECOUNTED_CHANGE_COUNTS
+                    label_changes[task] = changes
+            self._file.record = replace(record, label_changes=label_changes or UNSET, counted_budget=None)
+            if not (is_due and self.count_remaining_rounds()):
+                self._file.record = replace(self._file.record, counted_budget=record.counted_budget)
 
     def release_sums(self, sums: NDArray[np.float64]) -> NDArray[np.float64]:
         """Charge one round, and add noise to `sums`, to which a subject adds a norm of at most 1."""

@@ -31,6 +31,8 @@ def check_data(state: SiteState, federation: FederationResponse) -> Iterator[Che
         yield CheckResult("data", "failed", "the policy and the data admit no task", fix)
     for task, explanation in data.admission.explanations.items():
         fix = "none; the policy protects these subjects, and docs/privacy.md describes its settings"
+        if data.ledger and data.admission.reasons.get(task) == ExclusionReason.TOO_FEW_SUBJECTS:
+            fix = "add labels; docs/privacy.md says when a privacy budget counts them again"
         if data.admission.reasons.get(task) == ExclusionReason.WRONG_LABEL_SCALE:
             fix = f"correct labels/{task}/ or the task; docs/data.md describes this check"
         yield CheckResult("data", "warning", f"task {task} is left out: {explanation}", fix)

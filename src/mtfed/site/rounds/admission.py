@@ -107,7 +107,7 @@ def admit_tasks_privately(policy: Policy, training: Dataset, ledger: PrivacyLedg
             admission.exclude_task(
                 task,
                 ExclusionReason.TOO_FEW_SUBJECTS,
-                f"its count of training subjects is {count:.0f} with noise, "
+                f"its last count of training subjects was {count:.0f} with noise, "
                 f"and minimum_subject_count is {policy.minimum_subject_count}",
             )
     return admission

@@ -15,6 +15,7 @@ from mtfed.aggregation.limits import compute_delta_limit
 from mtfed.aggregation.updates import TrainingResult, encode_update
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
+from mtfed.data.directory import compute_label_fingerprint
 from mtfed.data.label_scale import find_conflicting_units, find_misscaled_tasks
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.data.report_range import find_unreportable_tasks
@@ -104,6 +105,10 @@ def load_permitted_data(
 
     Without `ledger_file` it spends no privacy budget, so nothing that derives from the result may be sent.
     """
+    label_fingerprints = {
+        task: compute_label_fingerprint(configuration.data_directory, task)
+        for task in filter(configuration.policy.allows_task, tasks)
+    }
     dataset = load_site_dataset(
         configuration.data_directory,
         features=definition.features,
@@ -113,6 +118,8 @@ def load_permitted_data(
     )
     ledger_file = ledger_file or LedgerFile(state.ledger_path, is_preview=True)
     ledger = open_ledger(state, configuration.policy.privacy_budget, ledger_file)
+    if ledger is not None:
+        ledger.expire_small_counts(label_fingerprints, max(configuration.policy.minimum_subject_count, 1))
     return apply_policy(
         configuration.policy, dataset, tasks, secret_seed=state.load_secret_seed(), ledger=ledger
     )
