@@ -10,8 +10,9 @@ import pytest
 import scipy.stats
 
 from benchmarks.exposure.audit import audit_budget
-from mtfed.aggregation.terms import flatten_terms, parse_terms
-from mtfed.codec.residues import CHECKSUM_LENGTH, FIXED_POINT_TYPE, decode_fixed_point
+from mtfed.aggregation.segments import decode_terms
+from mtfed.aggregation.terms import flatten_terms
+from mtfed.codec.residues import FIXED_POINT_TYPE
 from mtfed.model.encoders.architectures import EMBEDDING_SIZE
 from mtfed.model.noise import convert_to_normal, draw_normal_vector
 from mtfed.protocol.errors import FormatError, StorageError, UnavailableError
@@ -105,8 +106,8 @@ async def test_a_site_stops_at_its_budget_and_the_others_continue(start_federati
     updates = [update for update in list_sent_updates(federation) if update.site_id == "alpha"]
     assert sum(bool(update.step_scales) for update in updates) == 2  # A validation round spends nothing.
     for update, task in itertools.product(updates, TASKS):
-        values = decode_fixed_point(np.frombuffer(update.segments[task], FIXED_POINT_TYPE)[:-CHECKSUM_LENGTH])
-        terms = parse_terms(values, EMBEDDING_SIZE + 1 if update.step_scales else None)
+        residues = np.frombuffer(update.segments[task], FIXED_POINT_TYPE)
+        terms = decode_terms(residues, EMBEDDING_SIZE + 1 if update.step_scales else None)
         assert not flatten_terms(terms["validation"]).any()
     assert not (await get_budget_status(site)).has_uncovered_releases
 

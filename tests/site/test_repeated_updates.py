@@ -10,8 +10,7 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from mtfed.aggregation.terms import parse_terms
-from mtfed.codec.residues import CHECKSUM_LENGTH, decode_fixed_point
+from mtfed.aggregation.segments import decode_terms
 from mtfed.coordinator.cluster import registry
 from mtfed.protocol import site_api
 from mtfed.protocol.base import decode, encode
@@ -30,8 +29,8 @@ def list_sent_noises(federation, site):
     """A matrix of curvatures is symmetric, so it differs from its transpose only by noise."""
     head_size, noises = site.read_definition().layout.head_size, []
     for update in list_sent_updates(federation):
-        values = decode_fixed_point(np.frombuffer(update.segments["sepsis"], "<u8")[:-CHECKSUM_LENGTH])
-        curvatures = parse_terms(values, head_size)["head"]["probe_curvatures"]
+        residues = np.frombuffer(update.segments["sepsis"], "<u8")
+        curvatures = decode_terms(residues, head_size)["head"]["probe_curvatures"]
         noises.append(curvatures - curvatures.T)
     return noises
 

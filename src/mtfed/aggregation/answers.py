@@ -1,5 +1,6 @@
 """The coordinator's side of `mtfed.masking`: forwarding envelopes, and reading the key holders' answers."""
 
+import itertools
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 
@@ -8,7 +9,7 @@ from msgspec import UNSET, UnsetType
 
 from mtfed.aggregation.limits import compute_exponent_limit
 from mtfed.aggregation.planning import create_assignment
-from mtfed.codec.residues import Residues
+from mtfed.codec.residues import Residues, compute_checksum
 from mtfed.masking.holder import hash_sealed_set
 from mtfed.masking.range_proofs import create_claim
 from mtfed.masking.shares import combine_shares, get_share_size, parse_share
@@ -39,6 +40,14 @@ class DisputedEnvelopeError(RoundRefusedError):
         message = f"only {holder_id} finds the envelopes of {format_names(site_ids)} invalid"
         super().__init__(RefusalReason.KEY_HOLDERS_LOST, f"{message}, so either side may be faulty")
         self.site_ids = tuple(site_ids)
+
+
+class AmbiguousAnswersError(RoundRefusedError):
+    """Two pairs of answers give different sums with valid checksums, so either sum may be wrong."""
+
+    def __init__(self, holder_ids: Sequence[str]) -> None:
+        message = f"the answers of {', '.join(holder_ids)} contradict each other, and any one may be wrong"
+        super().__init__(RefusalReason.IMPLAUSIBLE_SUM, message)
 
 
 @dataclass(frozen=True)
@@ -178,11 +187,20 @@ def combine_answers(terms: MaskingTerms, payloads: Sequence[Buffer], tasks: Coll
 
 
 def check_third_answer(terms: MaskingTerms, first: Buffer, second: Buffer, third: Buffer) -> None:
-    """Raise `RoundRefusedError` unless the validated `third` could replace one of two correct answers."""
+    """Raise `RoundRefusedError` unless the validated `third` could replace one of two that remove the masks.
+
+    Unless that is an `AmbiguousAnswersError`, `third` is the wrong one.
+    """
     tasks = decode(first, Answer).shares.keys() & decode(second, Answer).shares.keys()
-    expected, actual = (combine_answers(terms, (first, other), tasks).mask_sums for other in (second, third))
+    expected, *others = (
+        combine_answers(terms, pair, tasks).mask_sums
+        for pair in itertools.combinations((first, second, third), 2)
+    )
     for name, mask_sum in expected.items():
-        if not np.array_equal(actual[name], mask_sum):
+        differences = [other[name] - mask_sum for other in others]
+        if any(difference.any() and not compute_checksum(difference).any() for difference in differences):
+            raise AmbiguousAnswersError(terms.holder_ids)
+        if differences[0].any():
             message = f"the answer does not remove the masks of {name or 'the encoder'}"
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, message)
 

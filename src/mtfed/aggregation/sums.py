@@ -14,8 +14,8 @@ import numpy as np
 from mtfed.aggregation.limits import RANGE_FACTOR, compute_exponent_limit
 from mtfed.aggregation.planning import create_assignment
 from mtfed.aggregation.ranges import check_range, compute_next_rms, keep_untrained_rms
-from mtfed.aggregation.segments import Segments, get_segment_formats
-from mtfed.aggregation.terms import Terms, parse_terms
+from mtfed.aggregation.segments import Segments, decode_terms, get_segment_formats
+from mtfed.aggregation.terms import Terms
 from mtfed.aggregation.updates import compute_ranges, parse_segments
 from mtfed.aggregation.weights import compute_site_weight
 from mtfed.codec import Vector
@@ -23,7 +23,6 @@ from mtfed.codec.residues import (
     CHECKSUM_LENGTH,
     Residues,
     compute_checksum,
-    decode_fixed_point,
     decode_rotated,
     is_within_bound,
 )
@@ -142,7 +141,7 @@ class UpdateSum:
         head_size = self._layout.head_size if self.plan.code else None
         if not is_within_bound(residues, self._limit_sums[task]):
             raise RoundRefusedError(RefusalReason.IMPLAUSIBLE_SUM, f"the sum of task {task} is out of range")
-        return parse_terms(decode_fixed_point(residues), head_size)
+        return decode_terms(residues, head_size)
 
 
 def list_task_sites(plan: RoundPlan, receipts: Sequence[Receipt]) -> dict[str, list[str]]:

@@ -9,7 +9,7 @@ from msgspec import UNSET
 
 from mtfed.aggregation.limits import RANGE_FACTOR, compute_bound_exponent
 from mtfed.aggregation.planning import get_member
-from mtfed.aggregation.segments import Segments, get_segment_formats
+from mtfed.aggregation.segments import Segments, encode_terms, get_segment_formats
 from mtfed.aggregation.terms import Doubles, Terms, flatten_terms
 from mtfed.codec import Vector
 from mtfed.codec.geometry import check_finite
@@ -19,7 +19,6 @@ from mtfed.codec.residues import (
     Residues,
     append_checksum,
     compute_checksum,
-    encode_fixed_point,
     encode_rotated,
     is_within_bound,
     rotate_values,
@@ -116,7 +115,7 @@ def encode_segments(
             generator=generator,
         )
     for task, terms in result.tasks.items():
-        segments[task] = encode_fixed_point(_flatten_finite_terms(task, terms))
+        segments[task] = encode_terms(_flatten_finite_terms(task, terms))
     return {name: append_checksum(residues) for name, residues in segments.items()}
 
 

@@ -22,8 +22,8 @@ FIXED_POINT_TYPE = np.dtype("<u8")
 FIXED_POINT_SCALE = 2.0**20
 CHECKSUM_LENGTH = 32
 """A change of only the top bits escapes each of these sums with a probability of one half."""
-_CHECKSUM_ROW_LENGTH = 4093
-"""A prime, so that changes at a regular distance fall into different columns, and do not cancel."""
+_CHECKSUM_ROW_LENGTHS = (4093, 4091)
+"""Two primes, so that two changes share both of their columns only at a distance of 16.7 million."""
 
 
 def get_rotated_length(value_count: int) -> int:
@@ -88,16 +88,21 @@ def append_checksum(residues: Residues) -> Residues:
 def compute_checksum(residues: Residues) -> Residues:
     """Return the last `CHECKSUM_LENGTH` residues plus pseudorandom sums of all others. It is linear."""
     body, dtype = residues[:-CHECKSUM_LENGTH], residues.dtype
-    if len(body) > _CHECKSUM_ROW_LENGTH:
-        padded = np.concatenate([body, np.zeros(-len(body) % _CHECKSUM_ROW_LENGTH, dtype)])
-        body = padded.reshape(-1, _CHECKSUM_ROW_LENGTH).sum(axis=0, dtype=dtype)
+    if len(body) > sum(_CHECKSUM_ROW_LENGTHS):
+        body = np.concatenate([_sum_columns(body, row_length) for row_length in _CHECKSUM_ROW_LENGTHS])
     sums = (_generate_checksum_weights(dtype)[:, : len(body)] * body).sum(axis=1, dtype=dtype)
     return np.asarray(residues[-CHECKSUM_LENGTH:] + sums)
 
 
+def _sum_columns(residues: Residues, row_length: int) -> Residues:
+    padded = np.concatenate([residues, np.zeros(-len(residues) % row_length, residues.dtype)])
+    return np.asarray(padded.reshape(-1, row_length).sum(axis=0, dtype=residues.dtype))
+
+
 @functools.cache
 def _generate_checksum_weights(dtype: np.dtype[Any]) -> Residues:
-    data = blake3.blake3(b"mtfed checksum").digest(CHECKSUM_LENGTH * _CHECKSUM_ROW_LENGTH * dtype.itemsize)
+    size = CHECKSUM_LENGTH * sum(_CHECKSUM_ROW_LENGTHS) * dtype.itemsize
+    data = blake3.blake3(b"mtfed checksum").digest(size)
     return np.frombuffer(data, dtype).reshape(CHECKSUM_LENGTH, -1)
 
 

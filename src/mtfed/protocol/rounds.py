@@ -153,7 +153,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
 class Update(Struct, frozen=True, kw_only=True):
     """One site's result for one round. The update's digest is the hash of its encoding."""
 
-    format_version: Literal[4] = 4
+    format_version: Literal[5] = 5
     site_id: Name
     round_number: PositiveCount
     base_model_hash: Digest

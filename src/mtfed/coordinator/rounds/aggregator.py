@@ -12,7 +12,12 @@ from dataclasses import dataclass, replace
 
 from mtfed import codec
 from mtfed.aggregation.aggregate import Aggregate, aggregate_round
-from mtfed.aggregation.answers import DisputedEnvelopeError, check_stored_answer, check_third_answer
+from mtfed.aggregation.answers import (
+    AmbiguousAnswersError,
+    DisputedEnvelopeError,
+    check_stored_answer,
+    check_third_answer,
+)
 from mtfed.aggregation.sums import UpdateSum
 from mtfed.codec import Model, compute_training_encoder
 from mtfed.coordinator.alerts import AlertKind, Alerts
@@ -136,6 +141,8 @@ class Aggregator:
                         if answer.site_id in self.holder_history.list_unchecked_holders(terms):
                             await self._replicator.repair_blobs([records.get_update_key(answer)])
                         await asyncio.to_thread(check_answer, answer)
+                except AmbiguousAnswersError:
+                    raise  # It refuses the round.
                 except RoundRefusedError as error:
                     self.holder_history.record_wrong_answer(answer.site_id, record.round_number, error)
                     self._report_wrong_answers(record.round_number)
