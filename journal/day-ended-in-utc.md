@@ -36,6 +36,15 @@ with rows of both kinds. In a directory whose results are already doubled, both 
 offsets after it. Of the first reports' 600 risks, 0 and 1 now differ; that row is at a summer midnight.
 In 12 directories that 0.4.1 had written without doubled results, no row's event counts were further from the model than before.
 
+**An independent check of the fix** found four regressions, which no release has:
+
+| Regression | Cause | Test |
+|---|---|---|
+| At +08:00, a dated code that repeats its label was a feature: AUROC 1.00 on random labels | That check compared only the stored times, and now also compares the hospital's | `test_a_code_with_dates_in_utc_that_repeats_the_labels_is_no_feature` |
+| A task without numeric labels was refused | The flag for dates counted as a value column | `test_a_task_without_values_has_no_type_under_an_offset` |
+| A label in two files of a task was two rows | Only one file had the record. The copies now share it | `test_another_tools_copy_of_an_imported_label_is_the_same_row` |
+| Conflicting labels gave a traceback | The message did not expect the flag | The same |
+
 **Still open.** Five inputs have [two readings](ambiguous-inputs.md): an event and an unrecorded label at 00:00 UTC, a dated label that is stored at both
 midnights, a summer date, and +01:00 in a file with `format_version`. Assuming daylight saving time for dates would leak an hour in Phoenix or Lagos.
 

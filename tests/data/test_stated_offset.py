@@ -294,3 +294,35 @@ def test_a_date_that_was_imported_as_midnight_in_utc_stays_a_date_after_the_offs
     state_offset(directory, 8)
     times = MedsReader(directory).read_events().filter(code="DATED")["time"]
     assert times.min() >= convert_cell(DAYS[1], 8, is_end=True)
+
+
+@pytest.mark.parametrize("hours", [-8, 8])
+@pytest.mark.parametrize("prediction_date", ["start", "end"])
+def test_a_code_with_dates_in_utc_that_repeats_the_labels_is_no_feature(tmp_path, hours, prediction_date):
+    rows = [(s, DAYS[1], "task_dated", s % 2) for s in range(30)]
+    append_rows(directory := tmp_path / "meds", EVENTS + rows)
+    state_offset(directory, hours)
+    append_rows(directory, [], rows, prediction_date=prediction_date)
+    assert "task_dated" not in MedsReader(directory).read_events()["code"]
+
+
+def test_a_task_without_values_has_no_type_under_an_offset(tmp_path):
+    labels = {"task_timed": create_labels([(1, EVENTS[0][1], "home")], "categorical_value")}
+    state_offset(write_meds(tmp_path, EVENTS[:1], labels), 8)
+    assert MedsReader(tmp_path).infer_task_type("task_timed") is None
+
+
+@pytest.mark.parametrize("cell", [DAYS[2], get_midnight(DAYS[2])])
+def test_another_tools_copy_of_an_imported_label_is_the_same_row(tmp_path, cell):
+    append_rows(directory := tmp_path / "meds", EVENTS, [(1, cell, "task_mixed", 1)])
+    state_offset(directory, 8)
+    expected, path = list_known_codes(directory), directory / "labels/task_mixed/0.parquet"
+    pl.read_parquet(path).write_parquet(path.with_stem("1"))
+    assert list_known_codes(directory) == expected
+    assert (
+        load_dataset(directory, features=FEATURES[:2], tasks=TASKS, includes_unknown_labels=True).row_count
+        == 1
+    )
+    pl.read_parquet(path).with_columns(boolean_value=False).write_parquet(path.with_stem("1"))
+    with pytest.raises(DataError, match="subject_id 1 has different labels"):
+        list_known_codes(directory)

@@ -87,7 +87,7 @@ def assemble_dataset(
 ) -> Dataset:
     reader, rows = MedsReader(directory, policy, minimum_repeat_count=MINIMUM_SCORING_REPEAT_COUNT), None
     if includes_unknown_labels:
-        rows = _read_rows(reader, [path for task in task_types for path in list_label_files(directory, task)])
+        rows = _read_rows(reader, [list_label_files(directory, task) for task in task_types])
         task_types = {task: name for task, name in task_types.items() if reader.infer_task_type(task)}
     rows = _read_labelled_rows(reader, task_types, rows)
     return _load_scored_rows(reader, _select_split(reader, rows, split), features)
@@ -98,12 +98,13 @@ def assemble_unlabelled_dataset(
 ) -> Dataset:
     paths = [] if index_path is None else list_parquet_files(index_path) or [index_path]
     reader = MedsReader(directory, minimum_repeat_count=MINIMUM_SCORING_REPEAT_COUNT)
-    rows = _read_rows(reader, paths) if paths else _find_last_events(reader)
+    rows = _read_rows(reader, [paths]) if paths else _find_last_events(reader)
     return _load_scored_rows(reader, _select_split(reader, rows, split), features)
 
 
-def _read_rows(reader: MedsReader, paths: Sequence[Path]) -> pl.DataFrame:
-    rows = reader.read_label_rows(paths).select(ROW_IDENTITY).sort(ROW_IDENTITY).filter(~IS_REPEATED_ROW)
+def _read_rows(reader: MedsReader, paths_by_task: Sequence[Sequence[Path]]) -> pl.DataFrame:
+    tables = (reader.read_label_rows(paths).select(ROW_IDENTITY) for paths in paths_by_task or [[]])
+    rows = pl.concat(tables).sort(ROW_IDENTITY).filter(~IS_REPEATED_ROW)
     return reader.remove_placeholder_rows(rows, "rows")
 
 

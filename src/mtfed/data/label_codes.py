@@ -1,16 +1,18 @@
 """Recognizing a code that is a task's label column, as in a table with one column per variable."""
 
 from collections.abc import Iterable, Sequence
+from datetime import timedelta
 from pathlib import Path
 
 import polars as pl
 
 from mtfed.data.csv_input.table import normalize_column_name
-from mtfed.data.dates import is_date
+from mtfed.data.dates import is_date, is_day_end
 from mtfed.data.directory import LABEL_COLUMNS_FILE
 from mtfed.data.import_records import LabelColumnRecord, read_record
 from mtfed.data.mapping import read_directory_mapping
 from mtfed.data.result_words import is_result_word
+from mtfed.data.utc_dates import localize_day_end, select_feature_time
 
 MINIMUM_TRAINING_REPEAT_COUNT = 5
 MINIMUM_SCORING_REPEAT_COUNT = 20
@@ -37,7 +39,7 @@ def list_label_candidates(
     return [(code, task) for task in names for code in codes if keys[code] & names[task]]
 
 
-def count_label_repeats(events: pl.DataFrame, labels: pl.DataFrame) -> int:
+def count_label_repeats(events: pl.DataFrame, labels: pl.DataFrame, date_offset: timedelta) -> int:
     """Count the subjects that show that one code's last event at each prediction time has the label.
 
     The count is 0 if the others disagree. A code may also be an earlier measurement of what a task predicts,
@@ -51,8 +53,18 @@ def count_label_repeats(events: pl.DataFrame, labels: pl.DataFrame) -> int:
     )
     has_classes = events.n_unique(["numeric_value", "text_value"]) > 1
     limit = _MINIMUM_CONSTANT_AGREEMENT if is_constant and has_classes else _MINIMUM_AGREEMENT
-    alignments = (events, events.with_columns(time=pl.coalesce(day_start, time)))
-    return max(_count_agreeing_subjects(table, labels, limit) for table in alignments)
+    pairs = [(events, labels)]
+    if date_offset:  # A row has the stored dates or the hospital's.
+        local_events = events.with_columns(
+            localize_day_end(time, date_offset),
+            local_time=pl.when(is_day_end(time)).then(time).otherwise(local_time),
+        )
+        pairs.append((local_events, labels.with_columns(select_feature_time(date_offset))))
+    return max(
+        _count_agreeing_subjects(table.with_columns(time=event_time), rows, limit)
+        for table, rows in pairs
+        for event_time in (time, pl.coalesce(day_start, time))
+    )
 
 
 def _count_agreeing_subjects(events: pl.DataFrame, labels: pl.DataFrame, limit: float) -> int:

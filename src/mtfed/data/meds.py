@@ -59,7 +59,7 @@ from mtfed.data.text_results import (
     list_terminology_fields,
     separate_bounds,
 )
-from mtfed.data.utc_dates import localize_day_end, resolve_date_flags
+from mtfed.data.utc_dates import localize_day_end, merge_date_flags, resolve_date_flags
 from mtfed.protocol.errors import DataError
 
 TIME_TYPE = pl.Datetime("us")
@@ -207,7 +207,7 @@ class MedsReader:
             if task_type := self.infer_task_type(task):
                 batches = self._iterate_stored_events(has_values=True)
                 events = pl.concat(batch.filter(code=code) for batch in batches)
-                if count := count_label_repeats(events, self.read_labels(task, task_type)):
+                if count := count_label_repeats(events, self.read_labels(task, task_type), self.date_offset):
                     repeats[code] = max(repeats.get(code, (0, "")), (count, task))
         return repeats
 
@@ -274,7 +274,7 @@ class MedsReader:
         return events.with_columns(localize_day_end(pl.col("time"), self.date_offset))
 
     def read_label_rows(self, paths: Sequence[Path]) -> pl.DataFrame:
-        """Read `ROW_IDENTITY` and the numeric and Boolean value columns of the label files at `paths`."""
+        """Read `ROW_IDENTITY` and the numeric and Boolean value columns of one task's files at `paths`."""
         tables = [self.mark_timed_rows(ROW_SCHEMA.to_frame())]
         for file in map(self._open_file, paths):
             if not file.row_count:
@@ -288,7 +288,8 @@ class MedsReader:
                 rows = rows.with_columns(read_date_flags(file, stored))
                 rows = resolve_date_flags(rows, self.date_offset, read_daylight_zone(self.directory))
             tables.append(rows)
-        return pl.concat(tables, how="diagonal_relaxed")
+        rows = pl.concat(tables, how="diagonal_relaxed")
+        return merge_date_flags(rows) if self.date_offset and len(paths) > 1 else rows
 
     def mark_timed_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
         """Complete `ROW_IDENTITY` for `rows` whose prediction times are no dates."""
@@ -297,7 +298,11 @@ class MedsReader:
     def infer_task_type(self, task: str) -> str | None:
         """Return the type that the values of `task` suggest, or None if none is Boolean or numeric."""
         table = self.read_label_rows(layout.list_label_files(self.directory, task))
-        if not (columns := [column for column in table.drop(ROW_KEY) if column.count()]):
+        if not (
+            columns := [
+                column for column in table.select(pl.exclude(*ROW_KEY, DATE_FLAG_COLUMN)) if column.count()
+            ]
+        ):
             return None
         with translate_errors(self.directory / layout.LABELS_DIRECTORY / task):
             is_binary = all(column.cast(pl.Float64).drop_nans().is_in([0.0, 1.0]).all() for column in columns)
@@ -322,7 +327,7 @@ class MedsReader:
         if not is_valid.all():
             raise DataError(f"{path}: {table['label'].filter(~is_valid)[0]:g} is not a {task_type} label")
         if (conflicts := table.filter(IS_REPEATED_ROW, pl.col("label").diff() != 0)).height:
-            subject_id, time, _ = conflicts.row(0)
+            subject_id, time = conflicts.select(ROW_KEY).row(0)
             raise DataError(f"{path}: subject_id {subject_id} has different labels at prediction_time {time}")
         return table.filter(~IS_REPEATED_ROW)
 

@@ -30,7 +30,16 @@ def resolve_date_flags(rows: pl.DataFrame, offset: timedelta, daylight_zone: str
     return rows.with_columns(flag)
 
 
-def _select_feature_time(offset: timedelta) -> pl.Expr:
+def merge_date_flags(rows: pl.DataFrame) -> pl.DataFrame:
+    """Give the copies of a row in one task's files the flag that they record, or null if they disagree."""
+    key = ["subject_id", "prediction_time"]
+    midnights = rows.with_row_index().filter(is_midnight(pl.col("prediction_time")))
+    lowest, highest = _IS_DATE.min().over(key), _IS_DATE.max().over(key)
+    flags = midnights.select(pl.when(lowest == highest).then(lowest)).to_series()
+    return rows.with_columns(rows[DATE_FLAG_COLUMN].clone().scatter(midnights["index"], flags))
+
+
+def select_feature_time(offset: timedelta) -> pl.Expr:
     time = pl.col("prediction_time")
     return pl.when(_IS_DATE).then(time - offset).otherwise(localize_day_end(time, offset))
 
@@ -70,7 +79,7 @@ class DateAlignment:
 
     def assign_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
         """Replace `subject_id` with the timeline's ID, and `prediction_time` with the features' time."""
-        rows = rows.select("subject_id", _select_feature_time(self.offset), is_in_utc=_IS_DATE.is_null())
+        rows = rows.select("subject_id", select_feature_time(self.offset), is_in_utc=_IS_DATE.is_null())
         rows = rows.join(self.timelines, ["subject_id", "is_in_utc"], maintain_order="left")
         return rows.with_columns(subject_id="timeline_id")
 
@@ -84,7 +93,7 @@ def localize_tables(
     subject_ids = pl.concat(table.filter(_IS_DATE.is_null())["subject_id"] for table in labels.values())
     if_localized = pl.when(~pl.col("subject_id").is_in(subject_ids.implode()))
     time = if_localized.then(localize_day_end(pl.col("time"), offset)).otherwise("time")
-    prediction_time = if_localized.then(_select_feature_time(offset)).otherwise("prediction_time")
+    prediction_time = if_localized.then(select_feature_time(offset)).otherwise("prediction_time")
     return events.with_columns(time), {
         # Of a date that is stored twice, the row with the local time is the later import.
         task: table.sort(prediction_time != pl.col("prediction_time"), maintain_order=True)
