@@ -7,7 +7,7 @@ import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
-from mtfed.admin.backup import open_backup
+from mtfed.admin.backup import create_backup, open_backup
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.revocations import (
     IssuedInvitation,
@@ -20,7 +20,7 @@ from mtfed.admin.revocations import (
 from mtfed.protocol.base import decode
 from mtfed.protocol.cluster import BlobKind, ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import format_toml, read_toml
-from mtfed.protocol.errors import ConfigurationError, VerificationError
+from mtfed.protocol.errors import ConfigurationError, StorageError, VerificationError
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.storage.blobs import BlobStore
 from mtfed.storage.records import SITE_PREFIX, SiteRecord
@@ -90,6 +90,23 @@ async def test_restore_continues_in_a_new_epoch_with_its_optimizer_state(start_t
                 await run_command("coordinator", "backup", "--output-directory", tmp_path / "newer")
             with pytest.raises(ConfigurationError, match="neither empty nor a backup"):
                 await run_command("coordinator", "backup", "--output-directory", tmp_path)
+
+
+async def test_failed_backups_accumulate_no_temporary_blobs(start_training, tmp_path, monkeypatch):
+    def fail_write(*_):
+        raise StorageError("no space left on device")
+
+    directory = tmp_path / "backup"
+    async with start_training(replica_count=1) as cluster:
+        version = (await create_backup(cluster.admin, directory)).version
+        paths = set(directory.glob("blobs/*/*"))
+        monkeypatch.setattr("mtfed.admin.backup.write_backup_metadata", fail_write)
+        for offset in (1, 2):
+            await train_until(cluster, version + offset)
+            with pytest.raises(StorageError):
+                await create_backup(cluster.admin, directory)
+    assert paths <= set(directory.glob("blobs/*/*"))
+    assert len({key.round_number for key in BlobStore(directory / "blobs").list_keys(BlobKind.UPDATE)}) == 2
 
 
 def test_restoring_one_backup_twice_never_reuses_an_epoch(backup, tmp_path):

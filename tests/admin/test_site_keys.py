@@ -283,12 +283,43 @@ async def test_a_restore_refuses_an_altered_record_of_a_revocation(cluster, old,
     await cluster.admin.revoke_site("alpha")
     (path,) = AdminDirectory(cluster.admin_directory).revocation_directory.iterdir()
     if not has_checksum:  # As release 0.4.0 stores it.
-        path.write_text(path.read_text().partition("#")[0])
+        path.write_text(path.read_text().partition("#")[0].replace("version = 3", "version = 2"))
     path.write_text(path.read_text(), newline="\r\n")
     assert await is_revoked_by_restore(cluster, dump)
     path.write_text(path.read_text().replace(old, new))
     with pytest.raises(ConfigurationError, match=f"{path.name} is corrupt"):
         await is_revoked_by_restore(cluster, dump)
+
+
+async def test_a_restore_refuses_a_truncated_record(cluster):
+    dump, admin = await cluster.admin.dump_metadata(), AdminDirectory(cluster.admin_directory)
+    await cluster.admin.invite_site("alpha")
+    await cluster.admin.revoke_site("alpha")
+    accepted_prefixes = []
+    for path in (*admin.invitation_directory.iterdir(), *admin.revocation_directory.iterdir()):
+        record = path.read_bytes()
+        for size in range(len(record.rstrip())):
+            path.write_bytes(record[:size])
+            with contextlib.suppress(ConfigurationError):
+                reapply_revocations(admin, dump)
+                accepted_prefixes.append(record[:size])
+        path.write_bytes(record)
+    assert accepted_prefixes == []
+
+
+async def test_a_revocation_that_meets_two_corrupt_records_follows_the_invitation(cluster):
+    admin = AdminDirectory(cluster.admin_directory)
+    for _ in range(2):
+        await cluster.admin.invite_site("alpha")
+        dump = await cluster.admin.dump_metadata()
+        assert not await is_revoked_by_restore(cluster, dump)
+        (invitation_path,) = admin.invitation_directory.iterdir()
+        record = invitation_path.read_bytes()
+        for path in (invitation_path, *admin.revocation_directory.glob("*")):
+            path.write_bytes(bytes(100))
+        await cluster.admin.revoke_site("alpha")
+        invitation_path.write_bytes(record)
+        assert await is_revoked_by_restore(cluster, dump)
 
 
 async def test_a_failed_revocation_keeps_the_record_of_a_concurrent_one(cluster):

@@ -7,6 +7,7 @@ the previous backup valid.
 
 import asyncio
 import bisect
+import contextlib
 from collections.abc import Container, Iterator, Sequence
 from pathlib import Path
 
@@ -141,17 +142,20 @@ async def create_backup(client: AdminClient, directory: Path) -> BackupSummary:
         dump = await client.dump_metadata()
         history = OfflineArchive(dump, [])
         await _verify_history(client, history)
-        _check_destination(directory, history)
+        previous = _open_destination(directory, history)
         blobs = BlobStore(directory / BLOB_DIRECTORY_NAME)
         permanent_keys = seed.list_referenced_blobs(dump)
         # Retention may delete the temporary blobs at any time, so they are copied first.
         temporary_keys = await list_temporary_blobs(client, history, includes_audit_inputs=True)
+        kept_keys = {*permanent_keys, *temporary_keys}
+        with contextlib.suppress(VerificationError):  # This run repairs a damaged manifest of `previous`.
+            previous_keys = (
+                await list_temporary_blobs(previous, previous, includes_audit_inputs=True) if previous else []
+            )
+            _delete_temporary_blobs(blobs, kept_keys=kept_keys.union(previous_keys))  # Those of failed runs.
         sizes = await copy_blobs(client, blobs, required=permanent_keys, optional=temporary_keys)
         write_backup_metadata(directory, dump)
-        kept_keys = {*permanent_keys, *temporary_keys}
-        for kind in _TEMPORARY_KINDS:
-            for key in set(blobs.list_keys(kind)) - kept_keys:
-                blobs.delete_blob(key)
+        _delete_temporary_blobs(blobs, kept_keys=kept_keys)
     return BackupSummary(
         epoch=history.federation.epoch,
         version=history.versions[-1].version,
@@ -159,6 +163,12 @@ async def create_backup(client: AdminClient, directory: Path) -> BackupSummary:
         copied_bytes=sum(sizes.values()),
         verified_blob_count=sum(size == 0 for size in sizes.values()),
     )
+
+
+def _delete_temporary_blobs(blobs: BlobStore, *, kept_keys: set[BlobKey]) -> None:
+    for kind in _TEMPORARY_KINDS:
+        for key in set(blobs.list_keys(kind)) - kept_keys:
+            blobs.delete_blob(key)
 
 
 async def _verify_history(client: AdminClient, history: OfflineArchive) -> None:
@@ -179,12 +189,13 @@ async def _verify_history(client: AdminClient, history: OfflineArchive) -> None:
         )
 
 
-def _check_destination(directory: Path, history: OfflineArchive) -> None:
+def _open_destination(directory: Path, history: OfflineArchive) -> OfflineArchive | None:
+    """Return the backup that `history` updates, or None if `directory` has none."""
     if not (directory / METADATA_FILE_NAME).exists():
         names = [path.name for path in directory.iterdir() if not path.name.startswith(".")]
         if set(names) - {BLOB_DIRECTORY_NAME, "lost+found"}:
             raise ConfigurationError(f"{directory} is neither empty nor a backup")
-        return
+        return None
     previous = open_backup(directory)
     if previous.definition_hash != history.definition_hash:
         raise ConfigurationError(f"{directory} is a backup of another federation")
@@ -195,6 +206,7 @@ def _check_destination(directory: Path, history: OfflineArchive) -> None:
                 f"{directory} has version {record.version}, which is not in the "
                 "cluster's history since a restore; back up into a new directory"
             )
+    return previous
 
 
 async def list_temporary_blobs(

@@ -20,7 +20,6 @@ from msgspec.structs import replace
 from mtfed.admin.archive import Archive
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.revocations import (
-    IssuedInvitation,
     Revocation,
     prepare_invitation_record,
     record_invitation,
@@ -111,13 +110,10 @@ class AdminClient(Archive):
         """Replace the site's unused invitation. Only the token's hash reaches the cluster."""
         site_id, token_hash = invitation.site_id, hash_bytes(invitation.token)
         request = admin_api.InviteRequest(site_id=site_id, token_hash=token_hash)
-        minimum_round = prepare_invitation_record(self._directory, site_id)
+        record = prepare_invitation_record(self._directory, site_id, token_hash)
         result = await self.execute_command(admin_api.INVITE, request)
-        round_number = max(result.last_round_number, minimum_round)
-        record_invitation(
-            self._directory,
-            IssuedInvitation(site_id=site_id, round_number=round_number, token_hash=token_hash),
-        )
+        round_number = max(result.last_round_number, record.round_number)
+        record_invitation(self._directory, replace(record, round_number=round_number))
 
     async def void_invitation(self, site_id: str) -> None:
         """Void the site's unused invitation. Its current key stays valid."""

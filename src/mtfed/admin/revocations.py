@@ -3,7 +3,7 @@
 Each may have invalidated a site's key, and a restore of an older backup must not undo that.
 """
 
-import contextlib
+import secrets
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Literal, TypeVar
@@ -21,45 +21,51 @@ from mtfed.storage.seed import get_round, get_sites
 
 
 class Revocation(Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
     site_id: Name
     round_number: Count
     """The cluster's last round just after the revocation. Round numbers also rise across epochs."""
     token_hash: Digest | None = None
     """From version 2: that of the site's newest invitation, which may have the same `round_number`."""
+    revocation_id: str | None = None
+    """From version 3: set if that invitation was unreadable. Only an invitation with this ID is later."""
 
     def follows_invitation(self, invitation: "IssuedInvitation") -> bool:
+        if self.revocation_id not in (None, invitation.preceding_revocation_id):
+            return True
         return self.round_number > invitation.round_number or self.token_hash == invitation.token_hash
 
 
 class IssuedInvitation(Struct, frozen=True, kw_only=True):
     """A site's newest invitation."""
 
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
     site_id: Name
     round_number: Count
     token_hash: Digest
     earlier_token_hashes: tuple[Digest, ...] = ()
     """From version 2. They identify an outdated record of the site, even with a higher round number."""
+    preceding_revocation_id: str | None = None
 
 
 _RecordT = TypeVar("_RecordT", Revocation, IssuedInvitation)
 _CHECKSUM_PREFIX = "# checksum: "
 
 
-def prepare_invitation_record(admin: AdminDirectory, site_id: str) -> int:
-    """Return the lowest round number at which a new invitation follows the site's recorded revocation.
+def prepare_invitation_record(admin: AdminDirectory, site_id: str, token_hash: Digest) -> IssuedInvitation:
+    """Return an invitation that follows the site's recorded revocation, with its lowest `round_number`.
 
     Raise `ConfigurationError` if a record of the site is unreadable, before the cluster has changed.
     """
     if (path := _get_record_path(admin.invitation_directory, site_id)).exists():
         _read_record(path, IssuedInvitation)
-    return _read_revocation_round(admin, site_id)
-
-
-def _read_revocation_round(admin: AdminDirectory, site_id: str) -> int:
-    path = _get_record_path(admin.revocation_directory, site_id)
-    return _read_record(path, Revocation).round_number if path.exists() else 0
+    invitation = IssuedInvitation(site_id=site_id, round_number=0, token_hash=token_hash)
+    if not (path := _get_record_path(admin.revocation_directory, site_id)).exists():
+        return invitation
+    revocation = _read_record(path, Revocation)
+    return replace(
+        invitation, round_number=revocation.round_number, preceding_revocation_id=revocation.revocation_id
+    )
 
 
 def record_invitation(admin: AdminDirectory, invitation: IssuedInvitation) -> None:
@@ -79,11 +85,7 @@ def record_revocation(admin: AdminDirectory, revocation: Revocation) -> None:
         try:
             revocation = replace(revocation, token_hash=_read_record(path, IssuedInvitation).token_hash)
         except ConfigurationError:
-            # Without the hash it must follow every invitation, which can have the last revocation's round.
-            round_number = revocation.round_number
-            with contextlib.suppress(ConfigurationError):
-                round_number = max(round_number, _read_revocation_round(admin, revocation.site_id))
-            revocation = replace(revocation, round_number=round_number + 1)
+            revocation = replace(revocation, revocation_id=secrets.token_hex(16))
     write_atomically(
         _get_record_path(admin.revocation_directory, revocation.site_id), _format_record(revocation)
     )
@@ -196,17 +198,19 @@ def _read_records(directory: Path, record_type: type[_RecordT]) -> Iterator[_Rec
 
 
 def _format_record(record: Revocation | IssuedInvitation) -> bytes:
-    """The checksum is a comment, so that release 0.4.0 can read the record."""
     document = format_toml(record)
     return document + f"\n{_CHECKSUM_PREFIX}{hash_bytes(document)}\n".encode()
 
 
 def _read_record(path: Path, record_type: type[_RecordT]) -> _RecordT:
-    """Raise `ConfigurationError` if it is corrupt. Without a checksum, only the site ID can be verified."""
+    """Raise `ConfigurationError` if it is corrupt. Before version 3, the checksum is optional."""
     record = read_toml(path, record_type)
     document, _, checksum = path.read_text(encoding="utf-8-sig").partition("\n" + _CHECKSUM_PREFIX)
-    has_own_name = hash_bytes(record.site_id.encode()) in path.name
-    if not has_own_name or checksum.strip() not in ("", hash_bytes(document.encode())):
+    if checksum or record.format_version >= 3:
+        is_complete = checksum.strip() == hash_bytes(document.encode())
+    else:
+        is_complete = document.endswith("\n")
+    if not is_complete or hash_bytes(record.site_id.encode()) not in path.name:
         raise ConfigurationError(
             f"{path} is corrupt. Take it from a copy of the administration directory, or delete it and "
             "afterwards repeat its site's revocation or invitation"
