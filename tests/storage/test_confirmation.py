@@ -9,7 +9,7 @@ from mtfed.protocol.errors import UnavailableError
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.storage.etcd.comparison import compare_databases
 from mtfed.storage.etcd.confirmation import ConfirmedStore, RevisionConfirmer
-from tests.storage.cluster import retry_until_available
+from tests.storage.cluster import create_cluster, retry_until_available
 
 
 async def test_a_comparison_confirms_compacted_revisions_while_a_member_is_down(cluster):
@@ -36,15 +36,7 @@ async def test_a_comparison_confirms_compacted_revisions_while_a_member_is_down(
         await cancel_tasks([task])
 
 
-@pytest.mark.parametrize(
-    "has_received_change",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a read asks no peer")
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_received_change", [True, False])
 async def test_a_member_that_has_rejected_a_write_returns_no_stale_read(cluster, has_received_change):
     """The member is cut off from one peer. Its store is a stub, which stays at the earlier revision."""
     peer, _, stopped = cluster.replicas
@@ -61,9 +53,30 @@ async def test_a_member_that_has_rejected_a_write_returns_no_stale_read(cluster,
     task, listing = asyncio.create_task(confirmer.follow_members(asyncio.Event().wait)), None
     try:
         if has_received_change:
-            await cluster.wait_until(lambda: confirmer.get_peer_revision() > stale_listing.revision)
+            await cluster.wait_until(lambda: confirmer._digests)
         with contextlib.suppress(UnavailableError):
             listing = await ConfirmedStore(StaleStore(), confirmer).get_range("data/")
     finally:
         await cancel_tasks([task])
     assert listing is None
+
+
+async def test_a_peer_that_has_committed_alone_delays_no_read(cluster, tmp_path):
+    """A cluster of one member stands for the diverged peer. The intact peer is the last to be asked."""
+    member, intact, _ = cluster.replicas
+    revision = (await retry_until_available(member.store.fetch_position)).revision
+    async with create_cluster(tmp_path / "other", 1) as other:
+        await other.start()
+        (diverged,) = other.replicas
+        await other.write_keys(diverged, revision + 10)
+        confirmer = RevisionConfirmer(lambda: [member.gateway, diverged.gateway, intact.gateway])
+        confirmer.confirm_revision(revision)
+        task, listing = asyncio.create_task(confirmer.follow_members(asyncio.Event().wait)), None
+        try:
+            await cluster.wait_until(lambda: confirmer._digests)
+            for _ in range(3):  # An election can fail a read.
+                with contextlib.suppress(UnavailableError):
+                    listing = await ConfirmedStore(member.store, confirmer).get_range("data/")
+        finally:
+            await cancel_tasks([task])
+    assert listing is not None

@@ -8,20 +8,24 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 from mtfed.protocol.base import Digest, encode, hash_bytes
 from mtfed.protocol.cluster import MetadataPosition, get_majority
 from mtfed.protocol.errors import MetadataStoreError, UnavailableError
-from mtfed.runtime.concurrency import cancel_tasks
+from mtfed.runtime.concurrency import cancel_tasks, create_shared_task
 from mtfed.storage.etcd.gateway import TIMEOUT_SECONDS, Gateway
 from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.metadata import Change, Listing
 
 _RETRY_SECONDS = 0.25
+_READS_IN_FLIGHT = 8
+"""For each peer. It bounds the connections to a silent one."""
 _STALL_CHECK_SECONDS = 0.5
 _STALL_CHECK_COUNT = 4
 """Checks are counted in place of seconds, so that a busy event loop is no stall."""
+
+_ReadT = TypeVar("_ReadT", Listing, MetadataPosition)
 
 
 class RevisionConfirmer:
@@ -36,13 +40,49 @@ class RevisionConfirmer:
         self._has_baseline = asyncio.Event()
         self._digests: dict[int, dict[int, Digest]] = {}
         """By unconfirmed revision and member index, the hash of that revision's changes."""
-        self._latest_revisions: dict[int, int] = {}
-        """By the index of each watched peer, until its watch ends or differs from a confirmed revision."""
         self._waiters: dict[asyncio.Event, int] = {}
+        self._read_slots = [asyncio.Semaphore(_READS_IN_FLIGHT) for _ in range(self._member_count)]
+        self._next_reads: dict[int, asyncio.Task[int]] = {}
+        """By peer index, the read that has not been sent yet."""
+        self._reads: set[asyncio.Task[int]] = set()
 
-    def get_peer_revision(self) -> int:
-        """Return the highest revision that a connected peer has applied, unless that peer has diverged."""
-        return max(self._latest_revisions.values(), default=0)
+    async def close(self) -> None:
+        await cancel_tasks(list(self._reads))
+
+    async def wait_for_peers(self) -> None:
+        """Return once the current revisions of a majority are confirmed, or raise `UnavailableError`.
+
+        The local member is part of that majority, which includes an intact database.
+        """
+        tasks = [asyncio.create_task(self._wait_for_peer(index)) for index in range(1, self._member_count)]
+        results = asyncio.as_completed(tasks)
+        success_count, failure_count = 1, 0
+        try:
+            while success_count < self._majority:
+                try:
+                    await next(results)
+                    success_count += 1
+                except UnavailableError:
+                    failure_count += 1
+                    if self._member_count - failure_count < self._majority:
+                        raise
+        finally:
+            await cancel_tasks(tasks)
+
+    async def _wait_for_peer(self, index: int) -> None:
+        if (read := self._next_reads.get(index)) is None:
+            read = self._next_reads[index] = create_shared_task(self._read_revision(index))
+            self._reads.add(read)
+            read.add_done_callback(self._reads.discard)
+        await asyncio.wait([read])  # Its cancellation would close the connection.
+        if read.cancelled():
+            raise MetadataStoreError("the local member has stopped")
+        await self.wait_for_revision(read.result())
+
+    async def _read_revision(self, index: int) -> int:
+        async with self._read_slots[index]:
+            del self._next_reads[index]
+            return (await EtcdStore(self._list_gateways()[index]).fetch_position()).revision
 
     def confirm_revision(self, revision: int) -> None:
         """Accept `revision`, at which a majority has the member's database, and equal later changes."""
@@ -98,26 +138,18 @@ class RevisionConfirmer:
     async def _follow_member(self, index: int) -> NoReturn:
         while True:
             store = EtcdStore(self._list_gateways()[index])
-            if index:
-                self._latest_revisions[index] = 0
             with contextlib.suppress(UnavailableError):
                 async for changes in store.watch_changes(self._confirmed_revision):
                     for revision, group in itertools.groupby(changes, key=lambda change: change.revision):
-                        if index in self._latest_revisions:
-                            self._latest_revisions[index] = revision
                         if revision > self._confirmed_revision:
                             self._digests.setdefault(revision, {})[index] = hash_bytes(encode(list(group)))
                     self._advance_revision()
-            self._latest_revisions.pop(index, None)
             await asyncio.sleep(_RETRY_SECONDS)
 
     def _advance_revision(self) -> None:
         while 0 in (digests := self._digests.get(self._confirmed_revision + 1, {})):
             if sum(digest == digests[0] for digest in digests.values()) < self._majority:
                 break
-            for index, digest in digests.items():
-                if digest != digests[0]:
-                    self._latest_revisions.pop(index, None)
             self._confirmed_revision += 1
             del self._digests[self._confirmed_revision]
         for is_confirmed, revision in self._waiters.items():
@@ -133,16 +165,21 @@ class ConfirmedStore:
         self._confirmer = confirmer
 
     async def get_range(self, prefix: str, *, first_key: str | None = None, limit: int = 0) -> Listing:
-        # A member that has wrongly rejected a transaction stays behind its peers.
-        peer_revision = self._confirmer.get_peer_revision()
-        listing = await self._store.get_range(prefix, first_key=first_key, limit=limit)
-        await self._confirmer.wait_for_revision(max(listing.revision, peer_revision))
-        return listing
+        return await self._confirm_read(self._store.get_range(prefix, first_key=first_key, limit=limit))
 
     async def fetch_position(self) -> MetadataPosition:
-        position = await self._store.fetch_position()
-        await self._confirmer.wait_for_revision(position.revision)
-        return position
+        return await self._confirm_read(self._store.fetch_position())
+
+    async def _confirm_read(self, read: Awaitable[_ReadT]) -> _ReadT:
+        """A member that has wrongly rejected a transaction stays behind, which only its peers can show."""
+        peer_check = asyncio.create_task(self._confirmer.wait_for_peers())
+        try:
+            result = await read
+            await self._confirmer.wait_for_revision(result.revision)
+            await peer_check
+            return result
+        finally:
+            await cancel_tasks([peer_check])
 
     async def commit_transaction(
         self,

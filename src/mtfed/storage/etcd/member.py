@@ -75,6 +75,7 @@ class RunningMember:
 
     async def close(self) -> None:
         await cancel_tasks(self._watchers)
+        await self._confirmer.close()
 
     async def wait_until_failed(self) -> str:
         """Return the reason why the member must be restarted."""
