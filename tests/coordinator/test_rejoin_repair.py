@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from mtfed.admin.audit import audit_federation
+from mtfed.admin.client import AdminClient
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import BlobKind
 from mtfed.protocol.errors import UnavailableError
@@ -132,6 +133,27 @@ async def test_a_running_replica_repairs_its_emptied_blob_directory(start_cluste
     replica.paths.blob_directory.rename(replica.paths.root / "old-blobs")
     await wait_until(lambda: is_intact(path) and (replica.paths.blob_directory / "temporary").exists())
     await cluster.wait_until_ready()
+
+
+async def test_a_replica_is_not_ready_until_it_has_repaired_its_deleted_blobs(start_cluster):
+    cluster = await start_cluster(replica_count=3)
+    holder, *replicas = cluster.replicas.values()
+    await holder.kill()
+    await cluster.admin.pause_training()  # It returns after any election.
+    paths = [list_blob_paths(replica, BlobKind.DEFINITION)[0] for replica in replicas]
+    for replica in replicas:
+        replica.pause()
+    for path in paths:
+        path.unlink()
+    for replica in replicas:
+        replica.resume()
+    await wait_until(lambda: "missing_files" in replica.log_path.read_text())
+    async with AdminClient(cluster.admin_directory, urls=[replica.url], timeout_seconds=0) as client:
+        assert not await client.is_cluster_ready()
+        await cluster.admin.resume_training()
+        await holder.start()
+        await wait_until(client.is_cluster_ready)
+    assert is_intact(path)
 
 
 async def test_a_migration_is_not_lost_while_a_replica_that_may_have_it_is_unreachable(start_cluster):

@@ -11,6 +11,7 @@ class AlertKind(enum.StrEnum):
     AGGREGATE_MISMATCH = "aggregate_mismatch"
     KEY_HOLDER = "key_holder"
     LOST_BLOB = "lost_blob"
+    MISSING_FILES = "missing_files"
     CERTIFICATE = "certificate"
     AUTHORITY = "authority"
     DUPLICATE_REPLICA = "duplicate_replica"

@@ -42,6 +42,7 @@ async def catch_up_replica(
     """
     replicator.incarnation = None
     await asyncio.to_thread(replicator.blobs.create_directories)
+    await repair.discard_missing_files()
     await _seed_store(store, paths.seed, has_peers=bool(peers.get_names()))
     await view.attach_store(store)
     if view.federation.epoch != configuration.epoch:

@@ -30,6 +30,8 @@ COMPACTION_SECONDS = 30.0
 HOST_CHECK_SECONDS = 2.0
 LOW_DISK_BYTES = 1024**3
 _RETRY_SECONDS = 1.0
+_LISTED_FILES_PER_SECOND = 10_000
+"""It bounds the CPU time of an idle replica with a long history."""
 
 _logger = logging.getLogger(__name__)
 
@@ -62,6 +64,7 @@ class Maintenance:
             tasks.create_task(self._repeat_on_round_change(self._follower.follow_round))
             tasks.create_task(self._repeat_on_round_change(self._maintain_blobs))
             tasks.create_task(self._repeat_on_round_change(self._update_task_alerts))
+            tasks.create_task(self._monitor_files())
             tasks.create_task(_repeat_job(self._scrub_blobs, SCRUB_SECONDS))
             tasks.create_task(_repeat_job(self._compact_metadata, COMPACTION_SECONDS))
             tasks.create_task(_repeat_job(self._update_addresses, HOST_CHECK_SECONDS))
@@ -94,6 +97,12 @@ class Maintenance:
     async def _update_task_alerts(self) -> None:
         ranking = await self._listings.update_ranking(self._view.round.latest.version)
         self._alerts.set_task_alerts(ranking.list_alerts(self._view.settings.settings.tasks))
+
+    async def _monitor_files(self) -> NoReturn:
+        while True:
+            await _retry_job(self._repair.repair_missing_files)
+            file_count = self._replicator.blobs.count_expected_files()
+            await asyncio.sleep(max(HOST_CHECK_SECONDS, file_count / _LISTED_FILES_PER_SECOND))
 
     async def _scrub_blobs(self) -> None:
         await self._retention.delete_unreferenced_blobs()

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import logging
+import os
 import re
 import threading
 import time
@@ -31,7 +32,11 @@ _FILE_NAME = re.compile(r"([0-9]+)-([0-9a-f]{64})")
 
 
 def get_blob_path(directory: Path, key: BlobKey) -> Path:
-    return directory / f"{key.kind}/{key.round_number}-{key.digest}"
+    return directory / f"{key.kind}/{_format_file_name(key)}"
+
+
+def _format_file_name(key: BlobKey) -> str:
+    return f"{key.round_number}-{key.digest}"
 
 
 def list_blob_keys(directory: Path, kind: BlobKind) -> list[BlobKey]:
@@ -57,6 +62,9 @@ class BlobStore:
         self._write_start_times: dict[int, float] = {}
         """By thread."""
         self._damaged_keys: set[BlobKey] = set()
+        self._expected_names: dict[BlobKind, set[str]] = {kind: set() for kind in BlobKind}
+        """The files that this object has written or verified, and has not deleted."""
+        self._deletion_lock = threading.Lock()
         self.temporary_directory = directory / TEMPORARY_DIRECTORY_NAME
         """For files that `adopt_files` will move into the store. Emptied at construction."""
         with contextlib.suppress(OSError):  # The directory stays, because a full disk cannot create one.
@@ -68,6 +76,12 @@ class BlobStore:
     def create_directories(self) -> None:
         for path in (self.temporary_directory, *(self._directory / kind for kind in BlobKind)):
             create_directory(path)
+
+    def restore_directories(self) -> None:
+        """Create deleted directories, unless `temporary_directory` is absent, as with an unmounted disk."""
+        with translate_write_errors(self.temporary_directory):
+            self.temporary_directory.stat()
+        self.create_directories()
 
     def get_path(self, key: BlobKey) -> Path:
         return get_blob_path(self._directory, key)
@@ -93,7 +107,7 @@ class BlobStore:
                 _verify_parts(key, iterate_parts(data)),
                 temporary_directory=self.temporary_directory,
             )
-        self._damaged_keys.discard(key)
+        self._record_intact_blob(key)
 
     def get_longest_write_seconds(self) -> float:
         """Return for how long the oldest unfinished write has run."""
@@ -117,7 +131,7 @@ class BlobStore:
             with self._time_write(), translate_write_errors(path):
                 synchronize_path(path)
                 path.replace(self.get_path(key))
-            self._damaged_keys.discard(key)
+            self._record_intact_blob(key)
         for kind in {key.kind for key in paths.values()}:
             with self._time_write(), translate_write_errors(self._directory / kind):
                 synchronize_path(self._directory / kind)
@@ -132,6 +146,7 @@ class BlobStore:
             with translate_write_errors(path):
                 path.hardlink_to(self.get_path(source))
                 synchronize_path(path.parent)
+            self._record_intact_blob(key)
         return source is not None
 
     def get_blob(self, key: BlobKey) -> bytes | None:
@@ -160,7 +175,8 @@ class BlobStore:
 
     def delete_blob(self, key: BlobKey) -> None:
         path = self.get_path(key)
-        with translate_write_errors(path):
+        with self._deletion_lock, translate_write_errors(path):
+            self._expected_names[key.kind].discard(path.name)
             path.unlink(missing_ok=True)
         self._damaged_keys.discard(key)
 
@@ -168,10 +184,37 @@ class BlobStore:
         """List the stored blobs of `kind`, sorted by round number."""
         return list_blob_keys(self._directory, kind)
 
+    def count_expected_files(self) -> int:
+        return sum(map(len, self._expected_names.values()))
+
+    def take_missing_paths(self) -> list[Path]:
+        """Return the files that something other than `delete_blob` has removed since the last call."""
+        missing_paths: list[Path] = []
+        for kind, expected_names in self._expected_names.items():
+            names = expected_names.copy()
+            try:
+                names.difference_update(os.listdir(self._directory / kind))  # noqa: PTH208
+            except OSError as error:
+                if error.errno != errno.ENOENT and not is_corruption_error(error):
+                    continue
+            if names:
+                with self._deletion_lock:
+                    names &= expected_names
+                    expected_names -= names
+                missing_paths += (self._directory / kind / name for name in names)
+        return missing_paths
+
+    def _record_intact_blob(self, key: BlobKey) -> None:
+        self._damaged_keys.discard(key)
+        if (name := _format_file_name(key)) not in self._expected_names[key.kind]:
+            with self._deletion_lock, contextlib.suppress(OSError):
+                self.get_path(key).stat()  # Another thread may have deleted it.
+                self._expected_names[key.kind].add(name)
+
     def _record_digest(self, key: BlobKey, digest: Digest) -> bool:
         """Record that a read of the blob had the hash `digest`, and return whether it is intact."""
         if digest == key.digest:
-            self._damaged_keys.discard(key)
+            self._record_intact_blob(key)
             return True
         _logger.warning("ignoring corrupt blob %s: its hash is %s", key, digest)
         self._damaged_keys.add(key)

@@ -3,7 +3,7 @@
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
-from mtfed.coordinator.alerts import Alerts
+from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.cluster.credentials import Credentials, get_remaining_validity
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.health import ReplicaHealth
@@ -25,9 +25,10 @@ def create_health_routes(
         return web.Response(text="ok\n")
 
     async def get_readiness(_: web.Request) -> web.Response:
-        return (
-            web.Response(text="ready\n") if health.is_ready else web.Response(text="not ready\n", status=503)
-        )
+        # The replica serves during a repair, but the operator must not yet take another one down.
+        if health.is_ready and AlertKind.MISSING_FILES not in alerts.messages:
+            return web.Response(text="ready\n")
+        return web.Response(text="not ready\n", status=503)
 
     async def get_epoch(_: web.Request) -> web.Response:
         return web.json_response(epoch)

@@ -61,6 +61,22 @@ class BlobRepair:
         else:
             self._alerts.update_alert(AlertKind.LOST_BLOB, None)
 
+    async def repair_missing_files(self) -> None:
+        """Repair all blobs if a file has disappeared. The alert lasts until a call has succeeded."""
+        blobs = self._replicator.blobs
+        if paths := await asyncio.to_thread(blobs.take_missing_paths):
+            message = f"{len(paths)} blobs have disappeared, among them {paths[0]}; repairing all blobs"
+            self._alerts.update_alert(AlertKind.MISSING_FILES, message)
+        if AlertKind.MISSING_FILES in self._alerts.messages:
+            await asyncio.to_thread(blobs.restore_directories)
+            await self.repair_all_blobs()
+            self._alerts.update_alert(AlertKind.MISSING_FILES, None)
+
+    async def discard_missing_files(self) -> None:
+        """Call it before a catch-up, which replaces `repair_missing_files`."""
+        await asyncio.to_thread(self._replicator.blobs.take_missing_paths)
+        self._alerts.update_alert(AlertKind.MISSING_FILES, None)
+
     async def repair_round(self, result: RoundResult) -> None:
         """Fetch the blobs of a finished round whose pushes did not reach this replica."""
         if lost_keys := await self._replicator.repair_blobs(
