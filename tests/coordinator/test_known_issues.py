@@ -6,16 +6,11 @@ import contextlib
 import aiohttp
 import pytest
 
-from mtfed.admin.client import AdminClient
-from mtfed.protocol.base import encode
 from mtfed.protocol.cluster import Service
-from mtfed.protocol.errors import UnavailableError
 from mtfed.simulation.cluster import ClusterOptions
 from mtfed.simulation.faults.partition import ReplicaNetwork
-from mtfed.storage import records, sqlite
 from mtfed.storage.tls import create_client_context
 from tests.coordinator.clusters import train_until
-from tests.coordinator.failing_second_batch import ERROR_MESSAGE
 from tests.coordinator.slow_disk import MARKER_NAME
 from tests.site.federation import wait_until
 
@@ -81,29 +76,3 @@ async def test_rounds_continue_if_the_leader_of_etcd_loses_its_large_packets(sta
     version = cluster.latest_version
     is_repaired.set()
     assert version == 3
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each batch of sites commits by itself")
-async def test_a_failed_exclude_absent_excludes_no_site(start_cluster):
-    options = ClusterOptions(replica_modules=["tests.coordinator.failing_second_batch"])
-    cluster = await start_cluster(options=options)
-    replica = cluster.replicas["replica-1"]
-    await replica.kill()
-    site = encode(records.SiteRecord(public_key=bytes(32), label_counts={"mortality": 50}))
-    async with sqlite.SqliteStore(replica.paths.metadata_directory / sqlite.FILE_NAME) as store:
-        for first_index in range(0, 300, 100):
-            keys = (f"{records.SITE_PREFIX}hospital-{first_index + index}" for index in range(100))
-            await store.commit_transaction(conditions={}, puts=dict.fromkeys(keys, site))
-    await replica.start()
-
-    async def has_batch_failed():
-        try:
-            await admin.exclude_absent_sites()
-        except UnavailableError as error:  # It is also refused just after a replica's start.
-            return ERROR_MESSAGE in str(error)
-        pytest.fail("the fault was not injected")
-
-    async with AdminClient(cluster.admin_directory, timeout_seconds=0) as admin:
-        await wait_until(has_batch_failed)
-    task = (await cluster.admin.get_status()).tasks["mortality"]
-    assert (task.site_count, task.quorum) == (300, 30)

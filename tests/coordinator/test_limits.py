@@ -6,6 +6,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from mtfed.admin.client import AdminClient
 from mtfed.coordinator.api import serving
 from mtfed.coordinator.metrics import Metrics
 from mtfed.protocol.base import encode
@@ -16,6 +17,7 @@ from mtfed.simulation.cluster import ClusterOptions
 from mtfed.storage import records, sqlite
 from mtfed.storage.metadata import take_batch
 from tests.coordinator.clusters import apply_settings
+from tests.coordinator.failing_settings_write import ERROR_MESSAGE
 from tests.coordinator.request_backlog import MARKER_NAME
 from tests.site.federation import wait_until
 from tests.storage.test_quota import QUOTA_OPTION, write_etcd_wrapper
@@ -59,6 +61,31 @@ async def test_exclude_absent_covers_more_sites_than_one_transaction_holds(start
     assert await cluster.admin.exclude_absent_sites() == site_ids
     task = (await cluster.admin.get_status()).tasks["mortality"]
     assert (task.site_count, task.quorum) == (0, 2)
+
+
+async def test_a_failed_exclude_absent_excludes_no_site(start_cluster):
+    options = ClusterOptions(replica_modules=["tests.coordinator.failing_settings_write"])
+    cluster = await start_cluster(options=options)
+    replica = cluster.replicas["replica-1"]
+    await replica.kill()
+    site = encode(records.SiteRecord(public_key=bytes(32), label_counts={"mortality": 50}))
+    async with sqlite.SqliteStore(replica.paths.metadata_directory / sqlite.FILE_NAME) as store:
+        for first_index in range(0, 300, 100):
+            keys = (f"{records.SITE_PREFIX}hospital-{first_index + index}" for index in range(100))
+            await store.commit_transaction(conditions={}, puts=dict.fromkeys(keys, site))
+    await replica.start()
+
+    async def has_batch_failed():
+        try:
+            await admin.exclude_absent_sites()
+        except UnavailableError as error:  # It is also refused just after a replica's start.
+            return ERROR_MESSAGE in str(error)
+        pytest.fail("the fault was not injected")
+
+    async with AdminClient(cluster.admin_directory, timeout_seconds=0) as admin:
+        await wait_until(has_batch_failed)
+    task = (await cluster.admin.get_status()).tasks["mortality"]
+    assert (task.site_count, task.quorum) == (300, 30)
 
 
 async def test_an_invitation_beyond_the_largest_number_of_sites_is_refused(start_cluster):

@@ -68,7 +68,7 @@ async def test_transactions_compare_revisions_and_apply_atomically(store):
 
     largest = {f"c/{index}": b"" for index in range(MAXIMUM_OPERATION_COUNT)}
     assert await store.commit_transaction(conditions=dict.fromkeys(largest, ABSENT), puts=largest)
-    with pytest.raises(ValueError, match="129 operations"):
+    with pytest.raises(ValueError, match="8193 operations"):
         await store.commit_transaction(conditions={}, puts=largest, deleted_prefixes=["a"])
     with pytest.raises(ValueError, match="both writes and deletes"):
         await store.commit_transaction(conditions={}, puts={"b/1": b""}, deleted_prefixes=["b/"])

@@ -7,7 +7,10 @@ from mtfed.protocol.cluster import MetadataPosition
 
 ABSENT = 0
 """The revision of a key that does not exist."""
-MAXIMUM_OPERATION_COUNT = 128
+MAXIMUM_OPERATION_COUNT = 8192
+"""One transaction can change the record of every site."""
+BATCH_OPERATION_COUNT = 128
+"""For work that can be divided among transactions."""
 MAXIMUM_TRANSACTION_SIZE = 10 * 1024**2
 """In bytes. It is the largest that etcd recommends."""
 _BATCH_SIZE = 256 * 1024
@@ -82,7 +85,7 @@ def take_batch(puts: Iterable[tuple[str, bytes]]) -> dict[str, bytes]:
     batch, size = {}, 0
     for key, value in puts:
         batch[key], size = value, size + len(value)
-        if len(batch) >= MAXIMUM_OPERATION_COUNT - 8 or size >= _BATCH_SIZE:
+        if len(batch) >= BATCH_OPERATION_COUNT - 8 or size >= _BATCH_SIZE:
             break
     return batch
 

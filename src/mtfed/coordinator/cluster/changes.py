@@ -15,10 +15,12 @@ from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
 from mtfed.protocol.listings import MAXIMUM_TAG_COUNT, TagRequest, Tags
 from mtfed.protocol.settings import Settings
-from mtfed.storage.metadata import take_batch
+from mtfed.storage.metadata import MAXIMUM_TRANSACTION_SIZE
 from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, TAGS_KEY, SettingsRecord, SiteRecord
 
 MAXIMUM_SITE_COUNT = 4096
+_KEY_OVERHEAD_SIZE = 256
+"""In bytes. It bounds the framing and the checksum of a key's operations, and its share of the log's."""
 
 
 async def invite_site(view: ClusterView, request: InviteRequest) -> Change:
@@ -38,23 +40,24 @@ async def revoke_site(view: ClusterView, request: RevokeRequest) -> Change:
 
 
 def exclude_sites(view: ClusterView, site_ids: Collection[str]) -> Change:
-    """Withdraw the sites' label counts, and have the next round compute its quorums anew.
-
-    The sites of an incomplete change still count toward the quorums, until the generation rises.
-    """
+    """Withdraw the sites' label counts, and have the next round compute its quorums anew."""
     generation = view.settings.generation
-    pending = [site_id for site_id in site_ids if view.sites[site_id].label_counts]
-    puts = take_batch(
-        (SITE_PREFIX + site_id, encode(view.sites[site_id].replace_label_counts({}, generation)))
-        for site_id in pending
-    )
-    if is_complete := len(puts) == len(pending):
-        puts[SETTINGS_KEY] = encode(replace(view.settings, generation=generation + 1))
+    puts = {
+        SITE_PREFIX + site_id: encode(view.sites[site_id].replace_label_counts({}, generation))
+        for site_id in site_ids
+        if view.sites[site_id].label_counts
+    }
+    puts[SETTINGS_KEY] = encode(replace(view.settings, generation=generation + 1))
+    # A site's name is in its write, its condition and the command's result.
+    size = sum(3 * len(key.encode()) + len(value) + _KEY_OVERHEAD_SIZE for key, value in puts.items())
+    if size > MAXIMUM_TRANSACTION_SIZE:
+        raise RequestError(
+            ErrorCode.TOO_LARGE,
+            f"no site was excluded: the settings and the records of {len(site_ids)} absent sites have {size} "
+            f"bytes, over the limit of {MAXIMUM_TRANSACTION_SIZE}. Start or revoke some of those sites",
+        )
     return Change(
-        puts=puts,
-        conditions=view.get_conditions(*puts),
-        result=CommandResult(excluded_sites=tuple(site_ids)),
-        is_complete=is_complete,
+        puts=puts, conditions=view.get_conditions(*puts), result=CommandResult(excluded_sites=tuple(site_ids))
     )
 
 

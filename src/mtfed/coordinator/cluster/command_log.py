@@ -21,8 +21,6 @@ class Change:
     """On everything that `puts` depend on, except what only commands change."""
     result: CommandResult | None = field(default_factory=CommandResult)
     """None cancels the command."""
-    is_complete: bool = True
-    """False for a batch that the command needs before it can commit. The change is then computed again."""
 
 
 async def fetch_next_position(view: ClusterView) -> LogPosition:
@@ -49,10 +47,9 @@ async def execute_command(
         conditions = view.get_conditions(COMMAND_COUNT_KEY, TRUST_KEY)
         change = await create_change()
         puts = dict(change.puts)
-        if change.is_complete:
-            record = CommandRecord(command_id=header.command_id, result=change.result)
-            puts[records.get_command_key(header.position.index)] = encode(record)
-            puts[COMMAND_COUNT_KEY] = encode(header.position.index + 1)
+        record = CommandRecord(command_id=header.command_id, result=change.result)
+        puts[records.get_command_key(header.position.index)] = encode(record)
+        puts[COMMAND_COUNT_KEY] = encode(header.position.index + 1)
         await view.commit_transaction(conditions={**change.conditions, **conditions}, puts=puts)
     result = await _read_result(view, header)
     return None if result is None else replace(result, last_round_number=view.round.round_number)

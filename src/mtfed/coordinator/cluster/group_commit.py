@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.runtime.batching import Batcher
-from mtfed.storage.metadata import MAXIMUM_OPERATION_COUNT
+from mtfed.storage.metadata import BATCH_OPERATION_COUNT
 
 _MAXIMUM_GROUP_COUNT = 64
 """It is high because the transactions that an etcd election loses stay in flight for seconds."""
@@ -23,7 +23,7 @@ class GroupCommitter:
         self._view = view
         self._batcher = Batcher(
             self._commit_writes,
-            maximum_batch_size=MAXIMUM_OPERATION_COUNT,
+            maximum_batch_size=BATCH_OPERATION_COUNT,
             maximum_batch_count=_MAXIMUM_GROUP_COUNT,
         )
 

@@ -16,7 +16,7 @@ from mtfed.protocol.errors import UnavailableError
 from mtfed.storage.etcd.binary import create_version_error, read_version, require_etcd
 from mtfed.storage.etcd.gateway import Gateway
 from mtfed.storage.etcd.output import EtcdOutput
-from mtfed.storage.metadata import MAXIMUM_TRANSACTION_SIZE
+from mtfed.storage.metadata import MAXIMUM_OPERATION_COUNT, MAXIMUM_TRANSACTION_SIZE
 
 _logger = logging.getLogger(__name__)
 
@@ -92,6 +92,7 @@ class EtcdLauncher:
             "snapshot-count": 2000,
             "max-wals": 2,
             "max-request-bytes": MAXIMUM_TRANSACTION_SIZE,
+            "max-txn-ops": MAXIMUM_OPERATION_COUNT,
             # A write is durable through the WAL. The default of 100 ms only wakes an idle member.
             "backend-batch-interval": "2s",
             "auto-compaction-retention": "1h",

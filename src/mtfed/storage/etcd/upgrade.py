@@ -2,12 +2,12 @@
 
 from mtfed.protocol.errors import UnavailableError
 from mtfed.storage.etcd.membership import KEY_PREFIX
-from mtfed.storage.metadata import ABSENT, MAXIMUM_OPERATION_COUNT, MetadataStore, iterate_pages
+from mtfed.storage.metadata import ABSENT, BATCH_OPERATION_COUNT, MetadataStore, iterate_pages
 
 _STARTED_KEY = KEY_PREFIX + "checksums/started"
 """Every record with a higher revision has a checksum, because earlier releases cannot join the cluster."""
 _FINISHED_KEY = KEY_PREFIX + "checksums/finished"
-_BATCH_SIZE = MAXIMUM_OPERATION_COUNT // 2
+_BATCH_SIZE = BATCH_OPERATION_COUNT // 2
 
 
 async def add_missing_checksums(store: MetadataStore) -> None:
