@@ -44,6 +44,7 @@ from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.retention import BlobRetention
 from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.cluster.credentials import Credentials
+from mtfed.coordinator.cluster.disk_monitor import DiskMonitor
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.peers import Peers
@@ -171,6 +172,7 @@ class _Replica:
         self._health = health = ReplicaHealth(paths, view, peers, election, credentials, alerts)
 
         self._replicator = replicator = Replicator(BlobStore(paths.blob_directory), peers)
+        self._disk_monitor = DiskMonitor(replicator.blobs, peers, election)
         history = History(view, replicator)
         listings = Listings(history, replicator)
         retention = BlobRetention(view, history, replicator)
@@ -234,7 +236,7 @@ class _Replica:
             ).create_routes(),
             *create_trust_routes(paths, configuration, view, history, credentials, authorize=authorize),
         ]
-        self._peer_routes = create_peer_routes(health, replicator, monitor)
+        self._peer_routes = create_peer_routes(health, replicator, monitor, self._disk_monitor)
         self._api_routes = [
             *SiteRoutes(
                 health,
@@ -301,6 +303,7 @@ class _Replica:
                     group.create_task(self._view.confirm_connection()),
                     group.create_task(self._view.notify_disconnections()),
                     group.create_task(self._election.run_election()),
+                    group.create_task(self._disk_monitor.monitor_disk()),
                     group.create_task(self._monitor.monitor_sites()),
                     group.create_task(self._status.monitor_site_alerts()),
                     group.create_task(self._create_driver().drive_rounds()),

@@ -17,12 +17,14 @@ from mtfed.protocol.cluster import BlobKey, BlobKind
 from mtfed.protocol.errors import StorageError, VerificationError
 from mtfed.storage.files import (
     create_directory,
+    discard_temporary_file,
     is_corruption_error,
     iterate_parts,
     remove_path,
     synchronize_path,
     translate_write_errors,
     write_atomically,
+    write_range,
 )
 
 TEMPORARY_DIRECTORY_NAME = "temporary"
@@ -61,6 +63,8 @@ class BlobStore:
         self._directory = directory
         self._write_start_times: dict[int, float] = {}
         """By thread."""
+        self.is_slow = False
+        """Whether a replica has found the disk much slower than those of a majority."""
         self._damaged_keys: set[BlobKey] = set()
         self._expected_names: dict[BlobKind, set[str]] = {kind: set() for kind in BlobKind}
         """The files that this object has written or verified, and has not deleted."""
@@ -108,6 +112,15 @@ class BlobStore:
                 temporary_directory=self.temporary_directory,
             )
         self._record_intact_blob(key)
+
+    def flush_probe_file(self) -> None:
+        path = self.temporary_directory / "probe"
+        try:
+            write_range(path, 0, b"\0")
+            with translate_write_errors(path):
+                synchronize_path(path)
+        finally:
+            discard_temporary_file(path)
 
     def get_longest_write_seconds(self) -> float:
         """Return for how long the oldest unfinished write has run."""

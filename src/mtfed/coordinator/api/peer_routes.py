@@ -7,6 +7,7 @@ from aiohttp import web
 from mtfed.coordinator.api import serving
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.cluster import peer_api
+from mtfed.coordinator.cluster.disk_monitor import DiskMonitor
 from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.rounds.site_monitor import REPORT_LIVENESS, SiteMonitor
 from mtfed.protocol.admin_api import ReplicaStatus
@@ -15,10 +16,15 @@ from mtfed.protocol.errors import ErrorCode, RequestError
 
 
 def create_peer_routes(
-    health: ReplicaHealth, replicator: Replicator, monitor: SiteMonitor
+    health: ReplicaHealth, replicator: Replicator, monitor: SiteMonitor, disk_monitor: DiskMonitor
 ) -> list[web.RouteDef]:
     async def get_status(_: Empty) -> ReplicaStatus:
         return health.get_status()
+
+    async def probe_disk(_: Empty) -> Empty:
+        health.require_ready()
+        await asyncio.shield(disk_monitor.start_probe())
+        return Empty()
 
     async def download_blob(request: web.Request) -> web.StreamResponse:
         # Also served while catching up: the receiver verifies the hash, and a cold start depends on it.
@@ -35,5 +41,6 @@ def create_peer_routes(
         serving.create_route(peer_api.STORE_PIECES, replicator.receive_pieces),
         serving.create_route(REPORT_LIVENESS, monitor.merge_report),
         serving.create_route(peer_api.GET_STATUS, get_status),
+        serving.create_route(peer_api.PROBE_DISK, probe_disk),
         web.get(peer_api.BLOB_PATH.format(key=serving.BLOB_KEY_PATTERN), download_blob, allow_head=False),
     ]

@@ -30,6 +30,7 @@ class Election:
         self._peers = peers
         self._timeout_seconds = timeout_seconds
         self._resigned_until = 0.0
+        self.is_eligible = True
 
     @property
     def is_leader(self) -> bool:
@@ -58,7 +59,7 @@ class Election:
                 timeout_seconds = max(timeout_seconds, min(idle_seconds, maximum_seconds))
             is_vacant = self._has_leader_exited() or now - changed_at >= timeout_seconds
             is_due = self.is_leader and (not is_idle or now - changed_at >= timeout_seconds / 4)
-            if (is_due or is_vacant) and now >= self._resigned_until:
+            if (is_due or is_vacant) and self.is_eligible and now >= self._resigned_until:
                 await self._write_heartbeat(conditions)
             interval_seconds = random.uniform(0.8, 1.0) * self._timeout_seconds / _HEARTBEATS_PER_TIMEOUT
             await self._peers.peer_disconnected.wait(interval_seconds)

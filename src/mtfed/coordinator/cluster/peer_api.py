@@ -46,4 +46,6 @@ class StorePiecesResponse(Struct, frozen=True, kw_only=True):
 
 STORE_PIECES = Endpoint("/v1/peer/pieces", StorePiecesRequest, StorePiecesResponse)
 GET_STATUS = Endpoint("/v1/peer/status", Empty, ReplicaStatus)
+PROBE_DISK = Endpoint("/v1/peer/disk-probe", Empty, Empty)
+"""A ready replica answers once it has flushed a small file."""
 BLOB_PATH = "/v1/peer/blobs/{key}"

@@ -15,4 +15,6 @@ def require_availability(blobs: BlobStore, peers: Peers, monitor: SiteMonitor) -
         raise UnavailableError(
             f"a write to the disk of replica {peers.name} has taken over {_WRITE_TIMEOUT_SECONDS:g} s"
         )
+    if blobs.is_slow:
+        raise UnavailableError(f"the disk of replica {peers.name} is much slower than those of its peers")
     monitor.require_majority(tolerated_seconds=_ISOLATION_TIMEOUT_SECONDS)

@@ -25,6 +25,7 @@ class MemberProgress(Message, frozen=True, kw_only=True):
 
 class LeaderState(Message, frozen=True, kw_only=True):
     term: int
+    commit: int
     progress: dict[str, MemberProgress]
     """By member ID in hexadecimal. Empty on a member that does not lead."""
 

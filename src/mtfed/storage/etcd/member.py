@@ -16,6 +16,7 @@ from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.exchange import ReportExchange
 from mtfed.storage.etcd.gateway import Gateway
 from mtfed.storage.etcd.maintenance import Status, fetch_status, reclaim_space
+from mtfed.storage.etcd.packet_loss import monitor_replication
 from mtfed.storage.etcd.process import EtcdProcess
 from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.metadata import verify_entries
@@ -51,6 +52,7 @@ class RunningMember:
         self._disk = disk
         self._corruption: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         self._is_outvoted = False
+        self._is_leader = False
         self.store = EtcdStore(gateway, self._report_corruption)
         """A corrupt record fails the member. The check of the stopped database then decides on its data."""
         self._confirmer = RevisionConfirmer(lambda: [gateway, *exchange.list_peer_gateways()])
@@ -67,6 +69,9 @@ class RunningMember:
             asyncio.create_task(self._watch_copies(database_inode)),
             asyncio.create_task(self._watch_identity()),
             asyncio.create_task(self._watch_disk()),
+            asyncio.create_task(
+                monitor_replication(process, gateway, exchange.list_peer_gateways, lambda: self._is_leader)
+            ),
         ]
 
     @property
@@ -132,9 +137,10 @@ class RunningMember:
     async def _refresh_status(self) -> Status:
         status = await fetch_status(self._gateway)
         if not status.is_learner:
-            is_leader = status.leader == status.header.member_id
+            self._is_leader = status.leader == status.header.member_id
             self._exchange.update_report(
-                role=Role.LEADER if is_leader else Role.VOTER, snapshot_index=self._disk.find_snapshot_index()
+                role=Role.LEADER if self._is_leader else Role.VOTER,
+                snapshot_index=self._disk.find_snapshot_index(),
             )
         return status
 

@@ -21,12 +21,13 @@ from mtfed.storage.metadata import MAXIMUM_OPERATION_COUNT, MAXIMUM_TRANSACTION_
 _logger = logging.getLogger(__name__)
 
 # The shell kills etcd when its standard input closes, which the kernel does however the parent dies.
+# Each line of that input names a signal for etcd.
 # Only etcd keeps the output pipe open, so the end of the output means that it has exited.
 _WATCHDOG_SCRIPT = """
 trap '' INT TERM HUP
 "$@" </dev/null &
 exec >/dev/null 2>&1
-read -r _
+while read -r signal; do kill -s "$signal" $!; done
 kill -9 $!
 wait $!
 """
@@ -112,6 +113,17 @@ class EtcdProcess:
         self.output = EtcdOutput()
         self.exited = asyncio.create_task(self._read_output())
         """Done once etcd has exited."""
+
+    async def pause_execution(self, seconds: float) -> None:
+        """A cancellation leaves etcd paused, so `stop` must follow it."""
+        self._send_signal(b"STOP")
+        await asyncio.sleep(seconds)
+        self._send_signal(b"CONT")
+
+    def _send_signal(self, name: bytes) -> None:
+        assert self._shell.stdin is not None
+        if not self._shell.stdin.is_closing():
+            self._shell.stdin.write(name + b"\n")
 
     async def stop(self) -> None:
         assert self._shell.stdin is not None

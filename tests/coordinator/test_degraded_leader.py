@@ -1,12 +1,17 @@
-"""Open bugs of the coordinator. README.md lists them under "Known issues"."""
+"""A leader with a slow disk or a wrong MTU is replaced, but not one that is only as slow as its peers."""
 
 import asyncio
 import contextlib
+import math
+import threading
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
 
+from mtfed.coordinator.cluster import disk_monitor
 from mtfed.protocol.cluster import Service
+from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.simulation.cluster import ClusterOptions
 from mtfed.simulation.faults.partition import ReplicaNetwork
 from mtfed.storage.tls import create_client_context
@@ -24,7 +29,6 @@ async def train_with_timeout(cluster, version, *, timeout_seconds):
             await train_until(cluster, version)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="only a single write of over 30 s is a fault")
 async def test_another_replica_leads_while_the_disk_of_the_leader_is_slow(start_cluster):
     options = ClusterOptions(replica_modules=["tests.coordinator.slow_disk"])
     cluster = await start_cluster(replica_count=3, site_count=2, last_version=1, options=options)
@@ -32,9 +36,52 @@ async def test_another_replica_leads_while_the_disk_of_the_leader_is_slow(start_
     (marker := cluster.replicas[cluster.get_leader_name()].paths.data_directory / MARKER_NAME).touch()
     await train_with_timeout(cluster, 3, timeout_seconds=40)  # A hanging disk is detected after 30 s.
     version = cluster.latest_version
-    marker.unlink()
-    await train_until(cluster, 3)
     assert version == 3
+
+    async def has_alert(*, expected):
+        alerts = [alert for item in (await cluster.admin.get_status()).replicas for alert in item.alerts]
+        return any("much slower" in alert for alert in alerts) == expected
+
+    await wait_until(lambda: has_alert(expected=True))
+    marker.unlink()
+    await wait_until(lambda: has_alert(expected=False))
+
+
+@pytest.mark.parametrize(
+    ("own_seconds", "peer_seconds", "expected"),
+    [
+        (60, [0, 0], True),
+        (60, [0, 0, 0, math.inf], True),
+        (0.2, [2, 2], False),
+        (0.2, [0, 2], False),
+        (60, [0, math.inf], False),
+    ],
+)
+async def test_a_disk_is_slow_only_beside_a_faster_majority(monkeypatch, own_seconds, peer_seconds, expected):
+    """The times are scaled down, so that a flush of 0.2 s is far over the absolute threshold."""
+    monkeypatch.setattr(disk_monitor, "_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(disk_monitor, "_SLOW_FLUSH_SECONDS", 0.01)
+    is_finished, probed_names = threading.Event(), []
+
+    async def time_peer_probe(name):
+        probed_names.append(name)
+        return peer_seconds[name]
+
+    blobs = SimpleNamespace(
+        is_slow=False,
+        get_longest_write_seconds=lambda: 1,
+        flush_probe_file=lambda: is_finished.wait(own_seconds),
+    )
+    peers = SimpleNamespace(get_names=lambda: range(len(peer_seconds)), majority=len(peer_seconds) // 2 + 1)
+    monitor = disk_monitor.DiskMonitor(blobs, peers, SimpleNamespace())
+    monitor._time_peer_probe = time_peer_probe
+    task = asyncio.create_task(monitor.monitor_disk())
+    try:
+        await wait_until(lambda: probed_names.count(0) > disk_monitor._COMPARISON_COUNT)
+        assert blobs.is_slow == expected
+    finally:
+        is_finished.set()
+        await cancel_tasks([task])
 
 
 async def find_etcd_leader(cluster):
@@ -49,7 +96,6 @@ async def find_etcd_leader(cluster):
     return None
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="its small heartbeats prevent an election")
 async def test_rounds_continue_if_the_leader_of_etcd_loses_its_large_packets(start_cluster, monkeypatch):
     copy_data, faulty_names, is_repaired = ReplicaNetwork._copy_data, set(), asyncio.Event()
 
