@@ -88,15 +88,29 @@ async def test_a_flipped_bit_does_not_reach_a_member_that_needs_a_snapshot(clust
     await cluster.verify_writes()
 
 
-async def test_a_copy_does_not_decide_between_two_databases(cluster):
+async def start_dispute(cluster, *, purges_log):
+    """Start a corrupt, an intact and a lagging member, and return them once the last one has decided."""
     absent = cluster.replicas[2]
     absent.kill()
+    store = cluster.replicas[0].store
+    for _ in range(90 * purges_log):  # Failed transactions fill the log's first segment, but no database.
+        await retry_until_available(
+            lambda: store.commit_transaction(conditions={KEY: 0}, puts={KEY: bytes(720_000)})
+        )
     await write_past_a_snapshot(cluster, cluster.replicas[0])
+    await cluster.wait_until(cluster.replicas[1].disk.find_snapshot_index)
     corrupt, intact = await stop_leader_last(cluster, cluster.replicas[:2])
+    for replica in (corrupt, intact) if purges_log else ():
+        min(replica.disk.etcd_directory.glob("member/wal/*.wal")).unlink()  # etcd does so a segment later.
     alter_with_valid_checksum(corrupt)
     for replica in cluster.replicas:
         replica.start()
-    await cluster.wait_until(lambda: "so it is not copied" in absent.read_log() or absent.is_ready)
+    await cluster.wait_until(lambda: "no longer has index" in absent.read_log() or absent.is_ready)
+    return corrupt, intact, absent
+
+
+async def test_a_copy_does_not_decide_between_two_databases(cluster):
+    corrupt, intact, _ = await start_dispute(cluster, purges_log=True)
     assert not any(replica.is_ready for replica in cluster.replicas)
     assert await read_value(intact) == VALUE
 
@@ -106,17 +120,19 @@ async def test_a_copy_does_not_decide_between_two_databases(cluster):
     assert [await read_value(replica) for replica in cluster.replicas] == [VALUE] * 3
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a member behind the snapshot is no witness")
-async def test_one_wrong_database_beside_a_lagging_member_needs_no_operator(cluster):
-    absent = cluster.replicas[2]
-    absent.kill()
-    await write_past_a_snapshot(cluster, cluster.replicas[0])
-    corrupt, _ = await stop_leader_last(cluster, cluster.replicas[:2])
-    alter_with_valid_checksum(corrupt)
-    for replica in cluster.replicas:
-        replica.start()
-    await cluster.wait_until(lambda: "so it is not copied" in absent.read_log() or absent.is_ready)
+@pytest.mark.parametrize(
+    "purges_log",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="no witness exists")
+        ),
+    ],
+)
+async def test_one_wrong_database_beside_a_lagging_member_needs_no_operator(cluster, purges_log):
+    _, intact, absent = await start_dispute(cluster, purges_log=purges_log)
     assert absent.is_ready
+    await start_and_verify(cluster, intact)
 
 
 async def test_a_bit_that_flips_in_a_running_leader_is_neither_read_nor_copied(cluster):

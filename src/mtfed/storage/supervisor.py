@@ -27,6 +27,7 @@ from mtfed.storage.etcd.process import EtcdLauncher, describe_cluster, get_membe
 from mtfed.storage.etcd.repair import DatabaseRepair
 from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.etcd.upgrade import add_missing_checksums
+from mtfed.storage.etcd.wal import LogState
 from mtfed.storage.metadata import MetadataStore, verify_entries
 
 CatchUp = Callable[[MetadataStore], Awaitable[None]]
@@ -84,7 +85,7 @@ class EtcdSupervisor:
         self._peer_revisions: set[int] = set()
         """The revisions of the stopped members' databases, as last reported."""
         self._repair = DatabaseRepair(self._disk, self._exchange, session)
-        self.routes = [self._exchange.route, self._repair.route]
+        self.routes = [self._exchange.route, *self._repair.routes]
 
     @contextlib.asynccontextmanager
     async def run(self, catch_up: CatchUp) -> AsyncIterator[MetadataStore]:
@@ -139,7 +140,7 @@ class EtcdSupervisor:
             and await permission.membership.can_restart(attempt.log)
         ):
             if decisions.needs_database_copy(attempt.log, permission.report.snapshot_index):
-                await self._verify_leader(permission)
+                await self._verify_leader(permission, attempt.log)
             _logger.info("the disk is current: restarting the member")
             await self._launch_etcd(stack, Role.VOTER, {})
         else:
@@ -197,11 +198,22 @@ class EtcdSupervisor:
         digests = tuple(database.digests.items())
         return replace(attempt, log=log, applied_index=applied_index, database_digests=digests)
 
-    async def _verify_leader(self, leader: _Leader) -> None:
-        """Raise `UnavailableError` unless the leader's database may replace this member's."""
+    async def _verify_leader(self, leader: _Leader, current_log: LogState | None = None) -> None:
+        """Raise `UnavailableError` unless the leader's database may replace this member's.
+
+        If it is disputed, extend `current_log`. The next attempt then needs no copy, and decides the dispute.
+        """
         name, gateway = leader.report.attempt.name, leader.membership.gateway
-        if not (await compare_databases(gateway, self._exchange.list_peer_gateways(name))).is_confirmed:
-            raise UnavailableError(f"no majority confirms the database of {name}, so it is not copied")
+        comparison = await compare_databases(gateway, self._exchange.list_peer_gateways(name))
+        if not comparison.is_confirmed:
+            message = f"no majority confirms the database of {name}, so it is not copied"
+            if current_log is None or not comparison.different_count:
+                raise UnavailableError(message)
+            try:
+                await self._repair.extend_log(current_log, name)
+            except UnavailableError as error:
+                raise UnavailableError(f"{message}; {error}") from error
+            raise UnavailableError(f"the database of {name} is disputed, so its log was fetched instead")
         await verify_entries(EtcdStore(gateway))
 
     async def _wait_for_permission(self) -> _Leader | PeerReports:

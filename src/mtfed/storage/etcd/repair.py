@@ -1,4 +1,4 @@
-"""Replaces a stopped member's corrupt database by a stopped peer's. See `decisions.plan_database_copy`."""
+"""Repairs a stopped member's database from a peer's database or log."""
 
 import asyncio
 import contextlib
@@ -20,10 +20,11 @@ from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.exchange import ReportExchange
 from mtfed.storage.etcd.member_copy import run_member_copy
 from mtfed.storage.etcd.process import EtcdProcess
-from mtfed.storage.etcd.wal import find_entry_term
+from mtfed.storage.etcd.wal import LogState, append_committed_entries, find_entry_term, read_committed_entries
 from mtfed.storage.files import read_range, replace_durably, write_range
 
 _CHUNK_SIZE = 1024**2
+_MAXIMUM_LOG_SIZE = 1024**3
 _REPLAY_POLL_SECONDS = 0.2
 _REPLAY_TIMEOUT_SECONDS = 120.0
 
@@ -38,6 +39,15 @@ class _Chunk(Struct, frozen=True, kw_only=True):
     """Empty at the end of the file."""
 
 
+class _EntriesRequest(Struct, frozen=True, kw_only=True):
+    after_index: Count
+
+
+class _Entries(Struct, frozen=True, kw_only=True):
+    entries: list[bytes]
+
+
+_READ_ENTRIES = Endpoint("/supervisor/entries", _EntriesRequest, _Entries)
 _READ_DATABASE = Endpoint("/supervisor/database", _ChunkRequest, _Chunk)
 
 
@@ -46,7 +56,33 @@ class DatabaseRepair:
         self._disk = disk
         self._exchange = exchange
         self._session = session
-        self.route = web.post(_READ_DATABASE.path, self._handle_read)
+        self.routes = [
+            web.post(_READ_DATABASE.path, self._handle_read),
+            web.post(_READ_ENTRIES.path, self._handle_entries),
+        ]
+
+    async def extend_log(self, log: LogState, source_name: str) -> None:
+        """Fetch the entries up to a peer's snapshot, or raise `UnavailableError` and change nothing.
+
+        The member applies them to its own database at its start, which is thus independent of the peer's.
+        """
+        url = self._exchange.get_addresses()[source_name].get_url(Service.PEER)
+        try:
+            response = await call_endpoint(
+                self._session,
+                url,
+                _READ_ENTRIES,
+                _EntriesRequest(after_index=log.commit_index),
+                timeout_seconds=_REPLAY_TIMEOUT_SECONDS,
+                maximum_size=_MAXIMUM_LOG_SIZE,
+            )
+            if not response.entries:
+                raise FormatError(f"it no longer has index {log.commit_index + 1}")
+            await asyncio.to_thread(
+                append_committed_entries, self._disk.etcd_directory, log, response.entries
+            )
+        except (FormatError, RequestError, OSError) as error:
+            raise UnavailableError(f"cannot use the log of {source_name}: {error}") from error
 
     async def copy_database(self, source: Attempt) -> None:
         """Install the database that `source` reported, or raise `UnavailableError` and change nothing."""
@@ -101,6 +137,14 @@ class DatabaseRepair:
             ) from error
         finally:
             shutil.rmtree(directory, ignore_errors=True)
+
+    async def _handle_entries(self, request: web.Request) -> web.Response:
+        try:
+            after_index = decode(await request.read(), _EntriesRequest).after_index
+            entries = await asyncio.to_thread(read_committed_entries, self._disk.etcd_directory, after_index)
+        except (FormatError, OSError) as error:
+            raise web.HTTPServiceUnavailable(text=str(error)) from error
+        return web.Response(body=encode(_Entries(entries=entries)), content_type=CONTENT_TYPE)
 
     async def _handle_read(self, request: web.Request) -> web.Response:
         try:

@@ -1,4 +1,4 @@
-"""Reads the end of a stopped member's Raft log, which etcd has no command or API for.
+"""Reads and extends a stopped member's Raft log, which etcd has no command or API for.
 
 The format is that of etcd's `wal` package. A segment is a sequence of frames: an 8-byte length, a
 protobuf `Record` (type, running CRC-32C, data), and padding to a multiple of 8 bytes.
@@ -7,7 +7,7 @@ protobuf `Record` (type, running CRC-32C, data), and padding to a multiple of 8 
 import enum
 import re
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from mtfed.protocol.base import Struct
 from mtfed.storage.etcd import wal_messages
+from mtfed.storage.files import read_range, write_atomically
 
 _FRAME_HEADER = struct.Struct("<Q")
 _LENGTH_BITS = 56
@@ -36,6 +37,12 @@ class _Record(NamedTuple):
     crc: int
     data: bytes
     end_offset: int
+
+
+class _Entry(NamedTuple):
+    log_index: int
+    term: int
+    data: bytes
 
 
 class LogState(Struct, frozen=True, kw_only=True):
@@ -73,14 +80,7 @@ def find_snapshot_index(etcd_directory: Path) -> int:
 
 def find_entry_term(etcd_directory: Path, index: int) -> int | None:
     """Return the term of the log's entry at `index`, or None if the log lacks it."""
-    term = None
-    for segment in _list_segments(etcd_directory):
-        for record in _iterate_records(segment):
-            if record.type == _RecordType.ENTRY:
-                entry = wal_messages.Entry.FromString(record.data)
-                if entry.index <= index:  # An entry replaces all entries from its index on.
-                    term = entry.term if entry.index == index else None
-    return term
+    return next((entry.term for entry in _list_entries(etcd_directory) if entry.log_index == index), None)
 
 
 def commit_log(etcd_directory: Path, log: LogState, commit_index: int) -> None:
@@ -90,19 +90,79 @@ def commit_log(etcd_directory: Path, log: LogState, commit_index: int) -> None:
         for index in range(log.last_index + 1, commit_index + 1)
     ]
     messages.append((_RecordType.STATE, wal_messages.HardState(term=log.current_term, commit=commit_index)))
+    _append_records(etcd_directory, [(kind, message.SerializeToString()) for kind, message in messages])
+
+
+def read_committed_entries(etcd_directory: Path, after_index: int) -> list[bytes]:
+    """Return the entries from `after_index` + 1 to the newest snapshot, or [] if the log lacks one of them.
+
+    etcd sends no follower an entry from before the snapshot with which it has started, but keeps their files.
+    """
+    snapshot_index, snapshot_term = _find_snapshot(etcd_directory)
+    entries = [
+        item for item in _list_entries(etcd_directory) if after_index < item.log_index <= snapshot_index
+    ]
+    is_complete = (
+        entries and len(entries) == snapshot_index - after_index and entries[-1].term == snapshot_term
+    )
+    return [entry.data for entry in entries] if is_complete else []
+
+
+def append_committed_entries(etcd_directory: Path, log: LogState, entry_data: Sequence[bytes]) -> None:
+    """Store the entries that follow `log.commit_index`, and commit them, as the running member would."""
+    entries = list(map(_parse_entry, entry_data))
+    state = wal_messages.HardState()
+    for segment in _list_segments(etcd_directory):
+        for record in _iterate_records(segment):
+            if record.type == _RecordType.STATE:
+                state = wal_messages.HardState.FromString(record.data)
+    if (term := max(log.current_term, entries[-1].term)) > state.term:
+        state.term, state.vote = term, 0
+    state.commit = entries[-1].log_index
+    # Writing a stored entry again would remove the later ones, which the member may have acknowledged.
+    stored_entries = set(_list_entries(etcd_directory))
+    records = [(_RecordType.ENTRY, entry.data) for entry in entries if entry not in stored_entries]
+    _append_records(etcd_directory, [*records, (_RecordType.STATE, state.SerializeToString())])
+
+
+def _parse_entry(data: bytes) -> _Entry:
+    message = wal_messages.Entry.FromString(data)
+    return _Entry(message.index, message.term, data)
+
+
+def _list_entries(etcd_directory: Path) -> list[_Entry]:
+    """Return the consecutive entries at the end of the log."""
+    entries: list[_Entry] = []
+    crc = 0
+    for segment in _list_segments(etcd_directory):
+        for record in _iterate_records(segment):
+            if record.type == _RecordType.ENTRY:
+                entry = _parse_entry(record.data)
+                while entries and entries[-1].log_index != entry.log_index - 1:
+                    entries.pop()
+                entries.append(entry)
+            elif record.type == _RecordType.SNAPSHOT:
+                snapshot = wal_messages.Snapshot.FromString(record.data)
+                if not any(item[:2] == (snapshot.index, snapshot.term) for item in reversed(entries)):
+                    entries.clear()  # The leader's snapshot has replaced the log.
+            elif record.type == _RecordType.CRC and record.crc != crc:
+                entries.clear()  # The previous segment is corrupt.
+            crc = record.crc
+    return entries
+
+
+def _append_records(etcd_directory: Path, records: Iterable[tuple[_RecordType, bytes]]) -> None:
+    """Append atomically and durably to the log of a stopped member."""
     segment = _list_segments(etcd_directory)[-1]
     *_, last_record = _iterate_records(segment)
-    crc = last_record.crc
-    with segment.open("r+b") as file:
-        file.seek(last_record.end_offset)
-        for record_type, message in messages:
-            data = message.SerializeToString()
-            crc = google_crc32c.extend(crc, data)
-            record = wal_messages.Record(type=record_type, crc=crc, data=data).SerializeToString()
-            padding = -len(record) % 8
-            header = _FRAME_HEADER.pack(len(record) | (0x80 | padding if padding else 0) << _LENGTH_BITS)
-            file.write(header + record + bytes(padding))
-        file.truncate()
+    parts, crc = [read_range(segment, 0, last_record.end_offset)], last_record.crc
+    for record_type, data in records:
+        crc = google_crc32c.extend(crc, data)
+        record = wal_messages.Record(type=record_type, crc=crc, data=data).SerializeToString()
+        padding = -len(record) % 8
+        header = _FRAME_HEADER.pack(len(record) | (0x80 | padding if padding else 0) << _LENGTH_BITS)
+        parts.append(header + record + bytes(padding))
+    write_atomically(segment, parts)
 
 
 def _find_snapshot(etcd_directory: Path) -> tuple[int, int]:

@@ -8,7 +8,7 @@ _SCHEMA = {
     "Record": {"type": 1, "crc": 2, "data": 3},
     "Metadata": {"node_id": 1, "cluster_id": 2},
     "Entry": {"term": 2, "index": 3},
-    "HardState": {"term": 1, "commit": 3},
+    "HardState": {"term": 1, "vote": 2, "commit": 3},
     "Snapshot": {"index": 1, "term": 2},
     "KeyValue": {"key": 1, "mod_revision": 3, "value": 5},
 }
