@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+from asyncio.selector_events import BaseSelectorEventLoop
 
 import msgspec
 import pytest
@@ -17,6 +18,22 @@ from mtfed.simulation.synthetic import synthesize_cohort
 def pytest_xdist_auto_num_workers():
     """The default ignores the CPU affinity."""
     return count_usable_cpus()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def close_late_connections():
+    """asyncio's loop leaks a socket that it accepts just before the server closes. uvloop does not."""
+    create_transport = BaseSelectorEventLoop._accept_connection2
+
+    async def create_transport_if_serving(loop, factory, connection, extra, context, server, *arguments):
+        if server.is_serving():
+            await create_transport(loop, factory, connection, extra, context, server, *arguments)
+        else:
+            connection.close()
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(BaseSelectorEventLoop, "_accept_connection2", create_transport_if_serving)
+        yield
 
 
 @pytest.fixture

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import gc
 import http.client
 import resource
 import socket
 import ssl
 import sys
+import warnings
 
 import pytest
 import uvloop
@@ -146,3 +148,18 @@ async def test_a_handshake_that_spans_a_restart_does_not_reach_the_stopped_serve
             client.request("GET", "/readyz")
             with pytest.raises(ConnectionError):
                 client.getresponse().close()
+
+
+async def test_a_server_in_a_test_leaks_no_socket_that_it_accepts_while_it_closes():
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        for iteration_count in range(5):
+            server = await asyncio.get_running_loop().create_server(asyncio.Protocol, HOST)
+            with socket.create_connection(server.sockets[0].getsockname()):
+                for _ in range(iteration_count):
+                    await asyncio.sleep(0)
+                server.close()
+            for _ in range(10):
+                await asyncio.sleep(0.01)
+        gc.collect()
+    assert [str(warning.message) for warning in caught] == []

@@ -4,22 +4,33 @@ import asyncio
 import contextlib
 import errno
 import os
+import subprocess
 from pathlib import Path
 
+import aiohttp
 import pytest
+from msgspec.structs import replace
 
 from mtfed.admin.audit import audit_federation
 from mtfed.coordinator.blobs.replication import Replicator
 from mtfed.coordinator.blobs.transfers import Receiver
-from mtfed.coordinator.cluster.peer_api import Acknowledgement, StoreBlobRequest
+from mtfed.coordinator.cluster.peer_api import (
+    STORE_PIECES,
+    Acknowledgement,
+    StoreBlobRequest,
+    StorePiecesRequest,
+)
 from mtfed.protocol.base import hash_bytes
-from mtfed.protocol.cluster import BlobKey, BlobKind
+from mtfed.protocol.client import call_endpoint
+from mtfed.protocol.cluster import BlobKey, BlobKind, Service
 from mtfed.protocol.errors import ErrorCode, UnavailableError
 from mtfed.protocol.settings import CodecSettings
 from mtfed.site.link import LinkEstimator
 from mtfed.storage.blobs import BlobStore
-from mtfed.storage.records import get_update_key
-from tests.coordinator.clusters import get_replica_blob_path, train_until
+from mtfed.storage.records import get_step_key, get_update_key
+from mtfed.storage.tls import create_client_context
+from tests.coordinator.clusters import apply_settings, get_replica_blob_path, train_until
+from tests.site.federation import wait_until
 
 DATA = os.urandom(30)
 KEY = BlobKey(kind=BlobKind.UPDATE, round_number=5, digest=hash_bytes(DATA))
@@ -123,6 +134,37 @@ async def test_a_partial_blob_on_a_read_only_disk_is_discarded_without_an_error(
         is_discarded = True
     assert is_discarded
     assert [await receive_piece(receiver, create_piece(offset)) for offset in (0, 10, 20)] == [10, 20, None]
+
+
+@contextlib.contextmanager
+def mount_read_only(directory):
+    if subprocess.run(["mount", "--bind", "-o", "ro", directory, directory], check=False).returncode:
+        pytest.skip("a bind mount needs Linux and CAP_SYS_ADMIN")
+    try:
+        assert os.statvfs(directory).f_flag & os.ST_RDONLY
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+async def test_a_replica_with_a_partial_blob_outlasts_a_read_only_mount(start_cluster):
+    cluster = await start_cluster(replica_count=3, site_count=2, last_version=1)
+    await cluster.wait_for_version(1)
+    replica = cluster.replicas["replica-3"]
+    piece = replace(create_piece(0), key=replace(KEY, round_number=cluster.last_round + 1))
+    connector = aiohttp.TCPConnector(ssl=create_client_context(cluster.replicas["replica-1"].paths))
+    async with aiohttp.ClientSession(connector=connector) as session:
+        request = StorePiecesRequest(pieces=(piece,))
+        await call_endpoint(session, replica.address.get_url(Service.PEER), STORE_PIECES, request)
+    with mount_read_only(replica.paths.blob_directory):
+        await apply_settings(cluster, last_version=2)
+        await wait_until(
+            lambda: not replica.is_running or "maintain_blobs failed" in replica.log_path.read_text()
+        )
+        assert replica.is_running
+        await cluster.wait_for_version(2)
+    path = get_replica_blob_path(replica, get_step_key(await cluster.admin.get_version(2)))
+    await cluster.wait_until(path.exists, "the repair")
 
 
 async def test_a_catch_up_skips_a_later_snapshot_but_not_the_initial_one(blobs):
