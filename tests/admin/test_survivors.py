@@ -10,12 +10,15 @@ from mtfed.admin.audit import audit_federation
 from mtfed.admin.backup import open_backup
 from mtfed.admin.client import AdminClient
 from mtfed.protocol.cluster import BlobKind
+from mtfed.protocol.errors import FormatError
 from mtfed.runtime.failpoints import Failpoint
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.storage import records
 from mtfed.storage.blobs import get_blob_path
+from mtfed.storage.etcd.disk import MemberDisk
 from tests.admin.commands import are_replicas_ready, run_command, run_replicas, wait_for_status
 from tests.coordinator.clusters import apply_settings, get_replica_blob_path, list_blob_paths
+from tests.storage.corruption import replace_database_bytes
 from tests.support.commands import invoke_command
 from tests.support.system import corrupt_file
 
@@ -110,3 +113,25 @@ def test_an_unreadable_blob_is_taken_from_the_next_directory(backup, tmp_path):
     get_blob_path(tmp_path / "survivor", key).mkdir(parents=True)
     archive.blob_directories = [tmp_path / "survivor", *archive.blob_directories]
     assert expected is not None and archive.read_blob(key) == expected
+
+
+async def test_a_recovery_keeps_a_change_that_only_the_log_beside_a_corrupt_database_has(
+    start_cluster, tmp_path
+):
+    cluster = await start_cluster(replica_count=3)
+    behind, corrupt, lost = cluster.replicas.values()
+    disks = [MemberDisk(replica.paths) for replica in (behind, corrupt)]
+
+    def are_databases_flushed():
+        with contextlib.suppress(FormatError):  # etcd may be writing them.
+            return all(disk.verify_database().epoch for disk in disks)
+
+    await cluster.wait_until(are_databases_flushed, "the flush")
+    await behind.kill()
+    await cluster.admin.set_tag("approved", 0)
+    for replica in (corrupt, lost):
+        await replica.kill()
+    replace_database_bytes(disks[1].etcd_directory, b"live/federation", b"live/federatiom")
+    survivors = (behind.paths.root, corrupt.paths.root)
+    async with run_recovered_replica(cluster, tmp_path / "new", *survivors) as (_, client):
+        assert await client.get_tags() == {"approved": 0}

@@ -1,6 +1,7 @@
 """A corrupt database is never served, copied, or preferred to an intact one."""
 
 import asyncio
+import contextlib
 import random
 import re
 import shutil
@@ -10,6 +11,7 @@ import pytest
 
 from mtfed.protocol.errors import FormatError, UnavailableError
 from mtfed.storage.checksums import add_checksum
+from mtfed.storage.dump import dump_stopped_member
 from mtfed.storage.etcd.gateway import Message
 from tests.storage.cluster import retry_until_available
 from tests.storage.corruption import get_database, overwrite_bytes, replace_database_bytes, tear_log
@@ -248,6 +250,31 @@ async def test_two_corrupt_databases_are_repaired_only_if_every_log_is_known(clu
         replica.start()
     await cluster.wait_until(lambda: intact.is_ready or "halted: the disks of" in intact.read_log())
     assert not intact.is_ready
+
+
+@pytest.mark.parametrize("is_intact_member_behind", [True, False])
+async def test_one_intact_database_and_a_second_log_recover_every_write(cluster, is_intact_member_behind):
+    """Only the operator may continue: the second log could have lost writes that only the empty disk had."""
+    intact, receiver, wiped = cluster.replicas
+    (intact if is_intact_member_behind else receiver).kill()
+    await cluster.write_keys(wiped)
+    await flush_databases(receiver if is_intact_member_behind else intact)
+    cluster.kill_all()
+    flip_bit(receiver)
+    wiped.wipe_disk()
+    for replica in cluster.replicas:
+        replica.start()
+    await cluster.wait_until(lambda: intact.is_ready or "halted: the disks of" in intact.read_log())
+    assert not intact.is_ready
+
+    cluster.kill_all()
+    dumps = []
+    for replica in (intact, receiver):
+        with contextlib.suppress(FormatError):
+            dumps.append(await dump_stopped_member(replica.paths, replica.configuration, [intact.paths]))
+    entries = max(dumps, key=lambda dump: dump.position).entries
+    assert entries[KEY] == VALUE
+    assert all(entries.get(key) == key.encode() for key in cluster.acknowledged_revisions)
 
 
 async def test_a_power_loss_that_removes_a_received_database_loses_no_write(cluster):

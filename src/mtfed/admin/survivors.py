@@ -58,7 +58,7 @@ async def open_survivors(
             configuration = read_toml(paths.configuration, ReplicaConfiguration)
             stack.enter_context(lock_directory(directory))
             try:
-                dump = await dump_stopped_member(paths, configuration)
+                dump = await dump_stopped_member(paths, configuration, list(map(ReplicaPaths, directories)))
                 if records.ROUND_KEY not in dump.entries:
                     raise MissingMetadataError(
                         f"{directory} has no metadata; use another survivor or a backup"

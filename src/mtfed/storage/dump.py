@@ -1,9 +1,11 @@
 """Reads the metadata of a stopped replica, for recovery from a lost majority."""
 
 import asyncio
+import contextlib
 import shutil
 import tempfile
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 import aiohttp
@@ -19,6 +21,7 @@ from mtfed.storage.etcd.member_copy import CLIENT_SOCKET, run_member_copy
 from mtfed.storage.etcd.membership import KEY_PREFIX
 from mtfed.storage.etcd.process import EtcdProcess
 from mtfed.storage.etcd.store import EtcdStore
+from mtfed.storage.etcd.wal import find_entry_term
 from mtfed.storage.files import translate_write_errors
 from mtfed.storage.metadata import MetadataStore, iterate_pages
 
@@ -30,19 +33,42 @@ class MissingMetadataError(ConfigurationError):
     """A replica's directory has no metadata."""
 
 
-async def dump_stopped_member(paths: ReplicaPaths, configuration: ReplicaConfiguration) -> MetadataDump:
+async def dump_stopped_member(
+    paths: ReplicaPaths, configuration: ReplicaConfiguration, survivors: Sequence[ReplicaPaths] = ()
+) -> MetadataDump:
     """Return the replica's keys, without the supervisor's own. Only a copy of its files is opened.
 
     The dump includes writes that the member stored without learning whether they committed, because
     another member may have acknowledged them. Raise `MissingMetadataError` if there is no metadata, and
-    `FormatError` if it is corrupt.
+    `FormatError` if it is corrupt. One of the stopped `survivors` can supply the database for an intact log.
     """
     try:
         if configuration.metadata_store == "sqlite":
             return await _dump_sqlite_copy(paths.metadata_directory / sqlite.FILE_NAME)
-        return await _dump_etcd_copy(MemberDisk(paths))
+        disk = MemberDisk(paths)
+        try:
+            return await _dump_etcd_copy(disk)
+        except (CorruptRecordError, FormatError):
+            for source in map(MemberDisk, survivors):
+                with contextlib.suppress(CorruptRecordError, FormatError):
+                    if _can_supply_database(source, disk):
+                        return await _dump_etcd_copy(disk, source)
+            raise
     except (CorruptRecordError, FormatError) as error:
         raise FormatError(f"cannot use {paths.metadata_directory}: {error}") from error
+
+
+def _can_supply_database(source: MemberDisk, disk: MemberDisk) -> bool:
+    """Whether the log of `disk` is newer, and continues from the entries that `source` has applied."""
+    log, source_log = disk.read_log(), source.read_log()
+    if log is None or source_log is None or log.cluster_id != source_log.cluster_id:
+        return False
+    database = source.verify_database()
+    return (
+        log.position > source_log.position
+        and database.applied_index >= log.snapshot_index
+        and find_entry_term(disk.etcd_directory, database.applied_index) == database.term
+    )
 
 
 async def _dump_store(store: MetadataStore) -> MetadataDump:
@@ -65,12 +91,14 @@ async def _dump_sqlite_copy(path: Path) -> MetadataDump:
             return await _dump_store(store)
 
 
-async def _dump_etcd_copy(disk: MemberDisk, minimum_commit_index: int = 0) -> MetadataDump:
-    """Run a copy of the member as a cluster of one."""
+async def _dump_etcd_copy(
+    disk: MemberDisk, source: MemberDisk | None = None, minimum_commit_index: int = 0
+) -> MetadataDump:
+    """Run a copy of the member as a cluster of one, with the database of `source` if that is set."""
     log = disk.read_log()
     if log is None:
         raise MissingMetadataError(f"the replica has no metadata: {disk.etcd_directory} has no complete log")
-    term = max(log.last_term, disk.verify_database().term)
+    term = max(log.last_term, (source or disk).verify_database().term)
     commit_index = max(log.last_index, minimum_commit_index)
     with tempfile.TemporaryDirectory(prefix="mtfed-dump-") as name:
         directory = Path(name)
@@ -78,7 +106,14 @@ async def _dump_etcd_copy(disk: MemberDisk, minimum_commit_index: int = 0) -> Me
         connector = aiohttp.UnixConnector(str(directory / CLIENT_SOCKET))
         async with (
             aiohttp.ClientSession(connector=connector) as session,
-            run_member_copy(disk, log, directory, commit_index=commit_index, options=options) as process,
+            run_member_copy(
+                disk,
+                log,
+                directory,
+                commit_index=commit_index,
+                options=options,
+                database_path=source.database_path if source else None,
+            ) as process,
         ):
             dump = await _wait_for_dump(EtcdStore(Gateway(session, "http://localhost")), process, disk)
     if dump is not None:
@@ -86,7 +121,7 @@ async def _dump_etcd_copy(disk: MemberDisk, minimum_commit_index: int = 0) -> Me
         return replace(dump, position=replace(dump.position, term=term))  # The copy has held an election.
     # After a power loss the database can have applied entries that the log lacks. Empty ones replace them.
     if (required_index := process.output.required_log_index or 0) > commit_index:
-        return await _dump_etcd_copy(disk, required_index)
+        return await _dump_etcd_copy(disk, source, required_index)
     raise FormatError(process.output.describe_exit())
 
 

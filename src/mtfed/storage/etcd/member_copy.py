@@ -18,17 +18,26 @@ CLIENT_SOCKET, _PEER_SOCKET = "client:1", "peer:1"
 
 @contextlib.asynccontextmanager
 async def run_member_copy(
-    disk: MemberDisk, log: LogState, directory: Path, *, commit_index: int, options: Mapping[str, object]
+    disk: MemberDisk,
+    log: LogState,
+    directory: Path,
+    *,
+    commit_index: int,
+    options: Mapping[str, object],
+    database_path: Path | None = None,
 ) -> AsyncIterator[EtcdProcess]:
     """Run a copy of `disk` in the private `directory`, with its `log` committed up to `commit_index`.
 
     The copy has the member's identity. So that it reaches no peer, it listens only on Unix sockets, and has
-    no certificate.
+    no certificate. `database_path` replaces its database.
     """
     copy = directory / disk.etcd_directory.name
     with translate_write_errors(copy):
-        ignore = shutil.ignore_patterns("*.tmp")
+        ignore = shutil.ignore_patterns("*.tmp", *([disk.database_path.name] if database_path else []))
         await asyncio.to_thread(shutil.copytree, disk.etcd_directory, copy, ignore=ignore)
+        if database_path is not None:
+            destination = copy / disk.database_path.relative_to(disk.etcd_directory)
+            await asyncio.to_thread(shutil.copyfile, database_path, destination)
         await asyncio.to_thread(commit_log, copy, log, commit_index)
     options = {
         "data-dir": copy.absolute(),
