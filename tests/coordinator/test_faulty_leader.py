@@ -110,6 +110,22 @@ async def test_a_replica_that_reaches_no_peer_port_sends_its_sites_to_the_others
     await wait_until_sites_are_refused(cluster, replica, "cannot reach the peer ports")
 
 
+async def test_sites_that_every_replica_refuses_are_not_absent(block_ports, start_cluster):
+    cluster = await start_cluster(
+        replica_count=3, site_count=2, last_version=1, options=ClusterOptions(has_relays=True)
+    )
+    await cluster.wait_for_version(1)
+    for replica in cluster.replicas.values():
+        block_ports(replica, Service.PEER)
+
+    async def list_silent_outcomes():
+        sites = (await replica.admin.get_status()).sites
+        return not any(site.is_available for site in sites) and [site.outcome for site in sites]
+
+    await wait_until_sites_are_refused(cluster, replica, "cannot reach the peer ports")
+    assert await wait_until(list_silent_outcomes) == ["unknown"] * 2
+
+
 async def test_the_status_shows_that_the_only_replica_hangs(start_cluster):
     cluster = await start_cluster(site_count=2, last_version=1, options=HANGING_DISK)
     await cluster.wait_for_version(1)

@@ -14,7 +14,12 @@ from msgspec.structs import replace
 
 from mtfed.coordinator.cluster.peers import Peers
 from mtfed.coordinator.cluster.view import ClusterView, Signal
-from mtfed.coordinator.rounds.liveness import LivenessTable, ProcessRecord, RoundContext
+from mtfed.coordinator.rounds.liveness import (
+    SILENCE_TIMEOUT_SECONDS,
+    LivenessTable,
+    ProcessRecord,
+    RoundContext,
+)
 from mtfed.protocol.base import Name, Struct, T
 from mtfed.protocol.endpoint import Endpoint
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
@@ -84,19 +89,28 @@ class SiteMonitor:
         self._checked = Signal()
         self._contact_times: dict[str, float] = {}
         self._synchronized_at = -math.inf
+        self._outage = (-math.inf, -math.inf)
+        """The start and end of the last period in which this replica could not serve its sites."""
+
+    def record_outage(self, started_at: float, ended_at: float) -> None:
+        """Periods merge unless the sites had time to reconnect between them."""
+        earlier, later = sorted([self._outage, (started_at, ended_at)])
+        is_continued = later[0] < earlier[1] + SILENCE_TIMEOUT_SECONDS
+        self._outage = (earlier[0], max(earlier[1], later[1])) if is_continued else later
 
     def get_context(self) -> RoundContext:
         now, view = time.monotonic(), self._view
-        outage = (
-            (view.outage_started_at, view.outage_ended_at) if view.is_connected else (view.changed_at, now)
-        )
+        if view.is_connected:
+            self.record_outage(view.outage_started_at, view.outage_ended_at)
+        else:
+            self.record_outage(view.changed_at, now)
         return RoundContext(
             now=now,
             round_number=view.round.round_number,
             round_opened_at=now - view.round_age_seconds,
             latest_version=view.round.latest.version,
-            outage_started_at=outage[0],
-            outage_ended_at=outage[1],
+            outage_started_at=self._outage[0],
+            outage_ended_at=self._outage[1],
             has_unreachable_peer=bool(self._unreachable_peers),
         )
 
