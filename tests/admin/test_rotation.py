@@ -17,13 +17,14 @@ from mtfed.admin.certificates import CertificateAuthority
 from mtfed.admin.client import AdminClient
 from mtfed.admin.directory import AdminDirectory, get_pending_path
 from mtfed.admin.restore import restore_cluster
-from mtfed.protocol import trust
+from mtfed.protocol import admin_api, trust
 from mtfed.protocol.cluster import MetadataDump, ReplicaAddress, ReplicaPaths, Service
 from mtfed.protocol.errors import ConfigurationError, RequestError, UnavailableError, VerificationError
 from mtfed.protocol.signing import sign_version, verify_version
 from mtfed.simulation.ports import HOST
 from mtfed.site.client import connect_site
 from mtfed.site.versions.retained import RetainedVersion
+from mtfed.storage.files import write_atomically
 from mtfed.storage.records import encode_result
 from tests.admin.commands import (
     accept_epoch,
@@ -35,6 +36,7 @@ from tests.admin.commands import (
     wait_for_status,
 )
 from tests.coordinator.clusters import apply_settings
+from tests.site.federation import wait_until
 
 COMMANDS = ("rotate-authority", "rotate-signing-key", "rotate-token")
 
@@ -310,3 +312,58 @@ async def test_an_expiring_authority_raises_an_alert_until_it_is_rotated(start_c
     assert "the certificate authority expires on" in alert
     await rotation.rotate_authority(cluster.admin_directory)
     assert (await cluster.admin.get_status()).replicas[0].alerts == ()
+
+
+@pytest.mark.parametrize("rotate_secret", [rotation.rotate_signing_key, rotation.rotate_authority])
+async def test_the_files_of_a_concurrent_rotation_do_not_replace_the_published_ones(
+    start_cluster, tmp_path, monkeypatch, rotate_secret
+):
+    cluster = await start_cluster()
+    copy, publish_record = (
+        shutil.copytree(cluster.admin_directory, tmp_path / "copy"),
+        rotation._Rotation.publish_record,
+    )
+
+    async def publish_after_other_installation(self, record):
+        if self.admin.root == copy:
+            raise InterruptedError
+        with pytest.raises(InterruptedError):
+            await rotate_secret(copy)
+        await publish_record(self, record)
+
+    monkeypatch.setattr(rotation._Rotation, "publish_record", publish_after_other_installation)
+    await rotate_secret(cluster.admin_directory)
+    record = None
+    async with AdminClient(cluster.admin_directory) as client:
+        with contextlib.suppress(UnavailableError):
+            record = await client.fetch_trust()
+    assert record is not None
+
+
+async def test_a_rotation_of_the_token_voids_no_invitation_that_is_being_recorded(start_cluster, monkeypatch):
+    cluster = await start_cluster()
+    execute_command, tasks = AdminClient.execute_command, []
+
+    async def rotate_after_commit(self, endpoint, request):
+        result = await execute_command(self, endpoint, request)
+        if endpoint is admin_api.INVITE and not tasks:
+            tasks.append(asyncio.create_task(rotation.rotate_token(cluster.admin_directory)))
+            await asyncio.wait(tasks, timeout=3)
+        return result
+
+    monkeypatch.setattr(AdminClient, "execute_command", rotate_after_commit)
+    await cluster.admin.invite_site("alpha")
+    assert await tasks[0] == []
+
+
+async def test_a_certificate_of_another_authority_raises_an_alert_and_is_not_loaded(start_cluster):
+    cluster = await start_cluster()
+    replica = cluster.replicas["replica-1"]
+    write_atomically(
+        replica.paths.certificate,
+        CertificateAuthority.create_root("other").issue_certificate(replica.address),
+    )
+    await wait_until(lambda: "certificate" in replica.log_path.read_text())
+    assert "loaded new certificates" not in replica.log_path.read_text()
+    async with AdminClient(cluster.admin_directory) as client:
+        assert "clients would refuse it" in (await client.get_status()).replicas[0].alerts[0]

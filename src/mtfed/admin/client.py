@@ -21,6 +21,7 @@ from mtfed.admin.archive import Archive
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.revocations import (
     Revocation,
+    lock_invitations,
     prepare_invitation_record,
     record_invitation,
     record_pending_revocation,
@@ -76,6 +77,7 @@ class AdminClient(Archive):
         self._advertised_urls = tuple(address.get_url(Service.API) for address in self.configuration.replicas)
         self._failover = Failover(urls or self._advertised_urls, retry_seconds=timeout_seconds)
         self._command_lock = asyncio.Lock()
+        self._invitation_lock = asyncio.Lock()
         self._next_position: commands.LogPosition | None = None
         """It saves a request, unless another client has sent a command since this one's last."""
 
@@ -110,10 +112,11 @@ class AdminClient(Archive):
         """Replace the site's unused invitation. Only the token's hash reaches the cluster."""
         site_id, token_hash = invitation.site_id, hash_bytes(invitation.token)
         request = admin_api.InviteRequest(site_id=site_id, token_hash=token_hash)
-        record = prepare_invitation_record(self._directory, site_id, token_hash)
-        result = await self.execute_command(admin_api.INVITE, request)
-        round_number = max(result.last_round_number, record.round_number)
-        record_invitation(self._directory, replace(record, round_number=round_number))
+        async with self._invitation_lock, lock_invitations(self._directory):
+            record = prepare_invitation_record(self._directory, site_id, token_hash)
+            result = await self.execute_command(admin_api.INVITE, request)
+            round_number = max(result.last_round_number, record.round_number)
+            record_invitation(self._directory, replace(record, round_number=round_number))
 
     async def void_invitation(self, site_id: str) -> None:
         """Void the site's unused invitation. Its current key stays valid."""

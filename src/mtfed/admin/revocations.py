@@ -3,8 +3,11 @@
 Each may have invalidated a site's key, and a restore of an older backup must not undo that.
 """
 
+import asyncio
+import contextlib
 import secrets
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -15,7 +18,7 @@ from mtfed.protocol.base import Count, Digest, Name, Struct, decode, encode, has
 from mtfed.protocol.cluster import MetadataDump
 from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError
-from mtfed.storage.files import synchronize_path, translate_write_errors, write_atomically
+from mtfed.storage.files import lock_directory, synchronize_path, translate_write_errors, write_atomically
 from mtfed.storage.records import SETTINGS_KEY, SITE_PREFIX, SettingsRecord, SiteRecord
 from mtfed.storage.seed import get_round, get_sites
 
@@ -50,6 +53,23 @@ class IssuedInvitation(Struct, frozen=True, kw_only=True):
 
 _RecordT = TypeVar("_RecordT", Revocation, IssuedInvitation)
 _CHECKSUM_PREFIX = "# checksum: "
+_LOCK_TIMEOUT_SECONDS = 120.0
+
+
+@contextlib.asynccontextmanager
+async def lock_invitations(admin: AdminDirectory) -> AsyncIterator[None]:
+    """Wait until no other command is between the commit of an invitation and its record."""
+    deadline = time.monotonic() + _LOCK_TIMEOUT_SECONDS
+    with contextlib.ExitStack() as stack:
+        while True:
+            try:
+                stack.enter_context(lock_directory(admin.invitation_directory))
+                break
+            except ConfigurationError:
+                if time.monotonic() > deadline:
+                    raise
+            await asyncio.sleep(0.01)
+        yield
 
 
 def prepare_invitation_record(admin: AdminDirectory, site_id: str, token_hash: Digest) -> IssuedInvitation:

@@ -23,7 +23,7 @@ from mtfed.admin.directory import (
     get_pending_path,
     hash_token,
 )
-from mtfed.admin.revocations import list_valid_invitations
+from mtfed.admin.revocations import list_valid_invitations, lock_invitations
 from mtfed.protocol import trust
 from mtfed.protocol.base import Digest, hash_bytes
 from mtfed.protocol.cluster import ReplicaAddress, Service
@@ -52,11 +52,12 @@ async def rotate_token(admin_directory: Path) -> list[str]:
             if rotation.current.admin_token_hash != (token_hash := hash_token(token)):
                 await rotation.publish_record(replace(rotation.current, admin_token_hash=token_hash))
             await rotation.synchronize_replicas()
-            own_hashes = {invitation.token_hash for invitation in list_valid_invitations(rotation.admin)}
-            for site_id, site in get_sites(await rotation.client.dump_metadata()).items():
-                if site.unused_token_hash not in {None, *own_hashes}:
-                    await rotation.client.void_invitation(site_id)
-                    site_ids.append(site_id)
+            async with lock_invitations(rotation.admin):
+                own_hashes = {invitation.token_hash for invitation in list_valid_invitations(rotation.admin)}
+                for site_id, site in get_sites(await rotation.client.dump_metadata()).items():
+                    if site.unused_token_hash not in {None, *own_hashes}:
+                        await rotation.client.void_invitation(site_id)
+                        site_ids.append(site_id)
             replace_durably(get_pending_path(path), path)
     return site_ids
 
@@ -102,6 +103,7 @@ async def _rotate_authority_once(admin_directory: Path, report_progress: Progres
                 await rotation.install_file(address, "certificate", successor.issue_certificate(address))
             await rotation.publish_record(replace(rotation.current, ca_certificate=certificate.decode()))
         await rotation.synchronize_replicas()
+        await rotation.replace_foreign_certificates(successor)
         await rotation.install_ca_file(certificate, "Removing the former CA")
         _install_pending_authority(admin, certificate)
 
@@ -240,6 +242,15 @@ class _Rotation:
             replace(request, signature=signature),
             timeout_seconds=_RESTART_TIMEOUT_SECONDS,
         )
+
+    async def replace_foreign_certificates(self, authority: CertificateAuthority) -> None:
+        """A concurrent rotation can install its certificates until `authority` has been published."""
+        for address in self.addresses:
+            status = await self._call_replica(
+                address, trust.GET_TRUST, Empty(), timeout_seconds=_RESTART_TIMEOUT_SECONDS
+            )
+            if not status.has_valid_certificate:
+                await self.install_file(address, "certificate", authority.issue_certificate(address))
 
     async def install_ca_file(self, contents: bytes, description: str) -> None:
         """Replace each replica's ca.pem, and wait until it has restarted before going on to the next."""

@@ -234,7 +234,7 @@ class _Replica:
             *AdminRoutes(
                 view, history, replicator, listings, monitor, migrator, status, authorize
             ).create_routes(),
-            *create_trust_routes(paths, configuration, view, history, credentials, authorize=authorize),
+            *create_trust_routes(configuration, view, history, credentials, authorize=authorize),
         ]
         self._peer_routes = create_peer_routes(health, replicator, monitor, self._disk_monitor)
         self._api_routes = [

@@ -94,6 +94,8 @@ class TrustStatus(Struct, frozen=True, kw_only=True):
     chain: TrustChain
     ca_file_hash: Digest
     """The hash of the tls/ca.pem with which its listeners and its etcd member started."""
+    has_valid_certificate: bool = True
+    """Whether a client that trusts only the CA in force accepts its tls/replica.pem."""
 
 
 class InstallRequest(Struct, frozen=True, kw_only=True):

@@ -10,17 +10,15 @@ from mtfed.coordinator.cluster.credentials import Credentials
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.protocol import trust
 from mtfed.protocol.base import encode, hash_bytes
-from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths
+from mtfed.protocol.cluster import ReplicaConfiguration
 from mtfed.protocol.endpoint import Empty
 from mtfed.protocol.errors import ErrorCode, RequestError
-from mtfed.storage.files import write_atomically
 from mtfed.storage.records import ROUND_KEY, TRUST_KEY
 
 _UNSIGNED_MESSAGE = "the request is not signed by the federation's current certificate authority"
 
 
 def create_trust_routes(
-    paths: ReplicaPaths,
     configuration: ReplicaConfiguration,
     view: ClusterView,
     history: History,
@@ -31,7 +29,12 @@ def create_trust_routes(
     async def get_trust(_: Empty) -> trust.TrustStatus:
         await view.synchronize_revision()
         credentials.get_signing_key(history.definition)  # It installs a key that was just published.
-        return trust.TrustStatus(chain=view.trust, ca_file_hash=hash_bytes(credentials.ca_file))
+        return trust.TrustStatus(
+            chain=view.trust,
+            ca_file_hash=hash_bytes(credentials.ca_file),
+            has_valid_certificate=credentials.find_certificate_error(credentials.get_ca_certificate())
+            is None,
+        )
 
     async def install_file(request: trust.InstallRequest) -> Empty:
         generation = (await get_trust(Empty())).chain.generation
@@ -44,8 +47,7 @@ def create_trust_routes(
                 f"the file is for {request.replica_name} in trust generation {request.generation}, "
                 f"but this is {configuration.name} in generation {generation}",
             )
-        mode = 0o644 if request.file == "ca_certificate" else 0o600
-        write_atomically(getattr(paths, request.file), request.contents, mode=mode)
+        credentials.install_file(request.file, request.contents)
         return Empty()
 
     def check_record(record: trust.TrustRecord) -> None:

@@ -10,11 +10,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.cluster.view import ClusterView
+from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import ReplicaConfiguration, ReplicaPaths
 from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError
+from mtfed.protocol.trust import InstalledFile
 from mtfed.storage import tls
-from mtfed.storage.files import replace_durably
+from mtfed.storage.files import discard_temporary_file, replace_durably, write_atomically
 
 CERTIFICATE_WARNING_PERIOD = timedelta(days=30)
 AUTHORITY_WARNING_PERIOD = timedelta(days=365)
@@ -40,6 +42,8 @@ class Credentials:
         self.ca_certificate = x509.load_pem_x509_certificate(self.ca_file)
         self.certificate = x509.load_pem_x509_certificate(paths.certificate.read_bytes())
         self._signing_key = _read_signing_key(paths.signing_key)
+        self._configuration = configuration
+        self._is_certificate_verified = False
 
     def get_admin_token_hash(self) -> str:
         trust = self._view.trust.latest
@@ -54,22 +58,43 @@ class Credentials:
         """Return the key that is in force in the view. A key that a rotation has published is installed."""
         public_key = (self._view.trust.latest or definition).public_key
         if self._signing_key.public_key().public_bytes_raw() != public_key:
-            path = self._paths.next_signing_key
-            key = _read_signing_key(path) if path.exists() else self._signing_key
-            if key.public_key().public_bytes_raw() != public_key:
+            paths = list(self._paths.signing_key.parent.glob(f"{self._paths.next_signing_key.name}*"))
+            for path in paths:
+                if (key := _read_signing_key(path)).public_key().public_bytes_raw() == public_key:
+                    break
+            else:
                 raise ConfigurationError(
                     f"{self._paths.signing_key} is not this federation's signing key; "
                     "copy signing.key from the administration directory"
                 )
             replace_durably(path, self._paths.signing_key)
             self._signing_key = key
+            for path in paths:
+                discard_temporary_file(path)
         return self._signing_key
+
+    def install_file(self, file: InstalledFile, contents: bytes) -> None:
+        path: Path = getattr(self._paths, file)
+        if file == "next_signing_key":  # Any of several concurrent rotations may publish its key.
+            path = path.with_name(f"{path.name}-{hash_bytes(contents)[:16]}")
+        write_atomically(path, contents, mode=0o644 if file == "ca_certificate" else 0o600)
+
+    def find_certificate_error(self, ca_certificates: str) -> str | None:
+        host = self._configuration.get_own_address().host
+        return tls.find_certificate_error(self._paths, ca_certificates=ca_certificates, host=host)
 
     def reload_certificate(self, client_context: ssl.SSLContext, alerts: Alerts) -> bool:
         """Load a new replica.pem, update the expiry alerts, and return whether ca.pem has changed."""
         try:
             ca_file = self._paths.ca_certificate.read_bytes()
             certificate = x509.load_pem_x509_certificate(self._paths.certificate.read_bytes())
+            if (ca_file, certificate) != (
+                self.ca_file,
+                self.certificate,
+            ) or not self._is_certificate_verified:
+                if cause := self.find_certificate_error(ca_file.decode("ascii", errors="ignore")):
+                    raise ConfigurationError(f"clients would refuse it: {cause}")
+                self._is_certificate_verified = True
             if (ca_file, certificate) != (self.ca_file, self.certificate):
                 # A failed load can leave a context without a key, so a scratch context goes first.
                 scratch_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
