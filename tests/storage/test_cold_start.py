@@ -96,6 +96,22 @@ async def test_replacement_of_a_lost_machine_ends_a_halt(cluster):
     await cluster.verify_writes()
 
 
+async def test_an_intact_predecessor_ends_the_halt_after_a_majority_was_replaced(cluster):
+    lost, intact, _ = cluster.replicas
+    for replica in (lost, intact):
+        replica.kill()
+    for replica in (lost, intact):
+        (await cluster.replace_replica(replica)).start()
+    for replica in cluster.replicas:
+        await cluster.wait_for_log(replica, "halted: the disks of")
+    cluster.replicas[1].kill()
+    cluster.replicas[1] = intact
+    intact.start()
+    await cluster.wait_until(lambda: intact.is_ready or not intact.is_running)
+    assert intact.is_running
+    await cluster.verify_writes()
+
+
 @pytest.mark.parametrize("step", ["launch", "launched", "unmark"])
 async def test_crash_during_bootstrap(new_cluster, step):
     for replica in new_cluster.replicas:

@@ -150,6 +150,7 @@ class EtcdSupervisor:
             await self._rejoin_as_learner(stack, permission.membership)
         await self._member.run_unless_failed(self._finish_start(catch_up))
         self.start_failure = None
+        self._exchange.is_halted = False
         self._failure_count = self._timeout_count = 0
         self._log_times.clear()
         _logger.info("the member is a voter, and has caught up")
@@ -245,6 +246,7 @@ class EtcdSupervisor:
                     )
             state = _describe_reports(peers)
             is_halted = state.startswith("halted")
+            self._exchange.is_halted |= is_halted
             if is_halted and peers.reports[0].attempt.log is None and time.monotonic() > retry_time:
                 # The disk is examined again, because the cause of its failure may have ended.
                 self._has_unusable_data = False
@@ -391,5 +393,6 @@ def _describe_reports(peers: PeerReports) -> str:
     names = sorted({report.attempt.name for report in peers.reports} - usable_logs.keys())
     return (
         f"halted: the disks of {', '.join(names)} are empty or corrupt, so no majority has the metadata."
-        " Run `mtfed coordinator recover` on a surviving replica, or `mtfed coordinator restore`"
+        " If the predecessor of a replacement is intact, start it in its place."
+        " Otherwise run `mtfed coordinator recover` on a surviving replica, or `mtfed coordinator restore`"
     )

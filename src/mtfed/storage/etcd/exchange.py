@@ -78,6 +78,9 @@ class ReportExchange:
         """Whether another process of this replica has answered at `advertised_address`."""
         self.last_duplicate: Duplicate | None = None
         """The last other process of this replica that found this one at `advertised_address`."""
+        self.is_halted = False
+        """Whether no majority has had the metadata since the member last ran. No replacement can then join."""
+        self._readmitted_names: set[str] = set()
         self._process_id = secrets.token_hex(16)
         self._callbacks: dict[str, asyncio.Task[bool]] = {}
 
@@ -193,14 +196,18 @@ class ReportExchange:
         if name in self._book.addresses and (name not in self._callbacks or self._callbacks[name].done()):
             self._callbacks[name] = create_shared_task(self.is_reachable(name))
 
+    def _list_joined_addresses(self) -> list[ReplicaAddress]:
+        return [self.own_address, *self._get_addresses()]
+
     def _get_own_state(self) -> PeerState:
+        confirmed = self._list_joined_addresses() if self.is_halted else self._book.confirmed.values()
         return PeerState(
             federation_id=self._configuration.federation_id,
             epoch=self._configuration.epoch,
             name=self.own_address.name,
             generation=self.own_address.generation,
             addresses=tuple(self.get_addresses().values()),
-            confirmed_addresses=tuple(self._book.confirmed.values()),
+            confirmed_addresses=tuple(confirmed),
             report=self._report,
         )
 
@@ -209,5 +216,25 @@ class ReportExchange:
         configuration = self._configuration
         if (peer_state.federation_id, peer_state.epoch) != (configuration.federation_id, configuration.epoch):
             return False
-        self._book.confirm_addresses(peer_state.confirmed_addresses)
+        if not self.is_halted:
+            self._readmitted_names.clear()
+        elif peer_state.report is not None and peer_state.report.attempt.log is not None:
+            self._readmit_predecessor(peer_state)
+        self._book.confirm_addresses(
+            item for item in peer_state.confirmed_addresses if item.name not in self._readmitted_names
+        )
         return True
+
+    def _readmit_predecessor(self, sender: PeerState) -> None:
+        """Prefer a replaced generation that has the metadata to a successor that has never joined."""
+        current = self._book.addresses.get(sender.name)
+        joined_generations = [
+            item.generation for item in self._list_joined_addresses() if item.name == sender.name
+        ]
+        if (
+            current is not None
+            and max(joined_generations, default=0) <= sender.generation < current.generation
+        ):
+            address = next(item for item in sender.confirmed_addresses if item.name == sender.name)
+            self._book.addresses[sender.name] = self._book.confirmed[sender.name] = address
+            self._readmitted_names.add(sender.name)
