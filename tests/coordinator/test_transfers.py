@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import errno
 import os
-import subprocess
 from pathlib import Path
 
 import aiohttp
@@ -31,6 +30,7 @@ from mtfed.storage.records import get_step_key, get_update_key
 from mtfed.storage.tls import create_client_context
 from tests.coordinator.clusters import apply_settings, get_replica_blob_path, train_until
 from tests.site.federation import wait_until
+from tests.support.system import mount_file_system
 
 DATA = os.urandom(30)
 KEY = BlobKey(kind=BlobKind.UPDATE, round_number=5, digest=hash_bytes(DATA))
@@ -136,17 +136,6 @@ async def test_a_partial_blob_on_a_read_only_disk_is_discarded_without_an_error(
     assert [await receive_piece(receiver, create_piece(offset)) for offset in (0, 10, 20)] == [10, 20, None]
 
 
-@contextlib.contextmanager
-def mount_read_only(directory):
-    if subprocess.run(["mount", "--bind", "-o", "ro", directory, directory], check=False).returncode:
-        pytest.skip("a bind mount needs Linux and CAP_SYS_ADMIN")
-    try:
-        assert os.statvfs(directory).f_flag & os.ST_RDONLY
-        yield
-    finally:
-        subprocess.run(["umount", "--lazy", directory], check=True)
-
-
 async def test_a_replica_with_a_partial_blob_outlasts_a_read_only_mount(start_cluster):
     cluster = await start_cluster(replica_count=3, site_count=2, last_version=1)
     await cluster.wait_for_version(1)
@@ -156,7 +145,7 @@ async def test_a_replica_with_a_partial_blob_outlasts_a_read_only_mount(start_cl
     async with aiohttp.ClientSession(connector=connector) as session:
         request = StorePiecesRequest(pieces=(piece,))
         await call_endpoint(session, replica.address.get_url(Service.PEER), STORE_PIECES, request)
-    with mount_read_only(replica.paths.blob_directory):
+    with mount_file_system(replica.paths.blob_directory, "--bind", "-o", "ro", replica.paths.blob_directory):
         await apply_settings(cluster, last_version=2)
         await wait_until(
             lambda: not replica.is_running or "maintain_blobs failed" in replica.log_path.read_text()

@@ -1,10 +1,17 @@
 """A disk without space for the repair of a torn log is not a corrupt disk."""
 
 import asyncio
+import contextlib
+import shutil
 import signal
 
+import psutil
+
+from mtfed.protocol.errors import UnavailableError
+from tests.storage.cluster import TIMEOUT_SECONDS
 from tests.storage.corruption import tear_log
 from tests.storage.test_corrupt_database import stop_leader_last
+from tests.support.system import is_alive, mount_file_system
 
 FILE_SIZE_LIMIT = 1 << 20
 """etcd copies the 64 MB segment before it repairs it."""
@@ -73,3 +80,28 @@ async def test_a_halt_ends_when_the_disks_are_readable_again(cluster):
     for directory in directories:
         directory.with_name("unmounted").rename(directory)
     await cluster.verify_writes()
+
+
+async def test_a_bare_majority_resumes_once_its_full_disk_has_space(new_cluster):
+    cluster = new_cluster
+    writer, full, stopped = cluster.replicas
+    directory, initial_disk = full.paths.data_directory, full.copy_disk()
+    with mount_file_system(directory, "-t", "tmpfs", "-o", "size=300m", "tmpfs"):
+        shutil.copytree(initial_disk, directory, dirs_exist_ok=True)
+        await cluster.start()
+        stopped.kill()
+        await cluster.write_keys(writer)
+        etcd = full.list_processes()[-1]
+        with contextlib.suppress(OSError), (directory / "filler").open("wb", buffering=0) as file:
+            while True:
+                file.write(bytes(1024**2))
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while is_alive(etcd) and etcd.status() != psutil.STATUS_STOPPED:
+                with contextlib.suppress(UnavailableError):
+                    await cluster.try_write(writer)
+                await asyncio.sleep(0.1)
+        assert is_alive(etcd)
+        (directory / "filler").unlink()
+        await cluster.write_keys(writer)
+        await cluster.start()
+        await cluster.verify_writes()

@@ -1,9 +1,12 @@
-"""Inspecting processes, limiting memory and corrupting files."""
+"""Inspecting processes, limiting memory, mounting file systems and corrupting files."""
 
+import contextlib
 import resource
+import subprocess
 import sys
 
 import psutil
+import pytest
 
 
 def is_alive(process):
@@ -24,3 +27,13 @@ def corrupt_file(path):
     data = bytearray(path.read_bytes())
     data[len(data) // 2] ^= 1
     path.write_bytes(data)
+
+
+@contextlib.contextmanager
+def mount_file_system(directory, *arguments):
+    if subprocess.run(["mount", *arguments, directory], check=False).returncode:
+        pytest.skip("a mount needs Linux and CAP_SYS_ADMIN")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)

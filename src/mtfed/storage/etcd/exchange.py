@@ -78,6 +78,8 @@ class ReportExchange:
         """Whether another process of this replica has answered at `advertised_address`."""
         self.last_duplicate: Duplicate | None = None
         """The last other process of this replica that found this one at `advertised_address`."""
+        self.has_missing_peer = False
+        """Whether the last `collect_reports` lacked a report."""
         self.is_halted = False
         """Whether no majority has had the metadata since the member last ran. No replacement can then join."""
         self._readmitted_names: set[str] = set()
@@ -137,6 +139,7 @@ class ReportExchange:
                 peers.failures[address.name] = result
             else:
                 peers.reports.append(result)
+        self.has_missing_peer = bool(peers.failures)
         return peers
 
     async def is_reachable(self, name: str) -> bool:

@@ -14,6 +14,7 @@ from mtfed.storage.etcd.confirmation import ConfirmedStore, RevisionConfirmer
 from mtfed.storage.etcd.decisions import Role, is_blocking_cold_start
 from mtfed.storage.etcd.disk import MemberDisk
 from mtfed.storage.etcd.exchange import ReportExchange
+from mtfed.storage.etcd.full_disk import monitor_free_space
 from mtfed.storage.etcd.gateway import Gateway
 from mtfed.storage.etcd.maintenance import Status, fetch_status, reclaim_space
 from mtfed.storage.etcd.packet_loss import monitor_replication
@@ -69,6 +70,7 @@ class RunningMember:
             asyncio.create_task(self._watch_copies(database_inode)),
             asyncio.create_task(self._watch_identity()),
             asyncio.create_task(self._watch_disk()),
+            asyncio.create_task(monitor_free_space(process, disk, exchange)),
             asyncio.create_task(
                 monitor_replication(process, gateway, exchange.list_peer_gateways, lambda: self._is_leader)
             ),

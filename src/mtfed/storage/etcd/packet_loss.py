@@ -44,7 +44,8 @@ async def monitor_replication(
                 "pausing etcd's leader for an election: no majority receives its large packets. "
                 "Check the MTU of this host's network"
             )
-            await process.pause_execution(_PAUSE_SECONDS)
+            with process.pause_execution():
+                await asyncio.sleep(_PAUSE_SECONDS)
 
 
 async def _find_stall(gateway: Gateway) -> tuple[int, int] | None:

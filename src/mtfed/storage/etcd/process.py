@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import socket
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Iterator, Mapping
 from pathlib import Path
 from urllib.parse import quote
 
@@ -110,15 +110,21 @@ class EtcdProcess:
 
     def __init__(self, shell: asyncio.subprocess.Process) -> None:
         self._shell = shell
+        self._pause_count = 0
         self.output = EtcdOutput()
         self.exited = asyncio.create_task(self._read_output())
         """Done once etcd has exited."""
 
-    async def pause_execution(self, seconds: float) -> None:
-        """A cancellation leaves etcd paused, so `stop` must follow it."""
+    @contextlib.contextmanager
+    def pause_execution(self) -> Iterator[None]:
+        self._pause_count += 1
         self._send_signal(b"STOP")
-        await asyncio.sleep(seconds)
-        self._send_signal(b"CONT")
+        try:
+            yield
+        finally:
+            self._pause_count -= 1
+            if not self._pause_count:
+                self._send_signal(b"CONT")
 
     def _send_signal(self, name: bytes) -> None:
         assert self._shell.stdin is not None
