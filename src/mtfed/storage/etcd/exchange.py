@@ -81,7 +81,7 @@ class ReportExchange:
         self.has_missing_peer = False
         """Whether the last `collect_reports` lacked a report."""
         self.is_halted = False
-        """Whether no majority has had the metadata since the member last ran. No replacement can then join."""
+        """Whether no majority has had the metadata since the member last ran. No replacement can join."""
         self._readmitted_names: set[str] = set()
         self._process_id = secrets.token_hex(16)
         self._callbacks: dict[str, asyncio.Task[bool]] = {}
@@ -167,7 +167,7 @@ class ReportExchange:
                 self._session,
                 url,
                 EXCHANGE_REPORTS,
-                self._get_own_state(),
+                self._get_own_state(address.name),
                 timeout_seconds=_TIMEOUT_SECONDS,
             )
         except (UnavailableError, RequestError) as error:
@@ -192,7 +192,7 @@ class ReportExchange:
                 self.last_duplicate = Duplicate(request.remote, time.monotonic())
             elif caller.report.role is Role.STOPPED and self._report and self._report.role is Role.LEADER:
                 self._start_callback(caller.name)
-        return web.Response(body=encode(self._get_own_state()), content_type=CONTENT_TYPE)
+        return web.Response(body=encode(self._get_own_state(caller.name)), content_type=CONTENT_TYPE)
 
     def _start_callback(self, name: str) -> None:
         """A starting replica waits for a call from the leader, and the periodic one takes seconds."""
@@ -202,8 +202,13 @@ class ReportExchange:
     def _list_joined_addresses(self) -> list[ReplicaAddress]:
         return [self.own_address, *self._get_addresses()]
 
-    def _get_own_state(self) -> PeerState:
-        confirmed = self._list_joined_addresses() if self.is_halted else self._book.confirmed.values()
+    def _get_own_state(self, receiver_name: str) -> PeerState:
+        """During a halt, the receiver is told only of a successor that has joined."""
+        confirmed = [
+            item
+            for item in self._book.confirmed.values()
+            if not self.is_halted or item.name != receiver_name or item in self._list_joined_addresses()
+        ]
         return PeerState(
             federation_id=self._configuration.federation_id,
             epoch=self._configuration.epoch,
