@@ -105,7 +105,6 @@ async def test_an_invitation_beyond_the_largest_number_of_sites_is_refused(start
     assert len((await cluster.admin.get_status()).sites) == 4096
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a replica takes its own backlog for silence")
 async def test_an_overloaded_replica_shows_no_running_site_as_missing(start_cluster):
     options = ClusterOptions(replica_modules=["tests.coordinator.request_backlog"])
     cluster = await start_cluster(site_count=1, options=options)
@@ -120,6 +119,7 @@ async def test_an_overloaded_replica_shows_no_running_site_as_missing(start_clus
         lambda: find_site(lambda site: not site.is_available or site.seconds_since_seen > 60)
     )
     assert site.outcome != "absent"
+    assert "lacks the CPU time" in (await cluster.admin.get_status()).replicas[0].alerts[0]
 
 
 async def test_a_body_that_only_trickles_is_not_awaited(monkeypatch):

@@ -17,6 +17,7 @@ class AlertKind(enum.StrEnum):
     DUPLICATE_REPLICA = "duplicate_replica"
     METADATA_STORE = "metadata_store"
     DISK_SPACE = "disk_space"
+    OVERLOAD = "overload"
     ROUND = "round"
 
 

@@ -55,6 +55,7 @@ from mtfed.coordinator.joining import catch_up_replica
 from mtfed.coordinator.maintenance import Maintenance, monitor_host, monitor_supervisor
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator
+from mtfed.coordinator.rounds.availability import monitor_event_loop
 from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.coordinator.rounds.driver import RoundDriver
 from mtfed.coordinator.rounds.following import RoundFollower
@@ -304,6 +305,7 @@ class _Replica:
                     group.create_task(self._view.notify_disconnections()),
                     group.create_task(self._election.run_election()),
                     group.create_task(self._disk_monitor.monitor_disk()),
+                    group.create_task(monitor_event_loop(self._monitor, self._alerts)),
                     group.create_task(self._monitor.monitor_sites()),
                     group.create_task(self._status.monitor_site_alerts()),
                     group.create_task(self._create_driver().drive_rounds()),

@@ -1,7 +1,10 @@
 """Whether a replica that reaches the metadata store can also take part in rounds."""
 
+import asyncio
 import time
+from typing import NoReturn
 
+from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.cluster.peers import TIMEOUT_SECONDS, Peers
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.errors import UnavailableError
@@ -9,6 +12,10 @@ from mtfed.storage.blobs import BlobStore
 
 _WRITE_TIMEOUT_SECONDS = 30.0
 _ISOLATION_TIMEOUT_SECONDS = 5.0
+_TIMER_SECONDS = 0.25
+_LATE_TIMER_SECONDS = 0.5
+_LATE_TIMER_COUNT = 4
+"""Consecutive ones, so that a pause or one long call is no overload."""
 
 
 def require_availability(blobs: BlobStore, peers: Peers, monitor: SiteMonitor) -> None:
@@ -25,3 +32,18 @@ def require_availability(blobs: BlobStore, peers: Peers, monitor: SiteMonitor) -
         now = time.monotonic()
         monitor.record_outage(now - _ISOLATION_TIMEOUT_SECONDS - TIMEOUT_SECONDS, now)
         raise
+
+
+async def monitor_event_loop(monitor: SiteMonitor, alerts: Alerts) -> NoReturn:
+    """Record an overload as an outage. A request needs many iterations of the loop, and times out unseen."""
+    late_count, punctual_at = 0, time.monotonic()
+    while True:
+        due_at = time.monotonic() + _TIMER_SECONDS
+        await asyncio.sleep(_TIMER_SECONDS)
+        if (now := time.monotonic()) < due_at + _LATE_TIMER_SECONDS:
+            late_count, punctual_at = 0, now
+            if not monitor.get_context().is_recovering:
+                alerts.update_alert(AlertKind.OVERLOAD, None)
+        elif (late_count := late_count + 1) >= _LATE_TIMER_COUNT:
+            monitor.record_outage(punctual_at, now)
+            alerts.update_alert(AlertKind.OVERLOAD, "this replica lacks the CPU time to answer its sites")
