@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
@@ -59,7 +60,7 @@ class Gateway:
                 response = await self.session.request(
                     "GET" if request is None else "POST",
                     self.url + path,
-                    data=None if request is None else msgspec.json.encode(request),
+                    data=None if request is None else io.BytesIO(msgspec.json.encode(request)),
                     headers=_REQUIRE_LEADER,
                     server_hostname=self.server_hostname,
                     timeout=aiohttp.ClientTimeout(total=None),
