@@ -7,7 +7,13 @@ replica becomes ready. If the third replica is down instead, two of three are fa
 
 **Cause.** Two databases differ, and there is no third witness.
 
-**Open.** These were weighed on paper only:
+**Fix.** etcd sends no entries from before its snapshot, but keeps at least 64 MB of its log's files. In a dispute, the lagging member's supervisor fetches the missing entries from the leader's files, and appends them to its own log.
+Its etcd applies them to its own database, which is then an independent witness. The entries have the log's checksums, and are committed, since they precede a snapshot.
+
+**Cost.** One more endpoint between replicas, which only a dispute uses.
+
+**Open.** The halt remains if those files no longer reach back to the lagging member, or if it has replaced its database by a copy. The two disks can then be mirror images: each has a valid record, and nothing that produced it.
+No rule can choose between them without more stored redundancy. These were weighed on paper only:
 
 | Option | Why not |
 |---|---|
@@ -16,4 +22,4 @@ replica becomes ready. If the third replica is down instead, two of three are fa
 | Each transaction updates a digest of all records | A database would then show its own fault. But all writes would conflict on one key, and a deletion of a prefix would first have to read it |
 | Prefer the leader's database | An [earlier fix](corrupt-database-spread.md) did so in effect, and the wrong record replaced the right one |
 
-**Test.** `test_one_wrong_database_beside_a_lagging_member_needs_no_operator` in `tests/storage/test_corrupt_database.py` is an expected failure.
+**Test.** `test_one_wrong_database_beside_a_lagging_member_needs_no_operator` in `tests/storage/test_corrupt_database.py`. Its case with a purged log is an expected failure.

@@ -11,7 +11,8 @@ The unclosed socket had another cause, which a script of ten lines shows: asynci
 accepts one iteration before the server closes. uvloop, on which a replica runs, does not.
 
 **Fix.** A stopped server closes the connection of any request. `tests/formats` runs on uvloop, with unchanged tests.
+For all other tests, a fixture makes asyncio's loop close such a socket, so that sites keep the loop that they have in production.
 
 **Cost.** One more middleware call for each request.
 
-**Test.** `test_a_handshake_that_spans_a_restart_does_not_reach_the_stopped_server`.
+**Test.** `test_a_handshake_that_spans_a_restart_does_not_reach_the_stopped_server`, and `test_a_server_in_a_test_leaks_no_socket_that_it_accepts_while_it_closes`.

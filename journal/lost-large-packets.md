@@ -1,4 +1,4 @@
-# The rounds halt if etcd's leader loses only large packets (open)
+# The rounds halt if etcd's leader loses only large packets
 
 **Found by** an independent test of the core under network faults.
 
@@ -6,8 +6,11 @@
 
 **Cause**, inferred from the logs and not traced in etcd. A lost segment stalls its TCP connection. etcd sends entries and heartbeats on separate connections, so the heartbeats still arrive and no follower starts an election, while every replica's transactions time out. mtfed's own election needs a transaction, and nothing moves etcd's leadership. The halt presumably ends when a large packet also stalls the heartbeats.
 
-**Proposed fix.** A replica whose etcd member leads, and whose commit index stands still for several seconds while writes time out, transfers the leadership. A transfer needs a follower with the whole log, so the fallback is to pause the member for longer than the election timeout. Stopping it is worse: a restart can need every replica. It needs a backoff, since an overload looks the same.
+**Fix.** If etcd's leader has an uncommitted entry and the same commit index in two checks, its supervisor sends each peer a request of 10 kB that needs no disk. If no majority answers within 3 s, and still nothing has committed,
+it pauses its member for 4 s, and the followers elect another. Slow disks also stall the commits, but answer that request. A transfer of the leadership needs a follower with the whole log, and a restart can need every replica.
 
-**Why it is open.** It was not built: it changes the supervision of etcd, and no independent test could follow.
+**Rerun** with nftables and a round every 10 s. The first commit came after 20 and 25 s in two runs, the latter with 4 of 6 updates. The later rounds were on time and complete.
 
-**Test.** `test_rounds_continue_if_the_leader_of_etcd_loses_its_large_packets` is expected to fail. Its relays stall a connection between replicas at the first read of over 1,400 bytes from that replica. No version committed in 30 s, and etcd kept its leader. The mark is not strict, because an election ends the halt.
+**Cost.** One local request every 1.5 s at etcd's leader.
+
+**Test.** `test_rounds_continue_if_the_leader_of_etcd_loses_its_large_packets` in `tests/coordinator/test_degraded_leader.py`. Its relays stall a connection between replicas at the first read of over 1,400 bytes from that replica.

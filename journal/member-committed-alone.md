@@ -14,7 +14,6 @@ If the confirmation stalls for 2 s, the databases are compared at once. That sto
 **Cost.** Each replica decodes every change once more for each member. A write also waits until a second member has applied it, which is up to one round trip between replicas (calculated). A replica that reaches no majority's etcd client ports no longer serves.
 With 120 emulated sites and "small" on one loaded machine, three alternating runs of `benchmarks.speed.rounds` had a p99 sync time of 4.35, 4.62 and 4.22 s before, and 4.57, 4.68 and 4.42 s after. CPU time per site and round was 0.013 to 0.017 s, and 0.012 to 0.017 s.
 
-**What remains.** A member that has wrongly rejected a transaction can answer a read without it, until one peer's watch delivers that transaction. Closing that needs a linearizable read at a peer for each read, which was not built.
-The first version waited for a majority of peers, and an independent test got stale answers for 3.7 s by cutting one link.
+**Reads.** A member that had wrongly rejected a transaction could still [answer without it](stale-read-of-a-diverged-member.md).
 
 **Tests.** `tests/coordinator/test_confirmed_revisions.py` and `tests/storage/test_confirmation.py`.

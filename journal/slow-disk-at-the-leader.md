@@ -1,4 +1,4 @@
-# A slow disk at the leader delays every round (open)
+# A slow disk at the leader delays every round
 
 **Found by** an independent test of the core under disk faults.
 
@@ -6,8 +6,22 @@
 
 **Cause.** `Replicator.store_blobs_durably` flushes each blob and its directory locally before it replicates it, so the plan and the commit each wait for the leader's disk, although two peers are a majority. `require_availability` gives up the role only if a single write has run for 30 s. One takes 16 s here.
 
-**Proposed fix.** Push a blob while it is flushed locally, and count the local flush as one acknowledgement of the majority. Then no threshold is needed, but the readers that expect the leader to have its own blobs must be checked. A smaller change is to resign, with an alert, once writes were pending for most of the last 30 s and a peer reports faster ones.
+**Fix.** Once a write has taken 1 s, a replica times a small flush on its own disk and at its peers, every second. If its own takes over 1 s and four times as long as that of a majority, eight times in a row,
+it neither leads nor serves sites, and raises the alert `round`. Eight contrary results end that. Disks that are all slow change nothing, nor does a slow one that the majority needs.
 
-**Why it is open.** Neither was built, because no independent test could follow. A lower `_WRITE_TIMEOUT_SECONDS` only moves the threshold, and would make all replicas refuse their sites if they share a slow storage system.
+| Option, weighed on paper | Why not |
+|---|---|
+| Push a blob while it is flushed locally | The sites that upload to this replica would still wait for its disk, also at a follower |
+| A lower timeout for a write | All replicas would refuse their sites if they share a slow storage system |
 
-**Test.** `test_another_replica_leads_while_the_disk_of_the_leader_is_slow` is expected to fail: no version commits in 40 s. The rounds resume when the fault ends.
+**Rerun**, once each, with a round every 10 s. Every version had all 6 updates.
+
+| Delay of each flush | Commits, in seconds after the fault began |
+|---|---|
+| 8 s at the leader | 20, 30, 40 |
+| 3 s at the leader and its etcd | 12, 18, 28, 38, 48 |
+| 2 s at a follower | 19, 24, 31, 40 |
+
+**Cost.** One more endpoint between replicas. The detection delays one round.
+
+**Tests.** `test_another_replica_leads_while_the_disk_of_the_leader_is_slow` and `test_a_disk_is_slow_only_beside_a_faster_majority` in `tests/coordinator/test_degraded_leader.py`.
