@@ -156,6 +156,25 @@ async def test_a_replica_is_not_ready_until_it_has_repaired_its_deleted_blobs(st
     assert is_intact(path)
 
 
+async def test_the_alert_about_a_lost_blob_names_its_file_and_ends_with_its_return(start_cluster):
+    cluster = await start_cluster(site_count=2, last_version=2)
+    await cluster.wait_for_version(2)
+    replica = cluster.replicas["replica-1"]
+    await replica.kill()
+    path = list_blob_paths(replica, BlobKind.STEP)[0]
+    moved_path = path.rename(replica.paths.root / "step")
+    await replica.start()
+    await cluster.wait_until_ready()
+
+    async def has_alert(*, expected):
+        alerts = (await cluster.admin.get_status()).replicas[0].alerts
+        return any(f"step/{path.name}" in alert for alert in alerts) == expected
+
+    assert await has_alert(expected=True)
+    moved_path.rename(path)
+    await wait_until(lambda: has_alert(expected=False))
+
+
 async def test_a_migration_is_not_lost_while_a_replica_that_may_have_it_is_unreachable(start_cluster):
     cluster = await start_cluster(replica_count=3)
     reader, _, holder = cluster.replicas.values()

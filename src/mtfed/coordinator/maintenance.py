@@ -65,6 +65,7 @@ class Maintenance:
             tasks.create_task(self._repeat_on_round_change(self._maintain_blobs))
             tasks.create_task(self._repeat_on_round_change(self._update_task_alerts))
             tasks.create_task(self._monitor_files())
+            tasks.create_task(_repeat_job(self._repair.repair_lost_blobs, HOST_CHECK_SECONDS))
             tasks.create_task(_repeat_job(self._scrub_blobs, SCRUB_SECONDS))
             tasks.create_task(_repeat_job(self._compact_metadata, COMPACTION_SECONDS))
             tasks.create_task(_repeat_job(self._update_addresses, HOST_CHECK_SECONDS))

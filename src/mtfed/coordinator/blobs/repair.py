@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.blobs.history import History
@@ -14,6 +15,7 @@ from mtfed.protocol.cluster import BlobKey
 from mtfed.protocol.errors import UnavailableError
 from mtfed.protocol.manifest import RoundResult
 from mtfed.storage import records
+from mtfed.storage.blobs import get_blob_path
 
 _CHECK_BATCH_SIZE = 128
 
@@ -30,6 +32,7 @@ class BlobRepair:
 
     Each blob has its file's identity, because the disk can be exchanged before the next call.
     """
+    _lost_keys: list[BlobKey] = field(default_factory=list)
 
     async def repair_all_blobs(self) -> None:
         """Hash every blob that retention keeps, and fetch those that are missing or corrupt.
@@ -56,10 +59,7 @@ class BlobRepair:
                 optimizer_key = records.get_optimizer_key(await self._history.get_manifest(version))
                 await self._repair_keys([optimizer_key] if optimizer_key else [])
         self._verified_files.clear()
-        if lost_keys:
-            self._report_lost_blobs(lost_keys)
-        else:
-            self._alerts.update_alert(AlertKind.LOST_BLOB, None)
+        self._set_lost_blobs(lost_keys)
 
     async def repair_missing_files(self) -> None:
         """Repair all blobs if a file has disappeared. The alert lasts until a call has succeeded."""
@@ -72,6 +72,11 @@ class BlobRepair:
             await self.repair_all_blobs()
             self._alerts.update_alert(AlertKind.MISSING_FILES, None)
 
+    async def repair_lost_blobs(self) -> None:
+        """Notice the lost blobs that an operator has copied to a replica, up to the first that is absent."""
+        while self._lost_keys and not await self._replicator.repair_blobs([key := self._lost_keys[0]]):
+            self._set_lost_blobs([other for other in self._lost_keys if other != key])
+
     async def discard_missing_files(self) -> None:
         """Call it before a catch-up, which replaces `repair_missing_files`."""
         await asyncio.to_thread(self._replicator.blobs.take_missing_paths)
@@ -82,7 +87,7 @@ class BlobRepair:
         if lost_keys := await self._replicator.repair_blobs(
             records.list_result_blobs(result), verifies_hash=False
         ):
-            self._report_lost_blobs(lost_keys)
+            self._set_lost_blobs([*self._lost_keys, *lost_keys])
         elif self._retention.has_retained_payloads(result):
             with contextlib.suppress(UnavailableError):  # Only an audit or a recomputation needs these.
                 await self._replicator.repair_blobs(await self._list_payloads(result), verifies_hash=False)
@@ -127,9 +132,12 @@ class BlobRepair:
         self._verified_files[key] = identity
         return True
 
-    def _report_lost_blobs(self, lost_keys: list[BlobKey]) -> None:
-        self._alerts.update_alert(
-            AlertKind.LOST_BLOB,
-            f"no reachable replica has {len(lost_keys)} permanent blobs, among them {lost_keys[0]}; "
-            "copy them from a backup into the blob directory of any replica",
-        )
+    def _set_lost_blobs(self, keys: list[BlobKey]) -> None:
+        self._lost_keys, message = list(dict.fromkeys(keys)), None
+        if keys:
+            message = (
+                f"no reachable replica has {len(self._lost_keys)} permanent blobs, among them "
+                f"{get_blob_path(Path(), keys[0])}; copy them from a backup into the blob directory of any "
+                "replica"
+            )
+        self._alerts.update_alert(AlertKind.LOST_BLOB, message)
