@@ -8,6 +8,6 @@
 
 **Fix.** Those refusals count as an outage too. The sites are `unknown`, rounds wait for them, and `exclude-absent` is refused until 13 s after the last refusal.
 
-**Cost.** While its disk hangs, a replica also shows a crashed site as `unknown`.
+**Cost.** Meanwhile a site that has just crashed is `unknown` too.
 
 **Test.** `test_sites_that_every_replica_refuses_are_not_absent` in `tests/coordinator/test_faulty_leader.py`.

@@ -20,18 +20,19 @@ _LATE_TIMER_COUNT = 4
 
 def require_availability(blobs: BlobStore, peers: Peers, monitor: SiteMonitor) -> None:
     """Raise `UnavailableError` if this replica should leave its sites and the leader's role to its peers."""
-    if blobs.is_slow:
-        raise UnavailableError(f"the disk of replica {peers.name} is much slower than those of its peers")
     try:
         if blobs.get_longest_write_seconds() > _WRITE_TIMEOUT_SECONDS and peers.get_names():
             raise UnavailableError(
                 f"a write to the disk of replica {peers.name} has taken over {_WRITE_TIMEOUT_SECONDS:g} s"
             )
         monitor.require_majority(tolerated_seconds=_ISOLATION_TIMEOUT_SECONDS)
-    except UnavailableError:  # The peers may refuse the sites too, so their silence proves nothing.
-        now = time.monotonic()
-        monitor.record_outage(now - _ISOLATION_TIMEOUT_SECONDS - TIMEOUT_SECONDS, now)
+    except UnavailableError:
+        if not blobs.is_slow:  # The peers may refuse the sites too, so their silence proves nothing.
+            now = time.monotonic()
+            monitor.record_outage(now - _ISOLATION_TIMEOUT_SECONDS - TIMEOUT_SECONDS, now)
         raise
+    if blobs.is_slow:
+        raise UnavailableError(f"the disk of replica {peers.name} is much slower than those of its peers")
 
 
 async def monitor_event_loop(monitor: SiteMonitor, alerts: Alerts) -> NoReturn:
