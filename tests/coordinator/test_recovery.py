@@ -100,7 +100,10 @@ async def test_replicas_repair_each_other_and_alert_on_a_blob_that_none_has(star
     await cluster.wait_until_ready()
     assert get_replica_blob_path(replicas[1], repairable_key).read_bytes() == expected
     status = await replicas[1].admin.get_status()
-    assert any(str(lost_key) in alert for alert in status.replicas[1].alerts)
+    assert any(
+        f"{lost_key.kind}/{lost_key.round_number}-{lost_key.digest}" in alert
+        for alert in status.replicas[1].alerts
+    )
 
 
 async def test_a_follower_that_computes_another_model_alerts_and_adopts_the_commit(start_cluster):
