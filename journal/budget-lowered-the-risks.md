@@ -33,7 +33,7 @@ With a stay's outcome at every hour and 12 generated sites of 150 stays, the thi
 **Cost.** A site with a budget embeds up to 8 more rows per subject and task, without a backward pass. Where the noise dominates, the correction adds some: at 40 generated sites of 60 subjects and ε = 3, regressions fall from
 R² .73 to .69. That was .63 while the omitted count had no margin for its noise and the mean embedding only a floor, and .65 with a shrunk mean alone.
 
-**What remains.** At ε = 50, `death_within_1y` still has .75 of its risk, against .96 without a budget. The encoder's gradient is clipped too, and the budget ends while the heads still lag it. A limit of 1.5 on its errors, in place of 0.7, gave .89 there.
+**What remained,** until [a later fix](low-mean-risk.md). At ε = 50, `death_within_1y` still has .75 of its risk, against .96 without a budget. The encoder's gradient is clipped too, and the budget ends while the heads still lag it. A limit of 1.5 on its errors, in place of 0.7, gave .89 there.
 It shortens every smaller gradient, and lowered the skill in two of three runs at ε = 8, so it was not kept.
 
 **Tests.** The three tests of calibration with a budget in `tests/learning/test_pooled_fixed_point.py`, and `tests/model/test_joint_bound.py`.

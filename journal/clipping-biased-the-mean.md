@@ -20,6 +20,6 @@ A subject adds no more to it than before. Cells are predicted over observed for 
 | The same up to 2.5 units, with a unit of at least 2.5 standard deviations. It would add noise to every well-fitted head | .97 | .04 |
 | **The signed excess, up to 9 standard deviations** | .93 | .07 |
 
-**What remains.** One subject of these 500 can be 8% of the mean, and the noise must hide that subject. So an error under 5% with every seed stays an expected failure. An unmasked round also makes each site's 11 largest regression errors equal.
+**What remains.** One subject of these 500 can be 8% of the mean, and the noise must hide that subject. So an error under 5% with every seed stays an expected failure. [A later fix](low-mean-risk.md) removed most of the further bias of unmasked rounds.
 
 **Tests.** In `tests/learning/test_pooled_fixed_point.py`, the hourly outcome the skewed label, and the long tail on average.

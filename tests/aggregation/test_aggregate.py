@@ -30,7 +30,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "d1b33606508df923bde07b3f357c2875abf3a0c5a46aff2c92a2c9ab48509a79"
+GOLDEN_MODEL_HASH = "99bd80390021b0a490a5276b8c12190af3f43d4e78abaa03c651974507b5a90f"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

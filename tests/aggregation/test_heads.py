@@ -14,7 +14,7 @@ from sklearn.metrics import roc_auc_score
 from mtfed.aggregation.heads import update_heads
 from mtfed.aggregation.lending import _WEIGHT_VARIANCE
 from mtfed.aggregation.planning import create_assignment
-from mtfed.aggregation.terms import NOISE_SCALE, create_terms, flatten_terms
+from mtfed.aggregation.terms import NOISE_SCALE, create_terms
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import get_head, get_training_head
 from mtfed.model.training.head_terms import HeadRows, add_head_terms
@@ -204,17 +204,15 @@ def iterate_noisy_heads(embeddings, labels):
     """Yield the head for 8 draws of the noise of 180 sites. Any 30 add all of it, so it is 6 times that."""
     for seed in range(8):
         federation, _ = create_federation({"task": BINARY}, [split_rows((embeddings, labels), 180)])
-        generator = np.random.default_rng(seed)
+        generator, error_generator = np.random.default_rng(seed), np.random.default_rng([seed, 1])
         for _ in range(12):
             plan = replace(federation.plan_round(), rate=0.1)
             directive = create_assignment(plan, "0", seconds_remaining=1).directive
             terms = create_site_terms(federation, directive, "task", embeddings, labels)
-            noise = flatten_terms(terms["head"])
-            noise += (
-                NOISE_SCALE
-                * (180 / plan.noise_site_counts["task"]) ** 0.5
-                * generator.normal(size=len(noise))
-            )
+            scale = NOISE_SCALE * (180 / plan.noise_site_counts["task"]) ** 0.5
+            for name in terms["head"].dtype.names:
+                source = error_generator if name == "omitted_error" else generator
+                terms["head"][name] += scale * source.normal(size=terms["head"][name].shape)
             fresh = update_heads(federation.layout, plan, federation.model, {"task": terms}, {"task": 1.0})[
                 "task"
             ]

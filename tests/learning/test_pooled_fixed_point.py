@@ -71,8 +71,8 @@ def test_the_mean_of_a_skewed_label_is_predicted(tmp_path):
     assert compute_mean_ratio(federation, "cost", datasets) == pytest.approx(1, abs=0.05)
 
 
-def iterate_long_tail_ratios(directory):
-    """Yield the mean prediction over the mean label, for six federations of 500 subjects."""
+def iterate_long_tail_ratios(directory, *, site_count=10, subject_count=50):
+    """Yield the mean prediction over the mean label, for six federations."""
     labels = {
         "cost": lambda values, generator: np.exp(
             0.3 * values[:, 0] + 1.3 * generator.normal(size=len(values))
@@ -80,7 +80,7 @@ def iterate_long_tail_ratios(directory):
     }
     tasks = {"cost": TaskSettings(type="regression", mean=2.4, std=5.4)}
     for seed in range(6):  # A single draw of the noise can pass.
-        datasets = [create_rows(50, labels, seed=10 * seed + index) for index in range(10)]
+        datasets = [create_rows(subject_count, labels, seed=10 * seed + index) for index in range(site_count)]
         federation = create_federation(directory, tasks, datasets, seed=seed)
         finish_cycle(federation)
         yield compute_mean_ratio(federation, "cost", datasets)
@@ -98,6 +98,11 @@ def test_a_small_federation_predicts_the_mean_of_a_label_with_a_long_tail(tmp_pa
         assert ratio == pytest.approx(1, abs=0.05)
 
 
+def test_sites_without_masks_predict_the_mean_of_a_label_with_a_long_tail(tmp_path):
+    ratios = list(iterate_long_tail_ratios(tmp_path, site_count=3, subject_count=500))
+    assert np.mean(ratios) == pytest.approx(1, abs=0.06)
+
+
 def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):
     """A long stay has 40 rows, and a higher risk that no code shows."""
     datasets = []
@@ -112,7 +117,6 @@ def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):
     assert compute_mean_ratio(federation, "death", datasets) == pytest.approx(1, abs=0.15)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the mean risk ends about 20% too low")
 def test_a_single_outcome_of_an_interaction_is_calibrated(tmp_path):
     def draw_labels(values, generator):
         return generator.random(len(values)) < expit(-5 + 3 * values[:, 0] * values[:, 1])
@@ -123,8 +127,8 @@ def test_a_single_outcome_of_an_interaction_is_calibrated(tmp_path):
     assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=0.1)
 
 
-def train_under_budget(directory, datasets, *, seed=0):
-    policy = Policy(privacy_budget=PrivacyBudget(epsilon=8))
+def train_under_budget(directory, datasets, *, seed=0, epsilon=8):
+    policy = Policy(privacy_budget=PrivacyBudget(epsilon=epsilon))
     federation = create_federation(
         directory, dict.fromkeys(datasets[0].labels, BINARY), datasets, policy, seed=seed
     )
@@ -141,6 +145,25 @@ def test_outcomes_that_occur_together_are_calibrated_under_a_privacy_budget(tmp_
     federation = train_under_budget(tmp_path, datasets)
     ratios = [compute_mean_ratio(federation, task, datasets) for task in "abcd"]
     assert ratios == pytest.approx([1] * 4, abs=0.15)
+
+
+def test_strong_outcomes_are_calibrated_when_a_large_privacy_budget_ends(tmp_path):
+    """The encoder still moves in the budget's last round, and gives high risks long embeddings."""
+    labels = {"a": lambda values, generator: generator.random(len(values)) < expit(-6 + 3 * values[:, 0])}
+    datasets = [create_rows(5000, labels, seed=seed) for seed in range(3)]
+    for dataset in datasets:
+        dataset.labels["b"] = dataset.labels["a"]
+    federation = train_under_budget(tmp_path, datasets, epsilon=50)
+    ratios = [compute_mean_ratio(federation, task, datasets) for task in "ab"]
+    assert ratios == pytest.approx([1, 1], abs=0.04)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a small site's noisy sums get a low weight")
+def test_small_sites_with_a_higher_risk_count_fully_under_a_privacy_budget(tmp_path):
+    datasets = [create_rows(8000, {"a": define_outcome(-3, 0)}, seed=0)]
+    datasets += [create_rows(500, {"a": define_outcome(-1.5, 0)}, seed=seed) for seed in range(1, 7)]
+    federation = train_under_budget(tmp_path, datasets, epsilon=3)
+    assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=0.1)
 
 
 def test_an_outcome_that_lasts_a_few_hours_is_calibrated_under_a_privacy_budget(tmp_path):

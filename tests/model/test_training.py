@@ -170,7 +170,8 @@ def test_a_subject_with_300_rows_has_a_bounded_part_of_a_heads_terms(trained):
     trainer = create_trainer(definition, SiteDataset(fill_labels(dataset, 400), dataset))
     result = train_round(trainer, model, task_states=dict.fromkeys(TASKS, TaskState(row_ratio=1)))
     for terms in result.tasks.values():
-        assert np.linalg.norm(terms["head"]["gradient"]) == pytest.approx(math.hypot(1, BIAS_INPUT))
+        gradient = np.append(terms["head"]["gradient"], terms["head"]["omitted_error"])
+        assert np.linalg.norm(gradient) == pytest.approx(math.hypot(1, BIAS_INPUT))
         assert np.linalg.norm(flatten_terms(terms["head"])) <= SUBJECT_BOUND * (1 + 1e-6)
 
 

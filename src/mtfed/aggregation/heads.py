@@ -32,6 +32,7 @@ from mtfed.aggregation.terms import (
     ERROR_LIMIT,
     NOISE_SCALE,
     NORM_FACTOR,
+    OMITTED_INPUT,
     PROBE_COUNT,
     Doubles,
     Terms,
@@ -59,8 +60,12 @@ _TRACE_FRACTION = 0.25
 _MEAN_SHRINKAGE = 1.5
 _MAXIMUM_STEP_NORMS = {"binary": 2.0, "regression": 1.0}
 """The most that a step can change a row's logit or standardized output. Noisy curvature can be near zero."""
-_BIAS_ERROR_VARIANCES = {"binary": 0.1, "regression": 0.01}
-"""The expected square of a bias's error. With a dozen positives, its step has several times as much noise."""
+_BIAS_DRIFT_VARIANCES = {"binary": 0.03, "regression": 0.003}
+"""The expected square of the change of a head's mean output in one round, at a head rate of 1."""
+_SITE_BIAS_DEVIATIONS = {"binary": 0.7, "regression": 0.22}
+"""The expected difference between the best biases of a round's absent sites and of its other sites."""
+_OMITTED_ERROR_VARIANCE = 0.005
+"""The expected square of the part of a bias's error that `omitted_error` has."""
 _EXCESS_ERROR_LIMIT = 9.0
 """In standardized labels. A higher one adds more noise to a small federation's mean than it removes bias."""
 _MAXIMUM_CURVATURE_RATIO = 1.5
@@ -248,6 +253,7 @@ def _move_head(
     """Return `head` after its part of `step`, or scaled down if that shrinks a saturated head faster."""
     settings, state = plan.settings.tasks[task], plan.learning_state.get_task(task)
     change = compute_head_rate(settings, plan.rate) * delivered_fraction * step
+    change[-1] += _compute_bias_step(plan, task, terms, delivered_fraction)
     if settings.type == "binary":
         shrinkage = delivered_fraction * compute_excess_scale(
             head,
@@ -269,7 +275,7 @@ def _compute_step(
     prior: Prior,
     pooled_mean: Doubles,
 ) -> tuple[Doubles, float, float]:
-    """Return the whole step of `head`, the variance of its outputs, and their covariance with the labels."""
+    """Return a step that keeps the mean output, the outputs' variance, and their covariance with labels."""
     state, size = plan.learning_state, len(head) - 1
     terms, noise_scale = task_terms["head"], compute_noise_scale(task_terms)
     error_unit, curvature_unit = get_units(
@@ -277,7 +283,7 @@ def _compute_step(
     )
     norm, probes = state.embedding_norm or 1.0, create_probes(head, training_head, state.get_task(task))
     weights = norm * head[:-1].astype(np.float64)
-    curvature = curvature_unit * max(float(terms["bias_curvatures"][-1]), 2 * noise_scale) / BIAS_INPUT
+    curvature = curvature_unit * _get_bias_curvature(task_terms)
 
     # The task's mean embedding, shrunk toward that of all tasks in proportion to its noise.
     offset = curvature_unit * terms["bias_curvatures"][:-1] / curvature - pooled_mean
@@ -313,32 +319,50 @@ def _compute_step(
     output_variance = max(
         compute_dot(probed_weights, multiply_arrays(hessian, probed_weights)) / curvature, 0
     )
-    bias_step = _compute_bias_step(plan, task, task_terms, error_unit=error_unit, curvature=curvature)
-    return np.append(step / norm, bias_step - compute_dot(mean, step)), output_variance, covariance
+    return np.append(step / norm, -compute_dot(mean, step)), output_variance, covariance
 
 
-def _compute_bias_step(
-    plan: RoundPlan, task: str, terms: Terms, *, error_unit: float, curvature: float
-) -> float:
-    """Return the posterior mean of the step that removes the mean error."""
-    task_type, excess_gain = plan.settings.tasks[task].type, 0.0
-    if task_type == "regression":
-        row_gain = math.sqrt(math.sqrt(plan.learning_state.get_task(task).row_ratio))  # About, but bit-exact.
-        full_curvature = max(row_gain * float(terms["subject_count"]), curvature)
-        excess_gain = (
-            error_unit
-            * get_excess_limit(plan.learning_state.squared_errors.get(task))
-            / CLIPPED_FACTOR
-            / full_curvature
-        )
-        # Both parts of the error need one divisor. Only a head that clips most subjects keeps its lower one.
-        curvature = min(full_curvature, _MAXIMUM_CURVATURE_RATIO * curvature)
-    gain, noise_scale = error_unit / BIAS_INPUT / curvature, compute_noise_scale(terms)
-    step = -gain * float(terms["head"]["gradient"][-1]) - excess_gain * float(terms["clipped_sum"])
-    noise_variance = (gain * gain + excess_gain * excess_gain) * noise_scale * noise_scale
-    # An error beyond 3 standard deviations of the noise widens its own prior.
-    variance = _BIAS_ERROR_VARIANCES[task_type] + max(step * step - 9 * noise_variance, 0)
-    return step * variance / (variance + noise_variance)
+def _compute_bias_step(plan: RoundPlan, task: str, terms: Terms, delivered_fraction: float) -> float:
+    """Return the step toward a mean error of zero, with the steady-state gain of a Kalman filter.
+
+    The encoder and the weights move the mean output in every round. At the head's falling rate, the bias
+    would lag them however exact its gradient is. See journal/low-mean-risk.md.
+    """
+    settings = plan.settings.tasks[task]
+    error, noise_variance = _estimate_bias_error(plan, task, terms)
+    absence_error = (1 - delivered_fraction) * _SITE_BIAS_DEVIATIONS[settings.type]
+    noise_variance += absence_error * absence_error
+    # An error beyond 4 standard deviations shows a larger drift. The noise can be a third above its estimate.
+    drift_variance = _BIAS_DRIFT_VARIANCES[settings.type] + max(error * error - 16 * noise_variance, 0)
+    rate = compute_head_rate(settings, plan.rate)
+    gain = 2 / (1 + math.sqrt(1 + 4 * noise_variance / (rate * rate * drift_variance)))
+    return -delivered_fraction * gain * error
+
+
+def _estimate_bias_error(plan: RoundPlan, task: str, terms: Terms) -> tuple[float, float]:
+    """Return the mean error of all rows over their mean curvature, and the variance of its noise."""
+    settings, state = plan.settings.tasks[task], plan.learning_state.get_task(task)
+    squared_error, noise_scale = plan.learning_state.squared_errors.get(task), compute_noise_scale(terms)
+    error_unit, curvature_unit = get_units(settings, squared_error, state)
+    curvature = curvature_unit * _get_bias_curvature(terms)
+    row_gain = math.sqrt(math.sqrt(state.row_ratio))  # About, but bit-exact.
+    mean_curvature = 1.0 if settings.type == "regression" else min(squared_error or 0, 0.25)
+    full_curvature = max(row_gain * float(terms["subject_count"]) * mean_curvature, curvature)
+    # All parts of the error need one divisor. Only a head that clips most subjects keeps its lower one.
+    curvature_noise = curvature_unit * noise_scale / BIAS_INPUT
+    unit = error_unit / min(full_curvature, _MAXIMUM_CURVATURE_RATIO * (curvature + 2 * curvature_noise))
+    omitted_noise = noise_scale * unit / OMITTED_INPUT
+    omitted_weight = _OMITTED_ERROR_VARIANCE / (_OMITTED_ERROR_VARIANCE + omitted_noise * omitted_noise)
+    gains = np.array([unit / BIAS_INPUT, omitted_weight * unit / OMITTED_INPUT, 0])
+    if settings.type == "regression":
+        gains[-1] = error_unit * get_excess_limit(squared_error) / CLIPPED_FACTOR / full_curvature
+    sums = np.array([terms["head"]["gradient"][-1], terms["head"]["omitted_error"], terms["clipped_sum"]])
+    return compute_dot(gains, sums), compute_dot(gains, gains) * noise_scale * noise_scale
+
+
+def _get_bias_curvature(terms: Terms) -> float:
+    """Return the sum of the rows' curvatures, in curvature units, with a floor against its noise."""
+    return max(float(terms["head"]["bias_curvatures"][-1]), 2 * compute_noise_scale(terms)) / BIAS_INPUT
 
 
 def _measure_shrinkage(step: Doubles, weights: Doubles) -> float:

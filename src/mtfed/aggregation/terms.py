@@ -20,6 +20,8 @@ PROBE_COUNT = 4
 """The number of directions along which a head's curvature is measured."""
 BIAS_INPUT = 0.3
 """The constant input of a head's bias, where the embeddings have a mean norm of 1."""
+OMITTED_INPUT = 0.4
+"""The weight of the part of a row's error that the gradient omits, because its embedding is long."""
 NORM_FACTOR = 0.05
 """The weight of an embedding's norm in a row's term."""
 SUBJECT_BOUND = 1.1
@@ -54,6 +56,7 @@ def get_terms_type(head_size: int | None) -> np.dtype[np.void]:
         head = [
             ("gradient", "<f8", (head_size,)),
             ("bias_curvatures", "<f8", (head_size,)),  # The gradient's change along the bias.
+            ("omitted_error", "<f8"),  # See `OMITTED_INPUT`.
             ("probe_curvatures", "<f8", (PROBE_COUNT, PROBE_COUNT)),
             ("norm_sum", "<f8"),
         ]

@@ -16,6 +16,7 @@ from mtfed.aggregation.terms import (
     BIAS_INPUT,
     CLIPPED_FACTOR,
     NORM_FACTOR,
+    OMITTED_INPUT,
     SUBJECT_BOUND,
     Terms,
     flatten_terms,
@@ -79,12 +80,13 @@ def compute_subject_terms(
         embeddings
         @ torch.from_numpy(create_probes(head, base.training_heads.get(task, head), state)).float().T
     )
-    # A long embedding gets a lower weight. That ignores the label, so the fixed point stays calibrated.
+    # A long embedding gets a lower weight. The bias also gets the rest, because such rows have high risks.
     errors = task_type.compute_gradients(outputs, rows.targets)[:, None] / error_unit
     curvatures = curvatures[:, None] / curvature_unit / norms.clamp(min=1)
     row_terms = torch.cat(
         [
             errors,
+            OMITTED_INPUT * (errors - errors / norms.clamp(min=1)),
             errors / norms.clamp(min=1) * inputs,
             curvatures * inputs,
             ((curvatures * probed)[:, :, None] * probed[:, None]).flatten(1),
@@ -95,16 +97,18 @@ def compute_subject_terms(
     weights = rows.weights * compute_row_gain(state.row_ratio)
     subject_terms = torch.zeros(int(rows.subject_indexes.max()) + 1, row_terms.shape[1])
     subject_terms.index_add_(0, torch.from_numpy(rows.subject_indexes), weights[:, None] * row_terms)
-    errors, *parts = subject_terms.tensor_split([1, 1 + inputs.shape[1], -1], dim=1)
-    bounded_terms, excesses = _bound_subject_terms(*parts)
+    errors, *parts = subject_terms.tensor_split([1, 2 + inputs.shape[1], -1], dim=1)
+    (gradients, curvatures, norms), excesses = _bound_subject_terms(*parts)
+    omitted_errors, gradients = gradients.tensor_split([1], dim=1)
+    bias_curvatures, probe_curvatures = curvatures.tensor_split([inputs.shape[1]], dim=1)
     if task_type.settings.type == "regression":
-        excesses = (errors - bounded_terms[:, embeddings.shape[1], None] / BIAS_INPUT) / get_excess_limit(
-            squared_error
-        )
+        kept_errors = gradients[:, -1:] / BIAS_INPUT + omitted_errors / OMITTED_INPUT
+        excesses = (errors - kept_errors) / get_excess_limit(squared_error)
+    bounded_terms = torch.cat([gradients, bias_curvatures, omitted_errors, probe_curvatures, norms], dim=1)
     return bounded_terms, CLIPPED_FACTOR * excesses.clamp(-1, 1)
 
 
-def _bound_subject_terms(gradients: Tensor, curvatures: Tensor, norms: Tensor) -> tuple[Tensor, Tensor]:
+def _bound_subject_terms(gradients: Tensor, curvatures: Tensor, norms: Tensor) -> tuple[list[Tensor], Tensor]:
     """Return the bounded terms, and each gradient's relative excess over its bound.
 
     The curvatures get what the others leave of the bound: a clipped gradient biases the head, and a clipped
@@ -115,4 +119,4 @@ def _bound_subject_terms(gradients: Tensor, curvatures: Tensor, norms: Tensor) -
     gradients, norms = gradients / ratios, norms.clamp(max=_NORM_BOUND)
     limits = (SUBJECT_BOUND**2 - gradients.square().sum(1, keepdim=True) - norms.square()).sqrt()
     divisors = ratios.maximum(curvatures.norm(dim=1, keepdim=True) / limits)
-    return torch.cat([gradients, curvatures / divisors, norms], dim=1), ratios - 1
+    return [gradients, curvatures / divisors, norms], ratios - 1

@@ -10,6 +10,8 @@ from torch import Tensor
 
 MAXIMUM_SELECTION_RATIO = 1.2
 """Sites with just the minimum say little about the prevalence, and a higher limit overcorrects."""
+_TAIL_SPACING_COUNT = 10
+"""An exponential tail halves with each spacing, so one in a thousand of its values is further out."""
 
 
 def clip_errors(
@@ -25,7 +27,7 @@ def clip_errors(
     A subject's influence is the weighted sum of its absolute errors. The limit is the largest at which no
     subject has over `1 / minimum_subject_count` of the squared influences, so a large site seldom clips.
     With `top_codes`, the `minimum_subject_count` largest influences also become equal, so an outlier is
-    one of many. That would bias a binary task, whose largest errors all have one sign.
+    one of many. They keep about their sum. A binary task has no outliers, and does without that.
     """
     subject_indexes = np.unique(subject_ids, return_inverse=True)[1]
     squares = np.bincount(subject_indexes, (weights * errors.abs()).numpy()) ** 2
@@ -35,7 +37,22 @@ def clip_errors(
     if top_codes:
         limit = min(limit, np.sort(squares)[-min(minimum_subject_count, (len(squares) + 1) // 2)])
     factors = np.sqrt(np.divide(limit, squares, out=np.ones_like(squares), where=squares > limit))
+    if top_codes and limit and len(squares) > 2 * minimum_subject_count:
+        order = np.argsort(-squares, kind="stable")
+        influences = np.sqrt(squares[order])
+        tail_mean = _compute_tail_mean(influences, minimum_subject_count)
+        factors[order[:minimum_subject_count]] = tail_mean / influences[:minimum_subject_count]
     return errors * torch.from_numpy(factors[subject_indexes]).float()
+
+
+def _compute_tail_mean(influences: NDArray[np.float64], count: int) -> float:
+    """Return the mean of the first `count` of the descending `influences`. Their minimum would be biased.
+
+    The later influences show how long the tail is, and an outlier counts only as far as that can reach.
+    """
+    threshold = influences[count - 1]
+    spacing = threshold - influences[min(2 * count, (len(influences) + 1) // 2) - 1]
+    return float(influences[:count].clip(max=threshold + _TAIL_SPACING_COUNT * spacing).mean())
 
 
 def estimate_selection_bias(

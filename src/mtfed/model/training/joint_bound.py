@@ -5,12 +5,13 @@ risk. The release therefore also has what clipping omits. See journal/budget-low
 """
 
 import math
+from typing import TypeVar
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.aggregation.terms import SUBJECT_BOUND, Doubles
+from mtfed.aggregation.terms import BIAS_INPUT, OMITTED_INPUT, SUBJECT_BOUND, Doubles
 
 _TASK_NORM_FRACTION = 0.3
 """A subject seldom has a large error in all tasks, so their joint bound allows this fraction of each's."""
@@ -23,6 +24,8 @@ _NOISE_MARGIN = 3
 _MEAN_VARIANCE = 0.04
 _TASK_MEAN_VARIANCE = 0.004
 """The expected square of a value of the mean embedding over `BIAS_INPUT`, and of a task's offset from it."""
+
+_Values = TypeVar("_Values", Tensor, Doubles)
 
 
 def get_joint_bound(task_count: int) -> float:
@@ -37,7 +40,9 @@ def sum_clipped_terms(terms: Tensor, head_size: int) -> Tensor:
     """
     bound = get_joint_bound(terms.shape[1])
     omitted = torch.nn.functional.pad(
-        _OMITTED_ERROR_FACTOR * terms[:, :, head_size - 1], (0, 1), value=_OMITTED_COUNT_FACTOR * bound
+        _OMITTED_ERROR_FACTOR * _get_whole_errors(terms, head_size),
+        (0, 1),
+        value=_OMITTED_COUNT_FACTOR * bound,
     )
     terms = terms.flatten(1)
     # The largest factor f for which f² |terms|² + (1 - f)² |omitted|² is at most bound², or else smallest.
@@ -71,9 +76,14 @@ def estimate_unclipped_terms(
     means = _estimate_ratio(pooled[:, :-1], pooled[:, -1:], task_count * variance / _MEAN_VARIANCE)
     offsets = curvatures[:, :-1] - curvatures[:, -1:] * means
     means = means + _estimate_ratio(offsets, curvatures[:, -1:], variance / _TASK_MEAN_VARIANCE)
-    errors = clipped[:, head_size - 1] + omitted_errors / _OMITTED_ERROR_FACTOR - gradients[:, -1]
+    errors = _get_whole_errors(clipped - terms, head_size) + omitted_errors / _OMITTED_ERROR_FACTOR
     gradients += errors[:, None] * np.c_[means, np.ones(task_count)]
     return terms, gain
+
+
+def _get_whole_errors(terms: _Values, head_size: int) -> _Values:
+    """Return the bias's gradient plus the field `omitted_error`, in the gradient's unit."""
+    return terms[..., head_size - 1] + BIAS_INPUT / OMITTED_INPUT * terms[..., 2 * head_size]
 
 
 def _estimate_ratio(numerators: Doubles, denominators: Doubles, noise_ratio: float) -> Doubles:
