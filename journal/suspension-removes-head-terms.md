@@ -15,4 +15,7 @@
 **Why it stays.** The key holders see the same in both cases. A task's limit must admit any valid data, so it is far wider than the encoder's, and a fault in all of a site's results shows only in the encoder's segment.
 Keeping the terms gains up to .02, and can destroy a head. It needs a check of the terms that is as tight as the encoder's.
 
+One such check was analysed, not built: keep the terms only while the site proves the smallest bound that a task can state, 16 per subject, which the factor 300 exceeds. But every update has an encoder segment, and the test's fault corrupts it whatever its weight.
+So the plan, the envelopes, the key holders' quorums and the manifest would all need members without that segment.
+
 **Test.** `test_the_heads_keep_the_data_of_a_site_whose_fault_is_only_in_the_encoder`, an expected failure.

@@ -275,13 +275,24 @@ def test_a_faulty_delta_just_above_its_limit_is_flagged(policy, tmp_path):
     assert outcomes == [(True, {FAULTY_ID})] * 3
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a head's steps have no bound for valid data")
-def test_a_fault_inside_the_steps_of_the_training_heads_is_flagged(tmp_path):
+@pytest.mark.parametrize(
+    "factor",
+    [
+        FACTOR,
+        pytest.param(
+            50,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="it is within the steps' bound"
+            ),
+        ),
+    ],
+)
+def test_a_fault_inside_the_steps_of_the_training_heads_is_flagged(tmp_path, factor):
     federation = create_federation(tmp_path, Cohort(900, seed=1).split_sites(6))
     federation.run_round()
 
     def create_faulty_heads(tasks, *, learning_rate, **options):
-        return TrainingHeads(tasks, learning_rate=FACTOR * learning_rate, **options)
+        return TrainingHeads(tasks, learning_rate=factor * learning_rate, **options)
 
     context = functools.partial(mock.patch, "mtfed.model.training.trainer.TrainingHeads", create_faulty_heads)
     assert run_faulty_round(federation, FAULTY_ID, context=context)[1] == {FAULTY_ID}

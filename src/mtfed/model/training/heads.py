@@ -70,9 +70,11 @@ class TrainingHeads:
         )
         curvatures = torch.tensor([task.task_type.estimate_curvature(task.squared_error) for task in tasks])
         maximum_curvatures = torch.tensor([task.task_type.maximum_curvature for task in tasks])
-        self._rates = learning_rate / (
-            maximum_curvatures * (curvatures / maximum_curvatures) ** _CURVATURE_EXPONENT
-        )
+        self._rate_divisors = maximum_curvatures * (curvatures / maximum_curvatures) ** _CURVATURE_EXPONENT
+        self._rates = learning_rate / self._rate_divisors
+        self._step_count = 0
+        self._gradient_bounds = torch.zeros(len(tasks))
+        """The norm of each head's steps so far at a rate of 1, if no two rows' gradients cancel."""
         self._bias_rates = learning_rate / curvatures
         self._error_limits = torch.tensor([task.error_limit for task in tasks])
         self._noise_scales = torch.tensor([task.noise_scale for task in tasks])
@@ -105,7 +107,17 @@ class TrainingHeads:
         bias_steps = (bias_gradients * self._bias_rates).clamp(-_MAXIMUM_BIAS_STEP, _MAXIMUM_BIAS_STEP)
         # The second term keeps the weights' step from changing the output at the mean embedding.
         biases -= _BIAS_RATE_FACTOR * bias_steps - weight_steps @ mean
+        self._step_count += 1
+        self._gradient_bounds += (
+            centered.norm(dim=1) @ (errors * row_weights).abs() * (1 + mean.norm()) / variance
+        )
         return gradient
+
+    def compute_delta_bounds(self, learning_rate: float) -> Tensor:
+        """Return a norm that no head's correct steps exceed on the past batches, at up to `learning_rate`."""
+        weight_bounds = _WEIGHT_RATE_FACTOR * learning_rate * self._gradient_bounds / self._rate_divisors
+        bias_bound = _BIAS_RATE_FACTOR * _MAXIMUM_BIAS_STEP * self._step_count
+        return 2 * (weight_bounds + bias_bound)  # Rounding can double a step that is tiny beside its head.
 
     def draw_noise_gradient(self, row_count: int) -> Tensor:
         """Return the embeddings' gradient for random errors of every task. It uses no label.

@@ -201,9 +201,12 @@ class LocalTrainer:
                 )
         if cache.row_count >= _LARGE_SAMPLE_SIZE:
             release_free_memory()
+        head_deltas = heads.heads - torch.stack([task.training_head for task in local_tasks])
+        delta_bounds = heads.compute_delta_bounds(inputs.directive.training.head_learning_rate)
         return TrainingResult(
             tasks=tasks,
             coefficients=coefficients,
+            is_scaled_down=bool((head_deltas.norm(dim=1) > delta_bounds).any()),
             step_scales=encoder.get_step_scales(subspace),
             largest_step_sum=largest_step_sum,
             largest_noise_rms=noise_rms,
