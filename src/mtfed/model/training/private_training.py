@@ -34,6 +34,7 @@ from mtfed.model.evaluation import INFERENCE_BATCH_SIZE, gather_features, stack_
 from mtfed.model.noise import KeyedNoise, derive_key, draw_normal_vector
 from mtfed.model.task_types import create_task_type
 from mtfed.model.training.clipped_gradients import Block, PublicHeads, sanitize_values, sum_gradients
+from mtfed.model.training.current_counts import COUNT_FRACTION, CurrentCounts
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.model.training.joint_bound import estimate_unclipped_terms, get_joint_bound, sum_clipped_terms
 from mtfed.model.training.sampling import Rows
@@ -90,6 +91,7 @@ class PrivateTrainer:
         self._dataset = dataset
         self._secret_seed = secret_seed
         self._subject_counts = subject_counts
+        self._current_counts = CurrentCounts(dataset, subject_counts, release_cost)
         self._release_sums = release_sums
         self._release_cost = release_cost
         self._last_release: _Release | None = None
@@ -111,13 +113,16 @@ class PrivateTrainer:
             loss_weights=loss_weights / (loss_weights.max() + 1e-12),
         )
         trains_encoder = bool(directive.training.step_count and (public.heads[:, :-1].T * loss_weights).any())
-        fraction = _HEAD_COST_FRACTION if trains_encoder else 1.0
+        fraction = _HEAD_COST_FRACTION if trains_encoder else 1 - COUNT_FRACTION
         head_factor = math.sqrt(fraction) / get_joint_bound(len(names))
         query = _encode_query(inputs)
         if (noisy_sums := self._find_unread_release(inputs, query)) is None:
             head_sums, encoder_sum = self._sum_subjects(inputs, public, key)
-            sums = torch.cat([head_factor * head_sums.flatten(), math.sqrt(1 - fraction) * encoder_sum])
-            noisy_sums = self._release_sums(sums.numpy())
+            encoder_factor = math.sqrt(1 - COUNT_FRACTION - fraction)
+            sums = torch.cat([head_factor * head_sums.flatten(), encoder_factor * encoder_sum])
+            noisy_sums = self._release_sums(np.r_[sums.numpy(), self._current_counts.compute_sums(names)])
+            self._current_counts.add_release(names, noisy_sums[-len(names) :])
+            noisy_sums = noisy_sums[: -len(names)]
         self._last_release = _Release(query, inputs.round_number, noisy_sums)
 
         # From here on, no data is read.
@@ -128,7 +133,7 @@ class PrivateTrainer:
             noisy_heads / head_factor,
             task_count=len(names),
             head_size=encoder.layout.head_size,
-            subject_count=max(self._subject_counts[name] for name in names),
+            subject_count=max(map(self._current_counts.estimate_count, names)),
             noise_scale=noise_scale,
         )
         return TrainingResult(
@@ -241,7 +246,10 @@ class PrivateTrainer:
         The task's sum needs this site's share of noise anyway, so the weight is at least that of this share.
         The noise of `sums` is from `noise_scale` to about `gain` times that, and only the former counts.
         """
-        directive, count = inputs.directive, self._subject_counts[name]
+        directive, current_count = inputs.directive, self._current_counts.estimate_count(name)
+        # The round's limits follow from the registered count, so the sums of more subjects are scaled to it.
+        count = min(current_count, self._subject_counts[name])
+        sums, noise_scale = count / current_count * sums, count / current_count * noise_scale
         share = NOISE_SCALE / math.sqrt(directive.noise_site_counts[name])
         weight = min(max(count / (count + noise_scale**2 / _TERM_VARIANCE), share / noise_scale), 1)
         factor = weight / self._estimate_growth(sums, count, gain * noise_scale)
@@ -275,7 +283,7 @@ class PrivateTrainer:
         return terms
 
     def _estimate_growth(self, sums: Doubles, count: float, noise_scale: float) -> float:
-        """Return how far the released `sums` exceed those of `count` subjects. The data may have grown."""
+        """Return how far the released `sums` exceed those of `count` subjects. Noise can hide a growth."""
         head = create_terms(self._encoder.layout.head_size)["head"]
         flatten_terms(head)[:] = sums[:-_SCALAR_COUNT]
         norm_sum = float(head["norm_sum"]) - _NOISE_MARGIN * noise_scale
