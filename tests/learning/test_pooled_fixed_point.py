@@ -1,6 +1,7 @@
 """A head ends where pooled training would, whatever a site's size and a subject's share of the errors."""
 
 import dataclasses
+import functools
 
 import numpy as np
 import pytest
@@ -175,14 +176,36 @@ def test_an_outcome_that_lasts_a_few_hours_is_calibrated_under_a_privacy_budget(
     assert compute_mean_ratio(federation, "sepsis", datasets) == pytest.approx(1, abs=0.2)
 
 
-def test_a_stays_outcome_at_every_hour_is_calibrated_at_small_sites_with_a_privacy_budget(tmp_path):
-    labels = {"death": define_outcome(-2.5, 0)}
+@pytest.fixture(scope="module")
+def compute_small_site_ratios(tmp_path_factory):
+    """Gives the mean ratio of a stay's outcome at every hour under a budget, for six draws of the noise."""
+    labels, directory = {"death": define_outcome(-2.5, 0)}, tmp_path_factory.mktemp("small-sites")
     datasets = [create_rows(150, labels, seed=seed, rows_per_subject=40) for seed in range(12)]
-    ratios = [  # One draw of the noise moves the ratio by about 0.15.
-        compute_mean_ratio(train_under_budget(tmp_path, datasets, seed=seed), "death", datasets)
-        for seed in range(6)
-    ]
+
+    @functools.cache  # A test calls it, so that `single_threaded_torch` applies.
+    def compute_ratios():
+        return [
+            compute_mean_ratio(train_under_budget(directory, datasets, seed=seed), "death", datasets)
+            for seed in range(6)
+        ]
+
+    return compute_ratios
+
+
+def test_a_stays_outcome_at_every_hour_is_calibrated_at_small_sites_with_a_privacy_budget(
+    compute_small_site_ratios,
+):
+    ratios = compute_small_site_ratios()
+    assert ratios[0] == pytest.approx(1, abs=0.2)
     assert np.mean(ratios) == pytest.approx(1, abs=0.2)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the mean risk ends about 15% too low")
+def test_a_stays_outcome_at_every_hour_has_no_bias_at_small_sites_with_a_privacy_budget(
+    compute_small_site_ratios,
+):
+    assert compute_small_site_ratios() == pytest.approx([1] * 6, abs=0.2)
+    assert np.mean(compute_small_site_ratios()) == pytest.approx(1, abs=0.06)
 
 
 def test_the_default_scaling_predicts_the_mean_of_labels_that_often_exceed_20(tmp_path):
