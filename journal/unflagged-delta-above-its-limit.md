@@ -19,11 +19,11 @@ Without noise, 50 times a usual delta is .94 to 1.53 of the limit, so it can be 
 A fault inside a training head's steps was clipped without a flag at any size. Valid data can exceed any fixed limit, so release 0.3.1, which flagged it, [named correct sites](correct-sites-named-as-faulty.md).
 
 **Fix.** The site bounds the steps by the triangle inequality, from each batch's errors and embeddings and from the plan's rate, and flags a delta above that bound. No correct site can exceed it.
-At six sites, a rate that is 100 to 1,000 times too high is flagged, 30 and 50 times is only clipped, and up to 20 times is within the limit.
+At six sites, a rate that is 100 to 1,000 times too high is flagged, 30 times is only clipped, and up to 20 times is within the limit.
 
 **Test.** `test_a_fault_inside_the_steps_of_the_training_heads_is_flagged`.
 
 ## Open
 
 A delta above its limit but within its steps' bound is clipped without a flag. Its size does not tell it from a correct delta whose rows' gradients all agree, and never naming a correct site has priority.
-The test's case with the factor 50 is an expected failure.
+The test's case with the factor 30 is an expected failure.

@@ -280,7 +280,7 @@ def test_a_faulty_delta_just_above_its_limit_is_flagged(policy, tmp_path):
     [
         FACTOR,
         pytest.param(
-            50,
+            30,
             marks=pytest.mark.xfail(
                 raises=AssertionError, strict=True, reason="it is within the steps' bound"
             ),
