@@ -8,6 +8,11 @@
 
 **Fix.** The last round before the migration says whether the data is unchanged, and the migrated model's score is not taken for a change of the data.
 
-**Cost.** Data that changes between that round and the next is not noticed, so its effect on the score is attributed to the migration.
+**An independent check** found that this caused a bug. The sites replaced an assay, and a migration added its code. A version with a true AUROC of .58 stayed the best over one with .75, with an alert to use it.
+No site reports a change of its data during a cycle, and a new code or scaling usually comes with one. So only a migration without either keeps the ranking. Judging by the migrated model's first score would miss exports that follow it.
 
-**Test.** `test_a_migration_that_ruins_a_task_keeps_the_best_version_and_raises_an_alert`.
+**Open.** A misspelled code is a new one, so its fall raises no alert. That is an expected failure. A fix needs a report of changed data that does not depend on the model, which was not built.
+
+**Cost.** If the data changes just as a code is removed, its effect on the score is attributed to the migration.
+
+**Test.** `test_a_migration_that_ruins_a_task_keeps_the_best_version_and_raises_an_alert` and `test_a_version_that_needs_a_replaced_code_is_not_the_best`.

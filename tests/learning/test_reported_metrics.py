@@ -174,24 +174,47 @@ def test_the_best_version_after_a_change_of_the_labels_is_one_that_was_trained_o
     assert not ranking.list_alerts(["sepsis"])
 
 
-def test_a_migration_that_ruins_a_task_keeps_the_best_version_and_raises_an_alert(tmp_path):
-    federation, ranking = create_federation(tmp_path, {"value": REGRESSION}, []), VersionRanking()
+def rank_migration(directory, *, new_codes=(), value_factor=1.0):
+    """Replace the task's only useful code by `new_codes` after version 20, and scale their values."""
+    federation, ranking = create_federation(directory, {"value": REGRESSION}, []), VersionRanking()
     set_sites(federation, {"value": define_value(0)})
     for _ in range(20):
         ranking.add_version(extract_validation(encode(federation.run_round())))
-    assert federation.manifest.learning_state.cycle.has_ended
-    features = federation.definition.features[1:]
-    federation.manifest, federation.model = create_migrated_version(federation, tmp_path, features)
+    before = federation.definition.features
+    after = (*(replace(before[0], code=code) for code in new_codes), *before[1:])
+    federation.manifest, federation.model = create_migrated_version(federation, directory, after)
     federation.definition = federation.definition.apply_specification(federation.model.specification)
     ranking.add_version(extract_validation(encode(federation.manifest)))
+    ranking.record_migration(before, after)
     for index in range(3):
         rows = create_rows(1600, {"value": define_value(0)}, seed=index)
-        rows = dataclasses.replace(rows, features=rows.features[:, 1:])
+        rows.features[:, 0] *= value_factor
+        rows = dataclasses.replace(rows, features=rows.features[:, -len(after) :])
         federation.set_dataset(f"site-{index}", SiteDataset.split_at(rows, 800))
     for _ in range(4):
         ranking.add_version(extract_validation(encode(federation.run_round())))
+    return ranking
+
+
+@pytest.mark.parametrize(
+    "new_codes",
+    [
+        (),
+        pytest.param(
+            ("misspelled",),
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a new code implies new data"),
+        ),
+    ],
+)
+def test_a_migration_that_ruins_a_task_keeps_the_best_version_and_raises_an_alert(tmp_path, new_codes):
+    ranking = rank_migration(tmp_path, new_codes=new_codes, value_factor=0)
     assert ranking.find_best_versions()["value"].version <= 20
     assert "is falling" in ranking.list_alerts(["value"])["value"]
+
+
+def test_a_version_that_needs_a_replaced_code_is_not_the_best(tmp_path):
+    ranking = rank_migration(tmp_path, new_codes=("successor",), value_factor=0.1)
+    assert ranking.find_best_versions()["value"].version > 20 and not ranking.list_alerts(["value"])
 
 
 @pytest.mark.parametrize(

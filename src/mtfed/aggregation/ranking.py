@@ -5,10 +5,11 @@ journal/best-version.md explains the rule.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Container, Mapping
+from collections.abc import Collection, Container, Mapping
 from dataclasses import dataclass
 
 from mtfed.protocol.base import decode
+from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.validation import BestVersion, ValidationSummary, VersionValidation
 
 WARMUP_VERSION_COUNT = 10
@@ -144,6 +145,11 @@ class VersionRanking:
         for task, item in items.items():
             self._tasks[task].add_version(item, is_trained=task in self._trained_tasks)
         self._trained_tasks = validation.next_trained_tasks
+
+    def record_migration(self, before: Collection[FeatureSpec], after: Collection[FeatureSpec]) -> None:
+        """Call this after a version that `precedes_migration`. A new code or scaling comes with new data."""
+        if not set(after).issubset(before):
+            self._unchanged_tasks = set()
 
     def find_best_versions(self) -> dict[str, BestVersion]:
         return {task: best for task, ranking in self._tasks.items() if (best := ranking.find_best_version())}
