@@ -17,6 +17,9 @@ Training itself can crash a site, for example by exhausting its memory, so attem
 | Any outage after the attempt is evidence | A slow site that restarts every night would get as many cycles as one that crashes |
 | A `training_error` is an outage | A site that gives it in every training round would start four cycles at once, not one |
 
+**An independent check** found two cases that the guess had covered: a running site that withdraws the task during its cycle, and an attempt that release 0.4.1 had started. A site that is no member for the task now counts as offline,
+and all sites of such an attempt are pending. Test: `test_sites_that_miss_their_cycle_start_another_after_a_withdrawal_or_an_upgrade`.
+
 **Cost.** A site that crashes in every cycle causes about ten cycles in its first year at the default pace, not six (calculated). A slow site that catches up late causes one, not three. After a fourth crash in a row, the head waits up to 6 hours, with an alert.
 The plan has `offline_sites`, and a manifest's attempts have `pending_sites`.
 

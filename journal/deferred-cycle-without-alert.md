@@ -11,3 +11,6 @@
 **Cost.** `mtfed status` prints the advice twice. A federation that keeps a site which is too slow to train has a lasting alert.
 
 **Test.** `test_a_deferred_cycle_raises_an_alert_until_its_task_can_train`, on real processes. Without the fix its alerts are empty.
+
+**An independent test** found two faults in it. After crashes the alert named no site, which [another fix](crash-taken-for-a-slow-site.md) corrects. And tasks such as `icd:a` and `icd:b` counted as one alert, because an alert's key ended at its first colon.
+It now ends at a colon that a space follows. Test: `test_the_alerts_of_tasks_with_a_colon_in_their_names_count_separately`.

@@ -357,6 +357,26 @@ def test_sites_that_are_down_for_just_the_training_rounds_of_their_cycle_start_a
     assert federation.manifest.heads["rare"].state == "converged"
 
 
+@pytest.mark.parametrize("event", ["withdrawal", "upgrade"])
+def test_sites_that_miss_their_cycle_start_another_after_a_withdrawal_or_an_upgrade(event):
+    federation = ValidatingFederation(Settings(tasks=TASKS | {"rare": TaskSettings(type="binary", quorum=5)}))
+    federation.run_rounds(2)
+    federation.finish_cycle(site_ids=SITE_IDS[3:])
+    federation.run_rounds(1)
+    assert federation.run_rounds(1, site_ids=SITE_IDS[3:], slow_sites=SITE_IDS[:3]) == [CycleReason.RETURN]
+    label_counts, state = copy.deepcopy(federation.label_counts), federation.manifest.learning_state
+    if event == "withdrawal":
+        for site_id in SITE_IDS[:3]:
+            del federation.label_counts[site_id]["rare"]
+    else:
+        attempts = {"rare": replace(state.cycle.return_attempts["rare"], pending_sites=UNSET)}
+        state = replace(state, cycle=replace(state.cycle, return_attempts=attempts))
+        federation.manifest = replace(federation.manifest, learning_state=state)
+    federation.finish_cycle(site_ids=SITE_IDS[3 * (event == "upgrade") :])
+    federation.label_counts = label_counts
+    assert federation.run_rounds(2) == [CycleReason.RETURN]
+
+
 @pytest.mark.parametrize("trained_round_count", [0, 1])
 def test_sites_that_crash_in_every_cycle_start_them_after_a_growing_backoff(trained_round_count):
     federation, versions = ValidatingFederation(), []

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from mtfed.aggregation.planning import select_members
+from mtfed.coordinator.alerts import Alerts
 from mtfed.coordinator.api.site_status import describe_missing_key_holders, describe_stall, list_site_statuses
 from mtfed.coordinator.api.task_status import describe_task
 from mtfed.coordinator.rounds.liveness import LivenessTable, RoundContext
@@ -129,3 +130,9 @@ def test_sites_that_have_not_accepted_a_restore_are_not_said_to_rejoin_by_themse
     ).advice
     assert "mtfed site accept-epoch" in advice and "by itself" not in advice
     assert "mtfed site accept-epoch" in describe_stall(sites, federation.plan_round(), 0, None)
+
+
+def test_the_alerts_of_tasks_with_a_colon_in_their_names_count_separately():
+    alerts = Alerts()
+    alerts.set_site_alerts(f"the training of icd:{code} is deferred: advice" for code in "ab")
+    assert len(alerts.site_messages) == 2

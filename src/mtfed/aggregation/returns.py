@@ -8,6 +8,7 @@ that the next would differ. See journal/return-attempts.md.
 import math
 from collections.abc import Collection, Mapping
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.counts import limit_counts
@@ -152,8 +153,9 @@ def advance_attempts(plan: RoundPlan, task_sites: Mapping[str, Collection[str]])
     for task, site_ids in task_sites.items():
         if (attempt := (cycle.return_attempts or {}).get(task)) is None:
             continue
-        pending_sites = set(attempt.pending_sites or ())
-        offline_sites = pending_sites.intersection(plan.offline_sites).union(attempt.offline_sites)
+        pending_sites = set(attempt.site_ids if attempt.pending_sites is UNSET else attempt.pending_sites)
+        members = {site_id for site_id, member in plan.members.items() if task in member.label_counts}
+        offline_sites = (pending_sites - members.difference(plan.offline_sites)).union(attempt.offline_sites)
         untrained_sites = set(attempt.untrained_sites)
         (pending_sites if cycle.has_ended else untrained_sites).difference_update(site_ids)
         attempts[task] = replace(

@@ -32,7 +32,7 @@ class Alerts:
         """The alerts about sites, by the text before their colon. Only the leader has them."""
 
     def set_site_alerts(self, messages: Iterable[str]) -> None:
-        by_subject = {message.partition(":")[0]: message for message in messages}
+        by_subject = {message.partition(": ")[0]: message for message in messages}
         for subject in by_subject.keys() - self.site_messages.keys():
             _logger.error(by_subject[subject], extra={"alert": "sites"})
         self.site_messages = by_subject

@@ -163,7 +163,7 @@ class ReturnAttempt(Struct, frozen=True, kw_only=True):
     untrained_sites: tuple[Name, ...]
     """Those of `site_ids` that have delivered it in no training round since."""
     offline_sites: tuple[Name, ...] = ()
-    """Those of `site_ids` that were in `RoundPlan.offline_sites` while they were `pending_sites`."""
+    """Those of `site_ids` that were offline, or lacked the task, while they were `pending_sites`."""
     pending_sites: tuple[Name, ...] | UnsetType = UNSET
     """Those of `site_ids` that have delivered no validation round since the last cycle started."""
     validation_round_count: Count | UnsetType = UNSET
