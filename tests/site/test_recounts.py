@@ -46,3 +46,22 @@ def test_daily_appends_are_counted_only_for_a_small_task_and_ever_less_often():
 
 def test_no_count_takes_the_last_round_of_a_budget():
     assert list_counted_days(PrivacyBudget(epsilon=8, round_count=1), "small") == [0]
+
+
+def test_counts_near_the_minimum_are_not_repeated_more_often_and_an_admitted_task_stays():
+    ledger = PrivacyLedger(PrivacyBudget(epsilon=3), secret_seed=bytes(32), file=(file := LedgerFile()))
+    counts, admitted_counts = dict.fromkeys("abcdefgh", 3) | {"large": 2000}, {}
+    for day in range(60):
+        ledger.expire_small_counts({task: str((day + index) // 8) for index, task in enumerate(counts)}, 11)
+        noisy_counts = ledger.release_counts(counts)
+        assert admitted_counts.items() <= noisy_counts.items()
+        admitted_counts = {task: count for task, count in noisy_counts.items() if count >= 11}
+    assert round(file.record.spent_cost / ledger.budget.count_cost) <= 3
+
+
+def test_a_task_that_is_added_later_is_counted_again_at_its_first_change():
+    ledger = PrivacyLedger(PrivacyBudget(epsilon=8), secret_seed=bytes(32))
+    for day, counts in enumerate([{}] * 20 + [{"new": 1}, {"new": 1000}]):
+        ledger.expire_small_counts(dict.fromkeys(["small", "new"], str(day)), 100)
+        noisy_counts = ledger.release_counts({"small": 1} | counts)
+    assert noisy_counts["new"] > 900

@@ -29,16 +29,11 @@ INCOMPLETE_LEDGER_MESSAGE = (
     "or delete that file here to continue from the total that the coordinator has recorded"
 )
 _RECOUNTED_CHANGE_COUNTS = (1, 8, 64, 512)
-"""A task below the minimum is counted again only at these changes of its labels, to save the budget."""
+"""The values of `label_change_count` at which the tasks below the minimum are counted again."""
 
 
 class BudgetSpentError(MtfedError):
     """A release would exceed the privacy budget."""
-
-
-class LabelChanges(Struct, frozen=True, kw_only=True):
-    fingerprint: str
-    change_count: Count = 0
 
 
 class LedgerRecord(StateFile, frozen=True, kw_only=True):
@@ -55,8 +50,10 @@ class LedgerRecord(StateFile, frozen=True, kw_only=True):
     """Whether the site has sent anything that `spent_cost` omits. If None, the egress log decides."""
     count_claim: ClaimRequest | UnsetType = UNSET
     """New `subject_counts` are not sent until the coordinator has granted this claim of their cost."""
-    label_changes: dict[str, LabelChanges] | UnsetType = UNSET
-    """For each task that had no released count at the last load, or one below the site's minimum."""
+    label_fingerprints: dict[str, str] | UnsetType = UNSET
+    """Those of each task's label files, at the last load."""
+    label_change_count: Count | UnsetType = UNSET
+    """The loads with changed labels of a task below the minimum, since a new task or budget was counted."""
 
     @property
     def spending(self) -> BudgetSpending:
@@ -169,6 +166,7 @@ class PrivacyLedger:
         self._secret_seed = secret_seed
         self._file = file or LedgerFile()
         self._file.read_record()
+        self._expired_tasks: set[str] = set()
 
     def count_remaining_rounds(self) -> int:
         record, budget = self._file.record, self.budget
@@ -191,12 +189,14 @@ class PrivacyLedger:
         return self._file.record.subject_counts
 
     def release_counts(self, subject_counts: Mapping[str, int]) -> dict[str, float]:
-        """Return the counts with noise. Only a new task or a new budget is charged."""
+        """Return the counts with noise. Only a new task, a new budget or an expired count is charged."""
         with self._update_record():
             known = (
                 self._file.record.subject_counts if self._file.record.counted_budget == self.budget else {}
             )
-            if tasks := sorted(subject_counts.keys() - known.keys()):
+            if subject_counts.keys() - known.keys():
+                self._file.record = replace(self._file.record, label_change_count=UNSET)
+            if tasks := sorted(subject_counts.keys() - (known.keys() - self._expired_tasks)):
                 sensitivity = len(tasks) ** 0.5
                 values = np.array([subject_counts[task] for task in tasks]) / sensitivity
                 noisy_values = sensitivity * self._add_noise(values, self.budget.count_cost)
@@ -205,6 +205,7 @@ class PrivacyLedger:
                     self._file.record, subject_counts=known, counted_budget=self.budget
                 )
                 self._file.require_count_claim(self.budget.count_cost)
+        self._expired_tasks = set()
         return {task: known[task] for task in subject_counts}
 
     def expire_small_counts(self, label_fingerprints: Mapping[str, str], minimum_count: int) -> None:
@@ -213,19 +214,24 @@ class PrivacyLedger:
         That depends on when the label files change, and not on their contents.
         """
         with self._file.update_record():
-            record, label_changes, is_due = self._file.record, {}, False
-            for task, fingerprint in label_fingerprints.items():
-                if record.subject_counts.get(task, 0) < minimum_count:
-                    changes = (record.label_changes or {}).get(task)
-                    if changes is None or task not in record.subject_counts:
-                        changes = LabelChanges(fingerprint=fingerprint)
-                    elif changes.fingerprint != fingerprint:
-                        changes = LabelChanges(fingerprint=fingerprint, change_count=changes.change_count + 1)
-                        is_due |= changes.change_count in _RECOUNTED_CHANGE_COUNTS
-                    label_changes[task] = changes
-            self._file.record = replace(record, label_changes=label_changes or UNSET, counted_budget=None)
-            if not (is_due and self.count_remaining_rounds()):
-                self._file.record = replace(self._file.record, counted_budget=record.counted_budget)
+            record = self._file.record
+            small_tasks = {task for task, count in record.subject_counts.items() if count < minimum_count}
+            previous = dict(label_fingerprints) | (record.label_fingerprints or {})
+            has_changed = any(
+                previous[task] != label_fingerprints[task]
+                for task in small_tasks.intersection(label_fingerprints)
+            )
+            change_count = (record.label_change_count or 0) + has_changed
+            self._file.record = replace(
+                record, label_fingerprints=dict(label_fingerprints), label_change_count=change_count
+            )
+        required_cost = record.spent_cost + self.budget.count_cost + self.budget.round_cost
+        if (
+            has_changed
+            and change_count in _RECOUNTED_CHANGE_COUNTS
+            and required_cost <= self.budget.total_cost
+        ):
+            self._expired_tasks = small_tasks
 
     def release_sums(self, sums: NDArray[np.float64]) -> NDArray[np.float64]:
         """Charge one round, and add noise to `sums`, to which a subject adds a norm of at most 1."""
