@@ -21,6 +21,6 @@ A sample of 500 stays that was not used for the choice rose from 83 to 105.
 **Cost.** The task loses .01 with 3,000 stays. The final scores of the experiment `natural` are unchanged. `speed` ran before this fix: its hourly task has a gain of at most 4.2, where the new limit ends at 10 or more.
 
 An independent test then found that a strong common outcome, a heart rate above 90 in the next hour, loses .03 to .13 of skill with 100 to 400 stays, in 7 of 7 pairs: for example .424 for .497.
-The fix stays, because a head that is worse than a constant is the worse bug. No test in the suite shows this case of a strong task that is held back.
+The fix stays, because a head that is worse than a constant is the worse bug. [Cross-validation](cross-validated-evidence.md) later gave most of it back.
 
 **Test.** `test_the_encoder_does_not_memorize_the_few_stays_of_a_common_hourly_outcome`.

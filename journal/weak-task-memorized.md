@@ -103,4 +103,6 @@ Each final head was scaled toward its mean by a slope from 188 validation subjec
 So today's reports are too noisy, and a new sum of that covariance would remove most of the loss. It was not built. It is a new field that leaves a site, it lets a faulty report change a head, and it must be centered
 at each site, or else different case mixes would shrink a good head.
 
+Release 0.4.2 [cross-validates the training subjects](cross-validated-evidence.md) instead, which removes most of the limits above.
+
 **Tests.** `tests/learning/test_weak_tasks.py`.

@@ -17,7 +17,10 @@ from mtfed.aggregation.planning import create_assignment
 from mtfed.aggregation.terms import NOISE_SCALE, create_terms
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.codec import get_head, get_training_head
+from mtfed.data.dataset import Dataset
+from mtfed.model.training.cross_validation import compute_cross_validation_sums
 from mtfed.model.training.head_terms import HeadRows, add_head_terms
+from mtfed.model.training.sampling import RowSampler
 from mtfed.protocol.learning import TaskSettings, TrainingSettings
 from mtfed.protocol.settings import Settings
 from tests.aggregation.federation import DEFINITION, LAYOUT, STEP_SCALE, Federation
@@ -45,22 +48,42 @@ def split_rows(rows, site_count, order=None):
     return [tuple(values[part] for values in rows) for part in np.array_split(indexes, site_count)]
 
 
-def create_site_terms(federation, directive, name, embeddings, labels):
+def cross_validate_rows(embeddings, labels, subject_ids):
+    dataset = Dataset(
+        features=np.float32(embeddings[..., None]),
+        labels={"task": np.float32(labels)},
+        subject_ids=subject_ids,
+        prediction_times=np.zeros(len(labels), "datetime64[h]"),
+    )
+    return compute_cross_validation_sums(
+        RowSampler(dataset),
+        dataset.features,
+        "task",
+        generator=np.random.default_rng(0),
+        minimum_subject_count=0,
+        report_progress=lambda: None,
+    )
+
+
+def create_site_terms(federation, directive, name, embeddings, labels, rows_per_subject=1):
     """The training head is the best constant for the site, as after a round in which it learns no weight."""
     layout, is_binary = federation.layout, directive.tasks[name].type == "binary"
     terms, head = create_terms(layout.head_size), get_head(layout, federation.model, name)
     rows = HeadRows(
         embeddings=torch.tensor(embeddings).float(),
         targets=torch.tensor(labels).float(),
-        weights=torch.ones(len(labels)),
-        subject_indexes=np.arange(len(labels)),
+        weights=torch.ones(len(labels)) / rows_per_subject,
+        subject_indexes=np.arange(len(labels)) // rows_per_subject,
     )
     add_head_terms(terms, name, federation.model, directive, rows)
     outputs = embeddings @ head[:-1] + head[-1]
+    terms["cross_validation"] = cross_validate_rows(embeddings, labels, rows.subject_indexes)
     terms["subject_count"] = terms["row_count"] = len(labels)
     terms["squared_error_sum"] = np.square(labels - (expit(outputs) if is_binary else outputs)).sum()
     bias = logit((labels.sum() + 0.5) / (len(labels) + 1)) if is_binary else labels.mean()
     terms["training_delta"][-1] = len(labels) * (bias - get_training_head(layout, federation.model, name)[-1])
+    for field in ("subject_count", "squared_error_sum", "training_delta"):
+        terms[field] /= rows_per_subject
     return terms
 
 
@@ -183,7 +206,9 @@ def test_a_declared_relation_ranks_a_task_that_has_no_positive_yet(sign):
         pytest.param(
             1500,
             marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="the head without a lender is shrunk as weak"
+                raises=AssertionError,
+                strict=True,
+                reason="a narrow prior also shrinks the lending to 60 labels",
             ),
         ),
     ],
@@ -200,15 +225,35 @@ def test_lending_fades_as_the_label_count_grows(large_count):
     assert 0.1 < measure_influence(large_count) < measure_influence(60) / 3
 
 
-def iterate_noisy_heads(embeddings, labels):
+UNCONFIRMED_SIGNAL = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="cross-validation confirms too little of the signal"
+)
+
+
+@pytest.mark.parametrize(
+    ("label_count", "minimum_skill"),
+    [(1500, 0.09), (1000, 0.07), pytest.param(500, 0.045, marks=UNCONFIRMED_SIGNAL)],
+)
+def test_a_moderate_head_without_a_lender_is_not_shrunk_as_weak(label_count, minimum_skill):
+    """Release 0.4.0 has skills of 0.095, 0.082 and 0.05."""
+    weights = 0.7 * WEIGHTS.sum(0)
+    rows = draw_rows(BINARY, label_count, seed=5, weights=weights)
+    head = fit_heads({"task": BINARY}, [split_rows(rows, 2)], round_count=12)["task"]
+    embeddings, labels = draw_rows(BINARY, 20_000, seed=2, weights=weights)
+    squared_error = np.mean(np.square(expit(embeddings @ head[:-1] + head[-1]) - labels))
+    assert 1 - squared_error / labels.var() > minimum_skill
+
+
+def iterate_noisy_heads(embeddings, labels, rows_per_subject=1):
     """Yield the head for 8 draws of the noise of 180 sites. Any 30 add all of it, so it is 6 times that."""
+    first_rows = embeddings[::rows_per_subject], labels[::rows_per_subject]
     for seed in range(8):
-        federation, _ = create_federation({"task": BINARY}, [split_rows((embeddings, labels), 180)])
+        federation, _ = create_federation({"task": BINARY}, [split_rows(first_rows, 180)])
         generator, error_generator = np.random.default_rng(seed), np.random.default_rng([seed, 1])
         for _ in range(12):
             plan = replace(federation.plan_round(), rate=0.1)
             directive = create_assignment(plan, "0", seconds_remaining=1).directive
-            terms = create_site_terms(federation, directive, "task", embeddings, labels)
+            terms = create_site_terms(federation, directive, "task", embeddings, labels, rows_per_subject)
             scale = NOISE_SCALE * (180 / plan.noise_site_counts["task"]) ** 0.5
             for name in terms["head"].dtype.names:
                 source = error_generator if name == "omitted_error" else generator
@@ -250,4 +295,18 @@ def test_a_rare_task_at_many_small_sites_ranks_like_a_pooled_model():
     rows, (embeddings, labels) = draw_rare_rows(1800, 1), draw_rare_rows(30_000, 2)
     expected = roc_auc_score(labels, LogisticRegression().fit(*rows).decision_function(embeddings))
     scores = [roc_auc_score(labels, embeddings @ head[:-1]) for head in iterate_noisy_heads(*rows)]
+    assert np.mean(scores) > expected - 0.02
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the noise exceeds the gradient of 140 stays")
+def test_an_hourly_task_at_many_small_sites_ranks_like_a_pooled_model():
+    def draw_hourly_rows(subject_count, seed):
+        """8% of the stays are positive, each in 2 of its 8 rows."""
+        embeddings, risks = draw_rows(REGRESSION, subject_count, seed=seed)
+        labels = np.outer(risks > np.quantile(risks, 0.92), np.arange(8) >= 6)
+        return embeddings.repeat(8, axis=0), np.float64(labels.ravel())
+
+    rows, (embeddings, labels) = draw_hourly_rows(1800, 1), draw_hourly_rows(10_000, 2)
+    expected = roc_auc_score(labels, LogisticRegression().fit(*rows).decision_function(embeddings))
+    scores = [roc_auc_score(labels, embeddings @ head[:-1]) for head in iterate_noisy_heads(*rows, 8)]
     assert np.mean(scores) > expected - 0.02

@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 from scipy.special import expit
+from sklearn.linear_model import Ridge
 
 from mtfed.data.dataset import SiteDataset
+from mtfed.data.features import LAST
 from tests.learning import linear_sites
 from tests.learning.cohort import VALUE_CHANNELS
 from tests.learning.linear_sites import (
@@ -18,6 +20,7 @@ from tests.learning.linear_sites import (
     define_outcome,
     define_value,
     finish_cycle,
+    predict_means,
 )
 
 pytestmark = pytest.mark.usefixtures("single_threaded_torch")
@@ -118,9 +121,6 @@ def test_a_migration_during_the_first_cycle_keeps_the_skill_of_a_rare_and_a_weak
         np.testing.assert_array_less(expected - 0.005, compute_skills())
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="each cycle fits the same subjects more closely"
-)
 def test_further_cycles_on_unchanged_data_keep_the_score(tmp_path):
     labels = {"days": lambda values, generator: 0.7 * (values[:, 0] + generator.normal(size=len(values)))}
     datasets = [create_rows(1500, labels, seed=seed) for seed in range(2)]
@@ -133,7 +133,6 @@ def test_further_cycles_on_unchanged_data_keep_the_score(tmp_path):
     assert skills[-1] > skills[0] - 0.01, skills
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="memorized labels count as signal")
 def test_a_weak_task_with_hundreds_of_codes_ends_no_worse_than_a_constant(tmp_path, monkeypatch):
     monkeypatch.setattr(linear_sites, "CODE_COUNT", 600)
     labels = {"days": draw_weak_value}
@@ -143,7 +142,6 @@ def test_a_weak_task_with_hundreds_of_codes_ends_no_worse_than_a_constant(tmp_pa
     assert compute_skill(federation, "days", create_rows(3000, labels, seed=1000)) > -0.01
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its first signal looks like memorized labels")
 def test_a_strong_task_with_hundreds_of_codes_is_not_held_back_as_weak(tmp_path, monkeypatch):
     """Pooled ridge regression has an R² of 0.34."""
     monkeypatch.setattr(linear_sites, "CODE_COUNT", 600)
@@ -182,3 +180,76 @@ def test_an_outcome_that_lasts_a_few_hours_is_not_held_back_as_weak(tmp_path):
     for _ in range(5):
         federation.run_round()
     assert federation.open_round().step_factor > 0.15  # It is 0.04 if a subject counts as one row.
+
+
+def test_a_label_without_any_signal_ends_level_with_a_constant(tmp_path):
+    labels = {"days": lambda values, generator: generator.normal(size=len(values))}
+    holdout, variances = create_rows(3000, labels, seed=1000), []
+    for seed in range(3):
+        datasets = [create_rows(count, labels, seed=count + seed) for count in (800, 200)]
+        federation = create_federation(tmp_path, {"days": REGRESSION}, datasets, seed=seed)
+        finish_cycle(federation)
+        variances.append(predict_means(federation, "days", holdout).var())
+    assert np.mean(variances) < 0.005  # The R² is lower by this variance.
+
+
+def test_an_outcome_that_no_linear_model_predicts_is_not_taken_for_memorized(tmp_path):
+    def draw_outcome(values, generator):
+        return generator.random(len(values)) < expit(-3 + 2 * np.abs(values[:, 1]))
+
+    datasets = [create_rows(1500, {"death": draw_outcome}, seed=seed) for seed in range(2)]
+    federation = create_federation(tmp_path, {"death": BINARY}, datasets)
+    finish_cycle(federation)
+    assert compute_skill(federation, "death", create_rows(3000, {"death": draw_outcome}, seed=1000)) > 0.12
+
+
+def test_a_strong_hourly_outcome_of_few_stays_is_not_held_back_as_weak(tmp_path):
+    def create_stays(subject_count, seed):
+        """The first code varies by the hour, and the label is whether its next value is high."""
+        rows, generator = (
+            create_rows(subject_count, {}, seed=seed, rows_per_subject=30),
+            np.random.default_rng(seed),
+        )
+        values = generator.normal(size=rows.row_count)
+        rows.features[:, 0, VALUE_CHANNELS] = values[:, None]
+        rows.labels["high"] = np.float32(values + 0.5 * generator.normal(size=rows.row_count) > 0.3)
+        return rows
+
+    federation = create_federation(tmp_path, {"high": BINARY}, [create_stays(60, seed) for seed in range(2)])
+    finish_cycle(federation)
+    assert compute_skill(federation, "high", create_stays(200, 1000)) > 0.45
+
+
+def test_the_noise_in_the_embedding_norm_does_not_replace_a_head_by_its_training_head(tmp_path):
+    labels = {"death": define_outcome(0, 0)}
+    for seed in range(6):
+        datasets = [create_rows(60, labels, seed=10 * seed + index) for index in range(2)]
+        federation, norms = create_federation(tmp_path, {"death": BINARY}, datasets, seed=seed), []
+        for _ in range(12):
+            norms.append(federation.run_round().learning_state.embedding_norm)
+            model = federation.model
+            assert not np.array_equal(model.heads["death"][:-1], model.training_heads["death"][:-1])
+        assert max(norms[2:]) < 2.5 * min(norms[2:])
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a chance fit passes for a signal")
+def test_a_weak_task_with_400_subjects_ends_no_worse_than_a_constant_in_any_sample(tmp_path):
+    labels = {"days": draw_weak_value}
+    for seed in range(6):
+        datasets = [create_rows(200, labels, seed=2 * seed + index) for index in range(2)]
+        federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
+        finish_cycle(federation)
+        assert compute_skill(federation, "days", create_rows(3000, labels, seed=1000)) > -0.01
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the encoder also fits the other codes")
+def test_a_strong_task_with_200_codes_and_600_subjects_scores_like_ridge_regression(tmp_path, monkeypatch):
+    monkeypatch.setattr(linear_sites, "CODE_COUNT", 200)
+    labels = {"days": lambda values, generator: 0.7 * (values[:, 0] + generator.normal(size=len(values)))}
+    rows, holdout = create_rows(600, labels, seed=0), create_rows(2000, labels, seed=1000)
+    datasets = [rows.select_rows(slice(index, None, 2)) for index in range(2)]
+    federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
+    finish_cycle(federation)
+    ridge = Ridge(alpha=200).fit(rows.features[..., LAST], rows.labels["days"])
+    expected = ridge.score(holdout.features[..., LAST], holdout.labels["days"])
+    assert compute_skill(federation, "days", holdout) > expected - 0.03

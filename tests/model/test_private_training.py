@@ -76,6 +76,19 @@ def test_a_site_adds_its_share_of_the_noise_under_any_budget(tmp_path, epsilon):
     assert np.std(gradients[0] - gradients[1]) / 2**0.5 == pytest.approx(NOISE_SCALE, rel=0.1)
 
 
+def test_a_budget_leaves_only_a_share_of_noise_in_the_cross_validation_sums(tmp_path):
+    federation = create_federation(tmp_path, [8], subject_count=1000, round_count=8)
+    plan, sums = federation.open_round(), []
+
+    def record_sums(site_id, result):
+        sums.extend(flatten_terms(terms["cross_validation"]) for terms in result.tasks.values())
+        return result
+
+    for number in range(1, 9):
+        federation.create_payload(replace(plan, round_number=number), "site-0", transform_result=record_sums)
+    assert np.sqrt(np.mean(np.square(sums))) == pytest.approx(NOISE_SCALE, rel=0.25)
+
+
 def test_a_delta_is_projected_into_a_hashed_subspace(tmp_path):
     federation = create_federation(tmp_path, [8, 8], encoder="Plain", subject_count=100)
     for _ in range(3):

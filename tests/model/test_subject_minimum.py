@@ -171,6 +171,14 @@ def test_the_sites_shares_of_a_heads_noise_add_up_to_the_noise_scale(tmp_path, s
     assert np.std(noise) * site_count**0.5 == pytest.approx(NOISE_SCALE, rel=0.1)
 
 
+def test_the_cross_validation_sums_have_the_noise_of_a_head_in_every_round(tmp_path):
+    definition, model = define_federation(tmp_path)
+    trainer = create_trainer(definition, minimum_subject_count=11)
+    results = [train_round(trainer, model, round_number=number) for number in range(1, 13)]
+    sums = [[flatten_terms(item.tasks[task]["cross_validation"]) for task in TASKS] for item in results]
+    np.testing.assert_allclose(np.sqrt(np.var(sums, axis=0, ddof=1).mean(0)), NOISE_SCALE, rtol=0.3)
+
+
 def test_a_regression_outlier_is_limited_under_masks(tmp_path):
     def train_with_label(label):
         dataset = create_dataset(72)

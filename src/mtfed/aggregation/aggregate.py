@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from mtfed.aggregation.affinity import update_affinity
 from mtfed.aggregation.answers import Release, check_stored_answer, combine_answers
 from mtfed.aggregation.counts import compute_count_limits, limit_counts, list_subject_counts
-from mtfed.aggregation.heads import FreshHead, measure_embedding_norm, update_heads
+from mtfed.aggregation.evidence import update_cross_validation
+from mtfed.aggregation.heads import FreshHead, add_surplus_noise, measure_embedding_norm, update_heads
 from mtfed.aggregation.optimizer import Transform, compute_encoder_step, create_optimizer
 from mtfed.aggregation.planning import compute_quorums
 from mtfed.aggregation.schedule import advance_cycle, list_outdated_tasks
@@ -173,7 +174,7 @@ def aggregate_round(
             else replace(record, is_converged=True)
         )
     learning_state = replace(
-        _advance_training_state(plan, sums, fresh_heads),
+        _advance_training_state(definition, plan, sums, fresh_heads, step_fractions),
         cycle=advance_cycle(
             plan,
             validations,
@@ -274,18 +275,33 @@ def _list_changed_versions(manifest: Manifest, model: Model) -> dict[str, int]:
 
 
 def _advance_training_state(
-    plan: RoundPlan, sums: RoundSums, fresh_heads: Mapping[str, FreshHead]
+    definition: Definition,
+    plan: RoundPlan,
+    sums: RoundSums,
+    fresh_heads: Mapping[str, FreshHead],
+    delivered_fractions: Mapping[str, float],
 ) -> LearningState:
     """Return what the next training round needs. The entries of a stale head stay as they are."""
     state = replace(plan.learning_state, loss_scales=UNSET)
     if plan.code is None:
         return state
+    tasks = dict(state.tasks or {})
+    for task, head in fresh_heads.items():
+        cross_validation = update_cross_validation(
+            plan,
+            task,
+            head.state,
+            add_surplus_noise(plan, task, sums.tasks[task], delivered_fractions[task]),
+            delivered_fraction=delivered_fractions[task],
+            code_count=len(definition.features),
+        )
+        tasks[task] = replace(head.state, cross_validation=cross_validation)
     return replace(
         state,
         squared_errors=state.squared_errors
         | {task: head.squared_error for task, head in fresh_heads.items()},
         affinity=update_affinity(plan, {task: head.head for task, head in fresh_heads.items()}),
-        tasks=(state.tasks or {}) | {task: head.state for task, head in fresh_heads.items()},
+        tasks=tasks,
         embedding_norm=measure_embedding_norm(plan, sums.tasks) or UNSET,
         expected_rms=sums.expected_rms,
     )

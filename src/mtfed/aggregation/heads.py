@@ -77,6 +77,8 @@ _CLIPPED_NOISE_RATIO = 2.0
 _UNIT_CHANGE_RANGE = (0.9, 2.0)
 _MAXIMUM_UNIT_FACTOR = 8.0
 """At this factor, a regression's bound is about that of the standardized labels themselves."""
+_NORM_CHANGE_VARIANCE = 0.06
+"""The expected square of the relative change of the embeddings' mean norm in one round."""
 _MAXIMUM_NORM_RATIO = 2.0
 """No head steps while the embeddings are this much longer than the plan assumes. The step would overshoot."""
 
@@ -132,7 +134,7 @@ def update_heads(
     """Return the next state of each head in `sums`. `delivered` has the fraction of each task's subjects."""
     if is_reset_round(plan):
         return dict.fromkeys(sums, _create_cleared_head(layout))
-    sums = {task: _add_surplus_noise(plan, task, terms, delivered[task]) for task, terms in sums.items()}
+    sums = {task: add_surplus_noise(plan, task, terms, delivered[task]) for task, terms in sums.items()}
     pooled_row = sum(
         (sums[task]["head"]["bias_curvatures"] for task in sorted(sums)), np.zeros(layout.head_size)
     )
@@ -145,7 +147,7 @@ def update_heads(
     }
 
 
-def _add_surplus_noise(plan: RoundPlan, task: str, terms: Terms, delivered_fraction: float) -> Terms:
+def add_surplus_noise(plan: RoundPlan, task: str, terms: Terms, delivered_fraction: float) -> Terms:
     """Return `terms` with the `excess_noise_variance` of the sites beyond the few that share the noise."""
     site_count = sum(
         task in member.label_counts and member.noise_scope != "none" for member in plan.members.values()
@@ -162,14 +164,18 @@ def _create_cleared_head(layout: Layout) -> FreshHead:
 
 
 def measure_embedding_norm(plan: RoundPlan, sums: Mapping[str, Terms]) -> float | None:
-    """Return the mean norm of the embeddings. The noise counts as a few subjects at the previous norm."""
+    """Return the posterior mean norm of the embeddings. With 100 subjects, its noise is half of it."""
     previous = plan.learning_state.embedding_norm or None
     if not sums:
         return previous
-    prior_count = _get_largest_noise_scale(sums) / NORM_FACTOR
     norm_sum = math.fsum(float(terms["head"]["norm_sum"]) for terms in sums.values()) / NORM_FACTOR
-    count = math.fsum(max(float(terms["subject_count"]), 0) for terms in sums.values())
-    return (previous or 1) * min(max((norm_sum + prior_count) / (count + prior_count), 0.25), 4)
+    count = max(math.fsum(max(float(terms["subject_count"]), 0) for terms in sums.values()), 1)
+    noise_scales = [compute_noise_scale(terms) / NORM_FACTOR / count for terms in sums.values()]
+    noise_variance = _ORDINARY_NOISE_VARIANCE * math.fsum(scale * scale for scale in noise_scales)
+    change = norm_sum / count - 1
+    # A change beyond 3 standard deviations of the noise widens its own prior.
+    variance = (_NORM_CHANGE_VARIANCE if previous else 1) + max(change * change - 9 * noise_variance, 0)
+    return (previous or 1) * min(max(1 + change * variance / (variance + noise_variance), 0.25), 4)
 
 
 def _get_largest_noise_scale(sums: Mapping[str, Terms]) -> float:
@@ -231,7 +237,7 @@ def _update_head(
             signal /= plan.learning_state.squared_errors.get(task, 1)
         signal = signal if state.signal is UNSET else (state.signal + signal) / 2
         state = replace(state, steps=steps, output_variance=output_variance, signal=max(signal, 0.0))
-    elif (cycle := plan.learning_state.cycle) and cycle.peak_rate > RESTART_PEAK_RATE:
+    elif not state.steps and (cycle := plan.learning_state.cycle) and cycle.peak_rate > RESTART_PEAK_RATE:
         # The head would lag an encoder that still moves fast. Sites with a budget train no training head.
         head = training_head if training_head[:-1].any() else head
     if task in parent.heads:

@@ -26,6 +26,12 @@ _MINIMUM_SIGNAL_FACTOR = 0.05
 """The prior of a head without any signal stays this wide, so that the head can still find one."""
 _MINIMUM_WEIGHT_FRACTION = 0.5
 """No signal narrows the prior's variance below this fraction of the mean square of the head's weights."""
+_CROSS_VALIDATED_SIGNAL_GAIN = 2
+"""An outcome's cross-validated signal is a lower bound, so half of a training signal gives the same prior."""
+_FINAL_RATE_FRACTION = 0.1
+"""Below this fraction of a cycle's peak rate, the prior narrows for a signal that is not confirmed. Earlier,
+that would keep the encoder from finding a signal that no linear predictor has."""
+_MINIMUM_CONFIRMED_FRACTION = 0.1
 _LONG_STAY_EVENT_COUNT = 600
 """Beyond this event count, which is 2,400 subjects, single long stays soon stop deciding a regression."""
 _TRAINING_HEAD_DEVIATION = 0.16
@@ -97,6 +103,7 @@ def create_prior(layout: Layout, plan: RoundPlan, base: Model, task: str) -> Pri
     signal_factor = _compute_signal_factor(layout, plan, base, task, dispersion)
     factors = np.vstack([factors, _TRAINING_HEAD_DEVIATION * reliability * reliability * own])
     variance_factor = min(signal_factor / _compute_design_effect(plan, task, signal_factor), 1)
+    variance_factor *= _compute_cross_validation_factor(plan, task)
     variance = _WEIGHT_VARIANCE * variance_factor * (1 - reduction) / dispersion
     scale = math.sqrt(variance_factor)
     return Prior(
@@ -124,7 +131,24 @@ def _compute_signal_factor(
     mean_square = compute_dot(weights, weights) / len(weights)
     weight_factor = _MINIMUM_WEIGHT_FRACTION * mean_square / dispersion / _WEIGHT_VARIANCE
     signal = estimate_signal(state.get_task(task), plan.event_counts[task])
+    if (result := state.get_task(task).cross_validation) and plan.settings.tasks[task].type == "binary":
+        confirmed_signal = result.minimum_evidence / plan.event_counts[task]
+        signal = max(signal, min(_CROSS_VALIDATED_SIGNAL_GAIN * confirmed_signal, 1))
     return max(signal, weight_factor, _MINIMUM_SIGNAL_FACTOR)
+
+
+def _compute_cross_validation_factor(plan: RoundPlan, task: str) -> float:
+    """Return a factor on the prior variance: above 1 for several episodes, and below 1 for memorization."""
+    result, cycle = plan.learning_state.get_task(task).cross_validation, plan.learning_state.cycle
+    if result is UNSET or cycle is None:
+        return 1.0
+    factor = 1.0
+    if plan.settings.tasks[task].type == "binary":
+        factor = max(result.episode_count * min(result.minimum_evidence / plan.event_counts[task], 1), 1)
+    if plan.rate < _FINAL_RATE_FRACTION * cycle.peak_rate:
+        fraction = max(result.confirmed_fraction, _MINIMUM_CONFIRMED_FRACTION)
+        factor *= fraction * fraction
+    return factor
 
 
 def _compute_design_effect(plan: RoundPlan, task: str, signal_factor: float) -> float:

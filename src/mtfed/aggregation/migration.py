@@ -37,9 +37,10 @@ def migrate_version(
         )
     model, version = apply_step(definition.layout, parent, step), parent_manifest.version + 1
     cycle = _start_cycle(migration.specification, parent_manifest, has_heads=bool(model.heads))
-    # A kept head has the same outputs, so its state stays valid. New features can have another signal.
+    # A kept head has the same outputs, so its state stays valid. Without cross-validation, only a fresh
+    # start finds the signal of new features.
     tasks = {
-        task: replace(state, signal=UNSET)
+        task: state if state.cross_validation else replace(state, signal=UNSET)
         for task, state in (parent_manifest.learning_state.tasks or {}).items()
         if task in model.heads
     }

@@ -302,7 +302,12 @@ def plan_round(
         learning_state=replace(state, cycle=cycle, affinity=plan_affinity(base, settings.tasks)),
         rate=rate,
         step_factor=step_factor,
-        weight_decay=compute_weight_decay(settings.aggregation, rate, event_count),
+        weight_decay=compute_weight_decay(
+            settings.aggregation,
+            rate,
+            event_count,
+            peak_rate=1 if definition.is_pretrained else cycle.peak_rate,
+        ),
         hashed_gain=compute_hashed_gain(event_count),
         whitening_damping=compute_whitening_damping(event_count),
         untrained_tasks=idle_tasks,

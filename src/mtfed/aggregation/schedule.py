@@ -289,11 +289,16 @@ def compute_noise_factor(cycle: Cycle, base_version: int, event_count: float, st
     return 1 / max(rate * step_factor, 1 / _MAXIMUM_NOISE_FACTOR)
 
 
-def compute_weight_decay(settings: AggregationSettings, rate: float, event_count: float) -> float:
-    """Return the fraction of each matrix that a round at `rate` removes."""
-    return rate * min(
-        _DECAY_GAIN * settings.weight_decay / _compute_data_factor(event_count) ** 2, _MAXIMUM_DECAY
-    )
+def compute_weight_decay(
+    settings: AggregationSettings, rate: float, event_count: float, *, peak_rate: float = 1.0
+) -> float:
+    """Return the fraction of each matrix that a round at `rate` removes, in a cycle with `peak_rate`.
+
+    A first cycle on few events ends before it overfits. Later cycles continue it, so only their decay keeps
+    each from fitting the same subjects more closely. See journal/repeated-cycles-overfit.md.
+    """
+    decay = _DECAY_GAIN * settings.weight_decay / _compute_data_factor(event_count) ** 2
+    return rate * min(decay, _MAXIMUM_DECAY / max(peak_rate, RESTART_PEAK_RATE))
 
 
 def compute_hashed_gain(event_count: float) -> float:

@@ -44,6 +44,9 @@ COUNT_NAMES = (
 """The counts in the `validation` field."""
 _CHANGE_NAMES = ("changed_site_count", "loss_change", "loss_change_variance")
 """Its values for the scopes other than a report. See `ValidationScope`."""
+_CROSS_VALIDATION_NAMES = ("covariance_sum", "variance_sum", "change_sum")
+"""Of the labels' ranks: their covariance with cross-validated scores' ranks, their variance, and how often
+their sign changes over time. Each subject adds at most 1 to each."""
 
 
 @functools.cache
@@ -68,6 +71,7 @@ def get_terms_type(head_size: int | None) -> np.dtype[np.void]:
             ("excess_noise_variance", "<f8"),  # From sites that send a sample, in units of `NOISE_SCALE`².
             ("head", head),
             ("training_delta", "<f8", (head_size,)),  # Times `subject_count`.
+            ("cross_validation", [(name, "<f8") for name in _CROSS_VALIDATION_NAMES]),
         ]
     return np.dtype(fields)
 

@@ -33,6 +33,10 @@ _COMMON_SQUARED_ERROR = 0.1
 """From this squared error on, an outcome's events count most subjects, so its rows add no evidence."""
 _MINIMUM_EVIDENCE = 15
 """Every task keeps the weight of this evidence, so that the encoder can find a signal that it lacks yet."""
+_FULL_CROSS_VALIDATED_EVIDENCE = 800
+_MAXIMUM_CROSS_VALIDATED_WEIGHT = 0.25
+"""Cross-validated evidence gives a weight in proportion to it, whatever the number of codes. A linear signal
+needs no more than this."""
 
 _NOISE_EVENT_COUNT = 600
 _NOISE_EVENT_RATIO = 3
@@ -172,7 +176,11 @@ def _compute_weight_limit(
     # Most of a signal below 1 can be memorized labels, unless it rests on many events.
     evidence = max(evidence * min(signal, 1), evidence - _MEMORIZED_EVIDENCE_RATIO * half_weight_count)
     full_evidence = min(_FULL_WEIGHT_EVIDENCE_RATIO * half_weight_count, _FULL_EVIDENCE_PER_CODE * code_count)
-    return max(evidence, _MINIMUM_EVIDENCE) / full_evidence
+    limit = max(evidence, _MINIMUM_EVIDENCE) / full_evidence
+    if result := state.cross_validation:
+        weight = result.episode_count * result.minimum_evidence / _FULL_CROSS_VALIDATED_EVIDENCE
+        limit = max(limit, min(weight, _MAXIMUM_CROSS_VALIDATED_WEIGHT))
+    return limit
 
 
 def compute_noise_variances(

@@ -39,14 +39,14 @@ def count_pairs(
     positives = np.bincount(subject_indexes, weights * targets)
     negatives = np.bincount(subject_indexes, weights) - positives
     score_ranks = np.unique(scores, return_inverse=True)[1]
-    ranks_within_subject = _compute_signed_ranks(
+    ranks_within_subject = compute_signed_ranks(
         subject_indexes * len(scores) + score_ranks, weights
-    ) - _compute_signed_ranks(subject_indexes, weights)
-    ranks = _compute_signed_ranks(score_ranks, weights) - ranks_within_subject
+    ) - compute_signed_ranks(subject_indexes, weights)
+    ranks = compute_signed_ranks(score_ranks, weights) - ranks_within_subject
     return float(positives @ (negatives.sum() - negatives)), float((weights * targets) @ ranks)
 
 
-def _compute_signed_ranks(keys: NDArray[Any], weights: Values) -> Values:
+def compute_signed_ranks(keys: NDArray[Any], weights: Values) -> Values:
     """Return, for each row, the weight of the rows with a lower key minus that of those with a higher key."""
     indexes = np.unique(keys, return_inverse=True)[1]
     key_weights = np.bincount(indexes, weights)

@@ -82,6 +82,20 @@ class AggregationSettings(Struct, frozen=True, kw_only=True):
     whitening_version: int | UnsetType = UNSET
 
 
+class CrossValidation(Struct, frozen=True, kw_only=True):
+    """What the sites' cross-validation shows of a task. No memorized label can raise it."""
+
+    covariance_sum: Finite
+    variance_sum: Finite
+    """The running means of those two terms, over the cycle's rounds."""
+    minimum_evidence: NonNegative
+    """A lower confidence bound of the subject count times the R² of a pooled linear model."""
+    episode_count: Factor
+    """How many independent labels a subject has: the mean number of times that its label changes."""
+    confirmed_fraction: Fraction
+    """The largest part of `TaskState.signal` that can be more than memorized labels."""
+
+
 class TaskState(Struct, frozen=True, kw_only=True):
     """What one head's next step needs from its earlier ones. It changes only while the head is fresh."""
 
@@ -93,6 +107,8 @@ class TaskState(Struct, frozen=True, kw_only=True):
     signal: NonNegative | UnsetType = UNSET
     """The running mean of the variance that the head's direction explains on the training rows: in logits,
     or relative to a regression's squared error. It is unset until the head's first step."""
+    cross_validation: CrossValidation | UnsetType = UNSET
+    """It is unset if no site cross-validates the task, as under a privacy budget."""
     warmup_round_count: Count = 0
     """The number of further rounds in which the head follows its training head."""
     unit_factor: Factor | UnsetType = UNSET

@@ -272,6 +272,9 @@ class PrivateTrainer:
         terms["clipped_sum"] = clipped_sum / (1 if abs(clipped_sum) > threshold else noise_ratio)
         terms["squared_error_sum"] = squared_error_sum * error_limit**2 / _SQUARED_ERROR_FACTOR
         flatten_terms(terms["head"])[:] = sums[:-_SCALAR_COUNT]
+        # The budget pays for no cross-validation, but the other sites count on this share of its noise.
+        noise = flatten_terms(terms["cross_validation"])
+        noise[:] = share * draw_normal_vector(derive_key(key, "cross-validation", name), len(noise))
         if name not in inputs.base.heads or state.warmup_round_count:
             # The head follows the training head, whose bias needs a Newton step to reach the mean label.
             error_unit, curvature_unit = get_units(

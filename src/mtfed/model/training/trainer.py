@@ -24,6 +24,7 @@ from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddi
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.task_types import create_task_type
 from mtfed.model.training.anchors import AnchorLoss
+from mtfed.model.training.cross_validation import compute_cross_validation_sums
 from mtfed.model.training.head_terms import HeadRows, add_head_terms
 from mtfed.model.training.heads import LocalTask, TrainingHeads
 from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
@@ -145,6 +146,7 @@ class LocalTrainer:
         self._minimum_subject_count = minimum_subject_count
         self._sample_minimum = max(minimum_subject_count, MAXIMUM_CLASS_COUNT)
         self._reports_metrics = reports_metrics
+        self._cross_validation_sums: dict[str, tuple[float, float, float]] = {}
 
     def train_round(self, inputs: LocalRound) -> TrainingResult:
         """Train the tasks of the directive's `loss_weights`, all of which must have labels here."""
@@ -165,6 +167,8 @@ class LocalTrainer:
                 self._add_validation_terms(inputs, tasks, key)
             if subspace is None:
                 return result
+            for name, terms in tasks.items():
+                terms["cross_validation"] = self._cross_validate_task(name, inputs.report_progress)
             cache = _EmbeddingCache(encoder, inputs.base, self._features)
             limits = self._row_budget.select_limits(
                 inputs.target_time - time.monotonic(),
@@ -211,6 +215,22 @@ class LocalTrainer:
             largest_step_sum=largest_step_sum,
             largest_noise_rms=noise_rms,
         )
+
+    def _cross_validate_task(
+        self, name: str, report_progress: Callable[[], None]
+    ) -> tuple[float, float, float]:
+        """The sums depend on no model, so they are computed once for a dataset."""
+        if name not in self._cross_validation_sums:
+            key = derive_key(self._secret_seed, "cross-validation", name)
+            self._cross_validation_sums[name] = compute_cross_validation_sums(
+                self._sampler,
+                self._features,
+                name,
+                generator=np.random.default_rng(int.from_bytes(key)),
+                minimum_subject_count=self._sample_minimum,
+                report_progress=report_progress,
+            )
+        return self._cross_validation_sums[name]
 
     def _get_class_minimum(self, inputs: LocalRound) -> int:
         return 0 if inputs.is_masked else self._minimum_subject_count
@@ -427,6 +447,7 @@ def _add_noise(
     head_scales, training_scales = np.zeros_like(terms), np.zeros_like(terms)
     for values in _list_sampled_values(head_scales):
         values[:] = NOISE_SCALE * compute_share(head_factor)
+    flatten_terms(head_scales["cross_validation"])[:] = NOISE_SCALE * compute_share(1)
     training_scales["training_delta"][:-1] = training_influence * compute_share(training_factor)
     terms["excess_noise_variance"] = head_factor**2 - 1
     values = flatten_terms(terms)

@@ -1,0 +1,36 @@
+# The limit of weak tasks could not tell signal from memorization
+
+**Found by** independent tests of release 0.4.1's [limit](weak-task-memorized.md). A label without signal still ended .01 to .02 below a constant. A strong task with 600 codes had R² .04, a strong hourly outcome with
+200 stays lost a third of its skill, and a moderate head without a lender lost half.
+
+**Cause.** The limit and the prior used the head's fit to its training subjects. A memorized weak task and a strong one that has just begun have the same fit, so any formula fails one of them.
+
+**Fix.** Each site cross-validates a linear predictor of its own, once for each dataset: the features' covariance with the labels' ranks, in four folds of subjects. The federation's model has no part in it.
+The site sends three sums per task, with the bound, the noise and the masks of a head's terms. A site with a privacy budget sends only its share of the noise. The coordinator extrapolates the sites' correlation to a range of the pooled *evidence*, which is subjects times R².
+
+- The lower end gives the task a weight in the encoder, whatever the number of codes, and widens an outcome's prior.
+- A label that changes several times in a stay counts that many times. That separates "the heart rate is above 90" from "the stay ends within a day", which [had to share one rule](common-hourly-outcome-memorized.md).
+- In a cycle's last rounds, the prior narrows with the square of the part of the training fit that the upper end confirms.
+
+The old formula stays beside it. A linear predictor cannot see products of codes, and sites with 10 subjects or a budget tell it nothing.
+
+## Attempts
+
+Cells are the held-out skill ×1,000, as the mean of two to four tuning seeds at two sites. A grid of fixed step factors came first. With each head rescaled on the test set, 0.1 to 0.3 was near the best for every small task,
+so the formula's 0.02 to 0.04 was the strong tasks' problem, and the head's scale the weak tasks'.
+
+| Attempt | No signal, 40 codes | Strong, 200 codes | Hourly heart rate, 120 stays | A product of 2 of 8 codes, 300 subjects | U-shaped risk |
+|---|---|---|---|---|---|
+| Release 0.4.1 | -13 | 112 | 162 | 402 | 160 |
+| Weight from the lower end; the signal capped at the upper end | -6 | 205 | 237 | | |
+| The prior moved toward the range in every round | -3 | 221 | 241 | **104** | **22** |
+| Only in the last rounds, and not for a fit beyond memorization; label changes counted | -2 | 206 | 336 | 394 | 160 |
+| Widened only for outcomes, and without feedback | -2 | 234 | 325 | 362 | |
+
+- **Validation subjects** were not used, by calculation. They are a tenth of the data, and their labels are randomized. With 120 stays, the hourly outcome would have about 1 standard error of signal there. Cross-validation measured over 4.
+- Ridge regression at the site had only about a tenth more correlation than the plain covariance, and needs a Gram matrix.
+- Ranks overstate the R² of a label with a long tail. Widening a regression's prior by them took the length of stay with 200 stays from 51 to 34.
+- A weight of evidence / 400 took one weak task with 600 codes to -155, because its sample had a chance correlation of over 2 standard errors. It is now evidence / 800.
+- Taking a fit of up to 20 + the code count for memorized took a product of 2 of 20 codes from 67 to 15. With 800 subjects its fit is 33 to 97, and that of noise on 40 codes 26 to 48, so no threshold is right for all. It is now 15 + half the code count.
+
+**Tests.** `tests/learning/test_weak_tasks.py`, and `test_a_moderate_head_without_a_lender_is_not_shrunk_as_weak`.
