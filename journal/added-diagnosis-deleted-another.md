@@ -8,3 +8,6 @@
 a stored code's zeros adds a second result.
 
 **Test.** `test_a_diagnosis_with_the_same_number_is_another_result`.
+
+**An independent check of the fix** found that a weight of 82.50 and its repeat as 82.5 were two results. Texts are now compared only for a code that
+names a terminology: `test_a_respelled_measurement_of_a_date_is_the_same_result`.

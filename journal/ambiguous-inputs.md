@@ -11,6 +11,7 @@ readings, so no rule is right for both. Where a refusal would hit ordinary valid
 | Code `X1` has the result `4280`, and there is no schema yet | A measurement, such as a birth weight | A diagnosis | A mapping line to `DIAGNOSIS` |
 | `K,50` is stored, and a later export has only `K,5` for that subject and minute | A correction | A second result | Exporting both |
 | An event file has an older modification time than an imported one, but a later row | A newer export that was copied first | A missed export, after a file of corrections | Importing in order |
+| `K,4` is stored at 00:00, and `K,5` follows with only that date and `--dated-results replace` | A date, as 0.2.0 and databases write it, and its correction | A timed result, and a dated one | Exporting both |
 | A code has only 00:00, beside times of day | Dates | A drug that is due at midnight | `verified` = `times` |
 | All times are UTC, and a code has only 16:00 | A daily event | Dates at +08:00 | `metadata/import.json` |
 | Another tool, or a release up to 0.4.1, has stored a label at 00:00 UTC | As in 0.4.1: timed results up to that instant, and dated ones up to the previous date | Only a date, or only a time | Appending it again, or the type DATE |

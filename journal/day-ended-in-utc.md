@@ -36,7 +36,7 @@ with rows of both kinds. In a directory whose results are already doubled, both 
 offsets after it. Of the first reports' 600 risks, 0 and 1 now differ; that row is at a summer midnight.
 In 12 directories that 0.4.1 had written without doubled results, no row's event counts were further from the model than before.
 
-**An independent check of the fix** found four regressions, which no release has:
+**An independent check of the fix** found six regressions, which no release has:
 
 | Regression | Cause | Test |
 |---|---|---|
@@ -44,6 +44,8 @@ In 12 directories that 0.4.1 had written without doubled results, no row's event
 | A task without numeric labels was refused | The flag for dates counted as a value column | `test_a_task_without_values_has_no_type_under_an_offset` |
 | A label in two files of a task was two rows | Only one file had the record. The copies now share it | `test_another_tools_copy_of_an_imported_label_is_the_same_row` |
 | Conflicting labels gave a traceback | The message did not expect the flag | The same |
+| At +08:00, a label on the date of birth lacked the birth | The label moved, and the birth did not | `test_a_label_on_the_date_of_birth_has_the_birth` |
+| A dated label replaced another tool's label at 00:00 UTC | An unrecorded 00:00 counted as that date. Unless the events were imported in UTC, that now needs a directory that `mtfed` created | `test_a_dated_label_does_not_replace_another_tools_label_at_midnight_in_utc` |
 
 **Still open.** Five inputs have [two readings](ambiguous-inputs.md): an event and an unrecorded label at 00:00 UTC, a dated label that is stored at both
 midnights, a summer date, and +01:00 in a file with `format_version`. Assuming daylight saving time for dates would leak an hour in Phoenix or Lagos.

@@ -15,3 +15,6 @@ of only corrections. Refusing both would stop every copied backlog, which
 
 **Tests.** `test_a_missed_export_with_a_later_prediction_time_undoes_no_correction`, `test_a_missed_export_with_day_first_dates_undoes_no_correction`,
 `test_a_copied_export_with_later_events_corrects_a_label`, and the expected failure `test_a_missed_export_with_later_events_undoes_no_correction`.
+
+**An independent check of the fix** found that a latest time that 0.4.1 had recorded too early let a missed export pass. `exports.json` has format 3,
+which marks exact times. Beside any other, the modification time decides: `test_the_latest_time_of_an_earlier_release_lets_no_missed_export_pass`.

@@ -1,6 +1,7 @@
 """Adding CSV exports to an existing MEDS directory."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
@@ -906,3 +907,32 @@ def test_a_superscript_is_no_digit(append_rows, directory):
     }
     append_rows("".join(f"{index},,X{index},{cell}\n" for index, cell in enumerate(numbers)))
     assert read_values(directory) == list(enumerate(numbers.values()))
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="it equals a date that 0.2.0 or a database wrote"
+)
+def test_a_dated_result_does_not_replace_a_timed_one_at_midnight(append_rows, directory):
+    append_rows("1,2024-01-02 00:00,K,4\n1,2024-01-02 08:10,K,3\n")
+    append_rows("1,2024-01-02,K,5\n", dated_results="replace")
+    assert read_values(directory) == [(1, 3), (1, 4), (1, 5)]
+
+
+@pytest.mark.parametrize("texts", [("82.50", "82.5"), ("428.0", "428")])
+def test_a_respelled_measurement_of_a_date_is_the_same_result(directory, texts):
+    for text in texts:
+        (path := directory.with_name("a.csv")).write_text(
+            f"subject_id,time,code,text_value\n1,2024-01-01,X,{text}\n"
+        )
+        import_csv([path], directory, options=ImportOptions(is_append=True, dated_results="add"))
+    assert len(read_values(directory)) == 1
+
+
+def test_the_latest_time_of_an_earlier_release_lets_no_missed_export_pass(directory):
+    append_export(directory, "1,2024-06-01 08:00,K,5,\n1,2024-06-02 08:00,K,4,\n", 2000)
+    age = {"modification_time_ns": 2000 * 10**9, "latest_time_us": 1_707_206_400_000_000}  # 6 February.
+    record = {"format_version": 2, "modification_times_ns": {}, "codes": {"K": age}, "tasks": {}}
+    (directory / "metadata/exports.json").write_text(json.dumps(record))
+    with contextlib.suppress(DataError):
+        append_export(directory, "1,2024-06-01 08:00,K,50,\n", 1000)
+    assert read_values(directory) == [(1, 4), (1, 5)]

@@ -506,3 +506,38 @@ def test_a_flag_may_follow_a_unit_without_a_space(run_import, tmp_path):
         (70, "fL"),
         (45, "sec"),
     ]
+
+
+@pytest.mark.parametrize("column", ["unit_source_value", "LabUnits"])
+def test_two_units_of_a_code_are_refused_under_another_column_name(run_import, column):
+    events = f"{HEADER.strip()},{column}\n1,,GLUCOSE,90,mg/dL\n2,,GLUCOSE,5,mmol/L\n"
+    with pytest.raises(DataError, match=r"'mg/dL'.*'mmol/L'"):
+        run_import(events)
+    run_import(events, renames={column: ""})
+
+
+def test_a_column_of_wards_is_no_unit(run_import, tmp_path):
+    run_import(f"{HEADER.strip()},care_unit\n1,,K,4,MICU\n2,,K,5,SICU\n")
+    assert len(read_rows(tmp_path)) == 2
+
+
+def test_a_clock_with_a_dummy_date_is_refused_beside_a_date_column(run_import, tmp_path):
+    events = "subject_id,date,time,code\n1,2024-08-27,2025-01-09 08:30,K\n2,2024-08-28,2025-01-09 09:30,K\n"
+    with pytest.raises(DataError, match=r"line 2 has '2024-08-27' in column date.* --rename date="):
+        run_import(events)
+    run_import(events.replace("2024-08-28", "2025-01-09"))
+    assert {row[1].year for row in read_rows(tmp_path)} == {2025}
+
+
+@pytest.mark.parametrize("cell", ["2024-01-02", "2024-01-02 00:00"])
+def test_a_mapped_birth_date_starts_with_its_day(run_import, tmp_path, cell):
+    run_import(f"{HEADER}1,{cell},DOB,\n1,2024-01-02 08:30,K,4\n")
+    (tmp_path / "meds/metadata/code_mapping.csv").write_text("local_code,code\nDOB,MEDS_BIRTH\n")
+    births = MedsReader(tmp_path / "meds").read_events().filter(code="MEDS_BIRTH")
+    assert births["time"].to_list() == [datetime(2024, 1, 2)]
+
+
+def test_a_bound_beside_its_number_is_no_sentinel(run_import, tmp_path):
+    run_import(f"{HEADER.strip()},text_value\n1,,GLUCOSE,999,>999\n2,,GLUCOSE,999,>500\n")
+    values = MedsReader(tmp_path / "meds").read_events()["numeric_value"]
+    assert (values == 999).to_list() == [False, True] and values.round().to_list() == [999, 999]

@@ -192,3 +192,12 @@ def test_a_line_with_a_unit_verifies_the_times_of_that_unit(tmp_path, isolates_s
 def test_a_line_with_a_unit_verifies_a_code_that_is_named_like_a_task(tmp_path):
     policy = ReadPolicy(isolates_subjects=True)
     assert read_mapped_events(tmp_path, "death", "death,umol/L,death,yes", policy).height
+
+
+@pytest.mark.parametrize(("value", "text"), [(1, "None"), (0, "No")])
+def test_another_tools_number_beside_a_word_is_a_value_under_a_budget(tmp_path, value, text):
+    events = create_events([(subject, subtract_hours(2), "SCORE", value) for subject in SUBJECTS])
+    events = pl.concat([events.with_columns(text_value=pl.lit(text)), create_events(EVENTS)], how="diagonal")
+    write_meds(tmp_path, events, {"death": LABELS})
+    site = load_site(tmp_path, ReadPolicy(isolates_subjects=True), FeatureSpec(code="SCORE", mean=2, std=2))
+    assert (site.training.features[:][:, 0, 0] == (value - 2) / 2).all()

@@ -195,6 +195,7 @@ def test_an_unrecorded_date_of_a_label_is_recorded_when_it_is_appended_again(tmp
     events = [(1, convert_cell(cell, 0, is_end=True), *rest) for _, cell, *rest in EVENTS]
     labels = {"task_dated": create_labels([(1, get_midnight(DAYS[2]), True)])}
     state_offset(directory := write_meds(tmp_path / "meds", events, labels), 8)
+    (directory / "metadata/dataset.json").write_text('{"etl_name": "mtfed"}')
     append_rows(directory, [], [(1, DAYS[2], "task_dated", 1)])
     assert list_known_codes(directory) == [[False, True]]
 
@@ -326,3 +327,19 @@ def test_another_tools_copy_of_an_imported_label_is_the_same_row(tmp_path, cell)
     pl.read_parquet(path).with_columns(boolean_value=False).write_parquet(path.with_stem("1"))
     with pytest.raises(DataError, match="subject_id 1 has different labels"):
         list_known_codes(directory)
+
+
+@pytest.mark.parametrize("hours", [-8, 8])
+def test_a_label_on_the_date_of_birth_has_the_birth(tmp_path, hours):
+    events = [EVENTS[0], (1, DAYS[2], "MEDS_BIRTH", ""), (1, DAYS[0], "DATED", 50)]
+    append_rows(directory := tmp_path / "meds", events, [(1, DAYS[2], "task_dated", 1)])
+    state_offset(directory, hours)
+    features = [FeatureSpec(code="MEDS_BIRTH"), *FEATURES[:2]]
+    assert load_dataset(directory, features=features, tasks=TASKS).features[0][0].any()
+
+
+def test_a_dated_label_does_not_replace_another_tools_label_at_midnight_in_utc(tmp_path):
+    labels = {"task_mixed": create_labels([(1, get_midnight(DAYS[2]), False)])}
+    state_offset(directory := write_meds(tmp_path / "meds", EVENTS[:1], labels), 8)
+    append_rows(directory, [], [(1, DAYS[2], "task_mixed", 1)])
+    assert MedsReader(directory).read_labels("task_mixed", "binary")["label"].to_list() == [1, 0]

@@ -202,6 +202,7 @@ def test_a_negative_flag_is_no_occurrence_before_or_after_the_first_positive(tmp
 def test_verified_values_do_not_change_an_imported_flag(tmp_path, spec, cell):
     directory = import_results(tmp_path, [cell] * 2)
     expected = load_features(directory, [spec])
+    (directory / "metadata/exports.json").unlink()
     (directory / "metadata/code_mapping.csv").write_text("local_code,code,verified\nX,X,yes\n")
     assert (load_features(directory, [spec]) == expected).all()
 

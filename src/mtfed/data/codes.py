@@ -2,10 +2,11 @@
 
 import functools
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import polars as pl
 
+from mtfed.data.dates import is_birth
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.features import BIRTH_CODE
 from mtfed.data.mapping import CodeMapping, MappingRule
@@ -58,6 +59,13 @@ def _select_rule(mapping: CodeMapping, code: str, unit: str | None, has_value: b
             f"{MAPPING_FILE} maps {code!r}, but not in unit {unit or ''!r}; add a line for that unit",
         )
     return MappingRule(code=mapping.renamed_codes.get(mapping.get_key(code), code))
+
+
+def list_birth_codes(codes: Iterable[str], mapping: CodeMapping) -> list[str]:
+    """List the local `codes` that are a birth after `mapping`."""
+    rows = [(code, mapping.renamed_codes.get(mapping.get_key(code), code)) for code in codes]
+    table = pl.DataFrame(rows, {"code": pl.String, "mapped_code": pl.String}, orient="row")
+    return table.filter(is_birth("mapped_code"))["code"].to_list()
 
 
 def has_verified_time(events: pl.DataFrame, mapping: CodeMapping) -> pl.Expr:

@@ -107,11 +107,13 @@ class EventTableBuilder(contextlib.ExitStack):
             self._buckets[bucket].append(self._unsorted_events.append_items(part.to_numpy(structured=True)))
 
     def build_table(
-        self, is_ignored: pl.Expr | None = None, convert_time: Callable[[pl.Expr], pl.Expr] | None = None
+        self,
+        is_ignored: pl.Expr | None = None,
+        convert_time: Callable[[pl.Expr, pl.Expr], pl.Expr] | None = None,
     ) -> EventTable:
         """Sort the events, without those that `is_ignored` selects by the columns of `add_events`.
 
-        `convert_time` is applied to the times of the remaining events.
+        `convert_time` gets each remaining event's time and whether it is a birth, and returns its new time.
         """
         # Sorting by value too makes repeats adjacent and the result independent of the row order.
         is_repeat = pl.all_horizontal(pl.all().eq_missing(pl.all().shift()))
@@ -119,13 +121,16 @@ class EventTableBuilder(contextlib.ExitStack):
         # Only the occurrence of a code without a scaling is a feature, and "no" is not an occurrence.
         is_indicator = pl.col("code_index").is_in(np.flatnonzero(np.isnan(self._means)).tolist())
         is_negative = is_indicator & (pl.col("numeric_value") == 0)
+        is_birth = pl.col("code_index").is_in(np.flatnonzero(self._is_birth).tolist())
         for ranges in filter(None, self._buckets):
             records = np.concatenate([self._unsorted_events.read_items(indexes) for indexes in ranges])
             events = pl.DataFrame({name: records[name].copy() for name in _EVENT_TYPES})
             if is_ignored is not None:
                 events = events.remove(events.with_columns(time=time).select(is_ignored).to_series())
             if convert_time is not None:
-                events = events.with_columns(time=convert_time(time).cast(pl.Int64).fill_null(STATIC_TIME))
+                events = events.with_columns(
+                    time=convert_time(time, is_birth).cast(pl.Int64).fill_null(STATIC_TIME)
+                )
             events = events.drop("has_verified_time")
             self._append_series(events.sort(events.columns).filter(~is_repeat & ~is_negative))
         self._series_offsets.append_items(np.array([self._code_indexes.length]))

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from mtfed.data.directory import EXPORTS_FILE, METADATA_FILE, WORD_CODES_FILE
+from mtfed.data.directory import METADATA_FILE, WORD_CODES_FILE
 from mtfed.protocol.base import Struct, T
 from mtfed.protocol.errors import DataError
 
@@ -38,7 +38,8 @@ class WordCodeRecord(Struct, frozen=True, kw_only=True):
 
     format_version: Literal[1] = 1
     codes: list[str] = []
-    """Another tool's codes that had no quantity when an append stored 1 or 0 for words such as `positive`."""
+    """Another tool's codes that had no quantity when an append stored 1 or 0 for words such as `positive`.
+    In a directory that `mtfed` created, the codes whose words release 0.4.2 or a later one has imported."""
     mixed_codes: list[str] = []
     """The codes that have had both words and quantities. Their stored words may have no number."""
 
@@ -49,12 +50,14 @@ class ExportAge(Struct, frozen=True, kw_only=True):
     """The latest time in the file's rows, since the epoch."""
     sequence_number: int = 0
     """It is higher for a file whose first import was later. Format 1 lacks it."""
+    has_exact_time: bool = False
+    """Formats 1 and 2 lack it. Their `latest_time_us` may have the day and the month exchanged."""
 
 
 class ExportRecord(Struct, frozen=True, kw_only=True):
     """The content of `EXPORTS_FILE`."""
 
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
     modification_times_ns: dict[str, int]
     """By the hash of a file's content, its modification time when it was first imported. For a stored
     mapping, that of its latest source."""
@@ -78,12 +81,6 @@ def read_record(path: Path, record_type: type[T]) -> T | None:
 
 def read_word_codes(directory: Path) -> WordCodeRecord:
     return read_record(directory / WORD_CODES_FILE, WordCodeRecord) or WordCodeRecord()
-
-
-def list_imported_codes(directory: Path) -> set[str]:
-    """List the codes that release 0.4.0 or a later one has imported."""
-    record = read_record(directory / EXPORTS_FILE, ExportRecord)
-    return set(record.codes if record else ())
 
 
 class _DatasetMetadata(msgspec.Struct):

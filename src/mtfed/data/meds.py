@@ -9,11 +9,12 @@ import polars as pl
 import pyarrow as pa
 
 from mtfed.data import directory as layout
-from mtfed.data.codes import CodeMatcher, apply_mapping, has_verified_time
+from mtfed.data.codes import CodeMatcher, apply_mapping, has_verified_time, list_birth_codes
 from mtfed.data.dates import (
     END_OF_DAY,
     TimeSurvey,
     is_birth,
+    is_day_end,
     is_midnight,
     is_origin,
     is_relative,
@@ -23,7 +24,7 @@ from mtfed.data.dates import (
     survey_times,
 )
 from mtfed.data.findings import format_codes
-from mtfed.data.import_records import has_own_origin, list_imported_codes, read_word_codes
+from mtfed.data.import_records import has_own_origin, read_word_codes
 from mtfed.data.label_codes import count_label_repeats, list_label_candidates
 from mtfed.data.label_dates import DATE_FLAG_COLUMN, read_date_flags
 from mtfed.data.local_times import (
@@ -146,6 +147,11 @@ class MedsReader:
             if self.policy.isolates_subjects:
                 has_only_date &= ~is_origin(pl.col(column)) & ~is_offset & ~is_birth("code")
             time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
+        # A date is stored before the mapping applies, and only a birth starts with its day.
+        has_day_end = is_day_end(pl.col("time")) | is_day_end(pl.col("local_time"))
+        birth_time = pl.when(has_day_end).then(pl.col("time") - END_OF_DAY).otherwise("time")
+        is_mapped_birth = code.is_in(list_birth_codes(self._survey.codes, mapping)) & ~is_birth("code")
+        time = pl.when(is_mapped_birth).then(birth_time).otherwise(time)
         label_codes = [*self.label_codes, *self._list_untested_label_codes(mapping, matcher)]
         if matcher:
             self._record_label_warnings(mapping, matcher)
@@ -153,10 +159,6 @@ class MedsReader:
         word_record = read_word_codes(self.directory)
         # Another tool's 0 beside "negative" is that tool's statement.
         word_codes = self._survey.codes if has_own_origin(self.directory) else word_record.codes
-        has_verified_codes = any(rule.is_verified for rule in mapping.list_rules())
-        converted_codes = (
-            list_imported_codes(self.directory) & set(word_codes) if has_verified_codes else set()
-        )
         # A stored schema may have a code such as DIAGNOSIS as a measurement.
         fields = [] if matcher else list_terminology_fields(self._survey.codes, mapping)
         coded_fields = list_coded_fields(self._iterate_stored_events(has_values=True), fields)
@@ -180,8 +182,8 @@ class MedsReader:
                     events,
                     mapping,
                     matcher,
-                    converted_codes=converted_codes,
-                    isolates_subjects=self.policy.isolates_subjects,
+                    converted_codes=word_record.codes,
+                    isolated_word_codes=word_codes if self.policy.isolates_subjects else [],
                 )
             events = separate_bounds(self._convert_words(events, matcher))
             yield apply_mapping(events.select(columns), mapping)

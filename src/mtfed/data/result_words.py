@@ -265,12 +265,13 @@ def apply_schema_to_words(
     mapping: CodeMapping,
     matcher: CodeMatcher,
     *,
-    converted_codes: set[str],
-    isolates_subjects: bool,
+    converted_codes: list[str],
+    isolated_word_codes: list[str],
 ) -> pl.DataFrame:
     """Let the schema settle the numbers of the words that the import judges by a code's other results.
 
-    T, F and `none` are 1 and 0 for a flag. With `isolates_subjects`, no word is a value of a quantity.
+    T, F and `none` are 1 and 0 for a flag. No word of `isolated_word_codes` is a value of a quantity:
+    an import may have given it a number because of other subjects' results.
     `verified` keeps a code's words as events, unless it is a declared flag or one of `converted_codes`, whose
     words an import converts to numbers.
     """
@@ -285,7 +286,7 @@ def apply_schema_to_words(
         if spec.mean is not None and not (
             0 <= spec.mean <= 1 and (spec.unit or BOOLEAN_UNIT) == BOOLEAN_UNIT
         ):
-            quantity_codes += [code] if isolates_subjects else []
+            quantity_codes += [code] if code in isolated_word_codes else []
         elif not (
             _SEX_CODE.search(f"{code} {spec.code}")
             or mapping.find_rule(f"{code}//F")

@@ -9,7 +9,7 @@ from datetime import timedelta
 
 import polars as pl
 
-from mtfed.data.dates import is_day_end, is_midnight
+from mtfed.data.dates import is_birth, is_day_end, is_midnight
 from mtfed.data.label_dates import DATE_FLAG_COLUMN
 from mtfed.data.local_times import localize_times
 
@@ -18,6 +18,14 @@ _IS_DATE = pl.col(DATE_FLAG_COLUMN)
 
 def localize_day_end(time: pl.Expr, offset: timedelta) -> pl.Expr:
     return pl.when(is_day_end(time)).then(time - offset).otherwise(time)
+
+
+def _localize_event_time(time: pl.Expr, is_birth_event: pl.Expr, offset: timedelta) -> pl.Expr:
+    """A birth at 00:00 UTC may be a date or a time, and must precede the rows of its day in both cases."""
+    birth_time = time - max(offset, timedelta())
+    return (
+        pl.when(is_birth_event, is_midnight(time)).then(birth_time).otherwise(localize_day_end(time, offset))
+    )
 
 
 def resolve_date_flags(rows: pl.DataFrame, offset: timedelta, daylight_zone: str | None) -> pl.DataFrame:
@@ -70,12 +78,14 @@ class DateAlignment:
             return events
         return events.join(self.timelines, "subject_id").with_columns(subject_id="timeline_id")
 
-    def select_event_time(self, time: pl.Expr) -> pl.Expr:
+    def select_event_time(self, time: pl.Expr, is_birth_event: pl.Expr) -> pl.Expr:
         """Return when each event of `assign_events` is known."""
         if not self.offset:
             return time
         is_in_utc = pl.col("subject_id") % 2 == 1
-        return pl.when(is_in_utc).then(time).otherwise(localize_day_end(time, self.offset))
+        return (
+            pl.when(is_in_utc).then(time).otherwise(_localize_event_time(time, is_birth_event, self.offset))
+        )
 
     def assign_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
         """Replace `subject_id` with the timeline's ID, and `prediction_time` with the features' time."""
@@ -92,7 +102,7 @@ def localize_tables(
         return events, labels
     subject_ids = pl.concat(table.filter(_IS_DATE.is_null())["subject_id"] for table in labels.values())
     if_localized = pl.when(~pl.col("subject_id").is_in(subject_ids.implode()))
-    time = if_localized.then(localize_day_end(pl.col("time"), offset)).otherwise("time")
+    time = if_localized.then(_localize_event_time(pl.col("time"), is_birth("code"), offset)).otherwise("time")
     prediction_time = if_localized.then(select_feature_time(offset)).otherwise("prediction_time")
     return events.with_columns(time), {
         # Of a date that is stored twice, the row with the local time is the later import.

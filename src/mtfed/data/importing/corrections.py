@@ -6,7 +6,7 @@ import polars as pl
 
 from mtfed.data.dates import is_date, is_day_end, is_midnight, survey_times
 from mtfed.data.mapping import CodeMapping, MappingRule
-from mtfed.data.text_results import UNPADDED_CODE_PATTERN
+from mtfed.data.text_results import UNPADDED_CODE_PATTERN, list_terminology_fields
 from mtfed.data.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.errors import DataError
@@ -50,13 +50,15 @@ def create_event_key(
         pl.when(has_time_key & is_dated).then(date),
         pl.when(has_time_key & ~is_dated).then("time"),
     ]
-    # 038.9 and 38.9 are two results, unless their date also has that number without a text.
+    # The diagnoses 038.9 and 38.9 are two results, unless their date also has that number without a text.
+    fields = list_terminology_fields(events["code"].drop_nulls().unique(), mapping)
     number_key = pl.struct("subject_id", common_code, date, "numeric_value")
     numbers = pl.concat(
-        table.filter(is_dated, _TEXT.is_null()).select(number_key).to_series()
+        table.filter(code.is_in(fields), is_dated, _TEXT.is_null()).select(number_key).to_series()
         for table in (stored, rows if stored.height else stored)
     )
-    result = pl.when(number_key.is_in(numbers.implode())).then(_RESULT).otherwise(pl.coalesce(_TEXT, _NUMBER))
+    has_text_key = code.is_in(fields) & ~number_key.is_in(numbers.implode())
+    result = pl.coalesce(pl.when(has_text_key).then(_TEXT), _RESULT)
     if dated_results is None:
         day_key = ["subject_id", "code", "date"]
         old, new = (

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import polars as pl
 
+from mtfed.data.codes import list_birth_codes
 from mtfed.data.dates import is_birth
 from mtfed.data.importing.corrections import RESULT_KEY, create_event_key
 from mtfed.data.importing.exports import ExportHistory
@@ -21,7 +22,7 @@ from mtfed.data.local_times import OFFSET_COLUMN, localize_times, select_local_t
 from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import TIME_TYPE
 from mtfed.data.placeholders import SubjectSpans, is_placeholder_birth
-from mtfed.data.result_words import ResultWords, select_word_number
+from mtfed.data.result_words import ResultWords, is_result_word, select_word_number
 from mtfed.data.text_results import NUMERIC_CODE_PATTERN, UNPADDED_CODE_PATTERN, list_terminology_fields
 from mtfed.data.unit_names import is_volume_unit
 from mtfed.data.vocabulary import normalize_code
@@ -57,6 +58,8 @@ class EventImporter:
         self.codes: set[str] = set()
         self.word_codes: set[str] = set()
         """The codes for whose words `write_shards` has stored a number."""
+        self.all_word_codes: set[str] = set()
+        """It also has the codes whose words got no number."""
         self.unit_locations: dict[tuple[str, str], str] = {}
         """Where each code first has a number in each unit. An empty unit stands for none."""
 
@@ -212,6 +215,7 @@ class EventImporter:
             number = pl.coalesce(parser.select_number(), boolean)
             batch = pl.read_parquet(path.read_bytes()).with_columns(numeric_value=number)
             self.word_codes.update(batch.filter(boolean.is_not_null())["name"].unique())
+            self.all_word_codes.update(batch.filter(is_result_word(pl.col("value")))["name"].unique())
             if batch.select(is_terminology_field.any()).item():  # A spreadsheet may write 428.0 as 428,0.
                 is_code = is_terminology_field & code_text.str.contains(UNPADDED_CODE_PATTERN)
                 batch = batch.with_columns(value=pl.when(is_code).then(code_text).otherwise("value"))
@@ -275,12 +279,8 @@ class EventImporter:
 
 def _mark_births(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
     """Add `is_birth`, which also covers the local codes that `mapping` renames to a birth."""
-    codes = events["code"].drop_nulls().unique()
-    mapped = pl.Series(
-        [mapping.renamed_codes.get(mapping.get_key(code), code) for code in codes], dtype=pl.String
-    )
-    birth_codes = pl.DataFrame({"code": codes, "mapped": mapped}).filter(is_birth("mapped"))["code"]
-    return events.with_columns(is_birth=pl.col("code").is_in(birth_codes.implode()).fill_null(False))
+    birth_codes = list_birth_codes(events["code"].drop_nulls().unique(), mapping)
+    return events.with_columns(is_birth=pl.col("code").is_in(birth_codes).fill_null(False))
 
 
 def _adopt_stored_dates(rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:

@@ -24,7 +24,7 @@ class ExportHistory:
         self._stored = stored = read_record(self._path, ExportRecord) or empty
         self._record = replace(
             stored,
-            format_version=2,
+            format_version=3,
             sequence_numbers=dict(stored.sequence_numbers),
             mapping_lines=dict(stored.mapping_lines),
             modification_times_ns=dict(stored.modification_times_ns),
@@ -65,6 +65,8 @@ class ExportHistory:
                 modification_time_ns=max(modification_time, ages.get(name, age).modification_time_ns),
                 latest_time_us=max(latest_time_us, ages.get(name, age).latest_time_us),
                 sequence_number=max(sequence_number, ages.get(name, age).sequence_number),
+                has_exact_time=ages.get(name, age).has_exact_time
+                or modification_time >= ages.get(name, age).modification_time_ns,
             )
         return outdated_names
 
@@ -115,5 +117,6 @@ def _encode_line(line: MappingLine) -> tuple[str, str]:
 
 def _is_older(age: ExportAge, other: ExportAge) -> bool:
     return age.sequence_number < other.sequence_number or (
-        age.modification_time_ns < other.modification_time_ns and age.latest_time_us <= other.latest_time_us
+        age.modification_time_ns < other.modification_time_ns
+        and (age.latest_time_us <= other.latest_time_us or not other.has_exact_time)
     )

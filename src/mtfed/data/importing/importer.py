@@ -157,7 +157,7 @@ def _write_word_codes(directory: Path, staging_directory: Path, events: EventImp
     stored = read_word_codes(directory)
     has_other_origin = (directory / layout.EVENTS_DIRECTORY).exists() and not has_own_origin(directory)
     record = WordCodeRecord(
-        codes=sorted(events.word_codes.union(stored.codes)) if has_other_origin else [],
+        codes=sorted({*stored.codes, *(events.word_codes if has_other_origin else events.all_word_codes)}),
         mixed_codes=sorted({*stored.mixed_codes, *events.list_mixed_codes()}),
     )
     if record != stored:

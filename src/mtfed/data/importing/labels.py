@@ -11,7 +11,7 @@ import polars as pl
 
 from mtfed.data.dates import is_midnight
 from mtfed.data.directory import LABEL_COLUMNS_FILE, LABELS_DIRECTORY
-from mtfed.data.import_records import LabelColumnRecord, read_record
+from mtfed.data.import_records import LabelColumnRecord, has_own_origin, read_record
 from mtfed.data.importing.exports import ExportHistory
 from mtfed.data.importing.layouts import open_export, read_label_rows
 from mtfed.data.importing.parsing import FileParser, format_path, record_remark
@@ -121,7 +121,9 @@ class LabelImporter:
                     f"{rows['identifier'][0]!r}, and the events have identifiers like "
                     f"{subjects.filter('has_events')['identifier'].min()!r}"
                 )
-            rows = _adopt_stored_times(shards, rows, self._zones)
+            rows = _adopt_stored_times(
+                shards, rows, self._zones, is_imported=has_own_origin(self._directory.parent)
+            )
             summaries[task] = _write_task(shards, task, rows, self._history, self._zones.date_offset)
             if summaries[task].type == "regression":
                 stage_label_unit(self._directory.parent, staging_directory, task, rows)
@@ -177,8 +179,13 @@ def _locate_row(rows: pl.DataFrame, index: int) -> str:
     return f"{rows['path'][index]}, line {rows['line'][index]}"
 
 
-def _adopt_stored_times(shards: ShardSet, rows: pl.DataFrame, zones: ZoneTracker) -> pl.DataFrame:
-    """Give a label that has only a date the time at which that date is stored under another offset."""
+def _adopt_stored_times(
+    shards: ShardSet, rows: pl.DataFrame, zones: ZoneTracker, *, is_imported: bool
+) -> pl.DataFrame:
+    """Give a label that has only a date the time at which that date is stored under another offset.
+
+    `is_imported` states that `mtfed` created the directory, so that an unrecorded 00:00 UTC may be its date.
+    """
     offsets = [*sorted(zones.offsets - {0}), 0] if zones.date_offset else sorted(zones.offsets)
     dates = rows.select("subject_id", "date_time").drop_nulls().unique()
     if len(offsets) == 1 or not (shards.files and dates.height):
@@ -187,11 +194,11 @@ def _adopt_stored_times(shards: ShardSet, rows: pl.DataFrame, zones: ZoneTracker
         dates.with_columns(prediction_time=pl.col("date_time") - timedelta(seconds=offset))
         for offset in offsets
     )
+    is_timed = ~pl.col(DATE_FLAG_COLUMN) & bool(zones.date_offset)
+    if not (is_imported or 0 in zones.offsets):
+        is_timed = is_timed.fill_null(is_midnight(pl.col("prediction_time")))
     stored = pl.concat(
-        shards.read_shard(index, ROW_SCHEMA)
-        .remove(~pl.col(DATE_FLAG_COLUMN) & bool(zones.date_offset))
-        .select(ROW_KEY)
-        .cast(ROW_SCHEMA)
+        shards.read_shard(index, ROW_SCHEMA).remove(is_timed).select(ROW_KEY).cast(ROW_SCHEMA)
         for index in range(len(shards.files))
     )
     matches = candidates.join(stored, ROW_KEY, "semi", maintain_order="left").unique(

@@ -1,6 +1,7 @@
 """Reading the column layouts of event and label files as rows of one form."""
 
 import contextlib
+import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -8,10 +9,12 @@ from typing import BinaryIO
 
 from mtfed.data.csv_input.numbers import parse_number, split_result
 from mtfed.data.csv_input.table import MISSING_MARKERS, CsvTable, MissingColumnError, QuotingError, open_table
+from mtfed.data.importing.other_columns import OTHER_UNIT_PREFIX
 from mtfed.data.importing.records import ImportOptions
 from mtfed.protocol.errors import DataError
 
 LABEL_VALUE_COLUMNS = ("boolean_value", "float_value", "integer_value", "label", "value")
+_UNIT_NAME = re.compile("unit|uom|einheit|unidad|单位", re.IGNORECASE)
 _RESULT_NAMES = ("result", "value", "结果")
 
 _Row = tuple[int, list[str]]
@@ -20,8 +23,8 @@ _Row = tuple[int, list[str]]
 @dataclass(frozen=True)
 class RowSource:
     fields: list[str]
-    """`identifier`, `time`, `name` (a code or task), and any of `date`, `value`, `text`, `unit` and
-    `value_column`."""
+    """`identifier`, `time`, `name` (a code or task), and any of `date`, `value`, `text`, `unit`,
+    `value_column` and those with `OTHER_UNIT_PREFIX`."""
     rows: Iterator[_Row]
     """Each row's line number, and its cells in the order of `fields`."""
     label_columns: Sequence[str] = ()
@@ -63,6 +66,9 @@ def read_event_rows(table: CsvTable) -> RowSource:
     columns |= _find_columns(table, text="text_value")
     for spelling in ("units", "uom", "valueuom", "value_unit", "result_unit", "unit_of_measure", "单位"):
         columns = _find_columns(table, unit=spelling) | columns
+    if "value" in columns and "unit" not in columns:
+        others = _list_other_columns(table, list(columns.values())).items()
+        columns |= {OTHER_UNIT_PREFIX + name: index for index, name in others if _UNIT_NAME.search(name)}
     indexes = list(columns.values())
     rows = table.iterate_cells(indexes) if "value" in columns else _iterate_valueless_rows(table, indexes)
     return RowSource(list(columns), rows)

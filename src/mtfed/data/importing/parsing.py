@@ -20,12 +20,14 @@ from mtfed.data.csv_input.times import parse_offset, parse_time
 from mtfed.data.dates import END_OF_DAY
 from mtfed.data.identifiers import map_identifier
 from mtfed.data.importing.layouts import RowSource
+from mtfed.data.importing.other_columns import OtherColumnCheck
 from mtfed.data.importing.records import FileSummary, ImportOptions, RowDiagnostic
 from mtfed.data.importing.truncation import check_last_cell, mark_unterminated_value
 from mtfed.data.importing.zones import ZoneTracker
 from mtfed.data.meds import TIME_TYPE
 from mtfed.data.placeholders import EPOCH_YEARS, is_maximum_date
 from mtfed.data.result_words import BOOLEAN_WORDS
+from mtfed.data.scaling import SENTINELS
 from mtfed.protocol.errors import DataError
 
 BATCH_ROW_COUNT = 200_000
@@ -82,6 +84,7 @@ class FileParser:
         self._zone_kinds: set[bool] = set()
         self._dates = DateOrderResolver(table.path, options.date_order)
         self._numbers = DecimalMarkResolver(table, options.number_format, "pass --number-format")
+        self._other_columns = OtherColumnCheck(table.path)
         self.summary = FileSummary(table.path)
         self._latest_times_us = [0, 0]
         """For each date order."""
@@ -103,6 +106,8 @@ class FileParser:
             self.summary.empty_row_count = self._table.empty_row_count
             if not lines:
                 self._table.check_complete_row(last_line_number)
+                if not self._options.time_unit:
+                    self._other_columns.check_dates()
                 if last_batches:
                     check_last_cell(pl.concat(last_batches), self._table)
                 return
@@ -151,8 +156,13 @@ class FileParser:
             batch = batch.with_columns(pl.when(has_date | is_missing("date")).then("time").otherwise(joined))
         if "text" in batch:
             first_number = pl.col("text").str.extract(f"(?i)^{PAIR_PATTERN}$", 1).cast(pl.Float64)
-            is_pair = (first_number == pl.col("value").cast(pl.Float64, strict=False)).fill_null(False)
-            has_text = (is_missing("value") & (pl.col("text") != "")) | is_pair
+            bound = pl.col("text").str.extract(r"^[<>≤≥]=?\s*(-?[\d.]+)$").cast(pl.Float64, strict=False)
+            # Without its text, a bound such as >999 would be a sentinel.
+            text_number = pl.coalesce(
+                first_number, pl.when(bound.is_in(list(map(float, SENTINELS)))).then(bound)
+            )
+            needs_text = (text_number == pl.col("value").cast(pl.Float64, strict=False)).fill_null(False)
+            has_text = (is_missing("value") & (pl.col("text") != "")) | needs_text
             batch = batch.with_columns(
                 value=pl.when(has_text).then("text").otherwise("value"),
                 value_column=pl.when(has_text).then(pl.lit("text_value")).otherwise("value_column"),
@@ -167,6 +177,7 @@ class FileParser:
             batch, "identifier", lambda _, text: (map_identifier(text),), {"subject_id": pl.Int64}
         )
         batch = self._parse_column(batch, "time", self._parse_time, _TIME_SCHEMA)
+        self._other_columns.observe_batch(batch)
         times = batch.remove(is_placeholder("time_0", "time_1"))
         for index, latest_time in enumerate(self._latest_times_us):
             self._latest_times_us[index] = max(

@@ -1,0 +1,12 @@
+# The import ignored a column of units, and one of dates
+
+**Found by** an independent test of the clients. With OMOP's `unit_source_value`, 40 stays' glucose in mmol/L was read as mg/dL. With a column `date`
+beside a clock that pandas had given a dummy date, all 600 risks were wrong.
+
+**Cause.** Units were read only under a few names, and `date` only where `time` had no date.
+
+**Fix.** Either column can also mean something else, such as a ward or the date of the admission. So the import refuses the file, and names `--rename`,
+if a column that is named like a unit has two units for one code, or if all times have one date that the column `date` never has.
+The cost: a daily file whose `date` is that of the export needs `--rename date=`. With one unit per code and file, the units remain unstated.
+
+**Tests.** `test_two_units_of_a_code_are_refused_under_another_column_name`, `test_a_clock_with_a_dummy_date_is_refused_beside_a_date_column`.

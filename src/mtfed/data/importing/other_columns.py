@@ -1,0 +1,69 @@
+"""Refusing an event file whose unused columns contradict the way in which it is read."""
+
+import contextlib
+from collections import defaultdict
+from datetime import date
+from pathlib import Path
+
+import polars as pl
+
+from mtfed.data.csv_input.times import parse_time
+from mtfed.data.unit_names import is_known_unit, normalize_unit
+from mtfed.protocol.errors import DataError
+
+OTHER_UNIT_PREFIX = "other_unit/"
+"""It precedes the name of a column that may hold the units, in a file without a column `unit`."""
+
+
+class OtherColumnCheck:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._units: defaultdict[tuple[str, str], dict[str, str]] = defaultdict(dict)
+        """By column and code, a spelling of each unit."""
+        self._time_dates: set[tuple[date | None, ...]] = set()
+        """Both readings of the first dates in the column `time`."""
+        self._date_lines: dict[str, int] = {}
+        """The first line of each cell in the column `date`."""
+
+    def observe_batch(self, batch: pl.DataFrame) -> None:
+        """`batch` has the cells of a `RowSource`, and the parsed times."""
+        for field in (name for name in batch.columns if name.startswith(OTHER_UNIT_PREFIX)):
+            self._check_units(batch, field)
+        if "date" in batch and len(self._time_dates) < 2:
+            local_times = pl.col("time_0", "time_1") + 1_000_000 * pl.col("offset").fill_null(0)
+            timed = batch.filter(pl.coalesce("time_0", "time_1").is_not_null())
+            dates = timed.select(local_times.cast(pl.Datetime("us")).dt.date())
+            self._time_dates.update(dates.unique().head(2).rows())
+            self._date_lines = dict(timed.group_by("date").agg(pl.min("line")).rows()) | self._date_lines
+
+    def check_dates(self) -> None:
+        """Refuse times that all have one date, which the column `date` lacks. Programs add one to a clock."""
+        if len(self._time_dates) != 1:
+            return
+        (time_dates,), cells = self._time_dates, []
+        for text, line_number in self._date_lines.items():
+            with contextlib.suppress(ValueError):
+                readings = parse_time(text, has_date_order=True).readings
+                if any(reading and reading.date() in time_dates for reading in readings):
+                    return
+                cells.append((line_number, text))
+        if cells:
+            line_number, text = min(cells)
+            raise DataError(
+                f"{self._path}, line {line_number} has {text!r} in column date, but all cells of column time "
+                "have one other date. If that is a dummy date, export only the time of day; otherwise pass "
+                "--rename date="
+            )
+
+    def _check_units(self, batch: pl.DataFrame, field: str) -> None:
+        column = field.removeprefix(OTHER_UNIT_PREFIX)
+        rows = batch.filter(pl.col(field).is_in(list(filter(is_known_unit, batch[field].unique()))))
+        rows = rows.unique(["name", field], keep="first", maintain_order=True)
+        for line_number, code, unit in rows.select("line", "name", field).rows():
+            (units := self._units[column, code]).setdefault(normalize_unit(unit), unit)
+            if len(units) > 1:
+                raise DataError(
+                    f"{self._path}, line {line_number}: code {code!r} has "
+                    f"{' and '.join(map(repr, units.values()))} in column {column!r}. Pass --rename "
+                    f"'{column}=unit' if that column holds the units, or --rename '{column}=' to ignore it"
+                )
