@@ -6,6 +6,7 @@ import contextvars
 
 import pytest
 
+from mtfed.admin.client import AdminClient
 from mtfed.protocol import site_api
 from mtfed.protocol.cluster import PORT_COUNT, Service
 from mtfed.protocol.endpoint import Empty
@@ -124,6 +125,31 @@ async def test_sites_that_every_replica_refuses_are_not_absent(block_ports, star
 
     await wait_until_sites_are_refused(cluster, replica, "cannot reach the peer ports")
     assert await wait_until(list_silent_outcomes) == ["unknown"] * 2
+
+
+async def test_no_site_is_excluded_while_an_isolated_replica_may_hold_its_poll(start_cluster):
+    """A paused replica and stopped sites are as silent as an isolated replica with running sites."""
+    cluster = await start_cluster(replica_count=3, site_count=2, last_version=1)
+    await cluster.wait_for_version(1)
+    replica = cluster.replicas["replica-1"]
+
+    async def exclude_absent_sites():
+        try:
+            return [await client.exclude_absent_sites()]
+        except UnavailableError as error:
+            return "may still be connected" in str(error) and ["refused"]
+
+    async def are_sites_absent():
+        with contextlib.suppress(UnavailableError):
+            return all(site.outcome == "absent" for site in (await client.get_status()).sites)
+
+    async with AdminClient(cluster.admin_directory, urls=[replica.url], timeout_seconds=0) as client:
+        assert await wait_until(exclude_absent_sites) == [()]
+        cluster.replicas["replica-3"].pause()
+        for site in cluster.sites.values():
+            await site.kill()
+        await wait_until(are_sites_absent)
+        assert await wait_until(exclude_absent_sites) == ["refused"]
 
 
 async def test_the_status_shows_that_the_only_replica_hangs(start_cluster):

@@ -103,9 +103,11 @@ class AdminRoutes:
         sites = await self._status.list_site_statuses()
         counted_tasks = quorums.select_counted_tasks(view.sites, view.settings, counts_undated_losses=False)
         absent_ids = (site.site_id for site in sites if not site.is_available)
-        return changes.exclude_sites(
-            view, [item for item in absent_ids if item in counted_tasks and not view.sites[item].has_departed]
-        )
+        site_ids = [
+            item for item in absent_ids if item in counted_tasks and not view.sites[item].has_departed
+        ]
+        self._monitor.require_known_absence(site_ids)
+        return changes.exclude_sites(view, site_ids)
 
     async def _get_status(self, _: Empty) -> admin_api.ClusterStatus:
         return await self._status.get_cluster_status()

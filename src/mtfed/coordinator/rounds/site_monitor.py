@@ -25,7 +25,7 @@ from mtfed.protocol.endpoint import Endpoint
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.evolution import list_missing_capabilities
 from mtfed.protocol.rounds import RoundPlan
-from mtfed.protocol.site_api import Caller, DeclineReason, Phase, PollRequest
+from mtfed.protocol.site_api import MAXIMUM_WAIT_SECONDS, Caller, DeclineReason, Phase, PollRequest
 from mtfed.storage.records import RoundState
 
 _OPEN_ROUND_INTERVAL_SECONDS = 0.25
@@ -133,6 +133,22 @@ class SiteMonitor:
             )
             self.require_majority()
             self._synchronized_at = time.monotonic()
+
+    def require_known_absence(self, site_ids: Iterable[str]) -> None:
+        """Raise `UnavailableError` if a peer that has just been cut off may hold a poll of a silent site.
+
+        That peer refuses new requests within a silence timeout, and the site then needs one to reconnect.
+        """
+        now, processes = time.monotonic(), self.table.list_processes(site_ids)
+        for name, failed_at in self._unreachable_peers.items():
+            remaining_seconds = failed_at + MAXIMUM_WAIT_SECONDS + 2 * SILENCE_TIMEOUT_SECONDS - now
+            if remaining_seconds > 0 and any(
+                failed_at - SILENCE_TIMEOUT_SECONDS < process.expires_at <= now for process in processes
+            ):
+                raise UnavailableError(
+                    f"running sites may still be connected to the unreachable replica {name}; "
+                    f"repeat the command in {math.ceil(remaining_seconds)} s"
+                )
 
     def list_awaited_sites(self, plan: RoundPlan, context: RoundContext) -> list[str]:
         """Return the members that the open round waits for."""
