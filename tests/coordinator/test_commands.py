@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import shutil
 import ssl
 
 import aiohttp
@@ -179,3 +180,26 @@ async def test_an_invitation_that_cannot_be_saved_is_reported_as_made(start_clus
     cluster.admin.register_invitation = register_and_block_path
     with pytest.raises(UnavailableError, match="a is invited, and an earlier invitation of it is void"):
         await write_invitations(cluster.admin, {"a": path})
+
+
+async def test_a_lost_response_before_a_rotation_of_the_token_has_an_unknown_outcome(
+    start_cluster, tmp_path, monkeypatch
+):
+    cluster = await start_cluster()
+    copy, call_endpoint = (
+        shutil.copytree(cluster.admin_directory, tmp_path / "copy"),
+        client_module.call_endpoint,
+    )
+
+    async def lose_response(session, url, endpoint, request, **options):
+        response = await call_endpoint(session, url, endpoint, request, **options)
+        if endpoint is admin_api.PAUSE:
+            await rotation.rotate_token(cluster.admin_directory)
+            raise UnavailableError("the response was lost")
+        return response
+
+    monkeypatch.setattr(client_module, "call_endpoint", lose_response)
+    async with AdminClient(copy) as client:
+        with pytest.raises((RequestError, UnavailableError), match="may have taken effect"):
+            await client.pause_training()
+    assert (await cluster.admin.get_status()).is_paused

@@ -337,7 +337,7 @@ class AdminClient(Archive):
         """Return the result if a request of the command has taken effect after all, or else raise `error`."""
         try:
             result = (await self.call_endpoint(commands.CANCEL_COMMAND, header)).result
-        except UnavailableError as cancel_error:
+        except MtfedError as cancel_error:
             raise UnknownOutcomeError(
                 "the change may have taken effect, or may still do so before the next change. "
                 f"Check `mtfed status`, or repeat the command. Cause: {error}"
