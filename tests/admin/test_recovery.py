@@ -7,7 +7,7 @@ import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
-from mtfed.admin.backup import create_backup, open_backup
+from mtfed.admin.backup import create_backup, open_backup, write_backup_metadata
 from mtfed.admin.directory import AdminDirectory
 from mtfed.admin.revocations import (
     IssuedInvitation,
@@ -17,14 +17,14 @@ from mtfed.admin.revocations import (
     record_invitation,
     record_revocation,
 )
-from mtfed.protocol.base import decode
+from mtfed.protocol.base import decode, encode
 from mtfed.protocol.cluster import BlobKind, ReplicaConfiguration, ReplicaPaths, Service
 from mtfed.protocol.configuration import format_toml, read_toml
 from mtfed.protocol.errors import ConfigurationError, StorageError, VerificationError
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.storage.blobs import BlobStore
-from mtfed.storage.records import SITE_PREFIX, SiteRecord
-from mtfed.storage.seed import ROUNDS_PER_EPOCH
+from mtfed.storage.records import ROUND_KEY, SITE_PREFIX, SiteRecord
+from mtfed.storage.seed import ROUNDS_PER_EPOCH, get_round
 from mtfed.storage.tls import create_client_context
 from tests.admin.commands import (
     TIMEOUT_SECONDS,
@@ -107,6 +107,14 @@ async def test_failed_backups_accumulate_no_temporary_blobs(start_training, tmp_
                 await create_backup(cluster.admin, directory)
     assert paths <= set(directory.glob("blobs/*/*"))
     assert len({key.round_number for key in BlobStore(directory / "blobs").list_keys(BlobKind.UPDATE)}) == 2
+
+
+def test_a_restore_reuses_no_round_number_of_a_long_epoch(backup, tmp_path):
+    dump = open_backup(backup.directory).dump
+    entries = dump.entries | {ROUND_KEY: encode(replace(get_round(dump), round_number=ROUNDS_PER_EPOCH + 5))}
+    write_backup_metadata(backup.directory, replace(dump, entries=entries))
+    options = ("--admin-directory", backup.admin_directory, "--output-directory", tmp_path / "new")
+    assert "Epoch 3 " in invoke_command("coordinator", "restore", backup.directory, *options).output
 
 
 def test_restoring_one_backup_twice_never_reuses_an_epoch(backup, tmp_path):

@@ -56,7 +56,12 @@ async def restore_cluster(
             raise ConfigurationError(f"the data belongs to another federation than {admin_directory}")
         configuration = replace(
             previous,
-            epoch=max(minimum_epoch, previous.epoch + 1, archive.federation.epoch + 1),
+            epoch=max(
+                minimum_epoch,
+                previous.epoch + 1,
+                archive.federation.epoch + 1,
+                seed.get_round(archive.dump).round_number // seed.ROUNDS_PER_EPOCH + 2,
+            ),
             metadata_store=select_metadata_store(addresses) if addresses else previous.metadata_store,
             replicas=tuple(addresses) or previous.replicas,
         )
