@@ -18,7 +18,7 @@ from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import DataError, DataMismatchError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.simulation.dataset_partition import partition_dataset
-from tests.data.samples import create_labels, write_meds, write_parquet
+from tests.data.samples import create_events, create_labels, write_meds, write_parquet
 
 CODES = ["TIMED", "DATED", "MIXED"]
 FEATURES = [FeatureSpec(code=code, mean=50, std=30) for code in CODES]
@@ -343,3 +343,12 @@ def test_a_dated_label_does_not_replace_another_tools_label_at_midnight_in_utc(t
     state_offset(directory := write_meds(tmp_path / "meds", EVENTS[:1], labels), 8)
     append_rows(directory, [], [(1, DAYS[2], "task_mixed", 1)])
     assert MedsReader(directory).read_labels("task_mixed", "binary")["label"].to_list() == [1, 0]
+
+
+def test_a_daily_code_at_midnight_in_utc_that_repeats_the_labels_is_no_feature(tmp_path):
+    rows = [(s, day, "task_dated", (s + day.day) % 2) for s in range(30) for day in DAYS]
+    events = create_events([EVENTS[0], *((s, get_midnight(day), *rest) for s, day, *rest in rows)])
+    events = events.with_columns(pl.col("time").dt.replace_time_zone("UTC"))
+    state_offset(directory := write_meds(tmp_path / "meds", events, {}), -5)
+    append_rows(directory, [], rows, prediction_date="end")
+    assert "task_dated" not in MedsReader(directory).read_events()["code"]

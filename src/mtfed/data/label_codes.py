@@ -43,7 +43,7 @@ def count_label_repeats(events: pl.DataFrame, labels: pl.DataFrame, date_offset:
     """Count the subjects that show that one code's last event at each prediction time has the label.
 
     The count is 0 if the others disagree. A code may also be an earlier measurement of what a task predicts,
-    so its name alone does not decide.
+    so its name alone does not decide. `events` have the stored `time`, and the features' `known_time`.
     """
     local_time, time = pl.col("local_time"), pl.col("time")
     # In a table with one row per date, the label is at the start of the day and the event at its end.
@@ -57,13 +57,14 @@ def count_label_repeats(events: pl.DataFrame, labels: pl.DataFrame, date_offset:
     if date_offset:  # A row has the stored dates or the hospital's.
         local_events = events.with_columns(
             localize_day_end(time, date_offset),
+            localize_day_end(pl.col("known_time"), date_offset),
             local_time=pl.when(is_day_end(time)).then(time).otherwise(local_time),
         )
         pairs.append((local_events, labels.with_columns(select_feature_time(date_offset))))
     return max(
         _count_agreeing_subjects(table.with_columns(time=event_time), rows, limit)
         for table, rows in pairs
-        for event_time in (time, pl.coalesce(day_start, time))
+        for event_time in (time, pl.col("known_time"), pl.coalesce(day_start, time))
     )
 
 

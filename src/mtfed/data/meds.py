@@ -131,27 +131,7 @@ class MedsReader:
         `date_offset` is not applied.
         """
         mapping, code = read_directory_mapping(self.directory), pl.col("code")
-        time = pl.col("time")
-        offset_subject_ids = self.subject_spans.build_table().filter("has_offsets")["subject_id"].implode()
-        is_offset = (is_relative(time) | self._has_relative_times) & pl.col("subject_id").is_in(
-            offset_subject_ids
-        )
-        for column, codes in self._date_codes.items():
-            # A date that a database wrote as 00:00 UTC ends later at a hospital west of Greenwich.
-            delay = (pl.col(column) - pl.col("site_time")).clip(lower_bound=pl.duration())
-            delay = delay if column == "local_time" else pl.duration()
-            has_only_date = code.is_in(codes)
-            if column == "local_time":
-                has_only_date |= self._select_stray_dates()
-            has_only_date &= is_midnight(pl.col(column))
-            if self.policy.isolates_subjects:
-                has_only_date &= ~is_origin(pl.col(column)) & ~is_offset & ~is_birth("code")
-            time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
-        # A date is stored before the mapping applies, and only a birth starts with its day.
-        has_day_end = is_day_end(pl.col("time")) | is_day_end(pl.col("local_time"))
-        birth_time = pl.when(has_day_end).then(pl.col("time") - END_OF_DAY).otherwise("time")
-        is_mapped_birth = code.is_in(list_birth_codes(self._survey.codes, mapping)) & ~is_birth("code")
-        time = pl.when(is_mapped_birth).then(birth_time).otherwise(time)
+        time = self._select_known_time(mapping)
         label_codes = [*self.label_codes, *self._list_untested_label_codes(mapping, matcher)]
         if matcher:
             self._record_label_warnings(mapping, matcher)
@@ -190,6 +170,30 @@ class MedsReader:
             if events["text_value"].count():
                 yield derive_text_events(events, mapping, matcher).select(columns)
 
+    def _select_known_time(self, mapping: CodeMapping) -> pl.Expr:
+        """Return when a stored event is known, unless its time is verified. `date_offset` is not applied."""
+        time, code = pl.col("time"), pl.col("code")
+        offset_subject_ids = self.subject_spans.build_table().filter("has_offsets")["subject_id"].implode()
+        is_offset = (is_relative(time) | self._has_relative_times) & pl.col("subject_id").is_in(
+            offset_subject_ids
+        )
+        for column, codes in self._date_codes.items():
+            # A date that a database wrote as 00:00 UTC ends later at a hospital west of Greenwich.
+            delay = (pl.col(column) - pl.col("site_time")).clip(lower_bound=pl.duration())
+            delay = delay if column == "local_time" else pl.duration()
+            has_only_date = code.is_in(codes)
+            if column == "local_time":
+                has_only_date |= self._select_stray_dates()
+            has_only_date &= is_midnight(pl.col(column))
+            if self.policy.isolates_subjects:
+                has_only_date &= ~is_origin(pl.col(column)) & ~is_offset & ~is_birth("code")
+            time = pl.when(has_only_date).then(pl.col("time") + END_OF_DAY + delay).otherwise(time)
+        # A date is stored before the mapping applies, and only a birth starts with its day.
+        has_day_end = is_day_end(pl.col("time")) | is_day_end(pl.col("local_time"))
+        birth_time = pl.when(has_day_end).then(pl.col("time") - END_OF_DAY).otherwise("time")
+        is_mapped_birth = code.is_in(list_birth_codes(self._survey.codes, mapping)) & ~is_birth("code")
+        return pl.when(is_mapped_birth).then(birth_time).otherwise(time)
+
     def _select_stray_dates(self) -> pl.Expr:
         keys = self._stray_dates.select(pl.struct(SERIES_KEY)).to_series()
         return pl.struct(SERIES_KEY).is_in(keys.implode()) if len(keys) else pl.lit(False)
@@ -209,6 +213,8 @@ class MedsReader:
             if task_type := self.infer_task_type(task):
                 batches = self._iterate_stored_events(has_values=True)
                 events = pl.concat(batch.filter(code=code) for batch in batches)
+                mapping = read_directory_mapping(self.directory)
+                events = events.with_columns(known_time=self._select_known_time(mapping))
                 if count := count_label_repeats(events, self.read_labels(task, task_type), self.date_offset):
                     repeats[code] = max(repeats.get(code, (0, "")), (count, task))
         return repeats
