@@ -37,3 +37,9 @@ R² .73 to .69. That was .63 while the omitted count had no margin for its noise
 It shortens every smaller gradient, and lowered the skill in two of three runs at ε = 8, so it was not kept.
 
 **Tests.** The three tests of calibration with a budget in `tests/learning/test_pooled_fixed_point.py`, and `tests/model/test_joint_bound.py`.
+
+## Open: small sites with an hourly outcome
+
+An independent reading found that the test of 12 sites with 150 stays bounded only the mean of six draws. Over 18 draws at ε = 8, predicted over observed is .85, with a deviation of .08, so it is a bias.
+It is no lack of rounds: on four draws it stays between .85 and .88 from round 4 to 10. At ε = 50 it is .95, after 10 rounds and after 30. So most of it comes with the noise. The cause was not found, and no fix was tried.
+`test_a_stays_outcome_at_every_hour_has_no_bias_at_small_sites_with_a_privacy_budget` is an expected failure.
