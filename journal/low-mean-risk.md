@@ -45,6 +45,6 @@ Cells are before and after, on seeds that chose no constant. Ratios are on the t
 **Cost.** Updates have format 5. Without masks, a regression outlier raises each of the 11 equal errors by up to about one such gap.
 
 **What remains.** With 500 subjects of a long tail, the noise moves the mean by 8% (standard deviation). One subject can be that much of it, and the noise must hide that subject: even an even average of 12 rounds leaves 5% (calculated).
-Under a small budget, a small site's sums have a low weight, so the mean risk is that of the large sites.
+The rest of the bias at ε = 3 had [another cause](budget-ignored-small-sites.md).
 
-**Tests.** In `tests/learning/test_pooled_fixed_point.py`: the interaction, the strong outcomes under a large budget, and the long tail without masks. The two remaining errors are expected failures there.
+**Tests.** In `tests/learning/test_pooled_fixed_point.py`: the interaction, the strong outcomes under a large budget, and the long tail without masks. The long tail's noise is an expected failure there.

@@ -16,6 +16,7 @@ from mtfed.site.configuration import Policy, PrivacyBudget
 from tests.learning.linear_sites import (
     BINARY,
     REGRESSION,
+    compute_skill,
     create_federation,
     create_rows,
     define_outcome,
@@ -159,12 +160,42 @@ def test_strong_outcomes_are_calibrated_when_a_large_privacy_budget_ends(tmp_pat
     assert ratios == pytest.approx([1, 1], abs=0.04)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a small site's noisy sums get a low weight")
-def test_small_sites_with_a_higher_risk_count_fully_under_a_privacy_budget(tmp_path):
+@pytest.mark.parametrize(
+    "has_exact_site",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="noisy sums count less")
+        ),
+    ],
+)
+def test_small_sites_with_a_higher_risk_count_fully_under_a_privacy_budget(tmp_path, has_exact_site):
     datasets = [create_rows(8000, {"a": define_outcome(-3, 0)}, seed=0)]
     datasets += [create_rows(500, {"a": define_outcome(-1.5, 0)}, seed=seed) for seed in range(1, 7)]
-    federation = train_under_budget(tmp_path, datasets, epsilon=3)
+    policy = Policy(privacy_budget=PrivacyBudget(epsilon=3))
+    federation = create_federation(tmp_path, {"a": BINARY}, datasets, policy)
+    if has_exact_site:
+        federation.set_dataset("site-00", SiteDataset.split_at(datasets[0], 8000), Policy())
+    for _ in range(policy.privacy_budget.round_count):
+        federation.run_round()
     assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the noise has the scale of a std of 1")
+def test_a_narrow_label_with_the_default_scaling_beats_a_constant_under_a_privacy_budget(tmp_path):
+    def draw_labels(values, generator):
+        return 7.4 + 0.025 * values[:, 0] + 0.05 * generator.normal(size=len(values))
+
+    datasets = [create_rows(150, {"ph": draw_labels}, seed=seed) for seed in range(8)]
+    policy, test = (
+        Policy(privacy_budget=PrivacyBudget(epsilon=3)),
+        create_rows(2000, {"ph": draw_labels}, seed=9),
+    )
+    for seed in range(4):
+        federation = create_federation(tmp_path, {"ph": REGRESSION}, datasets, policy, seed=seed)
+        for _ in range(policy.privacy_budget.round_count):
+            federation.run_round()
+        assert compute_skill(federation, "ph", test) > 0
 
 
 def test_an_outcome_that_lasts_a_few_hours_is_calibrated_under_a_privacy_budget(tmp_path):
@@ -200,7 +231,7 @@ def test_a_stays_outcome_at_every_hour_is_calibrated_at_small_sites_with_a_priva
     assert np.mean(ratios) == pytest.approx(1, abs=0.2)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the mean risk ends about 15% too low")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the mean risk ends about 8% too low")
 def test_a_stays_outcome_at_every_hour_has_no_bias_at_small_sites_with_a_privacy_budget(
     compute_small_site_ratios,
 ):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mtfed.aggregation.terms import NOISE_SCALE, flatten_terms
+from mtfed.aggregation.terms import NOISE_SCALE, compute_noise_scale, flatten_terms
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.evaluation import evaluate_model
 from mtfed.protocol.settings import Settings
@@ -61,19 +61,25 @@ def test_a_validation_round_spends_nothing_and_sends_zeros(tmp_path):
 
 
 @pytest.mark.parametrize("epsilon", [1, 50])
-def test_a_site_adds_its_share_of_the_noise_under_any_budget(tmp_path, epsilon):
+@pytest.mark.parametrize("has_exact_sites", [True, False])
+def test_a_site_adds_its_share_of_the_noise_under_any_budget(tmp_path, epsilon, has_exact_sites):
+    """Without exact sites it can add more, and states how much."""
     federation = create_federation(tmp_path, [epsilon], subject_count=200, round_count=2)
-    plan, gradients = federation.open_round(), []
+    plan, gradients, scales = federation.open_round(), [], []
+    if has_exact_sites:
+        plan = replace(plan, budget_only_tasks=())
 
     def record_gradients(site_id, result):
         gradients.append(np.concatenate([flatten_terms(terms["head"]) for terms in result.tasks.values()]))
+        scales.extend(map(compute_noise_scale, result.tasks.values()))
         return result
 
     for number in (1, 2):
         federation.create_payload(
             replace(plan, round_number=number), "site-0", transform_result=record_gradients
         )
-    assert np.std(gradients[0] - gradients[1]) / 2**0.5 == pytest.approx(NOISE_SCALE, rel=0.1)
+    expected = NOISE_SCALE if has_exact_sites else np.mean(scales)
+    assert np.std(gradients[0] - gradients[1]) / 2**0.5 == pytest.approx(expected, rel=0.1)
 
 
 def test_a_budget_leaves_only_a_share_of_noise_in_the_cross_validation_sums(tmp_path):

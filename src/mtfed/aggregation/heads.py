@@ -74,6 +74,8 @@ _ORDINARY_NOISE_VARIANCE = 1.5
 """The constants here suit the noise of all of a task's sites, if two thirds of them add `NOISE_SCALE`."""
 _CLIPPED_NOISE_RATIO = 2.0
 """The target of a task's `clipped_sum`, relative to its noise."""
+_BUDGET_NOISE_FRACTION = 0.35
+"""The part of the budgets' noise that counts in that target. All of it would clip a fifth of a risk."""
 _UNIT_CHANGE_RANGE = (0.9, 2.0)
 _MAXIMUM_UNIT_FACTOR = 8.0
 """At this factor, a regression's bound is about that of the standardized labels themselves."""
@@ -182,12 +184,15 @@ def _get_largest_noise_scale(sums: Mapping[str, Terms]) -> float:
     return max(map(compute_noise_scale, sums.values()), default=NOISE_SCALE)
 
 
-def _adapt_unit_factor(settings: TaskSettings, state: TaskState, terms: Terms) -> float:
+def _adapt_unit_factor(plan: RoundPlan, task: str, state: TaskState, terms: Terms) -> float:
     """Return the next `unit_factor`, at which the bound biases the gradient about as much as the noise does.
 
     A binary error is at most 1, so only a subject with several rows can exceed the bound.
     """
-    target = _CLIPPED_NOISE_RATIO * compute_noise_scale(terms)
+    settings, noise_scale = plan.settings.tasks[task], compute_noise_scale(terms)
+    if settings.type == "binary" and task in plan.budget_only_tasks:
+        noise_scale = max(_BUDGET_NOISE_FRACTION * noise_scale, NOISE_SCALE)
+    target = _CLIPPED_NOISE_RATIO * noise_scale
     excess = float(terms["clipped_sum"])
     change = math.sqrt(math.sqrt((max(excess, 0) if settings.type == "binary" else abs(excess)) / target))
     factor = (state.unit_factor or 1.0) * min(max(change, _UNIT_CHANGE_RANGE[0]), _UNIT_CHANGE_RANGE[1])
@@ -241,7 +246,7 @@ def _update_head(
         # The head would lag an encoder that still moves fast. Sites with a budget train no training head.
         head = training_head if training_head[:-1].any() else head
     if task in parent.heads:
-        state = replace(state, unit_factor=_adapt_unit_factor(settings, state, terms))
+        state = replace(state, unit_factor=_adapt_unit_factor(plan, task, state, terms))
     mean_embedding = (plan.learning_state.embedding_norm or 1) * pooled_mean
     training_head[-1] -= compute_excess_drift(training_head, head.astype(np.float64), mean_embedding)
     return FreshHead(

@@ -242,6 +242,12 @@ def plan_round(
         * (weights[site_id] / uncapped_weights[site_id]) ** 2
         for site_id in encoder_counts
     }
+    exact_tasks = {
+        task
+        for site_id, counts in capped_counts.items()
+        if policies[site_id].noise_scope != "budget"
+        for task in counts
+    }
     masking = None
     if key_holders is not None:
         masking = MaskingTerms(
@@ -282,6 +288,7 @@ def plan_round(
         noise_site_counts=count_noise_sites(
             capped_counts, policies, quorums.heads, ("all", "training", "budget")
         ),
+        budget_only_tasks=tuple(sorted(site_counts.keys() - exact_tasks)),
         reporting_site_counts=count_noise_sites(capped_counts, policies, quorums.heads, ("all",)),
         trains_only_inputs=masking is not None
         and definition.encoder in BUILTIN_ENCODERS
@@ -372,6 +379,7 @@ def create_assignment(plan: RoundPlan, site_id: str, *, seconds_remaining: float
             tasks=plan.settings.tasks,
             loss_weights=loss_weights,
             noise_site_counts={task: noise_site_counts[task] for task in shares},
+            budget_only_tasks=tuple(task for task in plan.budget_only_tasks if task in shares),
             encoder_noise_variances={
                 task: plan.encoder_noise_variances[task] for task in shares if plan.code
             },

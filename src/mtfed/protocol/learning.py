@@ -127,6 +127,8 @@ class TrainingDirective(Struct, frozen=True, kw_only=True):
     """The weight in the encoder's loss of each task that this site is to train."""
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each of those tasks' noise is divided."""
+    budget_only_tasks: tuple[Name, ...] = ()
+    """See `RoundPlan`."""
     encoder_noise_variances: dict[Name, NonNegative] = {}
     """The scale of the encoder's noise: a variance per subject, relative to its error limit's square."""
     capped_counts: dict[Name, PositiveCount] = {}

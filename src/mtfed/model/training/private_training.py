@@ -57,6 +57,8 @@ _SCALAR_COUNT = 3
 """A task's head terms are followed by its clipped sum, its rows and its squared error."""
 _TERM_VARIANCE = 0.01
 """About the variance that one subject adds to one of the larger directions of a head's gradient."""
+_MAXIMUM_NOISE_SCALE = 4 * NOISE_SCALE
+"""Of a site's terms of one of the `budget_only_tasks`. Ten rounds at an epsilon of 2 have about this much."""
 _MAXIMUM_BIAS_STEP = 3.0
 _NOISE_MARGIN = 4
 """In standard deviations."""
@@ -244,6 +246,7 @@ class PrivateTrainer:
         """Weigh a task's released `sums`, so that they count like as many exact subjects as are as precise.
 
         The task's sum needs this site's share of noise anyway, so the weight is at least that of this share.
+        Without exact sites it is higher, because one that falls with the count would ignore the small sites.
         The noise of `sums` is from `noise_scale` to about `gain` times that, and only the former counts.
         """
         directive, current_count = inputs.directive, self._current_counts.estimate_count(name)
@@ -251,7 +254,8 @@ class PrivateTrainer:
         count = min(current_count, self._subject_counts[name])
         sums, noise_scale = count / current_count * sums, count / current_count * noise_scale
         share = NOISE_SCALE / math.sqrt(directive.noise_site_counts[name])
-        weight = min(max(count / (count + noise_scale**2 / _TERM_VARIANCE), share / noise_scale), 1)
+        noise_limit = _MAXIMUM_NOISE_SCALE if name in directive.budget_only_tasks else share
+        weight = min(max(count / (count + noise_scale**2 / _TERM_VARIANCE), noise_limit / noise_scale), 1)
         factor = weight / self._estimate_growth(sums, count, gain * noise_scale)
         missing_scale = math.sqrt(max(share**2 - (factor * noise_scale) ** 2, 0))
         sums = factor * sums + missing_scale * draw_normal_vector(derive_key(key, name), len(sums))
@@ -267,8 +271,10 @@ class PrivateTrainer:
         terms["row_count"] = weight * count * row_ratio
         if row_sum > threshold:
             terms["row_count"] = weight * count + row_ratio * row_sum / _ROW_COUNT_FACTOR
-        # Many small sites' clipped sums are significant together, with the noise that the plan expects.
-        noise_ratio = max(factor * noise_scale / share, 1)
+        # Many small sites' clipped sums are significant together, with the noise that they state.
+        stated_scale = min(max(factor * noise_scale, share), noise_limit)
+        terms["excess_noise_variance"] = (stated_scale**2 - share**2) / NOISE_SCALE**2
+        noise_ratio = max(factor * noise_scale / stated_scale, 1)
         terms["clipped_sum"] = clipped_sum / (1 if abs(clipped_sum) > threshold else noise_ratio)
         terms["squared_error_sum"] = squared_error_sum * error_limit**2 / _SQUARED_ERROR_FACTOR
         flatten_terms(terms["head"])[:] = sums[:-_SCALAR_COUNT]
@@ -316,6 +322,7 @@ def _encode_query(inputs: LocalRound) -> bytes:
         inputs.directive,
         loss_weights={task: float(weight > 0) for task, weight in inputs.directive.loss_weights.items()},
         noise_site_counts={},
+        budget_only_tasks=(),
         encoder_noise_variances={},
         capped_counts={},
         is_last_round_unread=False,
