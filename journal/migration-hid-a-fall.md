@@ -13,6 +13,7 @@ No site reports a change of its data during a cycle, and a new code or scaling u
 
 **Open.** A misspelled code is a new one, so its fall raises no alert. That is an expected failure. A fix needs a report of changed data that does not depend on the model, which was not built.
 
-**Cost.** If the data changes just as a code is removed, its effect on the score is attributed to the migration.
+**Cost.** If the sites also stop exporting the removed code, the earlier version stays the best although it no longer works, as the same check showed. No update depends on a code outside the schema, so the coordinator cannot tell.
+The alert states that condition, and the case is an expected failure. The fix stays because the fall is real in both cases, and was silent.
 
 **Test.** `test_a_migration_that_ruins_a_task_keeps_the_best_version_and_raises_an_alert` and `test_a_version_that_needs_a_replaced_code_is_not_the_best`.

@@ -209,7 +209,14 @@ def rank_migration(directory, *, new_codes=(), value_factor=1.0):
 def test_a_migration_that_ruins_a_task_keeps_the_best_version_and_raises_an_alert(tmp_path, new_codes):
     ranking = rank_migration(tmp_path, new_codes=new_codes, value_factor=0)
     assert ranking.find_best_versions()["value"].version <= 20
-    assert "is falling" in ranking.list_alerts(["value"])["value"]
+    alert = ranking.list_alerts(["value"])["value"]
+    assert "is falling" in alert and "still has the removed codes" in alert
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no site reports on a code outside the schema")
+def test_a_version_that_needs_a_discontinued_code_is_not_the_best(tmp_path):
+    """The sites' updates are the same whether or not their exports still have the removed code."""
+    assert rank_migration(tmp_path).find_best_versions()["value"].version > 20
 
 
 def test_a_version_that_needs_a_replaced_code_is_not_the_best(tmp_path):

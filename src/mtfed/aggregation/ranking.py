@@ -51,6 +51,11 @@ class TaskRanking:
         self._candidates: dict[int, _ScoredVersion] = {}
         """The version with the highest lower bound of its score, by logarithmic bin of `subject_count`."""
         self._recent: deque[_ScoredVersion] = deque(maxlen=WARMUP_VERSION_COUNT)
+        self._last_version_with_removed_codes = -1
+
+    def record_code_removal(self) -> None:
+        if self._latest:
+            self._last_version_with_removed_codes = self._latest.version
 
     def add_version(self, item: _ScoredVersion, *, is_trained: bool) -> None:
         if not is_trained:
@@ -102,9 +107,12 @@ class TaskRanking:
             any(_is_better(candidate, item, _MINIMUM_SCORE_DROP) for candidate in self._candidates.values())
             for item in items
         ):
+            needs_removed_codes = best.version <= self._last_version_with_removed_codes
             problems.append(
                 f"is falling: its {latest.score_name} is {latest.score:.3f}, "
                 f"against {best.score:.3f} in version {best.version}"
+                + ", which is better only on data that still has the removed codes"
+                * needs_removed_codes
             )
         if all(item.coverage >= _MINIMUM_CALIBRATION_COVERAGE and _is_miscalibrated(item) for item in recent):
             problems.append(f"is miscalibrated: {_describe_calibration(latest)}")
@@ -150,6 +158,9 @@ class VersionRanking:
         """Call this after a version that `precedes_migration`. A new code or scaling comes with new data."""
         if not set(after).issubset(before):
             self._unchanged_tasks = set()
+        elif len(after) < len(before):
+            for ranking in self._tasks.values():
+                ranking.record_code_removal()
 
     def find_best_versions(self) -> dict[str, BestVersion]:
         return {task: best for task, ranking in self._tasks.items() if (best := ranking.find_best_version())}
