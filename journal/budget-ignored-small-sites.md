@@ -20,10 +20,11 @@ Cells are before and after, on seeds that chose no constant. Skill is 1 minus th
 | 40 generated sites of 60 subjects, ε = 3 | 3 | 27, 64 | .09, .12 |
 | 4 generated sites at ε = 8, and one at 0.5 | 4 | 60, 72 | .10, .08 |
 
-A stay's outcome at every hour, at 12 sites of 150 stays and ε = 8, then had .82 of its risk over 12 seeds, and .85 before. Its bound widens only until the clipped sum is twice the noise, which is large here. With 35% of the noise in that target,
-it has .92, and its skill is 35, not 29. The table predates this change. A lower target would let noise alone widen the bound, so the rest stays an expected failure.
+A stay's outcome at every hour, at 12 sites of 150 stays and ε = 8, then had .82 of its risk over 12 seeds, and .85 before. Its bound widens only until the clipped sum is twice the noise, which is large here. With 25%, 30% and 35% of the noise in that target,
+it has .89, .97 and .92 (standard errors .02), and a skill of 31, 35 and 35, not 29. The middle one was kept. With 35%, the existing test's single draw was .799, for a limit of .8. The table predates this change, which moved the skill of the natural sites' `sepsis_hourly` by under 8.
+A lower target would let noise alone widen the bound, so the rest stays an expected failure.
 
-**Cost.** The plan and the directive have `budget_only_tasks`. At ε = 0.3, where no head beats a constant, the loss may be higher; the difference is one standard error.
+**Cost.** The plan and the directive have `budget_only_tasks`. At ε = 0.3, where no head beats a constant, the loss may be higher; the difference is one standard error. So may that of a task with 25 positives at ε = 8: its skill was -45 before, and -54 to -137 in four sets of three runs.
 
 **Open.** Beside a site without a budget, the weights are as before, and the example has .70 of its risk. Whole terms did no harm at three of six generated sites with ε = 3 (skill 84, 85). But one site's noise would then be up to four times that of
 any number of exact sites, in every rare task that it labels. That was not measured, so it was not adopted.

@@ -231,7 +231,7 @@ def test_a_stays_outcome_at_every_hour_is_calibrated_at_small_sites_with_a_priva
     assert np.mean(ratios) == pytest.approx(1, abs=0.2)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the mean risk ends about 8% too low")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the mean risk ends about 5% too low")
 def test_a_stays_outcome_at_every_hour_has_no_bias_at_small_sites_with_a_privacy_budget(
     compute_small_site_ratios,
 ):

@@ -74,7 +74,7 @@ _ORDINARY_NOISE_VARIANCE = 1.5
 """The constants here suit the noise of all of a task's sites, if two thirds of them add `NOISE_SCALE`."""
 _CLIPPED_NOISE_RATIO = 2.0
 """The target of a task's `clipped_sum`, relative to its noise."""
-_BUDGET_NOISE_FRACTION = 0.35
+_BUDGET_NOISE_FRACTION = 0.3
 """The part of the budgets' noise that counts in that target. All of it would clip a fifth of a risk."""
 _UNIT_CHANGE_RANGE = (0.9, 2.0)
 _MAXIMUM_UNIT_FACTOR = 8.0
