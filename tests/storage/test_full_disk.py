@@ -90,16 +90,19 @@ async def test_a_bare_majority_resumes_once_its_full_disk_has_space(new_cluster)
         shutil.copytree(initial_disk, directory, dirs_exist_ok=True)
         await cluster.start()
         stopped.kill()
-        await cluster.write_keys(writer)
+        await asyncio.gather(*(cluster.write_keys(writer, 40) for _ in range(30)))
+        await cluster.wait_until(lambda: full.disk.database_path.stat().st_blocks * 512 >= 2**24)
         etcd = full.list_processes()[-1]
         with contextlib.suppress(OSError), (directory / "filler").open("wb", buffering=0) as file:
             while True:
                 file.write(bytes(1024**2))
+        await asyncio.sleep(6)  # The supervisor notices the full disk and the missing peer.
+        assert etcd.status() != psutil.STATUS_STOPPED
         async with asyncio.timeout(TIMEOUT_SECONDS):
             while is_alive(etcd) and etcd.status() != psutil.STATUS_STOPPED:
                 with contextlib.suppress(UnavailableError):
                     await cluster.try_write(writer)
-                await asyncio.sleep(0.1)
+                await asyncio.sleep(0.02)
         assert is_alive(etcd)
         (directory / "filler").unlink()
         await cluster.write_keys(writer)

@@ -54,6 +54,7 @@ class RunningMember:
         self._corruption: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         self._is_outvoted = False
         self._is_leader = False
+        self._applied_index = 0
         self.store = EtcdStore(gateway, self._report_corruption)
         """A corrupt record fails the member. The check of the stopped database then decides on its data."""
         self._confirmer = RevisionConfirmer(lambda: [gateway, *exchange.list_peer_gateways()])
@@ -70,7 +71,7 @@ class RunningMember:
             asyncio.create_task(self._watch_copies(database_inode)),
             asyncio.create_task(self._watch_identity()),
             asyncio.create_task(self._watch_disk()),
-            asyncio.create_task(monitor_free_space(process, disk, exchange)),
+            asyncio.create_task(monitor_free_space(process, disk, exchange, lambda: self._applied_index)),
             asyncio.create_task(
                 monitor_replication(process, gateway, exchange.list_peer_gateways, lambda: self._is_leader)
             ),
@@ -138,6 +139,7 @@ class RunningMember:
 
     async def _refresh_status(self) -> Status:
         status = await fetch_status(self._gateway)
+        self._applied_index = status.raft_applied_index
         if not status.is_learner:
             self._is_leader = status.leader == status.header.member_id
             self._exchange.update_report(

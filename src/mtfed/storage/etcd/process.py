@@ -18,6 +18,8 @@ from mtfed.storage.etcd.gateway import Gateway
 from mtfed.storage.etcd.output import EtcdOutput
 from mtfed.storage.metadata import MAXIMUM_OPERATION_COUNT, MAXIMUM_TRANSACTION_SIZE
 
+SNAPSHOT_ENTRY_COUNT = 2000
+
 _logger = logging.getLogger(__name__)
 
 # The shell kills etcd when its standard input closes, which the kernel does however the parent dies.
@@ -90,7 +92,7 @@ class EtcdLauncher:
             f"{option_prefix}peer-skip-client-san-verification": "true",
             # membership.py keeps the quorum size constant. etcd's own check would add a 5 s wait.
             "strict-reconfig-check": "false",
-            "snapshot-count": 2000,
+            "snapshot-count": SNAPSHOT_ENTRY_COUNT,
             "max-wals": 2,
             "max-request-bytes": MAXIMUM_TRANSACTION_SIZE,
             "max-txn-ops": MAXIMUM_OPERATION_COUNT,
