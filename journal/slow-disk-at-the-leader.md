@@ -22,6 +22,8 @@ it neither leads nor serves sites, and raises the alert `round`. Eight contrary 
 | 3 s at the leader and its etcd | 12, 18, 28, 38, 48 |
 | 2 s at a follower | 19, 24, 31, 40 |
 
+An independent test of the first version found that such a replica still passed `/readyz`, so the sites behind a gateway that preferred it never delivered. That check now fails whenever the replica refuses sites. That alone did not help, because a TCP gateway reroutes only new connections, so a refusal also closes its connection.
+
 **Cost.** One more endpoint between replicas. The detection delays one round.
 
 **Tests.** `test_another_replica_leads_while_the_disk_of_the_leader_is_slow` and `test_a_disk_is_slow_only_beside_a_faster_majority` in `tests/coordinator/test_degraded_leader.py`.

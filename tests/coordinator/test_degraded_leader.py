@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
+from mtfed.admin.client import AdminClient
 from mtfed.coordinator.cluster import disk_monitor
 from mtfed.protocol.cluster import Service
 from mtfed.runtime.concurrency import cancel_tasks
@@ -33,7 +34,8 @@ async def test_another_replica_leads_while_the_disk_of_the_leader_is_slow(start_
     options = ClusterOptions(replica_modules=["tests.coordinator.slow_disk"])
     cluster = await start_cluster(replica_count=3, site_count=2, last_version=1, options=options)
     await cluster.wait_for_version(1)
-    (marker := cluster.replicas[cluster.get_leader_name()].paths.data_directory / MARKER_NAME).touch()
+    replica = cluster.replicas[cluster.get_leader_name()]
+    (marker := replica.paths.data_directory / MARKER_NAME).touch()
     await train_with_timeout(cluster, 3, timeout_seconds=40)  # A hanging disk is detected after 30 s.
     version = cluster.latest_version
     assert version == 3
@@ -43,6 +45,16 @@ async def test_another_replica_leads_while_the_disk_of_the_leader_is_slow(start_
         return any("much slower" in alert for alert in alerts) == expected
 
     await wait_until(lambda: has_alert(expected=True))
+    async with AdminClient(cluster.admin_directory, urls=[replica.url], timeout_seconds=0) as client:
+        assert not await client.is_cluster_ready()
+    reader, writer = await asyncio.open_connection(
+        replica.address.host, replica.address.port, ssl=create_client_context(replica.paths)
+    )
+    try:
+        writer.write(b"POST /v1/site/poll HTTP/1.1\r\nHost: test\r\nMtfed-Protocol: 1\r\n\r\n")
+        assert b" 503 " in await asyncio.wait_for(reader.read(), 30)  # It returns once the connection closes.
+    finally:
+        writer.transport.abort()
     marker.unlink()
     await wait_until(lambda: has_alert(expected=False))
 

@@ -55,7 +55,7 @@ from mtfed.coordinator.joining import catch_up_replica
 from mtfed.coordinator.maintenance import Maintenance, monitor_host, monitor_supervisor
 from mtfed.coordinator.metrics import Metrics
 from mtfed.coordinator.rounds.aggregator import Aggregator
-from mtfed.coordinator.rounds.availability import monitor_event_loop
+from mtfed.coordinator.rounds.availability import monitor_event_loop, require_availability
 from mtfed.coordinator.rounds.commit import RoundCommitter
 from mtfed.coordinator.rounds.driver import RoundDriver
 from mtfed.coordinator.rounds.following import RoundFollower
@@ -253,7 +253,16 @@ class _Replica:
             ).create_routes(),
             *require_current_token(admin_routes, fetch_token_hash),
             *create_health_routes(
-                health, view, election, credentials, alerts, metrics, epoch=configuration.epoch
+                health,
+                view,
+                election,
+                credentials,
+                alerts,
+                metrics,
+                epoch=configuration.epoch,
+                require_availability=functools.partial(
+                    require_availability, replicator.blobs, peers, monitor
+                ),
             ),
             *create_dashboard_routes(
                 ReplicaSource(health, view, history, replicator, listings, status),

@@ -1,5 +1,8 @@
 """The unauthenticated endpoints for load balancers, Prometheus and `coordinator replace`."""
 
+import contextlib
+from collections.abc import Callable
+
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
@@ -9,6 +12,7 @@ from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.metrics import Metrics
+from mtfed.protocol.errors import UnavailableError
 
 
 def create_health_routes(
@@ -20,6 +24,7 @@ def create_health_routes(
     metrics: Metrics,
     *,
     epoch: int,
+    require_availability: Callable[[], None],
 ) -> list[web.RouteDef]:
     async def get_liveness(_: web.Request) -> web.Response:
         return web.Response(text="ok\n")
@@ -27,7 +32,9 @@ def create_health_routes(
     async def get_readiness(_: web.Request) -> web.Response:
         # The replica serves during a repair, but the operator must not yet take another one down.
         if health.is_ready and AlertKind.MISSING_FILES not in alerts.messages:
-            return web.Response(text="ready\n")
+            with contextlib.suppress(UnavailableError):  # A gateway must avoid a replica that refuses sites.
+                require_availability()
+                return web.Response(text="ready\n")
         return web.Response(text="not ready\n", status=503)
 
     async def get_epoch(_: web.Request) -> web.Response:
