@@ -88,8 +88,11 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 
 - [A replica exited while its disk was being exchanged](absent-data-directory.md)
 - [Adaptation on ten subjects worsens a correct head](adaptation-on-ten-subjects.md)
+- [A further code of the schema removed a static one](added-code-removed-a-static-one.md)
+- [Adding the diagnosis 38.9 deleted 038.9](added-diagnosis-deleted-another.md)
 - [After a restore, the status said that the sites rejoin by themselves](advice-after-a-restore.md)
 - [Inputs with two valid readings](ambiguous-inputs.md)
+- [A wrong answer passed the checksum, and a correct key holder was blamed](answers-beyond-the-checksum.md)
 - [An append changed the zone and the types of stored times](append-changed-column-types.md)
 - [A correction at 00:00, or of a dated result, left both values](append-corrections-of-dates.md)
 - [An append crashed from 16,384 stored events on](append-crash-on-large-shards.md)
@@ -102,7 +105,10 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`backup` exited 0 on a corrupt history](backup-of-corrupt-history.md)
 - [`audit` and `export` accepted a backup with a foreign signature](backup-trust.md)
 - [After a shift, the best version was the obsolete one](best-version-across-a-shift.md)
+- [`>999` beside the number 999 was a sentinel](bound-beside-its-number.md)
 - [`>999` was dropped as a sentinel](bound-taken-for-a-sentinel.md)
+- [Under a budget, another tool's 1 beside `None` was dropped](budget-dropped-a-scale-value.md)
+- [Under a budget, the mean risk was that of the large sites](budget-ignored-small-sites.md)
 - [A spent budget ended without consent although the egress log had it](budget-known-only-to-the-log.md)
 - [A privacy budget ended without notice when site.toml was lost](budget-lost-with-configuration.md)
 - [Under a privacy budget, risks were predicted too low](budget-lowered-the-risks.md)
@@ -119,6 +125,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A change of the codes altered a custom encoder's predictions](code-changes-of-custom-encoders.md)
 - [A common hourly outcome with few stays ended worse than a constant](common-hourly-outcome-memorized.md)
 - [`site compare` tested on training subjects under a privacy budget](comparison-on-training-subjects.md)
+- [The loser of two concurrent rotations overwrote the winner's files](concurrent-rotations.md)
 - [A member that reconnected copied a running leader's corrupt database](copied-corrupt-database.md)
 - [Two running copies spent a budget on refused rounds](copies-drained-the-budget.md)
 - [Correct sites were flagged and suspended](correct-sites-named-as-faulty.md)
@@ -127,8 +134,13 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [`--dated-results add` keeps a wrong result at a real 00:00](correction-at-a-literal-midnight.md)
 - [One corrupt etcd database spread to every replica](corrupt-database-spread.md)
 - [A corrupt record of an invitation spoiled the next invitation](corrupt-invitation-record.md)
+- [A spent budget registered another count than an unspent one](count-of-a-spent-budget.md)
+- [Two running copies released counts twice and were charged once](counts-of-two-copies.md)
 - [`coverage` was too high beside sites with a privacy budget](coverage-beside-budgets.md)
 - [A crash just after a commit reset the optimizer](crash-reset-optimizer.md)
+- [A crashed site was taken for a slow one](crash-taken-for-a-slow-site.md)
+- [The limit of weak tasks could not tell signal from memorization](cross-validated-evidence.md)
+- [A daily code at 00:00 UTC leaked its task's labels](daily-label-code-in-utc.md)
 - [Hour 24 was a date after `--time-unit hours`](daily-offset-taken-for-a-date.md)
 - [A dated correction missed a local midnight in a UTC column](dated-correction-in-a-utc-column.md)
 - [Dates were taken for offsets if records started in 2000](dates-in-2000.md)
@@ -138,6 +150,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A site that declined every round undid `exclude-absent`](declining-site-undid-exclusion.md)
 - [A head whose cycle was deferred raised no alert](deferred-cycle-without-alert.md)
 - [A delayed administrative request undid a later command](delayed-admin-commands.md)
+- [A replica stayed ready after its blobs were deleted](deleted-blobs-unnoticed.md)
 - [Held-out subjects of a Delta Lake table were trained on](delta-split-partitions.md)
 - [The stated ranges of the dependencies were not tested ones](dependency-ranges.md)
 - [A derived schema took the diagnosis 428.0 for a measurement](diagnosis-taken-for-a-measurement.md)
@@ -149,16 +162,19 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Training diverged at small sites, and ended as `converged`](diverging-encoder-step.md)
 - [A divided audit skipped the refused rounds between its ranges](divided-audit.md)
 - [The backup from before an upgrade could not be restored with 0.3.1](downgrade-needs-the-admin-directory.md)
+- [The steps of a downgrade revived a replaced key](downgrade-revived-a-key.md)
 - [`admin apply` printed "Applied", and dropped its settings](dropped-apply.md)
 - [`apply --dry-run` accepted a removed task with another type](dry-run-accepted-a-changed-task.md)
 - [A replica stayed ready after its blob directory was emptied](emptied-blob-directory.md)
 - [The administrator could turn off a site's encoder noise](encoder-noise-consent.md)
+- [A custom encoder differed in each process](encoder-that-differs-by-process.md)
 - [The encoder was withheld beside a large site, and the cycle converged](encoder-withheld-beside-a-large-site.md)
 - [Standard errors assumed a constant shared noise](errors-assumed-constant-noise.md)
 - [Two bugs of etcd before 3.5.36](etcd-before-3.5.36.md)
 - [Labels outside `allowed_tasks` were read](excluded-labels-were-read.md)
 - [Loading an export ran any installed function that it named](export-encoder-consent.md)
 - [A version of 0.1.0 was exported with a wrong `manifest_hash`](export-manifest-hash.md)
+- [Each failed backup needed more space](failed-backups-grew.md)
 - [An `admin invite` that failed had voided the earlier invitation](failed-invitation.md)
 - [Failures within the documented limits](failures-within-the-limits.md)
 - [Changing absences hid a falling score](fall-hidden-by-absences.md)
@@ -168,48 +184,64 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [Fixes that caused other bugs](fixes-that-caused-bugs.md)
 - [A flag's F depended on the other patients](flags-judged-by-other-results.md)
 - [A replica that was cut off accepted the former token](former-token-at-a-cut-off-replica.md)
+- [A briefly full disk halted a bare majority for good](full-disk-in-a-bare-majority.md)
 - [A nearly full disk was taken for a corrupt one](full-disk-taken-for-corrupt.md)
 - [One paused replica behind a gateway stopped the rounds](gateway-with-a-paused-replica.md)
 - [A gestational age was refused as an outcome](gestational-age-refused.md)
+- [Under a budget, appended data made the model worse](growth-under-a-budget.md)
 - [The surviving copy of a site dropped every update](halt-after-a-lost-claim.md)
 - [The cluster halted after a member lost the database that it had just received](halt-after-a-lost-copy.md)
 - [A connection could stay with a replica's stopped server](handshake-across-a-restart.md)
 - [The history filled etcd's quota](history-filled-etcd-quota.md)
 - [Under a privacy budget, an hourly task was fitted per subject](hourly-task-under-a-budget.md)
 - [ICD-9 procedure 96.04 was diagnosis 960.4](icd9-procedures.md)
+- [The import ignored a column of units, and one of dates](ignored-unit-and-date-columns.md)
 - [A full disk gave the import a traceback](import-on-a-full-disk.md)
 - [A prediction depended on who else was scored](indicator-depended-on-other-subjects.md)
 - [An export's weights were loaded onto other codes](initial-weights-on-other-codes.md)
+- [An interrupted export destroyed the export that it replaced](interrupted-export.md)
 - [An interrupted rotation blocked `restore` and `recover`](interrupted-rotation-restore.md)
 - [One mistyped cell let a nightly job drop the stored mapping](invalid-mapping-replaced-by-a-job.md)
 - [A key holder never answered after its disk had been full](key-holder-with-a-full-disk.md)
 - [With 4,096 sites, every round was refused](key-holders-behind-the-seal.md)
+- [A partition of the peer ports was blamed on the key holders](key-holders-lost-in-a-partition.md)
 - [A killed first import could not be completed](killed-first-import.md)
 - [One subject could remove a code that is named like a task](label-code-from-few-subjects.md)
 - [A daily table's label column was a feature](label-column-of-a-daily-table.md)
 - [Label files that differ after a dot were one task](label-file-names-with-a-dot.md)
 - [A full disk and a lagging member halted a cold start](lagging-member-and-full-disk.md)
 - [Local steps that were 50 times too large were not flagged](large-steps-without-a-flag.md)
+- [A last row without a value erased a result](last-row-erased-a-result.md)
+- [A wrong key holder that always answered last was never noticed](late-wrong-key-holder.md)
 - [A leader that could not work kept its role](leader-that-cannot-work.md)
 - [Tasks of one size lent each other nothing](lending-between-equal-tasks.md)
 - [Lending seemed to gain nothing, and to harm an unrelated task](lending-measured-with-paired-noise.md)
 - [A link to a Delta Lake partition had its removed files](linked-delta-partition.md)
-- [The rounds halt if etcd's leader loses only large packets (open)](lost-large-packets.md)
-- [A binary task's mean risk ends too low](low-mean-risk.md)
+- [The alert `lost_blob` named no file, and outlasted the repair](lost-blob-alert-stayed.md)
+- [The rounds halt if etcd's leader loses only large packets](lost-large-packets.md)
+- [A command that had taken effect reported only a wrong token](lost-response-before-a-rotation.md)
+- [A task's mean prediction ended too low](low-mean-risk.md)
+- [A mapped birth date was unknown until its day ended](mapped-birth-ended-with-its-day.md)
 - [Masks that turned off silently](masks-turned-off.md)
 - [A member with a corrupt database committed transactions alone](member-committed-alone.md)
 - [Wrong metrics and recalibration for labels far from `mean` and `std`](metrics-under-default-scaling.md)
 - [A migration lowered a rare task's skill](migration-dropped-head-states.md)
+- [A migration that ruined a task raised no alert](migration-hid-a-fall.md)
 - [A migration forgot the cycle that it interrupted](migration-replaced-the-cycle.md)
 - [Held-out subjects were trained on](misassigned-splits.md)
 - [Cells that the import misread](misread-cells.md)
+- [A missed export undid the next one's corrections](missed-export-undid-corrections.md)
+- [The identifiers `.`, `<NA>` and `-` became patients](missing-identifier-was-a-patient.md)
 - [A label that is mostly 0 was predicted at 5% of its mean](mostly-zero-label-clipped.md)
 - [NaN kept `yes` and `no` from being read](nan-beside-a-word.md)
+- [Under a budget, pH with the default scaling is worse than a constant (open)](narrow-label-under-a-budget.md)
 - [Sites of negligible weight released one site's delta](negligible-second-site.md)
 - [A rare head at 180 sites followed its noise](noise-beyond-the-quorum.md)
+- [A round's second update had new noise on the same data, or the same noise on other data](noise-keyed-by-values.md)
 - [Two updates for one round had the same noise](noise-of-a-second-update.md)
 - [A capped site lowered the encoder's noise](noise-of-capped-sites.md)
 - [Sites without a report added no share of the noise](noise-of-sites-without-a-report.md)
+- [Noise in the embeddings' norm replaced a head by its training head](noisy-embedding-norm.md)
 - [An older export undid the correction of 250.1 to 250.10](older-export-undid-a-trailing-zero.md)
 - [A site with one class sent a huge first delta](one-class-site-delta.md)
 - [One old or empty disk blocked a start](one-disk-blocked-start.md)
@@ -218,10 +250,11 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A head from an earlier encoder was called `converged`](outdated-head-called-converged.md)
 - [An outdated ledger was not repaired from the egress log](outdated-ledger-and-log.md)
 - [Two copies with different budgets both got their claim](overlapping-budget-claims.md)
+- [An overloaded replica showed running sites as absent](overload-taken-for-absence.md)
 - [An overstated label count hid returns and skewed `coverage`](overstated-count-hid-returns.md)
 - [One overstated label count stopped a head and hid growth](overstated-count-uncapped.md)
 - [A flipped bit in a Parquet footer was read silently](parquet-footer-checksum.md)
-- [A failed `exclude-absent` can exclude some of over 120 sites (open)](partial-exclusion.md)
+- [A failed `exclude-absent` can exclude some of over 120 sites](partial-exclusion.md)
 - [A partition by ward was taken for the unit](partition-by-ward.md)
 - [Partition columns and mapped columns were not read](partitioned-and-delta-tables.md)
 - [A pending migration was discarded while a replica had it](pending-migration-discarded.md)
@@ -229,18 +262,23 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [One label on a placeholder date turned off the placeholder filter](placeholder-labels.md)
 - [An update left after its task was forbidden](policy-at-upload.md)
 - [A site trained forbidden tasks after site.toml was lost](policy-lost-with-configuration.md)
+- [`exclude-absent` excluded the running sites of an isolated replica](polls-at-an-isolated-replica.md)
 - [Every user could read an adapted export](private-exports.md)
 - [A rare head's quorum fell without the administrator](quorums-without-the-administrator.md)
 - [A site's return among sites with a budget got rounds refused](range-of-untrained-tensors.md)
 - [A transient read error deleted an intact blob](read-error-deleted-blob.md)
 - [A replica was ready without all of its blobs](ready-without-all-blobs.md)
 - [`recover` dropped intact versions](recover-dropped-intact-versions.md)
+- [`recover` ignored the log beside a corrupt database](recover-ignored-an-intact-log.md)
 - [`recover` preferred a stale survivor](recover-preferred-stale-data.md)
 - [`recover` stopped a running majority, or never ended](recover-stopped-running-majority.md)
 - [`site status` ended in a `KeyError` after a refused masked round](refusal-explanations.md)
 - [`accept-epoch` failed while the site's preferred replica was gone](refusal-hidden-by-a-dead-replica.md)
+- [`exclude-absent` excluded the sites that the replicas had refused](refused-sites-taken-for-absent.md)
+- [Removing codes shifted the risks of subjects that never had them](removed-outputs-shifted-the-risks.md)
 - [Each further cycle on unchanged data lowers the scores](repeated-cycles-overfit.md)
 - [A repeated export undid corrections unless its file was older](repeated-export-with-a-later-time.md)
+- [Replacing a majority locked out an intact replica](replaced-majority.md)
 - [A replica trusted its seed and its address file](replica-files-without-checksums.md)
 - [Four restarting sites stopped all versions](restarting-key-holders.md)
 - [After a restore, a shift of the data was never found again](restore-lost-a-shift.md)
@@ -252,10 +290,12 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A slow site started endless cycles, and a crashed one too few](return-attempts.md)
 - [A site that returned missed about 100 rounds](returning-site-stays-late.md)
 - [A reused address evicted a healthy replica](reused-address-evicted-replica.md)
+- [A revocation could precede its invitation](revocation-beside-two-corrupt-records.md)
 - [A restore accepted an altered record of a revocation](revocation-records-without-checksums.md)
 - [A revoked site cannot audit](revoked-site-audit.md)
 - [A nightly `--mapping` undid an edit of the stored mapping](rewritten-mapping-undid-an-edit.md)
 - [A rotation installed a secret that copies of `admin/` had](rotation-copied-secret.md)
+- [A restore after 10 million rounds reused round numbers](round-numbers-of-a-long-epoch.md)
 - [Uploads through a round-robin gateway repeated their bytes](round-robin-uploads.md)
 - [`predict` left out the rows whose outcome is unknown](rows-without-an-outcome-not-scored.md)
 - [`exclude-absent` excluded running sites](running-sites-excluded.md)
@@ -272,7 +312,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A running site never recovered from a deleted `models/` or `retained/`](site-lost-directories.md)
 - [A power loss at a site could lose an exported version](site-power-loss.md)
 - [`site status` showed no problem for a site that could not take part](site-status-problems.md)
-- [A slow disk at the leader delays every round (open)](slow-disk-at-the-leader.md)
+- [A slow disk at the leader delays every round](slow-disk-at-the-leader.md)
 - [Key holders on very slow links counted as lost](slow-key-holders.md)
 - [Haemoglobin in mmol/L passed for g/dL](small-unit-factor.md)
 - [A new site downloaded 159 MB for a model of 0.8 MB](snapshot-size-after-migration.md)
@@ -285,6 +325,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A single replica served an altered record](sqlite-without-checksums.md)
 - [Sites that returned one after another never reached the head](staggered-return.md)
 - [A head that missed the reset round ruined the new model](stale-head-missed-the-reset.md)
+- [A diverged member answered a stale read, or delayed its peers' reads](stale-read-of-a-diverged-member.md)
 - [One subject changed the others' static events and words](static-codes-under-a-budget.md)
 - [An outcome that never has a time leaked as a static code](static-outcomes.md)
 - [A thief's invitation survived every rotation](stolen-invitations.md)
@@ -293,11 +334,15 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [A few dates at 00:00 hid among other subjects' results](stray-dates.md)
 - [One 9 made `yes` and `no` the same event](stray-number-in-a-flag.md)
 - [A summer date in UTC was known from its start](summer-dates-in-utc.md)
+- [`10⁵` was imported as 105](superscript-read-as-a-digit.md)
 - [A suspension for the encoder's delta also removes the site's head terms](suspension-removes-head-terms.md)
+- [Under a budget, a task that started with few labels never joined](task-counted-too-early.md)
 - [A task's new `unit` never reached a running site](task-settings-at-running-sites.md)
 - [Task `pe` trained on the labels of `PE`](tasks-that-differ-in-case.md)
 - [Four learning tests rested on one draw of the noise](tests-on-one-draw-of-noise.md)
+- [`rotate-token` voided invitations of its own directory](token-rotation-voided-own-invitations.md)
 - [The trial round let a failing site return, and kept a working one out](trial-round-misjudged.md)
+- [A truncated record of a revocation was accepted](truncated-admin-record.md)
 - [A truncated export overwrote a result](truncated-export.md)
 - [A member restarted on a truncated log](truncated-log-after-election.md)
 - [One accepted setting ended every replica, at every start](undecodable-plan.md)
@@ -309,13 +354,16 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 - [One replica dropped a migration after a read error, and halted on a lost plan](unreadable-migration-and-plan.md)
 - [A restore revived a key whose revocation had ended in an error](unrecorded-revocation.md)
 - [A replacement that never started evicted a healthy replica](unstarted-replacement-evicted-replica.md)
+- [A replica loaded a certificate that no client accepts](unverified-certificate.md)
 - [Beside a site without reports, the upgrade cleared a true alert](upgrade-cleared-an-alert.md)
 - [An early upgrade from 0.2.0 lowered the scores](upgrade-lowered-a-score.md)
 - [After the upgrade from 0.4.0, the best version could be an obsolete one](upgrade-mixed-scores.md)
 - [One patient's value decided whether mEq/L is mmol/L](valence-from-one-patient.md)
 - [A large site always validated on the same prediction time](validation-stride.md)
+- [`site compare` called the better model worse](verdict-from-few-subjects.md)
 - [`verified` had no effect on a mapping line with a unit](verified-line-with-a-unit.md)
 - [`times` on one line verified every local code of its feature](verified-times-of-a-sibling.md)
+- [`verified` = `yes` made a negative flag an occurrence](verified-turned-off-flags.md)
 - [`verified` turned off the protection against leaks](verified-turned-off-leak-checks.md)
 - [The version before a migration had no metrics (partly open)](version-before-a-migration.md)
 - [A weak task ended worse than a constant](weak-task-memorized.md)
