@@ -936,3 +936,9 @@ def test_the_latest_time_of_an_earlier_release_lets_no_missed_export_pass(direct
     with contextlib.suppress(DataError):
         append_export(directory, "1,2024-06-01 08:00,K,50,\n", 1000)
     assert read_values(directory) == [(1, 4), (1, 5)]
+
+
+def test_a_dated_bound_that_was_stored_without_its_text_may_be_repeated(append_rows, directory):
+    for cell in ("999", ">999"):
+        append_rows(f"1,2024-01-01,GLUCOSE,{cell}\n", dated_results="add")
+    assert pl.read_parquet(directory / "data")["text_value"].to_list() == [">999"]

@@ -1,5 +1,6 @@
 """Importing CSV exports."""
 
+import contextlib
 import gzip
 import json
 import re
@@ -541,3 +542,16 @@ def test_a_bound_beside_its_number_is_no_sentinel(run_import, tmp_path):
     run_import(f"{HEADER.strip()},text_value\n1,,GLUCOSE,999,>999\n2,,GLUCOSE,999,>500\n")
     values = MedsReader(tmp_path / "meds").read_events()["numeric_value"]
     assert (values == 999).to_list() == [False, True] and values.round().to_list() == [999, 999]
+
+
+@pytest.mark.parametrize("time", ["24:00", "2024-06-01T22:10:00Z"])
+def test_a_daily_file_may_have_its_times_on_an_adjacent_date(run_import, tmp_path, time):
+    with contextlib.suppress(DataError):
+        run_import(f"subject_id,date,time,code\n1,2024-06-02,{time},K\n")
+    assert (tmp_path / "meds/data").exists()
+
+
+def test_wards_with_one_letter_are_no_units(run_import, tmp_path):
+    with contextlib.suppress(DataError):
+        run_import(f"{HEADER.strip()},nursing_unit\n1,,K,4,A\n2,,K,5,C\n")
+    assert (tmp_path / "meds/data").exists()

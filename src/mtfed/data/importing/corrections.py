@@ -6,14 +6,16 @@ import polars as pl
 
 from mtfed.data.dates import is_date, is_day_end, is_midnight, survey_times
 from mtfed.data.mapping import CodeMapping, MappingRule
+from mtfed.data.scaling import SENTINELS
 from mtfed.data.text_results import UNPADDED_CODE_PATTERN, list_terminology_fields
 from mtfed.data.unit_names import normalize_unit
 from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.errors import DataError
 
 _TEXT, _NUMBER = pl.col("text_value"), pl.col("numeric_value").cast(pl.String)
-_IS_NEW_TEXT = _TEXT.str.contains(f"(?i)^none$|{UNPADDED_CODE_PATTERN}")
-"""Releases up to 0.4.0 may have stored only the number of such a text."""
+_SENTINEL_BOUND_PATTERN = rf"^[<>≤≥]=?\s*(?:{'|'.join(map(str, SENTINELS))})(?:\.0*)?$"
+_IS_NEW_TEXT = _TEXT.str.contains(f"(?i)^none$|{UNPADDED_CODE_PATTERN}|{_SENTINEL_BOUND_PATTERN}")
+"""Releases up to 0.4.1 may have stored only the number of such a text."""
 _RESULT = pl.coalesce(pl.when(_IS_NEW_TEXT).then(_NUMBER), _TEXT, _NUMBER)
 _IS_UTC_DATE = is_day_end(pl.col("time"))
 """A value of a DATE column, or a date that was imported before the offset was stated."""

@@ -24,6 +24,7 @@ class OtherColumnCheck:
         """Both readings of the first dates in the column `time`."""
         self._date_lines: dict[str, int] = {}
         """The first line of each cell in the column `date`."""
+        self._has_offset = self._has_completed_time = False
 
     def observe_batch(self, batch: pl.DataFrame) -> None:
         """`batch` has the cells of a `RowSource`, and the parsed times."""
@@ -32,19 +33,25 @@ class OtherColumnCheck:
         if "date" in batch and len(self._time_dates) < 2:
             local_times = pl.col("time_0", "time_1") + 1_000_000 * pl.col("offset").fill_null(0)
             timed = batch.filter(pl.coalesce("time_0", "time_1").is_not_null())
+            self._has_offset |= bool(timed["offset"].count())
+            self._has_completed_time |= not timed.filter(
+                pl.col("date") != "", pl.col("time").str.starts_with(pl.col("date"))
+            ).is_empty()
             dates = timed.select(local_times.cast(pl.Datetime("us")).dt.date())
             self._time_dates.update(dates.unique().head(2).rows())
             self._date_lines = dict(timed.group_by("date").agg(pl.min("line")).rows()) | self._date_lines
 
     def check_dates(self) -> None:
         """Refuse times that all have one date, which the column `date` lacks. Programs add one to a clock."""
-        if len(self._time_dates) != 1:
+        if len(self._time_dates) != 1 or self._has_completed_time:
             return
         (time_dates,), cells = self._time_dates, []
+        shifts = (-1, 0, 1) if self._has_offset else (0,)  # A local date may differ from that in UTC.
+        ordinals = {day.toordinal() + shift for day in time_dates if day for shift in shifts}
         for text, line_number in self._date_lines.items():
             with contextlib.suppress(ValueError):
                 readings = parse_time(text, has_date_order=True).readings
-                if any(reading and reading.date() in time_dates for reading in readings):
+                if any(reading and reading.toordinal() in ordinals for reading in readings):
                     return
                 cells.append((line_number, text))
         if cells:
@@ -58,6 +65,7 @@ class OtherColumnCheck:
     def _check_units(self, batch: pl.DataFrame, field: str) -> None:
         column = field.removeprefix(OTHER_UNIT_PREFIX)
         rows = batch.filter(pl.col(field).is_in(list(filter(is_known_unit, batch[field].unique()))))
+        rows = rows.filter(pl.col(field).str.len_chars() > 1)  # A and C may be wards.
         rows = rows.unique(["name", field], keep="first", maintain_order=True)
         for line_number, code, unit in rows.select("line", "name", field).rows():
             (units := self._units[column, code]).setdefault(normalize_unit(unit), unit)
