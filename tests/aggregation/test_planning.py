@@ -202,3 +202,16 @@ def test_a_plan_of_an_earlier_format_version_is_refused(format_version):
     assert decode_plan(encode(plan)) == plan
     with pytest.raises(OutdatedPlanError, match=f"version {format_version},"):
         decode_plan(encode(replace(plan, format_version=format_version)))
+
+
+def test_a_later_cycle_has_a_stronger_decay_only_while_no_head_is_stale():
+    """The decay would erase features that only the stale head needs."""
+    federation = Federation(label_counts={site_id: dict.fromkeys(TASKS, 50) for site_id in SITE_IDS})
+    while not federation.commit_round().manifest.learning_state.cycle.has_ended:
+        pass
+    federation.retraining_count += 1
+    fresh_plan = federation.plan_round()
+    federation.settings = Settings(tasks=TASKS | {"rare": replace(TASKS["rare"], quorum=len(SITE_IDS) + 1)})
+    assert federation.commit_round().manifest.stale_tasks == ("rare",)
+    stale_plan = federation.plan_round()
+    assert fresh_plan.weight_decay / fresh_plan.rate > 3 * stale_plan.weight_decay / stale_plan.rate

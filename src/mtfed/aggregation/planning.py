@@ -313,7 +313,7 @@ def plan_round(
             settings.aggregation,
             rate,
             event_count,
-            peak_rate=1 if definition.is_pretrained else cycle.peak_rate,
+            peak_rate=cycle.peak_rate if _can_relearn_features(definition, base) else 1,
         ),
         hashed_gain=compute_hashed_gain(event_count),
         whitening_damping=compute_whitening_damping(event_count),
@@ -323,6 +323,12 @@ def plan_round(
         is_last_round_unread=previous_refusal in _UNANSWERED_REASONS
         or (previous_refusal is not None and masking is None),
     )
+
+
+def _can_relearn_features(definition: Definition, base: Manifest) -> bool:
+    """Return whether training restores all that a weight decay removes from the encoder."""
+    has_stale_head = any(head.is_stale and not head.is_untrained for head in base.heads.values())
+    return not (definition.is_pretrained or has_stale_head)
 
 
 def _list_idle_tasks(base: Manifest, state: LearningState) -> tuple[str, ...]:
