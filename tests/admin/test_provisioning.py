@@ -125,3 +125,10 @@ def test_rotation_refuses_the_replicas_of_another_federation(tmp_path):
     with pytest.raises(ConfigurationError, match="another federation"):
         invoke_command("coordinator", "rotate-certificates", *options)
     assert read_files(tmp_path) == files
+
+
+def test_init_refuses_an_encoder_that_draws_a_constant_when_it_is_imported(tmp_path):
+    path = write_federation(tmp_path)
+    path.write_text('model.encoder = "tests.model.encoders:RandomGlobal"\n' + path.read_text())
+    with pytest.raises(ConfigurationError, match=r"other outputs in another process.*register_buffer"):
+        invoke_command("init", path, "--output-directory", tmp_path / "cluster")

@@ -253,3 +253,16 @@ def test_a_strong_task_with_200_codes_and_600_subjects_scores_like_ridge_regress
     ridge = Ridge(alpha=200).fit(rows.features[..., LAST], rows.labels["days"])
     expected = ridge.score(holdout.features[..., LAST], holdout.labels["days"])
     assert compute_skill(federation, "days", holdout) > expected - 0.03
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the cycles' fixed point is a closer fit")
+def test_many_cycles_on_unchanged_data_keep_the_score_of_a_small_federation(tmp_path):
+    labels = {"days": lambda values, generator: 0.7 * (values[:, 0] + generator.normal(size=len(values)))}
+    datasets = [create_rows(count, labels, seed=count) for count in (1400, 300)]
+    federation = create_federation(tmp_path, {"days": REGRESSION}, datasets)
+    holdout, skills = create_rows(6000, labels, seed=1000), []
+    for _ in range(8):
+        finish_cycle(federation)
+        skills.append(compute_skill(federation, "days", holdout))
+        assert skills[-1] > max(skills) - 0.01, skills
+        federation.retraining_count += 1

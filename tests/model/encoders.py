@@ -30,6 +30,13 @@ class RandomAttribute(Plain):
         return super().forward(features) @ self.projection
 
 
+class RandomGlobal(Plain):
+    projection = torch.tensor(np.random.default_rng().normal(size=(8, 8))).float()
+
+    def forward(self, features):
+        return super().forward(features) @ self.projection
+
+
 class ParameterInputs(Plain):
     """Matrix products whose inputs are parameters, as with learned queries and low-rank adapters."""
 

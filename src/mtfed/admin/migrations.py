@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from mtfed.admin.archive import Archive
+from mtfed.admin.encoder_process import check_encoder_in_new_process
 from mtfed.model.migration.planning import PlannedMigration, plan_migration
 from mtfed.model.migration.tensor_mappings import pair_codes
 from mtfed.protocol.admin_api import format_names
@@ -30,6 +31,8 @@ async def plan_model_change(
         plan_migration, federation, definition, model, specification_version=manifest.specification_version
     )
     migration, target = planned.migration, planned.migration.specification
+    if target.encoder != definition.encoder:
+        await asyncio.to_thread(check_encoder_in_new_process, definition.apply_specification(target))
     target_indexes = pair_codes(definition.features, target.features).target_indexes
     pairs = {definition.features[old]: target.features[new] for old, new in target_indexes.items()}
     retained = set(pairs.values())

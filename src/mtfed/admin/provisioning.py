@@ -31,7 +31,8 @@ def initialize_cluster(
     federation_path: Path, output_directory: Path, *, addresses: Sequence[ReplicaAddress]
 ) -> AdminConfiguration:
     """Write `output_directory`/admin and one directory per replica, none of which may exist yet."""
-    from mtfed.model.definition import create_definition  # Imports PyTorch.
+    from mtfed.admin.encoder_process import check_encoder_in_new_process
+    from mtfed.model.definition import create_definition  # Both import PyTorch.
 
     metadata_store = select_metadata_store(addresses)
     federation = read_toml(federation_path, FederationConfiguration)
@@ -43,6 +44,7 @@ def initialize_cluster(
             federation_id=secrets.token_hex(16),
             public_key=signing_key.public_key().public_bytes_raw(),
         )
+        check_encoder_in_new_process(definition)
         manifest = create_genesis_manifest(definition, settings=federation.get_settings(), model=model)
         configuration = AdminConfiguration(
             federation_id=definition.federation_id,

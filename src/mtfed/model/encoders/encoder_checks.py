@@ -41,6 +41,18 @@ def check_trained_encoder(definition: Definition, values: Vector) -> None:
         _check_second_instance(definition, encoder, torch.tensor(values), rows)
 
 
+def compute_test_outputs(definition: Definition) -> Tensor:
+    """Return the outputs for random weights and rows that are the same in every process."""
+    encoder = load_encoder(definition, device="cpu")
+    with limit_threads(encoder.layout), seed_generators(0, encoder.device):
+        rows = create_random_rows(len(definition.features))[:-1]
+        weights = torch.randn(encoder.layout.parameter_count)
+        for tensor in encoder.split_vector(weights):
+            tensor /= max(tensor.shape) ** 0.5 if tensor.ndim > 1 else 4
+        with encoder.bind_parameters(weights):
+            return _embed_rows(encoder, definition.encoder, rows)
+
+
 def get_tolerance(encoder: Encoder) -> float:
     """Return the relative difference of two outputs that rounding can explain."""
     return _BFLOAT16_TOLERANCE if encoder.uses_bfloat16 else _FLOAT32_TOLERANCE
@@ -69,13 +81,13 @@ def _check_finite_outputs(encoder: Encoder, name: str, weights: Tensor, rows: Te
 def _check_row_independence(encoder: Encoder, name: str, weights: Tensor, rows: Tensor) -> None:
     with encoder.bind_parameters(weights):
         expected = _embed_rows(encoder, name, rows)
-        if not _are_outputs_close(_embed_rows(encoder, name, rows), expected, _FLOAT32_TOLERANCE):
+        if not are_outputs_close(_embed_rows(encoder, name, rows), expected, _FLOAT32_TOLERANCE):
             raise ConfigurationError(
                 f"encoder {name!r} is random or keeps state in evaluation mode: the same rows gave two "
                 "different outputs; use nn.Dropout, or pass training=self.training to functional dropout"
             )
         alone = torch.cat([_embed_rows(encoder, name, row[None]) for row in rows])
-        if not _are_outputs_close(alone, expected, get_tolerance(encoder)):
+        if not are_outputs_close(alone, expected, get_tolerance(encoder)):
             raise ConfigurationError(
                 f"the output of encoder {name!r} for a row depends on the other rows of the batch; dimension "
                 "0 is the rows, so set batch_first=True in recurrent and attention layers, and do not "
@@ -89,14 +101,14 @@ def _check_second_instance(definition: Definition, encoder: Encoder, weights: Te
     for instance in (encoder, load_encoder(definition, device="cpu")):
         with instance.bind_parameters(weights):
             outputs.append(_embed_rows(instance, definition.encoder, rows))
-    if not _are_outputs_close(outputs[1], outputs[0], _FLOAT32_TOLERANCE):
+    if not are_outputs_close(outputs[1], outputs[0], _FLOAT32_TOLERANCE):
         raise ConfigurationError(
             f"two instances of encoder {definition.encoder!r} give different outputs for the same weights; "
             "store each random constant with register_buffer, or draw it from a generator with a fixed seed"
         )
 
 
-def _are_outputs_close(actual: Tensor, expected: Tensor, tolerance: float) -> bool:
+def are_outputs_close(actual: Tensor, expected: Tensor, tolerance: float) -> bool:
     scale = float(expected.nan_to_num(0, 0, 0).abs().max())
     return actual.shape == expected.shape and torch.allclose(
         actual, expected, rtol=0, atol=tolerance * scale, equal_nan=True
