@@ -33,4 +33,43 @@ so the formula's 0.02 to 0.04 was the strong tasks' problem, and the head's scal
 - A weight of evidence / 400 took one weak task with 600 codes to -155, because its sample had a chance correlation of over 2 standard errors. It is now evidence / 800.
 - Taking a fit of up to 20 + the code count for memorized took a product of 2 of 20 codes from 67 to 15. With 800 subjects its fit is 33 to 97, and that of noise on 40 codes 26 to 48, so no threshold is right for all. It is now 15 + half the code count.
 
+## Gain and cost
+
+Cells are the mean and the lowest skill ×1,000 on five seeds that no constant was tuned on, or three with 600 codes. The second column is release 0.4.1 and the third 1064dc6, which also has the
+[new bias step](low-mean-risk.md) and the [smoothed norm](noisy-embedding-norm.md). The pooled model is ridge or logistic regression, with its penalty from cross-validation.
+
+| Task, at two or three sites | Before | After | Pooled linear |
+|---|---|---|---|
+| No signal, 40 codes, 1,700 subjects | -15, -21 | -5, -13 | -1, -3 |
+| Weak, 40 codes, 1,700 subjects | 4, -1 | 3, -2 | 9, 7 |
+| Weak, 200 codes, 600 subjects | -18, -32 | -5, -9 | -1, -7 |
+| Strong, 200 codes, 600 subjects | 114, 80 | 228, 222 | 327, 299 |
+| Strong, 600 codes, 1,700 subjects | 47, 31 | 224, 201 | 324, 310 |
+| A product of 2 of 20 codes, 800 subjects | 103, 61 | **92**, 68 | -2, -5 |
+| PhysioNet 2019: hourly heart rate, 120 stays | 194, 135 | 310, 137 | 497, 489 |
+| The same with 200 stays | 334, 282 | 457, 429 | 523, 510 |
+| The stay ends within a day, 400 stays | 95, 83 | 95, 82 | 71, 32 |
+| The hours until it ends, 400 stays | -44, -88 | 6, -4 | -2, -37 |
+| `record_over_48h`, 1,500 stays | 10, 7 | 9, 7 | 9, 5 |
+| PhysioNet 2012: length of stay, 800 stays | 91, 84 | 93, 78 | 95, 84 |
+| Mortality, 1,500 stays | 219, 206 | **209**, 188 | 247, 234 |
+| Mortality and death within a year, among five tasks with 850 stays (means) | 180; 140 | **165; 127** | 224; 182 |
+
+- Six earlier seeds had the last row at 192 and 144 for 187 and 139, but the hours until a stay ends at -22, -82 for -9, -41. So neither difference is certain. Mortality alone lost about .01 in three sets of seeds.
+- With site processes, the tester's hourly heart rate rose from .424 to .472 with 300 stays, and from .133 to .273 with 100. Release 0.4.0 has .510 and .350.
+- A site's first round on a dataset takes .09 s more for each task, with 2,400 hourly stays and 40 codes. Its training takes .49 s.
+
+| Experiment of docs/quality.md | Before | After |
+|---|---|---|
+| `speed`: mean score on `default`, `hospital` and `hospital-holdout` | .813, .824, .785 | .813, .823, .787 |
+| Their rounds to target | 9, 7, 19 | 9, **12**, 18 |
+| Their rarest task, `septic_shock` | .826, .803, .796 | .822, **.784**, .798 |
+| `natural`: mean score of six tasks at 12, 120 and 180 sites | .736, .748, .646 | .737, .752, .665 |
+
+On `hospital`, two more seeds have `septic_shock` at .797 and .807 in round 12, against .798 and .784 before. So its loss in the table is within the noise.
+
+**Not fixed.** A sample's chance correlation is the same in every fold, so it still passes for a signal: with 400 subjects, one weak task in ten ended at -.03. The strong tasks above keep a gap to the pooled model,
+which no fixed step factor closed with 200 codes. With 500 labels and 130 positives, the lower end confirms too little, and the moderate head stays at .027. With 1,000 and 1,500 labels it rose from .047 and .062 to .083 and .109.
+Each has an expected failure.
+
 **Tests.** `tests/learning/test_weak_tasks.py`, and `test_a_moderate_head_without_a_lender_is_not_shrunk_as_weak`.

@@ -6,6 +6,8 @@
 
 **Fix.** `init`, `admin apply`, a site's first round and every prediction now build a second instance, and refuse the encoder if its outputs differ. Seeding NumPy's global generator would have missed `default_rng()` and `random`.
 
-**Cost.** One more call of the factory in each check. A value that is drawn once, when the module is imported, is the same in both instances and still passes.
+A second independent test then drew the constant when the module is imported, so that both instances shared it. `init`, and an `admin apply` that changes the encoder, therefore also compare with a new process.
 
-**Test.** The case `RandomAttribute` in `tests/model/test_encoder_checks.py`.
+**Cost.** One more call of the factory in each check, and about 6 s for those two commands on a busy machine. A federation that already has such a module is not told.
+
+**Test.** The case `RandomAttribute` in `tests/model/test_encoder_checks.py`, and `test_init_refuses_an_encoder_that_draws_a_constant_when_it_is_imported`.

@@ -19,4 +19,10 @@ AUROC of .51 to .56, and the head of `sepsis_hourly` .52 to .62. The training he
 
 At 3 sites, a head with 30 positives still falls by up to .018 from its best, with two of six seeds by over the .01 of the expected failure in `tests/learning/test_targets.py`. Before the damping of a weak signal and of the bias, it fell by up to .05.
 
+**A bound.** In the rare task's test, the exact gradient has a norm of 5.3 and ranks like the pooled model (.679 for .683). Each round's noise has a norm of 30. The mean of 12 noisy gradients ranks at .598, and that of 29 at .628. The head has .608.
+So a better step on these sums cannot close the gap, and only less noise could. `test_an_hourly_task_at_many_small_sites_ranks_like_a_pooled_model` shows the hourly task's loss: .662 for .708.
+
+**More damping** was tried for the head with 30 positives, with six seeds at 1064dc6. Its largest falls were .056 and .033, and its mean .022. Four times the noise's damping gave .041, .018 and .012, but cost a strong hourly outcome
+with 120 or 200 stays .025 of skill. A head rate of 0.4 times gave .018, .014 and .010. Neither meets the test's .01, so neither was kept. Over ten seeds the mean fall is .016, against .008 in release 0.4.1, with other draws of the noise.
+
 **Test.** `test_the_noise_of_sites_beyond_the_quorum_does_not_move_the_risk_of_a_rare_task`.

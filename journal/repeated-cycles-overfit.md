@@ -22,6 +22,20 @@ Cells are the skill ×1,000 after the first and the fifth cycle, on two tuning s
 | A frozen encoder | 457, 460 | 209, 217 | 130, 122 | 689, 717 |
 | **The cap over the peak** | 460, 442 | 217, 219 | 117, 127 | 710, 689 |
 
-**Cost.** A strong task that the first cycle left short, such as SOFA, no longer gains from further cycles.
+**Cost.** A strong task that the first cycle left short, such as SOFA, no longer gains from further cycles, and can lose .02 over five. The stronger decay also took .015 per cycle from a stale head, against at most .007, so it
+does not apply while a head is stale.
 
-**Test.** `test_further_cycles_on_unchanged_data_keep_the_score`.
+**What remains.** These are the first and the sixth cycle, on three other seeds.
+
+| Task | Before | After |
+|---|---|---|
+| Generated, 1,700 subjects | 460, 372 | 462, 448 |
+| Mortality alone, 1,500 stays | 200, 196 | 185, 175 |
+| Five tasks with 850 stays: death within a year | 139, 50 | 142, 121 |
+| The same: mortality | 188, 122 | 200, 162 |
+| The same: a stay of over 14 days | 61, 18 | 67, 45 |
+| The same: creatinine; SOFA | 110, 118; 772, 789 | 124, 124; 774, 756 |
+
+No single decay suits all tasks: the outcomes need more, and SOFA less.
+
+**Test.** `test_further_cycles_on_unchanged_data_keep_the_score`, `test_a_later_cycle_has_a_stronger_decay_only_while_no_head_is_stale`, and the expected failure `test_many_cycles_on_unchanged_data_keep_the_score_of_a_small_federation`.
