@@ -13,7 +13,7 @@
 
 **Fix.**
 
-1. The bias has the steady-state gain of a Kalman filter: near 1 for an exact sum, and about the former one for a noisy sum. Absent sites count as noise.
+1. The bias has the steady-state gain of a Kalman filter: near 1 for an exact sum, and about the former one for a noisy sum.
 2. The terms have one more value, the error that the row weights omit. It is inside the subject's bound and has the same noise.
 3. The shared bound restores it together with the bias's gradient.
 4. The 11 errors become their mean. In it, an outlier counts up to the eleventh plus 10 times the gap to the twenty-second.
@@ -42,9 +42,13 @@ Cells are before and after, on seeds that chose no constant. Ratios are on the t
 | A wider drift beyond 3 standard deviations, and a divisor that follows the noisy curvature | At ε = 2 it rose from .105 to .169 |
 | Without the third part | .124 there, and .096 with it. The lowest ratio was .91, not 1.01 |
 
+**An independent check** found that this caused a bug. Absent sites counted as noise of a fixed size, so when a site with a tenth of the subjects and most positives missed the last round, the ratio fell from 1.01 to .77.
+The gain beyond the head's rate now fades as a few percent of the subjects are absent. The tables predate that; the 12 natural sites then had a skill of 215.
+
 **Cost.** Updates have format 5. Without masks, a regression outlier raises each of the 11 equal errors by up to about one such gap.
 
-**What remains.** With 500 subjects of a long tail, the noise moves the mean by 8% (standard deviation). One subject can be that much of it, and the noise must hide that subject: even an even average of 12 rounds leaves 5% (calculated).
+**What remains.** With a tenth of the subjects absent in every round, the bias lags as before, and the first cohort ends at .82. That is an expected failure. The real cohorts showed no such lag.
+With 500 subjects of a long tail, the noise moves the mean by 8% (standard deviation). One subject can be that much of it, and the noise must hide that subject: even an even average of 12 rounds leaves 5% (calculated).
 The rest of the bias at ε = 3 had [another cause](budget-ignored-small-sites.md).
 
-**Tests.** In `tests/learning/test_pooled_fixed_point.py`: the interaction, the strong outcomes under a large budget, and the long tail without masks. The long tail's noise is an expected failure there.
+**Tests.** In `tests/learning/test_pooled_fixed_point.py`: the interaction, the site that misses the last round, the strong outcomes under a large budget, and the long tail without masks. The long tail's noise is an expected failure there.

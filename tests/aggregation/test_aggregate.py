@@ -30,7 +30,7 @@ from tests.aggregation.federation import (
     is_model_finite,
 )
 
-GOLDEN_MODEL_HASH = "99bd80390021b0a490a5276b8c12190af3f43d4e78abaa03c651974507b5a90f"
+GOLDEN_MODEL_HASH = "891f8c56e2c76f2275cbc1835765701a9240092fb5664f3aaf7818968cb47e1c"
 """If this changes after a release, retained rounds no longer recompute: raise `PLAN_VERSION` too."""
 
 

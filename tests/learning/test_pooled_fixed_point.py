@@ -119,13 +119,33 @@ def test_every_row_counts_equally_under_a_privacy_budget(tmp_path):
     assert compute_mean_ratio(federation, "death", datasets) == pytest.approx(1, abs=0.15)
 
 
-def test_a_single_outcome_of_an_interaction_is_calibrated(tmp_path):
+def test_a_site_with_a_high_risk_that_misses_the_last_round_hardly_moves_the_mean(tmp_path):
+    datasets = [create_rows(600, {"a": define_outcome(-0.3, 0)}, seed=0)]
+    datasets += [create_rows(2700, {"a": define_outcome(-3.6, 0)}, seed=seed) for seed in (1, 2)]
+    federation = create_federation(tmp_path, {"a": BINARY}, datasets)
+    for _ in range(13):
+        federation.run_round()
+    ratio = compute_mean_ratio(federation, "a", datasets)
+    finish_cycle(federation, absent_sites={"site-00"})
+    assert federation.manifest.heads["a"].changed_version == 14
+    assert compute_mean_ratio(federation, "a", datasets) > 0.88 * ratio
+
+
+@pytest.mark.parametrize(
+    "has_absent_site",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="it lags")),
+    ],
+)
+def test_a_single_outcome_of_an_interaction_is_calibrated(tmp_path, has_absent_site):
     def draw_labels(values, generator):
         return generator.random(len(values)) < expit(-5 + 3 * values[:, 0] * values[:, 1])
 
     datasets = [create_rows(1500, {"a": draw_labels}, seed=seed) for seed in range(3)]
-    federation = create_federation(tmp_path, {"a": BINARY}, datasets)
-    finish_cycle(federation)
+    absent_datasets = [create_rows(500, {"a": draw_labels}, seed=3)] * has_absent_site
+    federation = create_federation(tmp_path, {"a": BINARY}, datasets + absent_datasets)
+    finish_cycle(federation, absent_sites={"site-03"})
     assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=0.1)
 
 

@@ -62,8 +62,8 @@ _MAXIMUM_STEP_NORMS = {"binary": 2.0, "regression": 1.0}
 """The most that a step can change a row's logit or standardized output. Noisy curvature can be near zero."""
 _BIAS_DRIFT_VARIANCES = {"binary": 0.03, "regression": 0.003}
 """The expected square of the change of a head's mean output in one round, at a head rate of 1."""
-_SITE_BIAS_DEVIATIONS = {"binary": 0.7, "regression": 0.22}
-"""The expected difference between the best biases of a round's absent sites and of its other sites."""
+_HALF_GAIN_ABSENT_FRACTION = 0.03
+"""With this fraction of the subjects absent, a bias keeps half of its gain beyond the head's rate."""
 _OMITTED_ERROR_VARIANCE = 0.005
 """The expected square of the part of a bias's error that `omitted_error` has."""
 _EXCESS_ERROR_LIMIT = 9.0
@@ -341,12 +341,13 @@ def _compute_bias_step(plan: RoundPlan, task: str, terms: Terms, delivered_fract
     """
     settings = plan.settings.tasks[task]
     error, noise_variance = _estimate_bias_error(plan, task, terms)
-    absence_error = (1 - delivered_fraction) * _SITE_BIAS_DEVIATIONS[settings.type]
-    noise_variance += absence_error * absence_error
     # An error beyond 4 standard deviations shows a larger drift. The noise can be a third above its estimate.
     drift_variance = _BIAS_DRIFT_VARIANCES[settings.type] + max(error * error - 16 * noise_variance, 0)
     rate = compute_head_rate(settings, plan.rate)
     gain = 2 / (1 + math.sqrt(1 + 4 * noise_variance / (rate * rate * drift_variance)))
+    # An absent site can have most of the positives, so the error may be that of the absence.
+    absence = (1 - delivered_fraction) / _HALF_GAIN_ABSENT_FRACTION
+    gain = min(gain, rate) + max(gain - rate, 0) / (1 + absence * absence)
     return -delivered_fraction * gain * error
 
 
