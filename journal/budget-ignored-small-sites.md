@@ -24,6 +24,9 @@ A stay's outcome at every hour, at 12 sites of 150 stays and ε = 8, then had .8
 it has .89, .97 and .92 (standard errors .02), and a skill of 31, 35 and 35, not 29. The middle one was kept. With 35%, the existing test's single draw was .799, for a limit of .8. The table predates this change, which moved the skill of the natural sites' `sepsis_hourly` by under 8.
 A lower target would let noise alone widen the bound, so the rest stays an expected failure.
 
+**An independent check** found that this caused a bug: six sites of 100 stays at ε = 1 to 2 lowered the skill beside a site of 4,000 at ε = 8 from 135 to between 83 and 112. The plan now names a task only if its whole terms are at least half as precise as the weighted ones,
+by the registered counts. Other tasks keep the former weights, and their bias. The table predates that rule. Test: `test_tiny_sites_with_a_small_budget_do_not_add_their_whole_noise_to_a_large_site`.
+
 **Cost.** The plan and the directive have `budget_only_tasks`. At ε = 0.3, where no head beats a constant, the loss may be higher; the difference is one standard error. So may that of a task with 25 positives at ε = 8: its skill was -45 before, and -54 to -137 in four sets of three runs.
 
 **Open.** Beside a site without a budget, the weights are as before, and the example has .70 of its risk. Whole terms did no harm at three of six generated sites with ε = 3 (skill 84, 85). But one site's noise would then be up to four times that of

@@ -201,6 +201,23 @@ def test_small_sites_with_a_higher_risk_count_fully_under_a_privacy_budget(tmp_p
     assert compute_mean_ratio(federation, "a", datasets) == pytest.approx(1, abs=0.1)
 
 
+def test_tiny_sites_with_a_small_budget_do_not_add_their_whole_noise_to_a_large_site(tmp_path):
+    labels, policy = {"a": define_outcome(-2, 0)}, Policy(privacy_budget=PrivacyBudget(epsilon=8))
+    federation = create_federation(tmp_path, {"a": BINARY}, [create_rows(4000, labels, seed=0)], policy)
+    for seed in range(1, 7):
+        dataset = SiteDataset.split_at(create_rows(100, labels, seed=seed), 100)
+        federation.set_dataset(f"tiny-{seed}", dataset, Policy(privacy_budget=PrivacyBudget(epsilon=2)))
+    deviations = []
+
+    def record_noise(site_id, result):
+        if site_id.startswith("tiny"):
+            deviations.append(flatten_terms(result.tasks["a"]["head"]).std())
+        return result
+
+    federation.run_round(transform_result=record_noise)
+    assert max(deviations) < NOISE_SCALE
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the noise has the scale of a std of 1")
 def test_a_narrow_label_with_the_default_scaling_beats_a_constant_under_a_privacy_budget(tmp_path):
     def draw_labels(values, generator):

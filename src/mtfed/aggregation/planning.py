@@ -15,6 +15,7 @@ from mtfed.aggregation.protection import (
     can_train_encoder,
     count_noise_sites,
     has_lone_site,
+    list_budget_only_tasks,
     list_trainer_groups,
     scale_noise_variances,
     select_encoder_counts,
@@ -242,12 +243,6 @@ def plan_round(
         * (weights[site_id] / uncapped_weights[site_id]) ** 2
         for site_id in encoder_counts
     }
-    exact_tasks = {
-        task
-        for site_id, counts in capped_counts.items()
-        if policies[site_id].noise_scope != "budget"
-        for task in counts
-    }
     masking = None
     if key_holders is not None:
         masking = MaskingTerms(
@@ -288,7 +283,7 @@ def plan_round(
         noise_site_counts=count_noise_sites(
             capped_counts, policies, quorums.heads, ("all", "training", "budget")
         ),
-        budget_only_tasks=tuple(sorted(site_counts.keys() - exact_tasks)),
+        budget_only_tasks=list_budget_only_tasks(capped_counts, label_counts, policies),
         reporting_site_counts=count_noise_sites(capped_counts, policies, quorums.heads, ("all",)),
         trains_only_inputs=masking is not None
         and definition.encoder in BUILTIN_ENCODERS

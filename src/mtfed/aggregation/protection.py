@@ -51,6 +51,24 @@ def count_noise_sites(
     }
 
 
+def list_budget_only_tasks(
+    members: LabelCounts, registered_counts: LabelCounts, policies: Mapping[str, SitePolicy]
+) -> tuple[str, ...]:
+    """Return `RoundPlan.budget_only_tasks`. A budget's registered count measures its sums' precision."""
+    tasks = []
+    for task in sorted({task for counts in members.values() for task in counts}):
+        pairs = [
+            (policies[site_id].noisy_counts.get(task, 0), registered_counts[site_id][task])
+            for site_id, counts in members.items()
+            if task in counts
+        ]
+        counts, precisions = zip(*pairs, strict=True)
+        variance = math.fsum(count * count / precision for count, precision in pairs)
+        if all(counts) and sum(counts) ** 2 / variance >= sum(precisions) / 2:
+            tasks.append(task)
+    return tuple(tasks)
+
+
 def select_encoder_counts(
     label_counts: LabelCounts,
     policies: Mapping[str, SitePolicy],

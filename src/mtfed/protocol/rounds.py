@@ -96,7 +96,7 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     noise_site_counts: dict[Name, PositiveCount]
     """The number of sites among which each task's noise is divided."""
     budget_only_tasks: tuple[Name, ...] = ()
-    """The tasks whose members all have a privacy budget. Their sums have no exact terms to dilute."""
+    """The tasks whose members all have a privacy budget, if whole terms keep half of the precision."""
     reporting_site_counts: dict[Name, PositiveCount] = {}
     """Those numbers for the sites that report metrics, which must also add all of the reports' noise."""
     trains_only_inputs: bool = False
