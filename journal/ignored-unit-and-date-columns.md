@@ -12,5 +12,5 @@ The cost: a daily file whose `date` is that of the export needs `--rename date=`
 **Tests.** `test_two_units_of_a_code_are_refused_under_another_column_name`, `test_a_clock_with_a_dummy_date_is_refused_beside_a_date_column`.
 
 **An independent check of the fix** found three false refusals, which are repaired: the clock `24:00`, a local date beside times in UTC, and the wards A
-and C. A ward such as `CC` beside `MS` still needs `--rename`. Tests: `test_a_daily_file_may_have_its_times_on_an_adjacent_date`,
+and C. A ward such as `CC` beside `MS` still needs `--rename`, and temperatures in `C` and `F` pass as unstated units. Tests: `test_a_daily_file_may_have_its_times_on_an_adjacent_date`,
 `test_wards_with_one_letter_are_no_units`.

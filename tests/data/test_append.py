@@ -942,3 +942,10 @@ def test_a_dated_bound_that_was_stored_without_its_text_may_be_repeated(append_r
     for cell in ("999", ">999"):
         append_rows(f"1,2024-01-01,GLUCOSE,{cell}\n", dated_results="add")
     assert pl.read_parquet(directory / "data")["text_value"].to_list() == [">999"]
+
+
+def test_a_dated_bound_that_was_stored_without_its_number_may_be_repeated(append_rows, directory):
+    columns = {"subject_id": [1], "time": [date(2024, 1, 1)], "code": ["GLUCOSE"], "text_value": [">999"]}
+    write_stored_table(directory / "data/0.parquet", pa.date32(), **columns)
+    append_rows("1,2024-01-01,GLUCOSE,>999\n", dated_results="add")
+    assert pl.read_parquet(directory / "data")["text_value"].to_list() == [">999"]

@@ -13,10 +13,12 @@ from mtfed.data.vocabulary import normalize_spelling
 from mtfed.protocol.errors import DataError
 
 _TEXT, _NUMBER = pl.col("text_value"), pl.col("numeric_value").cast(pl.String)
-_SENTINEL_BOUND_PATTERN = rf"^[<>≤≥]=?\s*(?:{'|'.join(map(str, SENTINELS))})(?:\.0*)?$"
-_IS_NEW_TEXT = _TEXT.str.contains(f"(?i)^none$|{UNPADDED_CODE_PATTERN}|{_SENTINEL_BOUND_PATTERN}")
-"""Releases up to 0.4.1 may have stored only the number of such a text."""
-_RESULT = pl.coalesce(pl.when(_IS_NEW_TEXT).then(_NUMBER), _TEXT, _NUMBER)
+_SENTINEL_BOUND_PATTERN = rf"^[<>≤≥]=?\s*({'|'.join(map(str, SENTINELS))})(?:\.0*)?$"
+_IS_NEW_TEXT = _TEXT.str.contains(f"(?i)^none$|{UNPADDED_CODE_PATTERN}")
+"""Releases up to 0.4.0 may have stored only the number of such a text."""
+_BOUND_NUMBER = _TEXT.str.extract(_SENTINEL_BOUND_PATTERN).cast(pl.Float32).cast(pl.String)
+"""A bound such as >999 may be stored as only its number, or as only its text."""
+_RESULT = pl.coalesce(pl.when(_IS_NEW_TEXT).then(_NUMBER), _BOUND_NUMBER, _TEXT, _NUMBER)
 _IS_UTC_DATE = is_day_end(pl.col("time"))
 """A value of a DATE column, or a date that was imported before the offset was stated."""
 _TIME_OR_DATE = pl.when(is_day_end(pl.col("local_time"))).then("local_time").otherwise("time")
