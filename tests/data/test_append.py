@@ -949,3 +949,14 @@ def test_a_dated_bound_that_was_stored_without_its_number_may_be_repeated(append
     write_stored_table(directory / "data/0.parquet", pa.date32(), **columns)
     append_rows("1,2024-01-01,GLUCOSE,>999\n", dated_results="add")
     assert pl.read_parquet(directory / "data")["text_value"].to_list() == [">999"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="format 2 may have a wrong latest time")
+def test_an_export_with_later_rows_is_newer_than_the_record_of_an_earlier_release(directory):
+    append_export(directory, "1,2024-02-06 08:00,K,40,\n", 2000)
+    age = {"modification_time_ns": 2000 * 10**9, "latest_time_us": 1_707_206_400_000_000}
+    record = {"format_version": 2, "modification_times_ns": {}, "codes": {"K": age}, "tasks": {}}
+    (directory / "metadata/exports.json").write_text(json.dumps(record))
+    with contextlib.suppress(DataError):
+        append_export(directory, "1,2024-02-06 08:00,K,4,\n1,2024-02-07 08:00,K,5,\n", 1000)
+    assert read_values(directory) == [(1, 4), (1, 5)]

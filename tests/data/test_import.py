@@ -555,3 +555,17 @@ def test_wards_with_one_letter_are_no_units(run_import, tmp_path):
     with contextlib.suppress(DataError):
         run_import(f"{HEADER.strip()},nursing_unit\n1,,K,4,A\n2,,K,5,C\n")
     assert (tmp_path / "meds/data").exists()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="C and F may be wards")
+def test_two_units_with_one_letter_in_an_unread_column_are_refused(run_import, tmp_path):
+    with contextlib.suppress(DataError):
+        run_import(f"{HEADER.strip()},unit_source_value\n1,,TEMP,37,C\n2,,TEMP,98.6,F\n")
+    assert not (tmp_path / "meds/data").exists()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="CC and MS are also units")
+def test_wards_that_are_named_like_units_are_imported(run_import, tmp_path):
+    with contextlib.suppress(DataError):
+        run_import(f"{HEADER.strip()},nursing_unit\n1,,K,4,CC\n2,,K,5,MS\n")
+    assert (tmp_path / "meds/data").exists()

@@ -352,3 +352,11 @@ def test_a_daily_code_at_midnight_in_utc_that_repeats_the_labels_is_no_feature(t
     state_offset(directory := write_meds(tmp_path / "meds", events, {}), -5)
     append_rows(directory, [], rows, prediction_date="end")
     assert "task_dated" not in MedsReader(directory).read_events()["code"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it equals the other tool's label at 08:00")
+def test_an_unrecorded_date_of_a_label_is_corrected_in_another_tools_directory(tmp_path):
+    labels = {"task_dated": create_labels([(1, get_midnight(DAYS[2]), False)])}
+    state_offset(directory := write_meds(tmp_path / "meds", EVENTS[:1], labels), 8)
+    append_rows(directory, [], [(1, DAYS[2], "task_dated", 1)])
+    assert MedsReader(directory).read_labels("task_dated", "binary")["label"].to_list() == [1]
