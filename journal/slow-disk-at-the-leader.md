@@ -24,6 +24,8 @@ it neither leads nor serves sites, and raises the alert `round`. Eight contrary 
 
 An independent test of the first version found that such a replica still passed `/readyz`, so the sites behind a gateway that preferred it never delivered. That check now fails whenever the replica refuses sites. That alone did not help, because a TCP gateway reroutes only new connections, so a refusal also closes its connection.
 
+Another then found that a restore was no drill while all replicas refused sites, because it asked the same path. It now asks `/readyz?metadata`, which needs only the metadata store, as `test_sites_that_every_replica_refuses_are_not_absent` checks.
+
 **Cost.** One more endpoint between replicas. The detection delays one round.
 
 **Tests.** `test_another_replica_leads_while_the_disk_of_the_leader_is_slow` and `test_a_disk_is_slow_only_beside_a_faster_majority` in `tests/coordinator/test_degraded_leader.py`.

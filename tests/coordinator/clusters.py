@@ -1,8 +1,10 @@
 """Steering a running cluster one version at a time."""
 
+import aiohttp
 from msgspec.structs import replace
 
 from mtfed.storage.blobs import get_blob_path
+from mtfed.storage.tls import create_client_context
 
 
 async def apply_settings(cluster, **changes):
@@ -12,6 +14,16 @@ async def apply_settings(cluster, **changes):
 async def train_until(cluster, version):
     await apply_settings(cluster, last_version=version)
     await cluster.wait_for_version(version)
+
+
+async def is_replica_ready(replica):
+    context = create_client_context(replica.paths)
+    async with (
+        aiohttp.ClientSession() as session,
+        session.get(f"{replica.url}/readyz", ssl=context) as response,
+    ):
+        await response.read()
+        return response.ok
 
 
 def get_replica_blob_path(replica, key):

@@ -9,14 +9,13 @@ from types import SimpleNamespace
 import aiohttp
 import pytest
 
-from mtfed.admin.client import AdminClient
 from mtfed.coordinator.cluster import disk_monitor
 from mtfed.protocol.cluster import Service
 from mtfed.runtime.concurrency import cancel_tasks
 from mtfed.simulation.cluster import ClusterOptions
 from mtfed.simulation.faults.partition import ReplicaNetwork
 from mtfed.storage.tls import create_client_context
-from tests.coordinator.clusters import train_until
+from tests.coordinator.clusters import is_replica_ready, train_until
 from tests.coordinator.slow_disk import MARKER_NAME
 from tests.site.federation import wait_until
 
@@ -45,8 +44,7 @@ async def test_another_replica_leads_while_the_disk_of_the_leader_is_slow(start_
         return any("much slower" in alert for alert in alerts) == expected
 
     await wait_until(lambda: has_alert(expected=True))
-    async with AdminClient(cluster.admin_directory, urls=[replica.url], timeout_seconds=0) as client:
-        assert not await client.is_cluster_ready()
+    assert not await is_replica_ready(replica)
     reader, writer = await asyncio.open_connection(
         replica.address.host, replica.address.port, ssl=create_client_context(replica.paths)
     )

@@ -125,6 +125,7 @@ async def test_sites_that_every_replica_refuses_are_not_absent(block_ports, star
 
     await wait_until_sites_are_refused(cluster, replica, "cannot reach the peer ports")
     assert await wait_until(list_silent_outcomes) == ["unknown"] * 2
+    assert await cluster.admin.is_cluster_ready()  # So a restore is still a drill.
 
 
 async def test_no_site_is_excluded_while_an_isolated_replica_may_hold_its_poll(start_cluster):

@@ -5,7 +5,6 @@ import shutil
 import pytest
 
 from mtfed.admin.audit import audit_federation
-from mtfed.admin.client import AdminClient
 from mtfed.protocol.base import hash_bytes
 from mtfed.protocol.cluster import BlobKind
 from mtfed.protocol.errors import UnavailableError
@@ -15,6 +14,7 @@ from tests.cluster.scenarios import ENDLESS_CYCLE
 from tests.coordinator.clusters import (
     apply_settings,
     get_replica_blob_path,
+    is_replica_ready,
     list_blob_paths,
     list_round_numbers,
     train_until,
@@ -148,11 +148,10 @@ async def test_a_replica_is_not_ready_until_it_has_repaired_its_deleted_blobs(st
     for replica in replicas:
         replica.resume()
     await wait_until(lambda: "missing_files" in replica.log_path.read_text())
-    async with AdminClient(cluster.admin_directory, urls=[replica.url], timeout_seconds=0) as client:
-        assert not await client.is_cluster_ready()
-        await cluster.admin.resume_training()
-        await holder.start()
-        await wait_until(client.is_cluster_ready)
+    assert not await is_replica_ready(replica)
+    await cluster.admin.resume_training()
+    await holder.start()
+    await wait_until(lambda: is_replica_ready(replica))
     assert is_intact(path)
 
 

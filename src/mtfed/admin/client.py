@@ -186,7 +186,7 @@ class AdminClient(Archive):
         """Whether a replica, of any release, reaches a majority."""
         try:
             await self._run_with_failover(
-                lambda url, _: fetch_bytes(self._session, f"{url}/readyz", maximum_size=1024)
+                lambda url, _: fetch_bytes(self._session, f"{url}/readyz?metadata", maximum_size=1024)
             )
         except UnavailableError:
             return False

@@ -29,7 +29,9 @@ def create_health_routes(
     async def get_liveness(_: web.Request) -> web.Response:
         return web.Response(text="ok\n")
 
-    async def get_readiness(_: web.Request) -> web.Response:
+    async def get_readiness(request: web.Request) -> web.Response:
+        if health.is_ready and "metadata" in request.query:  # A restore asks only whether the cluster runs.
+            return web.Response(text="ready\n")
         # The replica serves during a repair, but the operator must not yet take another one down.
         if health.is_ready and AlertKind.MISSING_FILES not in alerts.messages:
             with contextlib.suppress(UnavailableError):  # A gateway must avoid a replica that refuses sites.
