@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 from scipy.special import expit
 from sklearn.linear_model import Ridge
+from sklearn.metrics import log_loss
 
 from mtfed.data.dataset import SiteDataset
 from mtfed.data.features import LAST
@@ -266,3 +267,45 @@ def test_many_cycles_on_unchanged_data_keep_the_score_of_a_small_federation(tmp_
         skills.append(compute_skill(federation, "days", holdout))
         assert skills[-1] > max(skills) - 0.01, skills
         federation.retraining_count += 1
+
+
+def draw_strong_outcome(values, generator):
+    return generator.random(len(values)) < expit(-1 + 0.625 * values[:, 1:17].sum(1))
+
+
+def draw_square(values, generator):
+    return ((values[:, 0] ** 2 - 1) / 2**0.5 + 0.5 * generator.normal(size=len(values))) / 1.118
+
+
+def test_cross_validation_does_not_let_hundreds_of_codes_separate_a_strong_outcome(tmp_path, monkeypatch):
+    monkeypatch.setattr(linear_sites, "CODE_COUNT", 400)
+    labels = {"death": draw_strong_outcome}
+    datasets = [create_rows(1350, labels, seed=seed) for seed in range(2)]
+    federation = create_federation(tmp_path, {"death": BINARY}, datasets)
+    finish_cycle(federation)
+    holdout = create_rows(3000, labels, seed=1000)
+    assert log_loss(holdout.labels["death"], predict_means(federation, "death", holdout)) < 0.52
+
+
+def test_a_rare_task_is_not_shrunk_for_a_nonlinear_feature_that_another_task_trains(tmp_path):
+    def draw_rare_outcome(values, generator):
+        return generator.random(len(values)) < expit(-5 + 0.6 * (values[:, 0] ** 2).clip(max=5))
+
+    labels = {f"rare-{index}": draw_rare_outcome for index in range(4)} | {"level": draw_square}
+    datasets = [create_rows(600, labels, seed=seed) for seed in range(5)]
+    federation = create_federation(tmp_path, dict.fromkeys(labels, BINARY) | {"level": REGRESSION}, datasets)
+    finish_cycle(federation)
+    states = federation.manifest.learning_state.tasks.values()
+    assert min(state.cross_validation.confirmed_fraction for state in states) > 0.9
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the head fits memorized embeddings")
+def test_a_strong_outcome_with_100_codes_is_not_overconfident(tmp_path, monkeypatch):
+    monkeypatch.setattr(linear_sites, "CODE_COUNT", 100)
+    labels = {"death": draw_strong_outcome, "level": draw_square}
+    datasets = [create_rows(1500, labels, seed=seed) for seed in range(2)]
+    federation = create_federation(tmp_path, {"death": BINARY, "level": REGRESSION}, datasets)
+    finish_cycle(federation)
+    holdout = create_rows(3000, labels, seed=1000)
+    risks = predict_means(federation, "death", holdout)
+    assert holdout.labels["death"][risks > 0.9].mean() > 0.9

@@ -66,7 +66,8 @@ def update_cross_validation(
         for value in (max(correlation - error, 0), max(correlation, 0) + error)
     )
     training_evidence = _measure_training_evidence(plan, task, state)
-    surplus = training_evidence - _MEMORIZED_EVIDENCE - code_count / 2
+    # The features that other tasks train hold none of this task's labels.
+    surplus = training_evidence - plan.task_weights[task] * (_MEMORIZED_EVIDENCE + code_count / 2)
     maximum = max(maximum, _NONLINEAR_EVIDENCE_GAIN * surplus)
     return CrossValidation(
         covariance_sum=covariance,

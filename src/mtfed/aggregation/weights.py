@@ -35,8 +35,10 @@ _MINIMUM_EVIDENCE = 15
 """Every task keeps the weight of this evidence, so that the encoder can find a signal that it lacks yet."""
 _FULL_CROSS_VALIDATED_EVIDENCE = 800
 _MAXIMUM_CROSS_VALIDATED_WEIGHT = 0.25
-"""Cross-validated evidence gives a weight in proportion to it, whatever the number of codes. A linear signal
-needs no more than this."""
+"""Cross-validated evidence gives a weight in proportion to it. A linear signal needs no more than this."""
+_SEPARATING_CODE_COUNT = 50
+"""With more codes, an outcome's maximum falls in proportion. The encoder would separate its classes, and its
+logits would then grow without a bound."""
 
 _NOISE_EVENT_COUNT = 600
 _NOISE_EVENT_RATIO = 3
@@ -179,7 +181,8 @@ def _compute_weight_limit(
     limit = max(evidence, _MINIMUM_EVIDENCE) / full_evidence
     if result := state.cross_validation:
         weight = result.episode_count * result.minimum_evidence / _FULL_CROSS_VALIDATED_EVIDENCE
-        limit = max(limit, min(weight, _MAXIMUM_CROSS_VALIDATED_WEIGHT))
+        factor = min(_SEPARATING_CODE_COUNT / code_count, 1) if task.type == "binary" else 1
+        limit = max(limit, min(weight, factor * _MAXIMUM_CROSS_VALIDATED_WEIGHT))
     return limit
 
 
