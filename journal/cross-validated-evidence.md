@@ -8,7 +8,7 @@
 **Fix.** Each site cross-validates a linear predictor of its own, once for each dataset: the features' covariance with the labels' ranks, in four folds of subjects. The federation's model has no part in it.
 The site sends three sums per task, with the bound, the noise and the masks of a head's terms. A site with a privacy budget sends only its share of the noise. The coordinator extrapolates the sites' correlation to a range of the pooled *evidence*, which is subjects times R².
 
-- The lower end gives the task a weight in the encoder, whatever the number of codes, and widens an outcome's prior.
+- The lower end gives the task a weight in the encoder, and widens an outcome's prior.
 - A label that changes several times in a stay counts that many times. That separates "the heart rate is above 90" from "the stay ends within a day", which [had to share one rule](common-hourly-outcome-memorized.md).
 - In a cycle's last rounds, the prior narrows with the square of the part of the training fit that the upper end confirms.
 
@@ -67,6 +67,22 @@ Cells are the mean and the lowest skill ×1,000 on five seeds that no constant w
 | `natural`: mean score of six tasks at 12, 120 and 180 sites | .736, .748, .646 | .737, .752, .665 |
 
 On `hospital`, two more seeds have `septic_shock` at .797 and .807 in round 12, against .798 and .784 before. So its loss in the table is within the noise.
+
+## What the first fix broke
+
+An independent test of 1064dc6 found two regressions. Cells are its skills with site processes.
+
+| Case | 0.4.1 | 1064dc6 | Correction | After it |
+|---|---|---|---|---|
+| A strong outcome with 400 codes and 3,000 subjects. The encoder separated its classes | .101 | .037 | An outcome's largest weight falls with the codes beyond 50 | .100 |
+| Rare outcomes whose U-shaped cause other tasks train, which no linear predictor confirms (means) | .093 | .072 | What a task can have memorized is in proportion to its weight in the encoder | .093, in one of the three federations |
+
+The tables above predate both. Neither changes a single task with 40 codes, or a single regression. The second turns the narrowing off for most tasks beside several others, so a weak one among them is about as in release 0.4.1.
+With 200 codes and 1,800 subjects, a strong outcome still has .217, against .241 before and .177 at 1064dc6.
+
+The same test found an outcome with an AUROC of .83 and a skill of -.14 to -.34, in both releases, with 200 codes and 13 tasks. The encoder memorizes it, and its head fits those embeddings. With 100 codes, a rescaled head would have
+.23 where it has .04. The range cannot tell that fit from a nonlinear signal. Narrowing toward it in every round, the only attempt, took the U-shaped risk above from 160 to 22. With thousands of subjects, a slope from the validation subjects is still worth trying.
+`test_a_strong_outcome_with_100_codes_is_not_overconfident` is the expected failure.
 
 **Not fixed.** A sample's chance correlation is the same in every fold, so it still passes for a signal: with 400 subjects, one weak task in ten ended at -.03. The strong tasks above keep a gap to the pooled model,
 which no fixed step factor closed with 200 codes. With 500 labels and 130 positives, the lower end confirms too little, and the moderate head stays at .027. With 1,000 and 1,500 labels it rose from .047 and .062 to .083 and .109.
