@@ -79,6 +79,7 @@ An independent test of 1064dc6 found two regressions. Cells are its skills with 
 
 The tables above predate both. Neither changes a single task with 40 codes, or a single regression. The second turns the narrowing off for most tasks beside several others, so a weak one among them is about as in release 0.4.1.
 With 200 codes and 1,800 subjects, a strong outcome still has .217, against .241 before and .177 at 1064dc6.
+With both, and with the [bias rate under absences](low-mean-risk.md), `natural` has means of .738, .750 and .655 (commit 017c917). At 180 sites, `sepsis_next_12h` has .578, and the hours until a stay ends an R² of -.06, against .560 and -.02 in release 0.4.1.
 
 The same test found an outcome with an AUROC of .83 and a skill of -.14 to -.34, in both releases, with 200 codes and 13 tasks. The encoder memorizes it, and its head fits those embeddings. With 100 codes, a rescaled head would have
 .23 where it has .04. The range cannot tell that fit from a nonlinear signal. Narrowing toward it in every round, the only attempt, took the U-shaped risk above from 160 to 22. With thousands of subjects, a slope from the validation subjects is still worth trying.
