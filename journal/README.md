@@ -88,6 +88,7 @@ Each entry says who found a bug, how it showed, its cause, the fix or the failed
 
 - [A replica exited while its disk was being exchanged](absent-data-directory.md)
 - [Adaptation on ten subjects worsens a correct head](adaptation-on-ten-subjects.md)
+- [Reproduction scripts that no longer fitted the fixed programs](adapted-reproductions.md)
 - [A further code of the schema removed a static one](added-code-removed-a-static-one.md)
 - [Adding the diagnosis 38.9 deleted 038.9](added-diagnosis-deleted-another.md)
 - [After a restore, the status said that the sites rejoin by themselves](advice-after-a-restore.md)
