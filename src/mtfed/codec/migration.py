@@ -9,6 +9,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Literal
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 from numpy.typing import NDArray
 
 from mtfed.codec.framing import Reader, encode_header
@@ -54,8 +55,9 @@ class Migration(Struct, frozen=True, kw_only=True):
     seed: Count
     head_runs: tuple[IndexRun, ...]
     """The entries of each head that are copied. The others are zero. Without runs, the heads are removed."""
-    removed_outputs: tuple[Finite, ...] = ()
-    """The mean of each output of the encoder that `head_runs` omits. The biases take over their terms."""
+    removed_outputs: tuple[Finite, ...] | UnsetType = UNSET
+    """The mean of each output of the encoder that `head_runs` omits. The biases take over their terms.
+    It is unset in format version 1, whose header must encode to its stored bytes."""
 
 
 def encode_migration(migration: Migration, values: Sequence[Vector] = ()) -> bytes:
@@ -100,6 +102,7 @@ def migrate_heads(migration: Migration, heads: Mapping[str, Vector]) -> dict[str
 
 
 def _sum_removed_terms(migration: Migration, head: Vector) -> float:
+    assert migration.removed_outputs is not UNSET
     weights = np.delete(head, expand_runs((migration.head_runs,), "source_start", head.shape)[0])
     if len(weights) != len(migration.removed_outputs):
         raise FormatError(
