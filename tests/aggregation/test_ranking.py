@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from mtfed.aggregation.ranking import ALERT_VERSION_COUNT, WARMUP_VERSION_COUNT, VersionRanking
 from mtfed.protocol.base import encode
+from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.listings import extract_ranking_input
 from mtfed.protocol.validation import ValidationSummary, VersionValidation
 from tests.support.validation import BINARY, REGRESSION, create_reports, draw_rows, summarize_reports
@@ -241,3 +242,73 @@ def test_a_corrected_coverage_after_an_upgrade_is_no_absence(new_scores, expecte
     new = [replace(old, auroc=score, coverage=0.5, is_clipped=False) for score in new_scores]
     best, _ = rank_summaries([old, replace(old, auroc=0.6), *new])
     assert best == expected_version
+
+
+FEATURES = (FeatureSpec(code="a", mean=0, std=1), FeatureSpec(code="b", mean=0, std=1))
+
+
+class RankedHistory:
+    """A task with an AUROC of 0.9 up to version 11."""
+
+    def __init__(self, **fields):
+        self.ranking, self.version_count = VersionRanking(), 0
+        self.add_versions([0.9] * 12, **fields)
+
+    def add_versions(self, scores, **fields):
+        """Return the best version and the alert after `scores`. Only the first has a `cycle_reason`."""
+        for score in scores:
+            tasks = {"task": create_summary(score)}
+            self.ranking.add_version(
+                VersionValidation(
+                    version=self.version_count, tasks=tasks, next_trained_tasks=("task",), **fields
+                )
+            )
+            self.version_count, fields["cycle_reason"] = self.version_count + 1, None
+        alert = self.ranking.list_alerts(["task"]).get("task", "")
+        return self.ranking.find_best_versions()["task"].version, alert
+
+    def add_migration(self, score, before, after):
+        self.add_versions([score], precedes_migration=True)
+        self.ranking.record_migration(before, after)
+
+
+@pytest.mark.parametrize("has_cycle_ended", [False, True])
+@pytest.mark.parametrize(
+    "features",
+    [
+        FEATURES,
+        FEATURES[1:],
+        (*FEATURES, replace(FEATURES[0], code="c")),
+        (replace(FEATURES[0], code="c"), FEATURES[1]),
+        (replace(FEATURES[0], std=100), FEATURES[1]),
+    ],
+)
+def test_a_fall_across_a_migration_on_appended_data_raises_an_alert_until_it_ends(features, has_cycle_ended):
+    history = RankedHistory(has_cycle_ended=has_cycle_ended)
+    history.add_migration(0.9, FEATURES, features)
+    best_version, alert = history.add_versions([0.6] * 3, cycle_reason="migration")
+    assert best_version == 15 and "its AUROC is 0.600, against 0.900 in version 12" in alert
+    history.add_migration(0.6, features, FEATURES)
+    assert history.add_versions([0.6] * 3, cycle_reason="migration") == (19, alert)
+    assert history.add_versions([0.9]) == (20, "")
+
+
+def test_only_a_request_after_the_cycle_accepts_a_fall_across_a_migration_on_unchanged_data():
+    converged = {"has_cycle_ended": True, "unchanged_tasks": ("task",)}
+    history = RankedHistory(**converged)
+    history.add_migration(0.9, FEATURES, FEATURES[1:])
+    assert not history.ranking.find_best_versions()
+    assert history.add_versions([0.6] * 3, cycle_reason="migration")[1]
+    assert history.add_versions([0.6] * 3, cycle_reason="request", **converged)[1]
+    assert history.add_versions([0.6] * 3, cycle_reason="return", **converged)[1]
+    assert not history.add_versions([0.6], cycle_reason="request")[1]
+
+
+@pytest.mark.parametrize(
+    ("reason", "expected_version"), [("new_task", 11), ("return", 11), ("request", 17), ("growth", 17)]
+)
+def test_a_cycle_that_interrupts_another_keeps_the_alert_of_a_fall(reason, expected_version):
+    history = RankedHistory()
+    assert history.add_versions([0.6] * 3)[0] == 11
+    best_version, alert = history.add_versions([0.6] * 3, cycle_reason=reason)
+    assert best_version == expected_version and "against 0.900 in version 11" in alert

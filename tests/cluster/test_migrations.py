@@ -287,3 +287,16 @@ async def test_a_migration_before_the_first_round_serves_every_command(start_clu
     step = await cluster.admin.get_blob(get_step_key(record))
     with pytest.raises(VerificationError, match="another layout"):
         apply_verified_step(layout, await cluster.admin.fetch_model(3), step, record)
+
+
+async def test_neither_the_cluster_nor_its_backup_names_a_best_version_that_needs_a_removed_code(
+    start_cluster, tmp_path
+):
+    cluster = await start_cluster(site_count=3, last_version=3)
+    await cluster.wait_for_version(3)
+    assert await cluster.admin.find_best_versions()
+    await apply_changes(cluster, features=(await cluster.admin.get_definition()).features[1:])
+    await cluster.wait_for_version(4)
+    await create_backup(cluster.admin, tmp_path / "backup")
+    assert await cluster.admin.find_best_versions() == {}
+    assert await open_backup(tmp_path / "backup").find_best_versions() == {}

@@ -1,6 +1,7 @@
 """A reported metric is right or is not given, and versions are ranked only on the same data."""
 
 import dataclasses
+import re
 
 import numpy as np
 import pytest
@@ -174,7 +175,7 @@ def test_the_best_version_after_a_change_of_the_labels_is_one_that_was_trained_o
     assert not ranking.list_alerts(["sepsis"])
 
 
-def rank_migration(directory, *, new_codes=(), value_factor=1.0):
+def rank_migration(directory, *, new_codes=(), value_factor=1.0, round_count=4):
     """Replace the task's only useful code by `new_codes` after version 20, and scale their values."""
     federation, ranking = create_federation(directory, {"value": REGRESSION}, []), VersionRanking()
     set_sites(federation, {"value": define_value(0)})
@@ -191,36 +192,31 @@ def rank_migration(directory, *, new_codes=(), value_factor=1.0):
         rows.features[:, 0] *= value_factor
         rows = dataclasses.replace(rows, features=rows.features[:, -len(after) :])
         federation.set_dataset(f"site-{index}", SiteDataset.split_at(rows, 800))
-    for _ in range(4):
+    for _ in range(round_count):
         ranking.add_version(extract_validation(encode(federation.run_round())))
     return ranking
 
 
-@pytest.mark.parametrize(
-    "new_codes",
-    [
-        (),
-        pytest.param(
-            ("misspelled",),
-            marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="a new code implies new data"),
-        ),
-    ],
-)
-def test_a_migration_that_ruins_a_task_keeps_the_best_version_and_raises_an_alert(tmp_path, new_codes):
-    ranking = rank_migration(tmp_path, new_codes=new_codes, value_factor=0)
-    assert ranking.find_best_versions()["value"].version <= 20
-    alert = ranking.list_alerts(["value"])["value"]
-    assert "is falling" in alert and "still has the removed codes" in alert
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no site reports on a code outside the schema")
-def test_a_version_that_needs_a_discontinued_code_is_not_the_best(tmp_path):
+@pytest.mark.parametrize("new_codes", [(), ("misspelled",)])
+def test_a_migration_that_ruins_a_task_raises_an_alert_and_its_parent_is_not_the_best(tmp_path, new_codes):
     """The sites' updates are the same whether or not their exports still have the removed code."""
-    assert rank_migration(tmp_path).find_best_versions()["value"].version > 20
+    ranking = rank_migration(tmp_path, new_codes=new_codes, value_factor=0)
+    assert ranking.find_best_versions()["value"].version > 20
+    alert = ranking.list_alerts(["value"]).get("value", "")
+    match = re.search(
+        r"is falling: .* against (\S+) in version (\d+), .* may not suit the current data", alert
+    )
+    assert match and float(match[1]) > 0.75 and int(match[2]) <= 20
 
 
 def test_a_version_that_needs_a_replaced_code_is_not_the_best(tmp_path):
     ranking = rank_migration(tmp_path, new_codes=("successor",), value_factor=0.1)
+    assert ranking.find_best_versions()["value"].version > 20
+    assert "may not suit the current data" in ranking.list_alerts(["value"]).get("value", "")
+
+
+def test_a_replaced_code_leaves_no_alert_once_its_successor_is_learned(tmp_path):
+    ranking = rank_migration(tmp_path, new_codes=("successor",), round_count=20)
     assert ranking.find_best_versions()["value"].version > 20 and not ranking.list_alerts(["value"])
 
 

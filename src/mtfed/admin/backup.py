@@ -17,6 +17,7 @@ from mtfed.admin.invariants import check_round_sequence
 from mtfed.aggregation.ranking import VersionRanking
 from mtfed.protocol.base import Struct, decode, hash_bytes
 from mtfed.protocol.cluster import BlobKey, BlobKind, MetadataDump
+from mtfed.protocol.definition import Definition
 from mtfed.protocol.errors import ConfigurationError, VerificationError
 from mtfed.protocol.listings import (
     SiteContribution,
@@ -85,9 +86,12 @@ class OfflineArchive(Archive):
         return [item for data in manifests if (item := extract_contribution(data, site_id))]
 
     async def find_best_versions(self) -> dict[str, BestVersion]:
+        async def read_definition(version: int) -> Definition:
+            return await self.read_definition(await self.read_manifest(self.versions[version]))
+
         ranking = VersionRanking()
         for data in self._iterate_manifests(1, len(self.versions)):
-            ranking.add_version(*extract_ranking_input(data))
+            await ranking.add_stored_version(*extract_ranking_input(data), read_definition)
         return ranking.find_best_versions()
 
     async def get_tags(self) -> dict[str, int]:

@@ -5,11 +5,12 @@ journal/best-version.md explains the rule.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Collection, Container, Mapping
+from collections.abc import Awaitable, Callable, Collection, Container, Mapping
 from dataclasses import dataclass
 
 from mtfed.protocol.base import decode
-from mtfed.protocol.definition import FeatureSpec
+from mtfed.protocol.definition import Definition, FeatureSpec
+from mtfed.protocol.learning import CycleReason
 from mtfed.protocol.validation import BestVersion, ValidationSummary, VersionValidation
 
 WARMUP_VERSION_COUNT = 10
@@ -28,6 +29,8 @@ CALIBRATION_Z_LIMIT = 3.0
 RISK_RATIO_LIMIT = 1.25
 RELATIVE_BIAS_LIMIT = 0.25
 """The limit of a regression task's mean error, relative to its root mean squared error."""
+_REASONS_WITHOUT_NEW_DATA = (CycleReason.NEW_TASK, CycleReason.RETURN)
+"""A cycle that interrupts another for one of these reasons continues its ranking."""
 
 
 @dataclass(frozen=True)
@@ -51,11 +54,8 @@ class TaskRanking:
         self._candidates: dict[int, _ScoredVersion] = {}
         """The version with the highest lower bound of its score, by logarithmic bin of `subject_count`."""
         self._recent: deque[_ScoredVersion] = deque(maxlen=WARMUP_VERSION_COUNT)
-        self._last_version_with_removed_codes = -1
-
-    def record_code_removal(self) -> None:
-        if self._latest:
-            self._last_version_with_removed_codes = self._latest.version
+        self._retired_candidates: dict[int, _ScoredVersion] = {}
+        """Former `_candidates` that may not suit the current data. They raise alerts, but are never best."""
 
     def add_version(self, item: _ScoredVersion, *, is_trained: bool) -> None:
         if not is_trained:
@@ -68,10 +68,7 @@ class TaskRanking:
         if summary.score is None:
             return
         self._latest = item
-        index = round(math.log1p(summary.subject_count) / _POPULATION_BIN_WIDTH)
-        previous = self._candidates.get(index, item)
-        if item.score + _subtract_coverage(summary, previous.summary) >= previous.score:
-            self._candidates[index] = item
+        _add_candidate(self._candidates, item)
 
     def is_first_report_after_upgrade(self, item: _ScoredVersion | None) -> bool:
         """A converged model that release 0.4.0 has scored is scored again, as when a cycle starts."""
@@ -84,8 +81,24 @@ class TaskRanking:
 
         `item` has the new score of the latest model. It shows a change that no site has reported yet.
         """
-        if not is_data_unchanged or (item and self._latest and _is_better(self._latest, item)):
-            self._latest, self._candidates = None, {}
+        if not is_data_unchanged or self._is_below_latest(item):
+            self._latest, self._candidates, self._retired_candidates = None, {}, {}
+
+    def interrupt_cycle(self, item: _ScoredVersion | None, reason: str) -> None:
+        """Start a cycle during another, in which no site reports whether its data has changed."""
+        if reason not in _REASONS_WITHOUT_NEW_DATA or self._is_below_latest(item):
+            self.retire_candidates()
+
+    def retire_candidates(self) -> None:
+        for item in self._candidates.values():
+            _add_candidate(self._retired_candidates, item)
+        self._latest, self._candidates = None, {}
+
+    def drop_retired_candidates(self) -> None:
+        self._retired_candidates = {}
+
+    def _is_below_latest(self, item: _ScoredVersion | None) -> bool:
+        return item is not None and self._latest is not None and _is_better(self._latest, item)
 
     def find_best_version(self) -> BestVersion | None:
         """Return the latest scored version, unless another is significantly better."""
@@ -102,17 +115,13 @@ class TaskRanking:
         items = list(self._recent)[-ALERT_VERSION_COUNT:]
         recent = [item.summary for item in items]
         latest, best, problems = recent[-1], self.find_best_version(), []
-        # Under changing absences, each recent version can be comparable with another earlier one.
-        if best and all(
-            any(_is_better(candidate, item, _MINIMUM_SCORE_DROP) for candidate in self._candidates.values())
-            for item in items
-        ):
-            needs_removed_codes = best.version <= self._last_version_with_removed_codes
+        if best and _list_leading_versions(self._candidates.values(), items):
+            problems.append(_describe_fall(latest, best))
+        elif retired := _list_leading_versions(self._retired_candidates.values(), items):
             problems.append(
-                f"is falling: its {latest.score_name} is {latest.score:.3f}, "
-                f"against {best.score:.3f} in version {best.version}"
-                + ", which is better only on data that still has the removed codes"
-                * needs_removed_codes
+                f"{_describe_fall(latest, max(retired, key=lambda item: (item.score, item.version)))}, which "
+                "precedes a migration or a restarted cycle and may not suit the current data (to accept "
+                "the fall, run `mtfed admin retrain` after the cycle has ended)"
             )
         if all(item.coverage >= _MINIMUM_CALIBRATION_COVERAGE and _is_miscalibrated(item) for item in recent):
             problems.append(f"is miscalibrated: {_describe_calibration(latest)}")
@@ -141,8 +150,7 @@ class VersionRanking:
         unchanged_tasks = set(validation.unchanged_tasks)
         for task, ranking in self._tasks.items():
             if validation.cycle_reason is not None:
-                rescored = None if self._is_migration else items.get(task)
-                ranking.start_cycle(rescored, is_data_unchanged=task in self._unchanged_tasks)
+                self._start_cycle(task, items.get(task), validation.cycle_reason)
             elif self._has_cycle_ended and ranking.is_first_report_after_upgrade(items.get(task)):
                 # Only the score decides, because a reported change drops no version before the next cycle.
                 ranking.start_cycle(items[task], is_data_unchanged=True)
@@ -154,13 +162,38 @@ class VersionRanking:
             self._tasks[task].add_version(item, is_trained=task in self._trained_tasks)
         self._trained_tasks = validation.next_trained_tasks
 
+    async def add_stored_version(
+        self,
+        validation: VersionValidation,
+        encoded_site_weights: Mapping[str, bytes],
+        read_definition: Callable[[int], Awaitable[Definition]],
+    ) -> None:
+        """Add a version and the migration that may follow it. If `read_definition` raises, add neither."""
+        versions = (validation.version, validation.version + 1) if validation.precedes_migration else ()
+        features = [(await read_definition(version)).features for version in versions]
+        self.add_version(validation, encoded_site_weights)
+        if features:
+            self.record_migration(*features)
+
     def record_migration(self, before: Collection[FeatureSpec], after: Collection[FeatureSpec]) -> None:
-        """Call this after a version that `precedes_migration`. A new code or scaling comes with new data."""
-        if not set(after).issubset(before):
+        """Call this after a version that `precedes_migration`. Other features come with other exports."""
+        if set(before) != set(after):
             self._unchanged_tasks = set()
-        elif len(after) < len(before):
+        if not set(before).issubset(after):  # The earlier versions need a feature that the schema lacks.
             for ranking in self._tasks.values():
-                ranking.record_code_removal()
+                ranking.retire_candidates()
+
+    def _start_cycle(self, task: str, item: _ScoredVersion | None, reason: str) -> None:
+        ranking, is_data_unchanged = self._tasks[task], task in self._unchanged_tasks
+        if self._is_migration:
+            if not is_data_unchanged:
+                ranking.retire_candidates()
+        elif self._has_cycle_ended or is_data_unchanged:
+            ranking.start_cycle(item, is_data_unchanged=is_data_unchanged)
+            if reason == CycleReason.REQUEST:
+                ranking.drop_retired_candidates()
+        else:
+            ranking.interrupt_cycle(item, reason)
 
     def find_best_versions(self) -> dict[str, BestVersion]:
         return {task: best for task, ranking in self._tasks.items() if (best := ranking.find_best_version())}
@@ -172,6 +205,34 @@ class VersionRanking:
             for task, ranking in self._tasks.items()
             if task in tasks and (problems := ranking.list_problems())
         }
+
+
+def _add_candidate(candidates: dict[int, _ScoredVersion], item: _ScoredVersion) -> None:
+    index = round(math.log1p(item.summary.subject_count) / _POPULATION_BIN_WIDTH)
+    previous = candidates.get(index, item)
+    if item.score + _subtract_coverage(item.summary, previous.summary) >= previous.score:
+        candidates[index] = item
+
+
+def _list_leading_versions(
+    candidates: Collection[_ScoredVersion], items: Collection[_ScoredVersion]
+) -> list[_ScoredVersion]:
+    """Return the `candidates` that lead one of `items`, or none unless each of `items` has one.
+
+    Under changing absences, each recent version can be comparable with another earlier one.
+    """
+    groups = [
+        [candidate for candidate in candidates if _is_better(candidate, item, _MINIMUM_SCORE_DROP)]
+        for item in items
+    ]
+    return [candidate for group in groups for candidate in group] if all(groups) else []
+
+
+def _describe_fall(latest: ValidationSummary, earlier: BestVersion | _ScoredVersion) -> str:
+    return (
+        f"is falling: its {latest.score_name} is {latest.score:.3f}, "
+        f"against {earlier.score:.3f} in version {earlier.version}"
+    )
 
 
 def _is_better(better: _ScoredVersion, worse: _ScoredVersion, minimum_lead: float = 0.0) -> bool:

@@ -46,11 +46,9 @@ class Listings:
                 for validation, site_weights in await self._scan_manifests(
                     self._ranked_version_count + 1, MAXIMUM_VERSION_COUNT, extract_ranking_input
                 ):
-                    versions = (validation.version, validation.version + 1) * validation.precedes_migration
-                    features = [(await self._history.get_definition(item)).features for item in versions]
-                    self._ranking.add_version(validation, site_weights)
-                    if features:
-                        self._ranking.record_migration(*features)
+                    await self._ranking.add_stored_version(
+                        validation, site_weights, self._history.get_definition
+                    )
                     self._ranked_version_count += 1
             return self._ranking
 
