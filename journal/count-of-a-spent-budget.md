@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_a_count_below_its_standard_error_is_registered_alike_after_the_budget_is_spent`.
+
+**A later reading** found that this floor followed the current `epsilon`. Lowering it from 3 to 0.1 after the budget was spent raised a registered count from 46 to 353, and so lowered `coverage`. The floor is now the standard error under the budget that
+released the counts. `test_lowering_epsilon_after_the_budget_is_spent_keeps_the_registered_count` shows it.

@@ -7,7 +7,7 @@ from mtfed.protocol import site_api
 from mtfed.protocol.base import decode
 from mtfed.site.configuration import Policy
 from mtfed.site.privacy_budget import PrivacyBudget
-from mtfed.site.privacy_ledger import PrivacyLedger
+from mtfed.site.privacy_ledger import LedgerFile, PrivacyLedger
 from mtfed.site.rounds.admission import admit_tasks_privately
 from tests.model.training_setup import create_dataset
 from tests.site.federation import get_site_status, wait_for_installation, wait_until
@@ -68,3 +68,15 @@ def test_a_count_below_its_standard_error_is_registered_alike_after_the_budget_i
     ledger.release_sums(np.zeros(1))
     registration = admit_tasks_privately(policy, dataset, ledger).registration
     assert registration.noisy_counts == expected != {} == registration.label_counts
+
+
+def test_lowering_epsilon_after_the_budget_is_spent_keeps_the_registered_count():
+    dataset, file, counts = create_dataset(60), LedgerFile(), []
+    for epsilon in (3, 0.1):
+        budget = PrivacyBudget(epsilon=epsilon, round_count=1)
+        ledger = PrivacyLedger(budget, secret_seed=bytes(32), file=file)
+        admission = admit_tasks_privately(Policy(privacy_budget=budget), dataset, ledger)
+        counts.append(admission.registration.noisy_counts)
+        if admission.label_counts:
+            ledger.release_sums(np.zeros(1))
+    assert counts[1] == counts[0] != {}

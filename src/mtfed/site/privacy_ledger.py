@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 import secrets
 from collections import Counter
 from collections.abc import Iterator, Mapping
@@ -187,6 +188,11 @@ class PrivacyLedger:
     def get_released_counts(self) -> Mapping[str, float]:
         """Return the last noisy counts, which are already paid for."""
         return self._file.record.subject_counts
+
+    def compute_count_error(self) -> float:
+        """Return the standard error of the released counts, under the budget that paid for them."""
+        record = self._file.record
+        return math.sqrt(len(record.subject_counts) / (record.counted_budget or self.budget).count_cost)
 
     def release_counts(self, subject_counts: Mapping[str, int]) -> dict[str, float]:
         """Return the counts with noise. Only a new task, a new budget or an expired count is charged."""

@@ -89,20 +89,19 @@ def admit_tasks_privately(policy: Policy, training: Dataset, ledger: PrivacyLedg
     A task registers the count of a site without noise whose update is as precise. That is its right weight.
     """
     admission, subject_counts = Admission({}, {}, noise_scope="budget"), _count_subjects(policy, training)
-    standard_error = math.sqrt(len(subject_counts) / ledger.budget.count_cost)
     try:
         noisy_counts = ledger.release_counts(subject_counts)
     except BudgetSpentError as error:
         for task in subject_counts:
             admission.exclude_task(task, ExclusionReason.PRIVACY_BUDGET_SPENT, str(error))
             if (count := ledger.get_released_counts().get(task, 0)) >= max(policy.minimum_subject_count, 1):
-                admission.noisy_counts[task] = max(count, standard_error)
+                admission.noisy_counts[task] = max(count, ledger.compute_count_error())
         return admission
     for task, count in noisy_counts.items():
         if count >= max(policy.minimum_subject_count, 1):
             noise_count = _NOISE_SUBJECT_COUNT / ledger.budget.round_cost
             admission.label_counts[task] = math.ceil(count * count / (count + noise_count))
-            admission.noisy_counts[task] = max(count, standard_error)
+            admission.noisy_counts[task] = max(count, ledger.compute_count_error())
         else:
             admission.exclude_task(
                 task,
