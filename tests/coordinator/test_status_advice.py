@@ -63,6 +63,20 @@ def test_a_task_names_the_sites_that_only_validate():
     assert "miss training rounds: a, b, c. Raise `round_seconds`" in (task.advice or "")
 
 
+@pytest.mark.parametrize("trained_round_count", [0, 1])
+def test_a_task_names_the_sites_that_crash_in_every_cycle(trained_round_count):
+    federation = Federation(label_counts={site_id: {"rare": 50} for site_id in SITES})
+    for _ in range(150):
+        plan = federation.plan_round()
+        age = plan.base_version - plan.learning_state.cycle.base_version
+        offline_sites = ("a", "b", "c") if plan.code and age >= trained_round_count else ()
+        plan, site_ids = replace(plan, offline_sites=offline_sites), sorted(SITES.keys() - offline_sites)
+        federation.commit_results(plan, {item: federation.create_result(plan, item) for item in site_ids})
+        if advice := describe_federation(SITES, manifest=federation.manifest)[1].advice:
+            break
+    assert "miss training rounds: a, b, c. Raise `round_seconds`" in (advice or "")
+
+
 def test_a_suspended_site_does_not_contribute():
     (site, *_), _ = describe_federation(SITES | {"a": replace(SITE, is_suspended=True)})
     assert (site.outcome, site.is_contributing, site.excluded_tasks) == ("suspended", False, {})
