@@ -2,13 +2,14 @@
 
 import pytest
 
+from mtfed.protocol.learning import TaskSettings
 from mtfed.simulation.cluster import run_cluster
 from mtfed.site.configuration import Policy
 from tests.admin.commands import are_replicas_ready, run_command, run_replicas, wait_for_status
 from tests.admin.federation import write_federation
 from tests.coordinator.clusters import apply_settings, train_until
 from tests.formats.sample import update_site_configuration
-from tests.site.federation import get_site_status, wait_until, write_dataset
+from tests.site.federation import get_site_status, wait_for_installation, wait_until, write_dataset
 
 TASKS = ("mortality", "sepsis")
 
@@ -104,3 +105,44 @@ async def test_a_restore_does_not_make_revoked_sites_lower_a_quorum(cluster, tmp
     async with run_replicas(tmp_path / "new/replica-1"):
         await wait_for_status(cluster.admin_directory, are_replicas_ready)
         assert await get_quorums(cluster) == (5, 5)
+
+
+@pytest.mark.parametrize("has_labels", [True, False])
+async def test_an_added_task_counts_the_sites_that_have_not_looked_for_its_labels(tmp_path, has_labels):
+    """Sites a to d have its labels. Sites e to g are down when it is added, and have them if `has_labels`."""
+    write_dataset(tmp_path / "running", tasks=(*TASKS, "added"))
+    write_dataset(tmp_path / "crashed", tasks=(*TASKS, "added") if has_labels else TASKS)
+    path = write_federation(tmp_path, last_version=1)
+    async with run_cluster(path, tmp_path / "run", replica_count=1) as cluster:
+        await cluster.add_sites(
+            dict.fromkeys("abcd", tmp_path / "running") | dict.fromkeys("efg", tmp_path / "crashed")
+        )
+        await cluster.wait_for_version(1)
+        for site_id in "efg":
+            await cluster.sites[site_id].kill()
+        tasks = (await cluster.admin.get_status()).settings.tasks | {"added": TaskSettings(type="binary")}
+        await apply_settings(cluster, tasks=tasks)
+
+        async def wait_for_task(condition):
+            async def get_task():
+                task = (await cluster.admin.get_status()).tasks["added"]
+                return condition(task) and task
+
+            return await wait_until(get_task)
+
+        task = await wait_for_task(lambda task: task.site_count == 4)
+        await train_until(cluster, 2)
+        head = (await cluster.admin.get_manifest(2)).heads["added"]
+        assert (head.quorum, head.is_untrained) == (5, True)
+        assert "count toward a default quorum: e, f, g." in task.advice
+        await cluster.start_sites(["e"])
+        await wait_for_installation(cluster.sites["e"].state, 2)
+        await wait_for_task(lambda task: task.site_count >= task.quorum)
+        await apply_settings(cluster, encoder_quorum=5)
+        await train_until(cluster, 3)
+        head = (await cluster.admin.get_manifest(3)).heads["added"]
+        assert (head.quorum, head.changed_version) == (5 if has_labels else 4, 3)
+        await revoke_sites(cluster, "fg")
+        assert (await cluster.admin.get_status()).tasks["added"].quorum == head.quorum
+        await apply_settings(cluster)
+        assert (await cluster.admin.get_status()).tasks["added"].quorum == head.quorum - 1

@@ -22,13 +22,15 @@ class Capability(enum.IntFlag):
 
     PLAN_VERSION_8 = 1 << 7
     """The training, updates and steps of plan version 8. Earlier releases used the lower bits."""
+    CHECKED_TASKS = 1 << 8
+    """The site registers `checked_tasks`, without which it would count toward every added task's quorum."""
 
 
 CapabilityBits = Annotated[int, Meta(ge=0, lt=2**32)]
 """A set of capabilities. Bits that the reader does not know are valid."""
 
 SUPPORTED_CAPABILITIES = sum(Capability)
-BASELINE_CAPABILITIES = int(Capability.PLAN_VERSION_8)
+BASELINE_CAPABILITIES = int(Capability.PLAN_VERSION_8 | Capability.CHECKED_TASKS)
 """What every site needs, whatever the plan."""
 
 _inspect_type: Callable[[type], inspect.Type] = functools.cache(inspect.type_info)

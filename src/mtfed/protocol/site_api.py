@@ -196,6 +196,9 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     noise_scope: NoiseScope = "all"
     allows_reduced_encoder_noise: bool = False
     noisy_counts: LabelCounts = {}
+    checked_tasks: TaskNames = ()
+    added_tasks: TaskNames = ()
+    """Those of `tasks` that the caller must register as `checked_tasks` once it has read its labels."""
     has_registered: bool = False
     """Whether the caller may ever have sent label counts, with any key."""
     budget_spending: BudgetSpending | None = None
@@ -210,7 +213,7 @@ class FederationResponse(Struct, frozen=True, kw_only=True):
     """The caller's `SiteSettings.tasks`, if it has any. That local round trains no others."""
 
 
-class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
+class RegisterTasksRequest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Replaces the caller's label counts, from the next round on. Without any, it is not a member."""
 
     label_counts: LabelCounts
@@ -222,6 +225,8 @@ class RegisterTasksRequest(Struct, frozen=True, kw_only=True):
     allows_reduced_encoder_noise: bool = False
     noisy_counts: LabelCounts = {}
     """Under a privacy budget, the released counts of subjects from which `label_counts` are derived."""
+    checked_tasks: TaskNames = ()
+    """The `FederationResponse.added_tasks` whose labels the site has looked for."""
     budget_spending: BudgetSpending | None = None
     """It can only raise the coordinator's copy."""
 
@@ -266,6 +271,7 @@ class PollResponse(Struct, frozen=True, kw_only=True):
     noise_scope: NoiseScope = "all"
     allows_reduced_encoder_noise: bool = False
     noisy_counts: LabelCounts = {}
+    checked_tasks: TaskNames = ()
     catch_up_seconds: NonNegative = 0.0
     """Rounds can wait this long for a site that is far behind, without postponing the next round."""
     tasks_hash: Digest | None = None
@@ -283,6 +289,7 @@ def get_registration(response: FederationResponse | PollResponse) -> RegisterTas
         noise_scope=response.noise_scope,
         allows_reduced_encoder_noise=response.allows_reduced_encoder_noise,
         noisy_counts=response.noisy_counts,
+        checked_tasks=response.checked_tasks,
     )
 
 

@@ -273,7 +273,7 @@ class _SiteLoop:
     async def _check_calibration(self, federation: FederationResponse, trainer: SiteTrainer) -> None:
         assert self._store.loaded is not None
         await self._calibration.check_version(trainer, federation.tasks, self._store.loaded)
-        await self._register_label_counts()
+        await self._register_label_counts(federation)
 
     async def _prepare_trainer(self, federation: FederationResponse) -> SiteTrainer:
         """Apply the current policy and data, and register the label counts if the coordinator has others."""
@@ -297,12 +297,12 @@ class _SiteLoop:
             self._trainers = TrainerCache(self._state, self._ledger_file)
             return await self._prepare_trainer(federation)
         self._publish_blocking_error()
-        await self._register_label_counts()
+        await self._register_label_counts(federation)
         if self._trainer_failure is not None:
             raise self._trainer_failure
         return trainer
 
-    async def _register_label_counts(self) -> None:
+    async def _register_label_counts(self, federation: FederationResponse) -> None:
         if (admission := self._trainers.admission) is None:
             return
         self._recorder.set_excluded_tasks(admission.explanations)
@@ -314,7 +314,14 @@ class _SiteLoop:
             for task in (*self._registration.label_counts, *self._registration.excluded_tasks)
             if not self._trainers.policy.allows_task(task)
         }
-        registration = replace(registration, excluded_tasks=registration.excluded_tasks | withdrawn_tasks)
+        registration = replace(
+            registration,
+            excluded_tasks=registration.excluded_tasks | withdrawn_tasks,
+            # After a failure, `admission` can be that of an earlier list of tasks.
+            checked_tasks=self._registration.checked_tasks
+            if self._trainer_failure
+            else federation.added_tasks,
+        )
         spending = self._ledger_file.get_spending()
         if registration != self._registration or spending not in (None, self._spending):
             request = replace(registration, budget_spending=spending)

@@ -92,6 +92,7 @@ class Polling:
             noise_scope=registered.noise_scope,
             allows_reduced_encoder_noise=registered.allows_reduced_encoder_noise,
             noisy_counts=registered.noisy_counts,
+            checked_tasks=registered.checked_tasks,
             urls=self._peers.list_api_urls(),
             tags=view.tags.versions,
             trust_generation=view.trust.generation,

@@ -179,6 +179,8 @@ class SiteRoutes:
             noise_scope=record.noise_scope,
             allows_reduced_encoder_noise=record.allows_reduced_encoder_noise,
             noisy_counts=record.noisy_counts,
+            checked_tasks=record.checked_tasks,
+            added_tasks=self._view.settings.list_current_added_tasks(),
             has_registered=bool(record.has_registered),
             budget_spending=record.budget_spending,
             is_spending_outdated=record.is_spending_outdated,

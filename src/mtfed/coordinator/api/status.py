@@ -22,6 +22,7 @@ from mtfed.coordinator.cluster import peer_api
 from mtfed.coordinator.cluster.election import Election
 from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.peers import Peers
+from mtfed.coordinator.cluster.quorums import list_unchecked_sites
 from mtfed.coordinator.cluster.view import ClusterView
 from mtfed.coordinator.rounds import round_logic
 from mtfed.coordinator.rounds.liveness import RoundContext
@@ -75,6 +76,7 @@ class StatusReporter:
         _, is_masked = view.select_members()
         sites = self._describe_sites(record, manifest, plan)
         quorums = view.compute_next_quorums()
+        unchecked_sites = list_unchecked_sites(view.sites, settings)
         tasks = {
             task: describe_task(
                 task,
@@ -85,6 +87,7 @@ class StatusReporter:
                 quorum=quorum,
                 changed_at=commit_times.get(task),
                 now=time.time(),
+                unchecked_sites=unchecked_sites.get(task, ()),
             )
             for task, quorum in quorums.heads.items()
         }

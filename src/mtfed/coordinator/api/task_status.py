@@ -38,6 +38,7 @@ def describe_task(
     quorum: int,
     changed_at: float | None,
     now: float,
+    unchecked_sites: Sequence[str] = (),
 ) -> TaskStatus:
     """`manifest` is that of the latest version, `quorum` that of the next round, and `now` a Unix time."""
     head = manifest.heads.get(task) or HeadRecord(quorum=quorum, is_stale=False, changed_version=0)
@@ -53,7 +54,13 @@ def describe_task(
         ]
         missing_sites.sort(key=lambda site: site.since or 0.0, reverse=True)
     advice = None
-    if len(members) < quorum and any(site.state != "invited" for site in sites):
+    if unchecked_sites and len(members) < quorum:
+        advice = (
+            f"It has {len(members)} of the {quorum} sites of its quorum. These sites have not yet looked for "
+            f"its labels, and count toward a default quorum: {format_names(unchecked_sites)}. "
+            "If they stay absent, run `mtfed admin exclude-absent`."
+        )
+    elif len(members) < quorum and any(site.state != "invited" for site in sites):
         advice = _describe_remedies(task, settings, missing_sites, member_count=len(members), quorum=quorum)
     elif absent_count and (lacks_quorum or head.is_below_minimum):
         shortage = f"its quorum is {quorum}" if lacks_quorum else "they have too few subjects in one class"

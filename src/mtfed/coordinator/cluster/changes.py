@@ -103,11 +103,13 @@ def create_settings_record(old: SettingsRecord, settings: Settings) -> SettingsR
         if old_task.list_forbidden_changes(settings.tasks.get(name, old_task)):
             raise RequestError(ErrorCode.CONFLICT, f"the type and scaling of task {name} cannot change")
     removed_tasks = {name: task for name, task in known_tasks.items() if name not in settings.tasks}
+    added_tasks = (settings.tasks.keys() - known_tasks.keys()).union(old.added_tasks or ())
     return replace(
         old,
         settings=settings,
         generation=old.generation + 1,
         removed_tasks=removed_tasks,
+        added_tasks=tuple(sorted(added_tasks)) or UNSET,
         has_discarded_migration=UNSET,
     )
 

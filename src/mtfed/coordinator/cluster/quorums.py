@@ -3,6 +3,8 @@
 A default quorum follows the sites that count toward it: its members, and those that were lost since the
 administrator last had the quorums recomputed. A site is lost if it is revoked or suspended, or has stopped
 registering the task without a reason. One that gives a reason stops counting, and nothing else changes.
+
+Each of those sites also counts toward an added task until it has checked whether it has labels for it.
 """
 
 from collections.abc import Mapping
@@ -10,6 +12,21 @@ from collections.abc import Mapping
 from mtfed.aggregation.planning import compute_quorums, select_members
 from mtfed.protocol.rounds import Quorums
 from mtfed.storage.records import RoundRecord, SettingsRecord, SiteRecord
+
+
+def list_unchecked_tasks(site: SiteRecord, record: SettingsRecord) -> list[str]:
+    """Return the added tasks of which it is unknown whether `site` has labels."""
+    known_tasks = {*site.checked_tasks, *site.label_counts, *site.excluded_tasks}
+    return [task for task in record.list_current_added_tasks() if task not in known_tasks]
+
+
+def list_unchecked_sites(sites: Mapping[str, SiteRecord], record: SettingsRecord) -> dict[str, list[str]]:
+    """Return, by task, the sites that count toward its quorum only because they may have labels."""
+    site_ids: dict[str, list[str]] = {}
+    for site_id, tasks in select_counted_tasks(sites, record, counts_undated_losses=False).items():
+        for task in tasks.keys() & list_unchecked_tasks(sites[site_id], record):
+            site_ids.setdefault(task, []).append(site_id)
+    return site_ids
 
 
 def select_counted_tasks(
@@ -25,7 +42,7 @@ def select_counted_tasks(
         lost_tasks = site.withdrawal_times.keys() - site.excluded_tasks.keys()
         if site.has_departed:
             lost_tasks |= site.label_counts.keys()
-        return [
+        tasks = [
             *(() if site.has_departed else site.label_counts),
             *(
                 task
@@ -33,6 +50,7 @@ def select_counted_tasks(
                 if site.loss_generations.get(task, default_generation) == record.generation
             ),
         ]
+        return tasks and [*tasks, *list_unchecked_tasks(site, record)]
 
     counted_tasks, _ = select_members(
         record.settings,

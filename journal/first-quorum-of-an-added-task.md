@@ -1,0 +1,18 @@
+# An added task's head trained on 4 of its 7 sites
+
+**Found by** an independent reading of the quorums, and reproduced on real processes.
+
+**How it showed.** With 3 of a task's 7 sites down when `admin apply` added it, its quorum was 3 instead of 5, and its head trained. Running sites that are still reading their data when the next round opens have the same effect.
+
+**Cause.** A site reads only the labels of the federation's tasks, and the quorum counted the sites that had registered the new one so far. A site without its labels sent nothing, so it looked like one that had not answered.
+
+**Fix.** The settings record the added tasks, and each site registers those that it has checked, with or without labels. Until then, a site that counts toward any quorum also counts toward the added task's. `mtfed status` names such sites while the task lacks its quorum.
+
+| Option | Why not |
+|---|---|
+| Take a site's update in a round with the task for its answer | Not built. It needs no new field, but every added task would miss its first round, and a site that is too slow to deliver would never answer |
+| Wait only for running sites | Not built. A crash would still lower the quorum |
+
+**Cost.** A task of 7 sites waits while more than 3 others have been absent since it was added, until they return or `exclude-absent` runs. Sites must upgrade, for the capability bit 8. A site without any other task counts only once it registers, like one that enrolls late.
+
+**Test.** `test_an_added_task_counts_the_sites_that_have_not_looked_for_its_labels`.
