@@ -10,7 +10,7 @@ readings, so no rule is right for both. Where a refusal would hit ordinary valid
 | `X` is 170 without a time, in a subject that has no other `X` | That of the other subjects; alone, static | A result that lost its time | Its time, or `verified` = `times` |
 | Code `X1` has the result `4280`, and there is no schema yet | A measurement, such as a birth weight | A diagnosis | A mapping line to `DIAGNOSIS` |
 | `K,50` is stored, and a later export has only `K,5` for that subject and minute | A correction | A second result | Exporting both |
-| An event file has an older modification time than an imported one, but a later row | A newer export that was copied first | A missed export, after a file of corrections | Importing in order |
+| An event file has an older modification time than an imported one that added later rows, but a still later row | A newer export that was copied first | A missed export, after a file that corrects its rows | Importing in order |
 | `K,4` is stored at 00:00, and `K,5` follows with only that date and `--dated-results replace` | A date, as 0.2.0 and databases write it, and its correction | A timed result, and a dated one | Exporting both |
 | A code has only 00:00, beside times of day | Dates | A drug that is due at midnight | `verified` = `times` |
 | All times are UTC, and a code has only 16:00 | A daily event | Dates at +08:00 | `metadata/import.json` |
@@ -47,6 +47,8 @@ These are refused, with both remedies in the message:
 | Few labels at a fifth of the task's mean | Short stays; another unit | `unit.txt` |
 | 3 subjects share a time 5 years before the rest | A study's start; a placeholder | `verified` = `times` |
 | `WEIGHT,720` is stored, and a file ends in `WEIGHT,72` for that subject and time, without a line break | A correction; the stored row, cut by one byte | A final line break. That the source never writes one does not show that this copy is complete |
+| A column `unit_name` has only `A` and `C` for one code | Two units; two wards | `--rename` |
+| 0.4.1 recorded 6 February as its newest file's latest time, and an older file has a correction and a row of 7 February | A newer export that was copied first; a missed one, because that record stands for 2 June | A new modification time, or a current export |
 | A file whose only date is `03.04.2024` | 3 April; 4 March | `--date-order`. Remembering an earlier file's order would misread a second source |
 | `no` only in `text_value`, under an older schema | 0; an event, as the model was trained | A mapping line |
 

@@ -14,3 +14,8 @@ The cost: a daily file whose `date` is that of the export needs `--rename date=`
 **An independent check of the fix** found three false refusals, which are repaired: the clock `24:00`, a local date beside times in UTC, and the wards A
 and C. A ward such as `CC` beside `MS` still needs `--rename`, and temperatures in `C` and `F` pass as unstated units. Tests: `test_a_daily_file_may_have_its_times_on_an_adjacent_date`,
 `test_wards_with_one_letter_are_no_units`.
+
+**Those two were fixed later.** The cells are equal, but the files are not. A column whose name says ward, such as `nursing_unit` or `careunit`, is not
+checked. In the others, single letters are units unless another cell of the code, or another letter of the column, is none. The cost: only the wards A
+and C under a name such as `unit_name` need `--rename`. Tests: `test_two_units_with_one_letter_in_an_unread_column_are_refused`,
+`test_wards_that_are_named_like_units_are_imported`, `test_letters_are_wards_if_one_of_them_is_no_unit`.

@@ -18,3 +18,8 @@ of only corrections. Refusing both would stop every copied backlog, which
 
 **An independent check of the fix** found that a latest time that 0.4.1 had recorded too early let a missed export pass. `exports.json` has format 3,
 which marks exact times. Beside any other, the modification time decides: `test_the_latest_time_of_an_earlier_release_lets_no_missed_export_pass`.
+
+**A later fix** covers the usual file of corrections. If the newest file had no later row than the earlier imports, its rows do not show when it was
+made, so the modification time decides until a file with later rows is the newest. The cost: after such a file, a newer export with a correction and
+an older modification time is refused. Only corrections of the missed export's own rows remain [ambiguous](ambiguous-inputs.md). Tests:
+`test_a_missed_export_does_not_undo_a_file_of_only_corrections`, `test_a_missed_export_does_not_undo_a_file_of_only_corrected_labels`.

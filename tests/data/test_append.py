@@ -960,3 +960,39 @@ def test_an_export_with_later_rows_is_newer_than_the_record_of_an_earlier_releas
     with contextlib.suppress(DataError):
         append_export(directory, "1,2024-02-06 08:00,K,4,\n1,2024-02-07 08:00,K,5,\n", 1000)
     assert read_values(directory) == [(1, 4), (1, 5)]
+
+
+HOURLY_ROWS = "".join(f"1,2024-01-02 {hour:02}:00,HR,{60 + hour}\n" for hour in range(24))
+
+
+def test_a_dated_result_and_an_hourly_one_at_midnight_do_not_replace_each_other(append_rows, directory):
+    append_rows(HOURLY_ROWS)
+    append_rows("1,2024-01-02,HR,84\n", dated_results="replace")
+    assert read_values(directory) == [(1, value) for value in range(60, 85)]
+    append_rows("1,2024-01-02 00:00,HR,85\n", dated_results="replace")
+    assert read_values(directory) == [(1, value) for value in range(61, 86)]
+
+
+def test_a_result_at_midnight_that_is_exported_again_as_a_date_is_stored_once(append_rows, directory):
+    append_rows(HOURLY_ROWS)
+    append_rows("1,2024-01-02,HR,60\n", dated_results="replace")
+    assert read_values(directory) == [(1, value) for value in range(60, 84)]
+
+
+def test_a_missed_export_does_not_undo_a_file_of_only_corrections(directory):
+    append_export(directory, rows := "1,2024-01-01 08:00,K,50,\n1,2024-01-01 09:00,K,3,\n", 1000)
+    append_export(directory, "1,2024-01-01 08:00,K,5,\n", 3000)
+    with pytest.raises(DataError, match="is older than an export"):
+        append_export(directory, rows + "1,2024-01-02 08:00,K,4,\n", 2000)
+    append_export(directory, "1,2024-01-03 08:00,K,60,\n", 5000)
+    append_export(directory, "1,2024-01-03 08:00,K,6,\n1,2024-01-04 08:00,K,7,\n", 4000)
+    assert read_values(directory) == [(1, 3), (1, 5), (1, 6), (1, 7)]
+
+
+def test_a_missed_export_does_not_undo_a_file_of_only_corrected_labels(directory):
+    append_dated_export(directory, 1000, "1,2024-01-01 07:00,K,4,\n", "1,2024-01-01 08:00,0\n")
+    append_dated_export(directory, 3000, "", "1,2024-01-01 08:00,1\n")
+    with contextlib.suppress(DataError):
+        labels = "1,2024-01-01 08:00,0\n2,2024-01-02 08:00,0\n"
+        append_dated_export(directory, 2000, "2,2024-01-02 07:00,K,4,\n", labels)
+    assert read_labels(directory) == [(1, 1)]

@@ -557,15 +557,30 @@ def test_wards_with_one_letter_are_no_units(run_import, tmp_path):
     assert (tmp_path / "meds/data").exists()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="C and F may be wards")
 def test_two_units_with_one_letter_in_an_unread_column_are_refused(run_import, tmp_path):
     with contextlib.suppress(DataError):
         run_import(f"{HEADER.strip()},unit_source_value\n1,,TEMP,37,C\n2,,TEMP,98.6,F\n")
     assert not (tmp_path / "meds/data").exists()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="CC and MS are also units")
 def test_wards_that_are_named_like_units_are_imported(run_import, tmp_path):
     with contextlib.suppress(DataError):
         run_import(f"{HEADER.strip()},nursing_unit\n1,,K,4,CC\n2,,K,5,MS\n")
     assert (tmp_path / "meds/data").exists()
+
+
+def test_letters_are_wards_if_one_of_them_is_no_unit(run_import, tmp_path):
+    run_import(f"{HEADER.strip()},unit_name\n1,,K,4,A\n2,,K,5,C\n3,,NA,140,B\n")
+    assert len(read_rows(tmp_path)) == 3
+
+
+@pytest.mark.parametrize("column", ["result_text", "value_as_string"])
+def test_text_results_are_read_under_another_column_name(run_import, tmp_path, column):
+    run_import(f"{HEADER.strip()},{column}\n1,,MRSA,,positive\n2,,MRSA,,negative\n3,,K,4,normal\n")
+    assert MedsReader(tmp_path / "meds").read_events()["numeric_value"].to_list() == [1, 0, 4]
+
+
+def test_a_repeated_column_of_a_wide_file_must_repeat_its_values(run_import):
+    with pytest.raises(DataError, match=r"line 2 has '120' and '80' in two columns named 'BP'"):
+        run_import("subject_id,time,BP,BP\n1,,120,80\n", is_wide=True)
+    run_import("subject_id,time,BP,BP\n1,,120,120\n2,,,130\n", is_wide=True)

@@ -51,7 +51,8 @@ class ExportAge(Struct, frozen=True, kw_only=True):
     sequence_number: int = 0
     """It is higher for a file whose first import was later. Format 1 lacks it."""
     has_exact_time: bool = False
-    """Formats 1 and 2 lack it. Their `latest_time_us` may have the day and the month exchanged."""
+    """Whether `latest_time_us` shows when the newest file was made, which it does not for one without later
+    rows. Formats 1 and 2 lack it. Their `latest_time_us` may have the day and the month exchanged."""
 
 
 class ExportRecord(Struct, frozen=True, kw_only=True):

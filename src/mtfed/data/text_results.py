@@ -75,11 +75,12 @@ def derive_text_events(
     has_number = pl.col("numeric_value").is_not_null()
     local_codes = events.drop_nulls("text_value")["code"].unique()
     spellings = set(map(normalize_spelling, matcher.categorical_codes if matcher else ()))
-    categorical_codes = list_terminology_fields(local_codes, mapping) + [
+    categorical_codes = [
         code for code in local_codes if normalize_spelling(_get_mapped_code(code, mapping)) in spellings
     ]
-    is_numeric_code = pl.col("code").is_in(categorical_codes) & text.str.contains(UNPADDED_CODE_PATTERN)
-    is_category = (~has_number | is_result_word(text) | is_numeric_code) & (category != "")
+    is_field = pl.col("code").is_in(list_terminology_fields(local_codes, mapping))
+    is_category = ~has_number | is_result_word(text) | pl.col("code").is_in(categorical_codes)
+    is_category = (is_category | (is_field & text.str.contains(UNPADDED_CODE_PATTERN))) & (category != "")
     derived = (
         events.drop_nulls("text_value")
         .with_columns(

@@ -18,7 +18,9 @@ _IS_NEW_TEXT = _TEXT.str.contains(f"(?i)^none$|{UNPADDED_CODE_PATTERN}")
 """Releases up to 0.4.0 may have stored only the number of such a text."""
 _BOUND_NUMBER = _TEXT.str.extract(_SENTINEL_BOUND_PATTERN).cast(pl.Float32).cast(pl.String)
 """A bound such as >999 may be stored as only its number, or as only its text."""
-_RESULT = pl.coalesce(pl.when(_IS_NEW_TEXT).then(_NUMBER), _BOUND_NUMBER, _TEXT, _NUMBER)
+_TEXT_NUMBER = _TEXT.str.extract(r"^(-?(?:0|[1-9]\d{0,6})(?:\.\d+)?)$").cast(pl.Float32).cast(pl.String)
+"""Another tool may store a number as text. A leading zero or more digits make it an identifier."""
+_RESULT = pl.coalesce(pl.when(_IS_NEW_TEXT).then(_NUMBER), _BOUND_NUMBER, _TEXT_NUMBER, _TEXT, _NUMBER)
 _IS_UTC_DATE = is_day_end(pl.col("time"))
 """A value of a DATE column, or a date that was imported before the offset was stated."""
 _TIME_OR_DATE = pl.when(is_day_end(pl.col("local_time"))).then("local_time").otherwise("time")
@@ -43,10 +45,13 @@ def create_event_key(
     kinds = events.group_by("code").agg(
         is_dated=is_date(time).all() | (is_date(time) & ~is_midnight(time)).any()
     )
-    date_codes = [*kinds.filter("is_dated")["code"], *survey_times([events]).date_codes]
+    midnight_codes = survey_times([events]).date_codes
+    date_codes = [*kinds.filter("is_dated")["code"], *midnight_codes]
     is_dated = (is_date(time) & code.is_in(date_codes)) | _IS_UTC_DATE
     date = pl.when(~_IS_UTC_DATE).then(time).otherwise("time").dt.date()
     common_code = code.replace(_select_common_spellings(stored, rows, mapping))
+    if dated_results == "replace" and stored.height:
+        is_dated &= ~_select_timed_midnights(stored, rows, set(date_codes) - set(midnight_codes), date)
     has_time_key = ~pl.col("is_birth") | _RESULT.is_not_null()  # A subject has one birth.
     key = [
         pl.col("subject_id"),
@@ -79,6 +84,24 @@ def create_event_key(
                 "date's results of a code, or --dated-results add if it has only new ones"
             )
     return key if dated_results == "replace" else [*key, pl.when(is_dated).then(result)]
+
+
+def _select_timed_midnights(
+    stored: pl.DataFrame, rows: pl.DataFrame, codes: set[str], date: pl.Expr
+) -> pl.Expr:
+    """Select the 00:00 of `codes` in a series with times of day, unless a dated result repeats it."""
+    time, series_key = pl.col("local_time"), ["subject_id", "code"]
+    events = pl.concat(
+        table.filter(pl.col("code").is_in(list(codes))).select(
+            *series_key, time, date=date, result=_RESULT, is_dated=is_day_end(time) | _IS_UTC_DATE
+        )
+        for table in (stored, rows)
+    )
+    is_dated, day_key = pl.col("is_dated"), [*series_key, "date"]
+    midnights = events.filter(is_midnight(time), (~is_dated & ~is_midnight(time)).any().over(series_key))
+    repeats = midnights.join(events.filter(is_dated), [*day_key, "result"], "semi", nulls_equal=True)
+    key = pl.struct(*series_key, time)
+    return key.is_in(midnights.join(repeats, day_key, "anti").select(key).to_series().implode())
 
 
 def _select_common_spellings(

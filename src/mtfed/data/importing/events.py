@@ -1,4 +1,4 @@
-"""Importing event files. Memory holds one batch or one shard."""
+"""Importing event files. Memory holds one batch or one shard, and the repeats in subjects' further shards."""
 
 import io
 from collections.abc import Iterable
@@ -14,6 +14,7 @@ from mtfed.data.importing.exports import ExportHistory
 from mtfed.data.importing.layouts import open_export, read_event_rows
 from mtfed.data.importing.parsing import FileParser, format_path, is_missing, is_placeholder, record_remark
 from mtfed.data.importing.records import FileSummary, ImportOptions
+from mtfed.data.importing.repeats import complete_repeated_rows
 from mtfed.data.importing.shards import ShardSet, convert_stored_rows
 from mtfed.data.importing.truncation import check_cut_corrections
 from mtfed.data.importing.units import LITER_PATTERN
@@ -23,7 +24,7 @@ from mtfed.data.mapping import CodeMapping
 from mtfed.data.meds import TIME_TYPE
 from mtfed.data.placeholders import SubjectSpans, is_placeholder_birth
 from mtfed.data.result_words import ResultWords, is_result_word, select_word_number
-from mtfed.data.text_results import NUMERIC_CODE_PATTERN, UNPADDED_CODE_PATTERN, list_terminology_fields
+from mtfed.data.text_results import UNPADDED_CODE_PATTERN, list_terminology_fields
 from mtfed.data.unit_names import is_volume_unit
 from mtfed.data.vocabulary import normalize_code
 from mtfed.protocol.errors import DataError
@@ -31,6 +32,7 @@ from mtfed.runtime.progress import ProgressCallback
 from mtfed.storage.files import translate_write_errors
 
 _COLUMNS = ["subject_id", "time", "code", "numeric_value", "text_value", "unit"]
+_LOOKUP_COLUMNS = [*_COLUMNS, "local_time", "is_birth"]
 _ROW_GROUP_SIZE = 8192
 _MAY_BE_LITERS = pl.col("is_flagged") & pl.col("unit").is_null() & pl.col("value").str.contains(LITER_PATTERN)
 
@@ -43,7 +45,11 @@ class EventImporter:
         zones: ZoneTracker,
         history: ExportHistory,
         report_progress: ProgressCallback,
+        *,
+        is_imported: bool,
     ) -> None:
+        """`is_imported` states that `mtfed` created the directory."""
+        self._is_imported = is_imported
         self._scratch_directory, self._options, self._zones = scratch_directory, options, zones
         self._history, self._report_progress = history, report_progress
         self._outdated_codes: dict[FileParser, list[str]] = {}
@@ -93,9 +99,13 @@ class EventImporter:
             self._words.observe_results(batch, "code", pl.lit(None), pl.col("text_value").cast(pl.String))
         self._resolve_batches(subjects.join(assignments, on="subject_id"), mapping)
         indexes = assignments["shard_index"].unique()
+        secondary_tables = [
+            self._read_secondary_events(shards, index, mapping)
+            for index in assignments.filter(is_primary=False)["shard_index"].unique()
+        ]
         for completed_count, index in enumerate(indexes, 1):
             rows = self._scan_batches().filter(shard_index=index).collect()
-            self._merge_shard(shards, index, rows, mapping)
+            self._merge_shard(shards, index, rows, mapping, secondary_tables)
             self._report_progress("Writing shards", completed_count, len(indexes))
 
     def list_mixed_codes(self) -> list[str]:
@@ -113,22 +123,41 @@ class EventImporter:
             spans.observe_events(batch.select("subject_id", time=time, code="name"))
         return spans
 
-    def _merge_shard(self, shards: ShardSet, index: int, rows: pl.DataFrame, mapping: CodeMapping) -> None:
-        schema, zone, utc_offset = (
-            rows.select(_COLUMNS).schema,
-            shards.get_zone(index),
-            self._zones.utc_offset,
-        )
+    def _read_shard(
+        self, shards: ShardSet, index: int, schema: pl.Schema, mapping: CodeMapping
+    ) -> tuple[pl.DataFrame, pl.DataFrame]:
+        """Return the stored events, and a copy with the types of `schema`, `local_time` and `is_birth`."""
         stored = shards.read_shard(index, pl.Schema({**schema, OFFSET_COLUMN: pl.Int32()}))
         comparable = convert_stored_rows(stored, schema)
-        comparable = comparable.with_columns(local_time=select_local_time(comparable, zone, utc_offset))
+        local_time = select_local_time(comparable, shards.get_zone(index), self._zones.utc_offset)
+        return stored, _mark_births(comparable.with_columns(local_time=local_time), mapping)
+
+    def _read_secondary_events(self, shards: ShardSet, index: int, mapping: CodeMapping) -> pl.DataFrame:
+        """Return the births and the possibly repeated events of the subjects with another primary shard."""
+        rows = self._scan_batches().filter(shard_index=index, is_primary=False).collect()
+        _, events = self._read_shard(shards, index, rows.select(_COLUMNS).schema, mapping)
+        key = ["subject_id", "code", "numeric_value"]
+        events = events.select(_LOOKUP_COLUMNS)
+        return pl.concat([events.filter("is_birth"), events.join(rows, key, "semi", nulls_equal=True)])
+
+    def _merge_shard(
+        self,
+        shards: ShardSet,
+        index: int,
+        rows: pl.DataFrame,
+        mapping: CodeMapping,
+        secondary_tables: list[pl.DataFrame],
+    ) -> None:
+        zone, utc_offset = shards.get_zone(index), self._zones.utc_offset
+        stored, comparable = self._read_shard(shards, index, rows.select(_COLUMNS).schema, mapping)
+        known_events = pl.concat([comparable.select(_LOOKUP_COLUMNS), *secondary_tables])
         has_other_offset = pl.col("local_time") != localize_times(rows["time"], zone, utc_offset)
         offset = (pl.col("local_time") - pl.col("time")).dt.total_seconds().cast(pl.Int32)
         rows = rows.with_columns(pl.when(has_other_offset).then(offset).alias(OFFSET_COLUMN))
-        rows, comparable = _mark_births(rows, mapping), _mark_births(comparable, mapping)
-        rows = self._skip_epoch_births(self._correct_births(rows, comparable), comparable)
+        rows = self._correct_births(_mark_births(rows, mapping), comparable)
+        rows = self._skip_epoch_births(rows, known_events)
         rows = rows.with_columns(local_time=select_local_time(rows, zone, utc_offset))
-        rows = _complete_units(_adopt_stored_dates(rows, comparable), comparable)
+        rows = complete_repeated_rows(rows, known_events, is_imported=self._is_imported)
         key = create_event_key(comparable, rows, mapping, self._options.dated_results)
         check_cut_corrections(rows, comparable, key, "numeric_value")
         corrections = shards.merge_rows(index, stored, comparable, rows, _COLUMNS, key, RESULT_KEY)
@@ -198,8 +227,8 @@ class EventImporter:
             pl.col("value_unit").is_not_null(),
             pl.col("value").str.contains("/"),
             pl.coalesce("number_0", "number_1").is_null(),
-            is_terminology_field & pl.col("value").str.contains(UNPADDED_CODE_PATTERN),
-            (pl.col("value_column") == "text_value") & pl.col("value").str.contains(NUMERIC_CODE_PATTERN),
+            (is_terminology_field | (pl.col("value_column") == "text_value"))
+            & pl.col("value").str.contains(UNPADDED_CODE_PATTERN),
             is_text,
         ) & ~is_missing("value")
         numbers = self._words.list_numbers()
@@ -229,6 +258,8 @@ class EventImporter:
                 "local_time",
                 "numeric_value",
                 "unit",
+                "text",
+                "value_column",
                 "has_century",
                 "is_date",
                 "line",
@@ -283,30 +314,9 @@ def _mark_births(events: pl.DataFrame, mapping: CodeMapping) -> pl.DataFrame:
     return events.with_columns(is_birth=pl.col("code").is_in(birth_codes).fill_null(False))
 
 
-def _adopt_stored_dates(rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:
-    """Keep a date in UTC if its subject and code have it so in `stored`, so that a repeated row is equal."""
-    key = ["subject_id", "code", "local_time"]
-    dates = rows.with_row_index().filter("is_date", pl.col("time") != pl.col("local_time"))
-    dates = dates.join(stored.select(*key[:2], local_time="time"), key, "semi")
-    is_adopted = pl.int_range(pl.len()).is_in(dates["index"].implode())
-    return rows.with_columns(
-        pl.when(~is_adopted).then(OFFSET_COLUMN),
-        time=pl.when(is_adopted).then("local_time").otherwise("time"),
-    )
-
-
 def _write_batch(path: Path, batch: pl.DataFrame) -> None:
     """Polars would report a full disk as an error of its own, without the path."""
     content = io.BytesIO()
     batch.write_parquet(content, compression="lz4", row_group_size=_ROW_GROUP_SIZE)
     with translate_write_errors(path):
         path.write_bytes(content.getbuffer())
-
-
-def _complete_units(rows: pl.DataFrame, stored: pl.DataFrame) -> pl.DataFrame:
-    """Give a result without a unit the unit of the equal stored result, which it would otherwise erase."""
-    key = _COLUMNS[:4]
-    units = stored.select(_COLUMNS).drop_nulls("unit")
-    units = units.select(*key, stored_unit="unit").unique(key, keep="first")
-    rows = rows.join(units, key, "left", nulls_equal=True, maintain_order="left")
-    return rows.with_columns(unit=pl.coalesce("unit", "stored_unit")).drop("stored_unit")

@@ -37,16 +37,18 @@ class ExportHistory:
     ) -> list[str]:
         """Record a file with the codes or tasks `names`, and return those that a newer file had.
 
-        Copying changes a modification time, so a new file with later rows is never older. A known content
-        keeps its first time, and is older than the files that were first imported after it. A prediction time
-        follows the admission, not the export, so labels also need later events: add the event files first.
+        Copying changes a modification time, so a new file with later rows is not older, unless the newest
+        file had only corrections. A known content keeps its first time, and is older than the files that were
+        first imported after it. A prediction time follows the admission, not the export, so labels also need
+        later events: add the event files first.
         """
         if not names:
             return []
         modification_time, sequence_number = time.time_ns(), len(self._stored.modification_times_ns)
+        is_new = True
         if path.is_file():
             content_hash = blake3().update_mmap(path).hexdigest()
-            if content_hash not in self._stored.modification_times_ns:
+            if is_new := content_hash not in self._stored.modification_times_ns:
                 self._record.sequence_numbers[content_hash] = sequence_number
             sequence_number = self._record.sequence_numbers.get(content_hash, 0)
             modification_time = self._record.modification_times_ns.setdefault(
@@ -61,12 +63,17 @@ class ExportHistory:
         compared_age = replace(age, latest_time_us=0) if is_label and not self._has_later_events() else age
         outdated_names = [name for name in names if _is_older(compared_age, stored.get(name, age))]
         for name in names:  # A newer file of corrections may have only early rows.
+            previous = ages.get(name, age)
+            latest_time = max(latest_time_us, previous.latest_time_us)
+            has_later_rows = name not in stored or (
+                self._has_later_events() if is_label else latest_time > stored[name].latest_time_us
+            )
+            is_newest = (is_new or has_later_rows) and modification_time >= previous.modification_time_ns
             ages[name] = ExportAge(
-                modification_time_ns=max(modification_time, ages.get(name, age).modification_time_ns),
-                latest_time_us=max(latest_time_us, ages.get(name, age).latest_time_us),
-                sequence_number=max(sequence_number, ages.get(name, age).sequence_number),
-                has_exact_time=ages.get(name, age).has_exact_time
-                or modification_time >= ages.get(name, age).modification_time_ns,
+                modification_time_ns=max(modification_time, previous.modification_time_ns),
+                latest_time_us=latest_time,
+                sequence_number=max(sequence_number, previous.sequence_number),
+                has_exact_time=has_later_rows if is_newest else previous.has_exact_time,
             )
         return outdated_names
 

@@ -59,7 +59,14 @@ def import_csv(
 
         label_importer = LabelImporter(output_directory, options, zones, history)
         files = [label_importer.read_file(source) for source in labels]  # Small, so their errors come early.
-        event_importer = EventImporter(Path(scratch), options, zones, history, report_progress)
+        event_importer = EventImporter(
+            Path(scratch),
+            options,
+            zones,
+            history,
+            report_progress,
+            is_imported=has_own_origin(output_directory),
+        )
         files += event_importer.read_files(list(event_paths))
         if not (shards.files or event_importer.codes):
             raise DataError(

@@ -15,6 +15,9 @@ from mtfed.protocol.errors import DataError
 
 LABEL_VALUE_COLUMNS = ("boolean_value", "float_value", "integer_value", "label", "value")
 _UNIT_NAME = re.compile("unit|uom|einheit|unidad|单位", re.IGNORECASE)
+_WARD_NAME = re.compile(
+    "nurs|care|ward|icu|hosp|dep(?:t|art)|admi[st]|discharge|patient|stay|location|pflege|护理", re.IGNORECASE
+)
 _RESULT_NAMES = ("result", "value", "结果")
 
 _Row = tuple[int, list[str]]
@@ -63,12 +66,17 @@ def read_event_rows(table: CsvTable) -> RowSource:
     if "name" not in columns:
         keys = {field: columns[field] for field in ("identifier", "time", "date") if field in columns}
         return RowSource([*keys, "name", "value"], _iterate_wide_rows(table, list(keys.values())))
-    columns |= _find_columns(table, text="text_value")
+    for spelling in ("text_value", "value_text", "result_text", "text_result", "value_as_string"):
+        columns = _find_columns(table, text=spelling) | columns
     for spelling in ("units", "uom", "valueuom", "value_unit", "result_unit", "unit_of_measure", "单位"):
         columns = _find_columns(table, unit=spelling) | columns
     if "value" in columns and "unit" not in columns:
         others = _list_other_columns(table, list(columns.values())).items()
-        columns |= {OTHER_UNIT_PREFIX + name: index for index, name in others if _UNIT_NAME.search(name)}
+        columns |= {
+            OTHER_UNIT_PREFIX + name: index
+            for index, name in others
+            if _UNIT_NAME.search(name) and not _WARD_NAME.search(name)
+        }
     indexes = list(columns.values())
     rows = table.iterate_cells(indexes) if "value" in columns else _iterate_valueless_rows(table, indexes)
     return RowSource(list(columns), rows)
@@ -118,8 +126,14 @@ def _list_other_columns(table: CsvTable, indexes: Sequence[int]) -> dict[int, st
 def _iterate_wide_rows(table: CsvTable, key_indexes: Sequence[int]) -> Iterator[_Row]:
     codes = _list_other_columns(table, key_indexes)
     for line_number, cells in table.iterate_cells([*key_indexes, *codes]):
-        for code, value in zip(codes.values(), cells[len(key_indexes) :], strict=True):
+        values: dict[str, str] = {}
+        for (index, code), value in zip(codes.items(), cells[len(key_indexes) :], strict=True):
             if value.lower() not in MISSING_MARKERS:
+                if values.setdefault(name := table.header[index], value) != value:
+                    raise DataError(
+                        f"{table.path}, line {line_number} has {values[name]!r} and {value!r} in two columns "
+                        f"named {name!r}; give each column its own name"
+                    )
                 yield line_number, [*cells[: len(key_indexes)], code, value]
 
 

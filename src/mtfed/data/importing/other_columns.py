@@ -4,6 +4,7 @@ import contextlib
 from collections import defaultdict
 from datetime import date
 from pathlib import Path
+from typing import NoReturn
 
 import polars as pl
 
@@ -18,8 +19,12 @@ OTHER_UNIT_PREFIX = "other_unit/"
 class OtherColumnCheck:
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._units: defaultdict[tuple[str, str], dict[str, str]] = defaultdict(dict)
-        """By column and code, a spelling of each unit."""
+        self._units: defaultdict[tuple[str, str], dict[str, tuple[int, str]]] = defaultdict(dict)
+        """By column and code, the first line and spelling of each unit."""
+        self._ward_keys: set[tuple[str, str]] = set()
+        """Each column and code with a cell that is no unit."""
+        self._ward_columns: set[str] = set()
+        """The columns with a single letter that is no unit."""
         self._time_dates: set[tuple[date | None, ...]] = set()
         """Both readings of the first dates in the column `time`."""
         self._date_lines: dict[str, int] = {}
@@ -62,16 +67,29 @@ class OtherColumnCheck:
                 "--rename date="
             )
 
+    def check_letters(self) -> None:
+        """Refuse two units such as C and F, unless other cells show that they are wards."""
+        for key, units in self._units.items():
+            if len(units) > 1 and key not in self._ward_keys and key[0] not in self._ward_columns:
+                self._refuse_units(key, list(units.values()))
+
     def _check_units(self, batch: pl.DataFrame, field: str) -> None:
-        column = field.removeprefix(OTHER_UNIT_PREFIX)
-        rows = batch.filter(pl.col(field).is_in(list(filter(is_known_unit, batch[field].unique()))))
-        rows = rows.filter(pl.col(field).str.len_chars() > 1)  # A and C may be wards.
-        rows = rows.unique(["name", field], keep="first", maintain_order=True)
+        column, cells = field.removeprefix(OTHER_UNIT_PREFIX), batch[field].unique()
+        is_unit = pl.col(field).is_in(list(filter(is_known_unit, cells)))
+        others = batch.filter(~is_unit, pl.col(field).is_in(list(filter(normalize_unit, cells))))
+        self._ward_keys.update((column, code) for code in others["name"].unique())
+        if others[field].str.contains("^[A-Za-z]$").any():
+            self._ward_columns.add(column)
+        rows = batch.filter(is_unit).unique(["name", field], keep="first", maintain_order=True)
         for line_number, code, unit in rows.select("line", "name", field).rows():
-            (units := self._units[column, code]).setdefault(normalize_unit(unit), unit)
-            if len(units) > 1:
-                raise DataError(
-                    f"{self._path}, line {line_number}: code {code!r} has "
-                    f"{' and '.join(map(repr, units.values()))} in column {column!r}. Pass --rename "
-                    f"'{column}=unit' if that column holds the units, or --rename '{column}=' to ignore it"
-                )
+            (units := self._units[column, code]).setdefault(normalize_unit(unit), (line_number, unit))
+            if len(long_units := [entry for entry in units.values() if len(entry[1]) > 1]) > 1:
+                self._refuse_units((column, code), long_units)
+
+    def _refuse_units(self, key: tuple[str, str], units: list[tuple[int, str]]) -> NoReturn:
+        (column, code), ((_, first), (line_number, second), *_) = key, units
+        raise DataError(
+            f"{self._path}, line {line_number}: code {code!r} has {first!r} and {second!r} in column "
+            f"{column!r}. Pass --rename '{column}=unit' if that column holds the units, or "
+            f"--rename '{column}=' to ignore it"
+        )

@@ -38,7 +38,7 @@ _FIRST_STANDARD_YEAR = 1972
 _MICROSECOND = timedelta(microseconds=1)
 _EVENT_COLUMNS = {"identifier": "subject_id", "time": "time", "name": "code", "value": "numeric_value"}
 _LABEL_COLUMNS = {"identifier": "subject_id", "time": "prediction_time", "name": "task", "value": "label"}
-_FIELDS = ("identifier", "time", "name", "value", "unit", "value_column")
+_FIELDS = ("identifier", "time", "name", "value", "text", "unit", "value_column")
 _TIME_SCHEMA = {
     **dict.fromkeys(["time_0", "time_1", "offset"], pl.Int64),
     **dict.fromkeys(["is_date", "has_century"], pl.Boolean),
@@ -106,6 +106,7 @@ class FileParser:
             self.summary.empty_row_count = self._table.empty_row_count
             if not lines:
                 self._table.check_complete_row(last_line_number)
+                self._other_columns.check_letters()
                 if not self._options.time_unit:
                     self._other_columns.check_dates()
                 if last_batches:
@@ -154,7 +155,7 @@ class FileParser:
             clock = pl.when(~is_missing("time")).then("time")
             joined = pl.concat_str("date", clock, separator=" ", ignore_nulls=True)
             batch = batch.with_columns(pl.when(has_date | is_missing("date")).then("time").otherwise(joined))
-        if "text" in batch:
+        if has_texts := (batch["text"] != "").any():
             first_number = pl.col("text").str.extract(f"(?i)^{PAIR_PATTERN}$", 1).cast(pl.Float64)
             bound = pl.col("text").str.extract(r"^[<>≤≥]=?\s*(-?[\d.]+)$").cast(pl.Float64, strict=False)
             # Without its text, a bound such as >999 would be a sentinel.
@@ -185,7 +186,7 @@ class FileParser:
             )
         parse_value = _parse_label if self._has_labels else _parse_result
         batch = self._parse_column(batch, "value", lambda _, text: parse_value(text), _VALUE_SCHEMA)
-        if "text" in batch:  # A text such as 0389 is a code.
+        if has_texts:  # A text such as 0389 is a code.
             is_code = (pl.col("value") == pl.col("text")) & pl.col("text").str.contains(r"^0\d")
             batch = batch.with_columns(pl.when(~is_code).then(pl.col("number_0", "number_1")))
         self._observe_values(batch)

@@ -210,4 +210,5 @@ def convert_stored_rows(stored: pl.DataFrame, schema: pl.Schema) -> pl.DataFrame
         stored = stored.with_columns(numeric_value=pl.coalesce(pl.col(names).cast(pl.Float32)))
     stored = stored.cast(schema)
     # The import strips its cells, and another tool may not have.
-    return stored.with_columns(pl.col(name).str.strip_chars() for name in schema if name == "code")
+    names = [name for name in ("code", "text_value") if name in schema]
+    return stored.with_columns(pl.col(names).str.strip_chars())

@@ -64,10 +64,19 @@ def check_units(
     for (code, unit), location in (stored | dict(locations)).items():
         units_by_code[mapping.get_key(code)][code, unit] = location
     imported_codes = {mapping.get_key(code) for code, _ in locations}
+    stored_keys, imported_keys = (
+        {(mapping.get_key(code), normalize_unit(unit)) for code, unit in pairs}
+        for pairs in (stored_units, locations)
+    )
+    extended_codes = {key for key, unit in imported_keys - stored_keys if unit}
     conflicts = [
         conflict
         for key, units in sorted(units_by_code.items())
-        if (conflict := _describe_conflict(units, mapping, is_imported=key in imported_codes))
+        if (
+            conflict := _describe_conflict(
+                units, mapping, is_imported=key in imported_codes, has_new_unit=key in extended_codes
+            )
+        )
     ]
     if conflicts:
         raise DataError(
@@ -77,7 +86,7 @@ def check_units(
 
 
 def _describe_conflict(
-    locations: Mapping[tuple[str, str], str], mapping: CodeMapping, *, is_imported: bool
+    locations: Mapping[tuple[str, str], str], mapping: CodeMapping, *, is_imported: bool, has_new_unit: bool
 ) -> str | None:
     """`locations` has the units of one code's results."""
     descriptions: dict[str, str] = {}
@@ -87,7 +96,7 @@ def _describe_conflict(
     shared = {key for key in locations if mapping.find_rule(*key) is mapping.find_rule(key[0])}
     unmapped = sorted(key for key in locations if mapping.find_rule(*key) is None)
     code, units = min(locations)[0], " and ".join(descriptions.values())
-    if is_imported and len({normalize_unit(unit) for _, unit in shared} - {""}) > 1:
+    if has_new_unit and len({normalize_unit(unit) for _, unit in shared} - {""}) > 1:
         return f"code {code!r} has results in the units {units}"
     has_mapped_unit = is_imported and len(shared) < len(locations)
     if missing := [_format_unit(key[1]) for key in unmapped if has_mapped_unit or mapping.needs_rule(*key)]:
