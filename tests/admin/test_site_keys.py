@@ -168,6 +168,22 @@ async def test_a_longer_list_of_sites_costs_no_enrolled_site_its_key(cluster, en
             await run_command("site", "accept-epoch", 2, "--state-directory", tmp_path / name)
 
 
+async def test_a_list_of_sites_undoes_no_revocation(cluster, enroll_site, tmp_path):
+    path, options = tmp_path / "sites.txt", ("--output-directory", tmp_path)
+    path.write_text("alpha\n")
+    await run_command("admin", "invite", "--sites-file", path, *options)
+    await enroll_site(tmp_path / "alpha.invitation.json", "alpha")
+    await run_command("admin", "revoke", "alpha")
+    path.write_text("alpha\nbeta\n")
+    output = await run_command("admin", "invite", "--sites-file", path, *options)
+    dump = await cluster.admin.dump_metadata()
+    assert [site_id for site_id, site in get_sites(dump).items() if site.unused_token_hash] == ["beta"]
+    assert await is_revoked_by_restore(cluster, dump)
+    assert "revoked" in output and "alpha" in output
+    await run_command("admin", "invite", "alpha", "--sites-file", path, *options)
+    await enroll_site(tmp_path / "alpha.invitation.json", "alpha")
+
+
 async def test_a_copy_that_keeps_deleted_files_has_the_revocation(cluster, enroll_site, tmp_path):
     await run_command("coordinator", "backup", "--output-directory", tmp_path / "backup")
     await run_command("admin", "invite", "alpha", "--output-directory", tmp_path)

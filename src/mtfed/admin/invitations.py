@@ -3,6 +3,7 @@
 import secrets
 from collections.abc import Iterable, Mapping
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -43,16 +44,15 @@ def assign_paths(site_ids: Iterable[str], output_directory: Path) -> dict[str, P
     return {site_id: output_directory / f"{site_id}.invitation.json" for site_id in spellings.values()}
 
 
-async def list_enrolled_sites(client: AdminClient) -> dict[str, bool]:
-    """Return the sites that may take part without a new invitation, each with whether it has a key.
+async def list_skip_reasons(client: AdminClient) -> dict[str, Literal["departed", "enrolled", "restored"]]:
+    """Return the sites that a list does not invite, each with the reason.
 
     A restore takes every invitation for used, and a site that did use it registers its key again.
     """
     return {
-        site_id: site.public_key is not None
+        site_id: "departed" if site.has_departed else "enrolled" if site.public_key else "restored"
         for site_id, site in get_sites(await client.dump_metadata()).items()
-        if not site.has_departed
-        and (site.public_key or (site.used_token_hash and not site.unused_token_hash))
+        if site.has_departed or site.public_key or (site.used_token_hash and not site.unused_token_hash)
     }
 
 

@@ -81,7 +81,8 @@ def invite_sites(
         list[str] | None, typer.Argument(metavar="SITE...", help="The sites' IDs.", show_default=False)
     ] = None,
     sites_file: Annotated[
-        Path | None, typer.Option(help="A text file with one site ID per line. Enrolled sites are skipped.")
+        Path | None,
+        typer.Option(help="A text file with one site ID per line. Enrolled and revoked sites are skipped."),
     ] = None,
     output_directory: Annotated[
         Path, typer.Option(help="Receives SITE.invitation.json for each site.")
@@ -92,7 +93,7 @@ def invite_sites(
     admin_directory: AdminDirectoryOption = DEFAULT_ADMIN_DIRECTORY,
 ) -> None:
     """Write a one-time invitation for each new site, or for one that needs a new key."""
-    from mtfed.admin.invitations import assign_paths, list_enrolled_sites, read_site_ids, write_invitations
+    from mtfed.admin.invitations import assign_paths, list_skip_reasons, read_site_ids, write_invitations
 
     paths = assign_paths(
         [*(site_ids or ()), *(read_site_ids(sites_file) if sites_file else ())], output_directory
@@ -105,17 +106,22 @@ def invite_sites(
         paths = dict.fromkeys(paths, output_directory / output_path)
     if sites_file is not None:
         # An unused invitation is a second credential, and makes a restore distrust the site's key.
-        has_key = run_with_client(admin_directory, list_enrolled_sites)
-        skipped_ids = (paths.keys() & has_key) - set(site_ids or ())
+        reasons = run_with_client(admin_directory, list_skip_reasons)
+        skipped_ids = (paths.keys() & reasons) - set(site_ids or ())
         paths = {site_id: path for site_id, path in paths.items() if site_id not in skipped_ids}
-        if count := sum(has_key[site_id] for site_id in skipped_ids):
+        if count := sum(reasons[site_id] == "enrolled" for site_id in skipped_ids):
             print_line(f"Skipped {count} enrolled sites. To replace a key, give its site as SITE.")
-        if restored_ids := sorted(site_id for site_id in skipped_ids if not has_key[site_id]):
+        if restored_ids := sorted(site_id for site_id in skipped_ids if reasons[site_id] == "restored"):
             print_line(
                 f"Skipped {len(restored_ids)} sites that may have enrolled before the restore, and then only "
                 "need `mtfed site accept-epoch`. Give those that have not enrolled as SITE:"
             )
             print_line(f"  {shlex.join(restored_ids)}")
+        if departed_ids := sorted(site_id for site_id in skipped_ids if reasons[site_id] == "departed"):
+            print_line(
+                f"Skipped {len(departed_ids)} revoked or suspended sites. To readmit one, give it as SITE:"
+            )
+            print_line(f"  {shlex.join(departed_ids)}")
         if not paths:
             return
     run_with_client(admin_directory, lambda client: write_invitations(client, paths))
