@@ -70,6 +70,7 @@ class Maintenance:
             tasks.create_task(_repeat_job(self._compact_metadata, COMPACTION_SECONDS))
             tasks.create_task(_repeat_job(self._update_addresses, HOST_CHECK_SECONDS))
             tasks.create_task(_repeat_job(self._repair.repair_migration, HOST_CHECK_SECONDS))
+            tasks.create_task(_repeat_job(self._retention.delete_dropped_migrations, HOST_CHECK_SECONDS))
 
     async def _repeat_on_round_change(self, job: Callable[[], Awaitable[None]]) -> NoReturn:
         while True:

@@ -68,7 +68,8 @@ class BlobStore:
         self._damaged_keys: set[BlobKey] = set()
         self._expected_names: dict[BlobKind, set[str]] = {kind: set() for kind in BlobKind}
         """The files that this object has written or verified, and has not deleted."""
-        self._deletion_lock = threading.Lock()
+        self._marked_keys: set[BlobKey] = set()
+        self._deletion_lock = threading.RLock()
         self.temporary_directory = directory / TEMPORARY_DIRECTORY_NAME
         """For files that `adopt_files` will move into the store. Emptied at construction."""
         with contextlib.suppress(OSError):  # The directory stays, because a full disk cannot create one.
@@ -105,6 +106,7 @@ class BlobStore:
 
     def put_blob(self, key: BlobKey, data: Buffer | Iterable[Buffer]) -> None:
         """Store `data` durably, or raise `VerificationError` or `StorageError` and store nothing."""
+        self._unmark_blobs([key])
         with self._time_write():
             write_atomically(
                 self.get_path(key),
@@ -140,6 +142,7 @@ class BlobStore:
 
         The caller has verified each one's hash. They share the flush of their directory.
         """
+        self._unmark_blobs(paths.values())
         for path, key in paths.items():
             with self._time_write(), translate_write_errors(path):
                 synchronize_path(path)
@@ -192,6 +195,24 @@ class BlobStore:
             self._expected_names[key.kind].discard(path.name)
             path.unlink(missing_ok=True)
         self._damaged_keys.discard(key)
+
+    def mark_blob(self, key: BlobKey) -> bool:
+        """Mark `key` until its next write begins. Return whether it was unmarked."""
+        with self._deletion_lock:
+            was_unmarked = key not in self._marked_keys
+            self._marked_keys.add(key)
+        return was_unmarked
+
+    def delete_marked_blob(self, key: BlobKey) -> None:
+        """Delete the blob, unless a write of it has begun since `mark_blob`."""
+        with self._deletion_lock:
+            if key in self._marked_keys:
+                self.delete_blob(key)
+
+    def _unmark_blobs(self, keys: Iterable[BlobKey]) -> None:
+        if marked_keys := [key for key in keys if key in self._marked_keys]:
+            with self._deletion_lock:
+                self._marked_keys.difference_update(marked_keys)
 
     def list_keys(self, kind: BlobKind) -> list[BlobKey]:
         """List the stored blobs of `kind`, sorted by round number."""

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from mtfed.codec import iterate_snapshot_parts
 from mtfed.coordinator.blobs.history import History
@@ -33,6 +33,8 @@ class BlobRetention:
     _view: ClusterView
     _history: History
     _replicator: Replicator
+    _marking_command_counts: dict[BlobKey, int] = field(default_factory=dict)
+    """For each marked migration, the length of the command log at its last check."""
 
     def has_retained_payloads(self, result: RoundResult) -> bool:
         """Whether `result` is among the last `retained_round_count` rounds, or as many versions."""
@@ -108,6 +110,22 @@ class BlobRetention:
             if await self._replicator.repair_blobs([key]):
                 model = await rebuilder.rebuild_model(version)
                 await asyncio.to_thread(self._replicator.blobs.put_blob, key, iterate_snapshot_parts(model))
+
+    async def delete_dropped_migrations(self) -> None:
+        """Delete the migrations that were cancelled, replaced or never scheduled.
+
+        A command stores its migration before it commits, and cannot commit once the log has grown. So a blob
+        that is not pending is garbage if a command has committed since its last write began.
+        """
+        view, blobs, counts = self._view, self._replicator.blobs, self._marking_command_counts
+        for key in await asyncio.to_thread(blobs.list_keys, BlobKind.MIGRATION):
+            count = counts.pop(key, None)
+            if await asyncio.to_thread(blobs.mark_blob, key) or count is None:
+                await view.synchronize_revision()
+            elif view.command_count > count and key not in records.list_settings_blobs(view.settings):
+                await asyncio.to_thread(blobs.delete_marked_blob, key)
+                continue
+            counts[key] = view.command_count
 
     async def delete_unreferenced_blobs(self) -> None:
         """Delete the blobs that a leader stored but did not get to refer to, and the committed migrations."""
