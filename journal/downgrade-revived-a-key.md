@@ -8,4 +8,4 @@
 
 **Fix.** It now also names invitations and rotations, and a new enrollment of the upgraded sites. The restore is that of the earlier release, so no code can change.
 
-**Test.** None.
+**Test.** `test_the_downgrade_of_the_changelog_keeps_no_replaced_credential` in `tests/formats/test_upgrade.py` follows the steps with 0.3.1. It also shows that the former key is valid until the invitation is repeated.

@@ -1,9 +1,10 @@
-"""Upgrading a running federation from release 0.1.0, whose source comes from the repository's history."""
+"""Upgrades, downgrades and mixed releases. An earlier release's source comes from the Git history."""
 
 import asyncio
 import contextlib
 import io
 import os
+import shutil
 import subprocess
 import sys
 import tarfile
@@ -16,23 +17,24 @@ from mtfed.admin.audit import audit_federation
 from mtfed.admin.client import AdminClient
 from mtfed.coordinator.replica import run_replica
 from mtfed.protocol.base import format_json
-from mtfed.protocol.errors import RefusalReason
+from mtfed.protocol.errors import RefusalReason, RequestError
 from mtfed.simulation.ports import HOST, reserve_ports
 from mtfed.site.activity import read_activity
 from mtfed.site.loop import run_site
 from mtfed.site.state import SiteState
+from tests.admin.commands import run_command
 from tests.admin.federation import write_federation
 from tests.formats.sample import run_in_background
 from tests.site.federation import get_site_status, wait_for_installation, wait_until, write_dataset
 
 RELEASED_COMMIT = "63de519"
+RELEASE_0_3_1_COMMIT = "974f262"
+RELEASE_0_4_1_COMMIT = "c692e9f"
 
 
 class ReleasedBuild:
-    def __init__(self, directory):
-        archive = subprocess.check_output(
-            ["git", "archive", RELEASED_COMMIT, "src"], cwd=Path(__file__).parents[2]
-        )
+    def __init__(self, directory, commit=RELEASED_COMMIT):
+        archive = subprocess.check_output(["git", "archive", commit, "src"], cwd=Path(__file__).parents[2])
         with tarfile.open(fileobj=io.BytesIO(archive)) as source:
             source.extractall(directory / "released", filter="data")
         environment = os.environ | {
@@ -121,3 +123,91 @@ async def test_sites_of_the_released_build_are_told_to_upgrade_and_then_continue
             await wait_for_installation(beta, 3)
         assert [receipt.site_id for receipt in (await admin.get_manifest(3)).receipts] == ["beta"]
         assert (await audit_federation(admin)).violations == ()
+
+
+async def initialize_release(directory, port, commit):
+    released = ReleasedBuild(directory, commit)
+    write_dataset(directory / "data")
+    path = write_federation(directory)
+    await released.run_command("init", path, "--output-directory", "cluster", "--replica", f"{HOST}:{port}")
+    return released
+
+
+@contextlib.asynccontextmanager
+async def run_released_replica(released, replica_directory):
+    with released.run_service("coordinator", "run", replica_directory):
+        async with AdminClient(Path("cluster/admin"), timeout_seconds=120) as admin:
+            assert await admin.is_cluster_ready()
+        yield
+
+
+async def enroll_site(site_id, state_directory):
+    paths = ("--state-directory", state_directory, "--data-directory", "data")
+    await run_command("site", "enroll", f"{site_id}.invitation.json", *paths)
+
+
+async def test_a_site_that_is_newer_than_its_replicas_is_told_so(tmp_path, port, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    released = await initialize_release(tmp_path, port, RELEASE_0_4_1_COMMIT)
+    async with run_released_replica(released, "cluster/replica-1"):
+        await released.run_command("admin", "invite", "alpha")
+        with pytest.raises(RequestError, match="newer than the coordinator's"):
+            await enroll_site("alpha", "alpha")
+
+
+async def test_an_earlier_release_rotates_no_credential(start_cluster):
+    cluster = await start_cluster()
+    released = ReleasedBuild(cluster.directory, RELEASE_0_3_1_COMMIT)
+    tls_directory = cluster.replicas["replica-1"].paths.certificate.parent
+    files = {path: path.read_bytes() for path in tls_directory.iterdir()}
+    for command in ("rotate-signing-key", "rotate-token"):
+        output = await released.run_command("coordinator", command, exit_status=1)
+        assert "install the coordinator's release" in output
+    assert await cluster.admin.fetch_trust() is None
+    assert {path: path.read_bytes() for path in tls_directory.iterdir()} == files
+    await run_command("coordinator", "rotate-token", "--admin-directory", cluster.admin_directory)
+    assert (await cluster.admin.fetch_trust()).admin_token_hash
+
+
+async def test_the_downgrade_of_the_changelog_keeps_no_replaced_credential(tmp_path, port, monkeypatch):
+    async def accept_epoch(state_directory, **options):
+        await released.run_command(
+            "site", "accept-epoch", "2", "--state-directory", state_directory, **options
+        )
+
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("MTFED_ADMIN_DIRECTORY", "cluster/admin")
+    released = await initialize_release(tmp_path, port, RELEASE_0_3_1_COMMIT)
+    async with run_released_replica(released, "cluster/replica-1"):
+        await released.run_command("admin", "invite", "replaced", "revoked")
+        await asyncio.gather(released.enroll_site("replaced"), released.enroll_site("revoked"))
+        await released.run_command("coordinator", "backup", "--output-directory", "backup")
+    shutil.copytree("cluster/admin", "admin-copy")
+
+    changes = [
+        ("admin", "revoke", "revoked"),
+        ("admin", "invite", "replaced"),
+        ("coordinator", "rotate-token"),
+    ]
+    async with (
+        run_in_background(run_replica(tmp_path / "cluster/replica-1")),
+        AdminClient(tmp_path / "cluster/admin", timeout_seconds=120) as admin,
+    ):
+        await admin.get_status()
+        for change in changes:
+            await run_command(*change)
+        await enroll_site("replaced", "upgraded")
+
+    shutil.rmtree("cluster/admin")
+    shutil.copytree("admin-copy", "cluster/admin")
+    await released.run_command("coordinator", "restore", "backup", "--output-directory", "restored")
+    async with run_released_replica(released, "restored/replica-1"):
+        await accept_epoch("replaced")  # Its key is valid again until the changes are repeated.
+        for change in changes:
+            await released.run_command(*change)
+        (tmp_path / "replaced").rename(tmp_path / "leaked")
+        await released.enroll_site("replaced")
+        await accept_epoch("leaked", exit_status=1)
+        await accept_epoch("revoked", exit_status=1)
+        output = await released.run_command("status", "--admin-directory", "admin-copy", exit_status=1)
+        assert "token is missing or wrong" in output

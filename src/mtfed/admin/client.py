@@ -360,7 +360,7 @@ class AdminClient(Archive):
                 url,
                 endpoint,
                 request,
-                headers={**headers, **authorization},
+                headers={trust.ROTATION_HEADER: trust.ROTATION_VERSION, **headers, **authorization},
                 timeout_seconds=timeout_seconds,
                 maximum_size=_MAXIMUM_RESPONSE_SIZE,
             )

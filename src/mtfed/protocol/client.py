@@ -28,6 +28,7 @@ from mtfed.protocol.endpoint import (
 )
 from mtfed.protocol.errors import ErrorCode, FormatError, RequestError, StorageError, UnavailableError
 from mtfed.protocol.evolution import decode_response
+from mtfed.protocol.release_mismatch import correct_release_refusal
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
 MAXIMUM_RESPONSE_SIZE = 64 * 1024**2
@@ -177,7 +178,7 @@ async def _raise_refusal(url: str, response: aiohttp.ClientResponse, timeout_sec
         raise aiohttp.ClientResponseError(
             response.request_info, (), status=response.status, message="the reply is not from a replica"
         ) from None
-    error = RequestError(refusal.code, refusal.message)
+    error = RequestError(refusal.code, correct_release_refusal(refusal.message))
     if refusal.code.is_transient:
         raise UnavailableError(f"{url}: {refusal.message}") from error
     raise error

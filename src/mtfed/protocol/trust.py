@@ -16,6 +16,9 @@ from mtfed.protocol.base import Count, Digest, Name, PositiveCount, PublicKey, S
 from mtfed.protocol.endpoint import Empty, Endpoint
 
 SIGNATURE_ALGORITHM = ec.ECDSA(hashes.SHA256())
+ROTATION_HEADER = "Mtfed-Rotation"
+ROTATION_VERSION = "2"
+"""Of the client's procedure. One without the header may leave a stolen token's invitations valid."""
 
 InstalledFile = Literal["ca_certificate", "certificate", "next_signing_key"]
 """The name of an attribute of `ReplicaPaths`."""

@@ -69,8 +69,17 @@ def create_trust_routes(
             await view.commit_transaction(conditions=conditions, puts={TRUST_KEY: encode(chain)})
         return Empty()
 
+    def authorize_change(request: web.Request) -> None:
+        authorize(request)
+        if request.headers.get(trust.ROTATION_HEADER) != trust.ROTATION_VERSION:
+            raise RequestError(
+                ErrorCode.PROTOCOL_MISMATCH,
+                f"nothing was changed, because the request's {trust.ROTATION_HEADER} header is not "
+                f"{trust.ROTATION_VERSION}; install the coordinator's release of mtfed",
+            )
+
     return [
         serving.create_route(trust.GET_TRUST, get_trust, authorize=authorize),
-        serving.create_route(trust.INSTALL_FILE, install_file, authorize=authorize),
-        serving.create_route(trust.PUBLISH_TRUST, publish_record, authorize=authorize),
+        serving.create_route(trust.INSTALL_FILE, install_file, authorize=authorize_change),
+        serving.create_route(trust.PUBLISH_TRUST, publish_record, authorize=authorize_change),
     ]
