@@ -12,6 +12,19 @@
 The first version paused at once, and an independent test found that this stopped `status` and `revoke` needlessly.
 While all peers answer it does not, because a running or restarted replica can free space by itself.
 
-**What remains.** etcd still exits if it needs space in the seconds before the pause, or if reserved blocks do not cover a write, as with copy-on-write. It then counts as a restarted replica.
+**What remains.** etcd still exits if it needs space in the seconds before the pause, or if reserved blocks do not cover a write, as with copy-on-write. The cluster then waits for every replica, as it does if only etcd is killed. That is a known issue: see below.
 
 **Cost.** Up to 32 MiB of disk. **Test.** `test_a_bare_majority_resumes_once_its_full_disk_has_space` in `tests/storage/test_full_disk.py`. It needs a tmpfs, and is skipped where mounting is not permitted.
+
+## Open: etcd exits while its replica runs
+
+A majority of the replicas runs, so the guarantees allow no lasting halt. Release 0.4.2 had added the case to their table in place of listing it as a bug.
+
+| Attempt | Result |
+|---|---|
+| Restart the member in place if the disk's token is intact, and its log reaches the last applied index that the supervisor has seen (prototype) | Both expected failures passed. But if the log had lost its end, acknowledged writes were lost in 2 of 3 runs. One faulty disk is within the fault model |
+| Reserve space for the snapshot's file too (on paper) | etcd creates it under a new name, so no reserved block belongs to it |
+| Duplicate etcd's descriptor of the log with `pidfd_getfd`, whose offset shows what etcd wrote (not built) | It could be safe, but needs Linux and the permission to trace etcd, and must follow each new segment |
+
+**Tests.** In `tests/storage/test_full_disk.py`, `test_a_bare_majority_resumes_after_the_exit_of_one_etcd_process` and `test_a_bare_majority_resumes_if_its_disk_was_full_between_two_checks` are expected to fail.
+`test_a_member_whose_log_loses_its_end_under_a_running_supervisor_loses_no_write` is the one that the prototype fails.
