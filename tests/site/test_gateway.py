@@ -1,17 +1,23 @@
 """A gateway may send each request of a site to another replica."""
 
 import asyncio
+import contextlib
 import itertools
+import socket
 from collections import Counter
 
 from msgspec.structs import replace
 
 from mtfed.protocol import site_api
+from mtfed.protocol.cluster import Service
 from mtfed.protocol.errors import UnavailableError
+from mtfed.simulation.ports import HOST
 from mtfed.site.client import connect_site
 from mtfed.site.commands.enrollment import enroll_site
 from mtfed.site.configuration import NetworkSettings
 from mtfed.site.loop import run_site
+from tests.coordinator.clusters import is_replica_ready
+from tests.formats.sample import update_site_configuration
 from tests.site.federation import REPLICA_URLS, cancel_task, decode_piece, wait_for_installation, wait_until
 from tests.site.inspecting_proxy import InspectingProxy
 
@@ -105,3 +111,45 @@ async def test_a_download_through_a_buffering_gateway_is_not_repeated_each_time(
         federation.proxy.exchanges.clear()
         await client.download_manifest(record, tmp_path / "second")
     assert len(federation.proxy.exchanges) == 1
+
+
+async def test_a_site_behind_a_tcp_gateway_leaves_a_replica_that_is_not_ready(start_cluster, small_cohort):
+    cluster = await start_cluster(replica_count=3)
+    cluster.create_sites({"alpha": small_cohort / "sites/site-000"})
+    await cluster.enroll_sites(["alpha"])
+    await cluster.wait_until_ready()
+    unready, ready, _ = cluster.replicas.values()
+    await unready.kill()
+    targets = itertools.chain([unready], itertools.repeat(ready))
+
+    async def copy_stream(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while data := await reader.read(65536):
+                writer.write(data)
+
+    async def forward_connection(reader, writer):
+        connections.append(asyncio.current_task())
+        address = next(targets).address
+        replica_reader, replica_writer = await asyncio.open_connection(address.host, address.port)
+        await asyncio.gather(copy_stream(reader, replica_writer), copy_stream(replica_reader, writer))
+
+    async def is_refusing():
+        with contextlib.suppress(OSError):
+            return not await is_replica_ready(unready)
+
+    connections, state = [], cluster.sites["alpha"].state
+    # The replica listens for sites, but its etcd member cannot start.
+    with socket.create_server((HOST, unready.address.port + Service.ETCD_PEER)):
+        await unready.start()
+        await wait_until(is_refusing)
+        async with await asyncio.start_server(forward_connection, HOST, 0) as gateway:
+            url = f"https://{HOST}:{gateway.sockets[0].getsockname()[1]}"
+            update_site_configuration(state, network=NetworkSettings(proxy="", urls=(url,)))
+            async with connect_site(state) as client:
+
+                async def reaches_ready_replica():
+                    with contextlib.suppress(UnavailableError):
+                        return await client.get_federation()
+
+                await wait_until(reaches_ready_replica, timeout_seconds=60)
+            await asyncio.gather(*connections)

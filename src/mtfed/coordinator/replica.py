@@ -344,8 +344,11 @@ class _Replica:
                 request.transport.abort()
             raise UnavailableError("the server has stopped")
 
+        translate_errors = serving.create_error_middleware(
+            self._metrics, disconnects_if_unavailable=service is Service.API and bool(self._peers.get_names())
+        )
         application = web.Application(
-            middlewares=[serving.create_error_middleware(self._metrics), disconnect_after_stop],
+            middlewares=[translate_errors, disconnect_after_stop],
             client_max_size=maximum_size,
         )
         application.add_routes(routes)

@@ -2,11 +2,12 @@
 
 import base64
 import hmac
-import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 
 from aiohttp import web
 
+from mtfed.coordinator.api.token_bucket import TokenBucket
 from mtfed.coordinator.cluster.credentials import Credentials
 from mtfed.coordinator.cluster.health import ReplicaHealth
 from mtfed.coordinator.cluster.view import ClusterView
@@ -69,15 +70,11 @@ def _decode_header(request: web.Request, name: str) -> bytes:
 
 class RateLimiter:
     def __init__(self) -> None:
-        self._bucket_full_at: dict[str, float] = {}
-        """The time at which each site's token bucket is full again."""
+        self._buckets = defaultdict[str, TokenBucket](lambda: TokenBucket(REQUESTS_PER_SECOND, REQUEST_BURST))
 
     def admit_request(self, site_id: str) -> None:
-        now = time.monotonic()
-        full_at = max(now, self._bucket_full_at.get(site_id, now)) + 1 / REQUESTS_PER_SECOND
-        if full_at - now > REQUEST_BURST / REQUESTS_PER_SECOND:
+        if not self._buckets[site_id].take_token():
             raise RequestError(ErrorCode.RATE_LIMITED, f"over {REQUESTS_PER_SECOND:.0f} requests a second")
-        self._bucket_full_at[site_id] = full_at
 
 
 class SiteAuthenticator:

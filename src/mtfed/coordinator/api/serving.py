@@ -10,6 +10,7 @@ from pathlib import Path
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from mtfed.coordinator.api.token_bucket import TokenBucket
 from mtfed.coordinator.metrics import Metrics
 from mtfed.protocol.base import Struct, decode, encode
 from mtfed.protocol.cluster import BlobKey, BlobKind
@@ -32,6 +33,9 @@ BLOB_KEY_PATTERN = "{key:.+}"
 _CHUNK_SIZE = 256 * 1024
 _MINIMUM_BYTES_PER_SECOND = 1000
 """A site gives up a transfer far above this rate."""
+_DISCONNECTIONS_PER_SECOND = 50.0
+"""Each costs a TLS handshake, which must not overload the replicas while none of them is ready."""
+_DISCONNECTION_BURST = 500.0
 _BLOB_KEY = re.compile(rf"({'|'.join(BlobKind)})/([0-9]{{1,12}})/([0-9a-f]{{64}})")
 _ERROR_CODES = {
     FormatError: ErrorCode.BAD_REQUEST,
@@ -43,8 +47,12 @@ _ERROR_CODES = {
 _logger = logging.getLogger(__name__)
 
 
-def create_error_middleware(metrics: Metrics) -> Middleware:
-    """Create the one place where exceptions become `ErrorResponse`s and requests are counted."""
+def create_error_middleware(metrics: Metrics, *, disconnects_if_unavailable: bool = False) -> Middleware:
+    """Create the one place where exceptions become `ErrorResponse`s and requests are counted.
+
+    `disconnects_if_unavailable` lets a TCP gateway, which routes only new connections, try another replica.
+    """
+    disconnections = TokenBucket(_DISCONNECTIONS_PER_SECOND, _DISCONNECTION_BURST)
 
     @web.middleware
     async def translate_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -65,6 +73,12 @@ def create_error_middleware(metrics: Metrics) -> Middleware:
         response = create_response(refusal, status=refusal.code.http_status)
         if refusal.code is ErrorCode.UNAUTHORIZED:  # RFC 9110 requires a challenge with status 401.
             response.headers["WWW-Authenticate"] = 'Bearer realm="mtfed"'
+        if (
+            refusal.code is ErrorCode.UNAVAILABLE
+            and disconnects_if_unavailable
+            and disconnections.take_token()
+        ):
+            response.force_close()
         return await _send_response(request, response)
 
     return translate_errors

@@ -94,11 +94,7 @@ class SiteRoutes:
     async def _read_request(self, request: web.Request) -> tuple[site_api.Caller, bytes]:
         serving.check_protocol_version(request)
         self._health.require_ready()
-        try:
-            require_availability(self._replicator.blobs, self._peers, self._monitor)
-        except UnavailableError:
-            request.protocol.close()  # After the response. A TCP gateway reroutes only new connections.
-            raise
+        require_availability(self._replicator.blobs, self._peers, self._monitor)
         return parse_caller(request), await serving.read_body(request)
 
     async def _authenticate_site(self, request: web.Request) -> tuple[AuthenticatedSite, bytes]:
