@@ -1,10 +1,9 @@
 """A build in which the sites' requests queue while a replica's directory has the file `MARKER_NAME`.
 
-Thousands of sites cause such a backlog on a replica that lacks CPU time. Its event loop is then always busy.
+Thousands of sites cause such a backlog on a replica that lacks CPU time.
 """
 
 import asyncio
-import time
 
 from mtfed.coordinator.api.authentication import SiteAuthenticator
 from mtfed.coordinator.cluster.credentials import Credentials
@@ -16,15 +15,9 @@ MARKER_NAME = "backlog"
 def prepare_fork():
     marker_paths = []
 
-    def occupy_event_loop():
-        if marker_paths[-1].exists():
-            time.sleep(1)
-        asyncio.get_running_loop().call_later(0.1, occupy_event_loop)
-
     @wrap_attribute(Credentials, "__init__")
     def record_directory(original, self, paths, *arguments):
         marker_paths.append(paths.root / MARKER_NAME)
-        occupy_event_loop()
         original(self, paths, *arguments)
 
     @wrap_attribute(SiteAuthenticator, "authenticate_request")

@@ -2,6 +2,7 @@
 
 import asyncio
 
+import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
@@ -9,17 +10,23 @@ from aiohttp.test_utils import TestServer
 from mtfed.admin.client import AdminClient
 from mtfed.coordinator.api import serving
 from mtfed.coordinator.metrics import Metrics
+from mtfed.coordinator.rounds.overload import TIMER_SECONDS, OverloadDetector
 from mtfed.protocol.base import encode
-from mtfed.protocol.errors import ConfigurationError, UnavailableError
+from mtfed.protocol.cluster import Service
+from mtfed.protocol.errors import ConfigurationError, ErrorCode, RequestError, UnavailableError
 from mtfed.protocol.learning import TaskSettings
 from mtfed.protocol.settings import SiteSettings
 from mtfed.simulation.cluster import ClusterOptions
 from mtfed.storage import records, sqlite
+from mtfed.storage.etcd.gateway import Gateway
+from mtfed.storage.etcd.store import EtcdStore
 from mtfed.storage.metadata import take_batch
+from mtfed.storage.tls import create_client_context
 from tests.coordinator.clusters import apply_settings
 from tests.coordinator.failing_settings_write import ERROR_MESSAGE
 from tests.coordinator.request_backlog import MARKER_NAME
 from tests.site.federation import wait_until
+from tests.storage.cluster import retry_until_available
 from tests.storage.test_quota import QUOTA_OPTION, write_etcd_wrapper
 
 TASKS = {f"住院期间急性肾损伤{index:02}": TaskSettings(type="binary") for index in range(14)}
@@ -88,6 +95,42 @@ async def test_a_failed_exclude_absent_excludes_no_site(start_cluster):
     assert (task.site_count, task.quorum) == (300, 30)
 
 
+async def test_exclude_absent_is_refused_above_the_transaction_size_and_works_below_it(start_cluster):
+    tasks = {f"{index:02}{'肾' * 60}": TaskSettings(type="binary") for index in range(14)}
+    cluster = await start_cluster(replica_count=3, tasks=tasks)
+    await cluster.admin.pause_training()
+    await cluster.wait_until_ready()
+    replica = cluster.replicas["replica-1"]
+    site = records.SiteRecord(public_key=bytes(32), label_counts=dict.fromkeys(tasks, 50))
+    site_ids = [f"hospital-{index:04}" for index in range(1835)]
+    puts = ((records.SITE_PREFIX + site_id, encode(site)) for site_id in site_ids)
+    connector = aiohttp.TCPConnector(ssl=create_client_context(replica.paths))
+    async with aiohttp.ClientSession(connector=connector) as session:
+        store = EtcdStore(Gateway(session, replica.address.get_url(Service.ETCD_CLIENT)))
+        while batch := take_batch(puts):
+            await retry_until_available(
+                lambda batch=batch: store.commit_transaction(conditions={}, puts=batch)
+            )
+
+    async def count_members():
+        return {task.site_count for task in (await admin.get_status()).tasks.values()}
+
+    async with AdminClient(cluster.admin_directory, timeout_seconds=120) as admin:
+        with pytest.raises(RequestError, match=r"no site was excluded: .* over the limit of 10485760"):
+            await admin.exclude_absent_sites()
+        assert await count_members() == {len(site_ids)}
+        excluded_ids = ()
+        while not excluded_ids:  # The remedy of the error, until etcd gets the largest admitted transaction.
+            await admin.revoke_site(site_ids.pop())
+            try:
+                excluded_ids = await admin.exclude_absent_sites()
+            except RequestError as error:
+                if error.code is not ErrorCode.TOO_LARGE:
+                    raise
+        assert excluded_ids == tuple(site_ids)
+        assert await count_members() == {0}
+
+
 async def test_an_invitation_beyond_the_largest_number_of_sites_is_refused(start_cluster):
     cluster = await start_cluster()
     replica = cluster.replicas["replica-1"]
@@ -105,8 +148,11 @@ async def test_an_invitation_beyond_the_largest_number_of_sites_is_refused(start
     assert len((await cluster.admin.get_status()).sites) == 4096
 
 
-async def test_an_overloaded_replica_shows_no_running_site_as_missing(start_cluster):
-    options = ClusterOptions(replica_modules=["tests.coordinator.request_backlog"])
+@pytest.mark.parametrize(
+    "builds", [["request_backlog"], ["request_backlog", "busy_event_loop"]], ids="+".join
+)
+async def test_an_overloaded_replica_shows_no_running_site_as_missing(start_cluster, builds):
+    options = ClusterOptions(replica_modules=[f"tests.coordinator.{build}" for build in builds])
     cluster = await start_cluster(site_count=1, options=options)
 
     async def find_site(condition):
@@ -119,7 +165,43 @@ async def test_an_overloaded_replica_shows_no_running_site_as_missing(start_clus
         lambda: find_site(lambda site: not site.is_available or site.seconds_since_seen > 60)
     )
     assert site.outcome != "absent"
-    assert "lacks the CPU time" in (await cluster.admin.get_status()).replicas[0].alerts[0]
+    if "busy_event_loop" in builds:
+        assert "lacks the CPU time" in (await cluster.admin.get_status()).replicas[0].alerts[0]
+
+
+@pytest.mark.parametrize(
+    ("delays", "is_overloaded", "lacks_cpu_time"),
+    [
+        ([0.8] * 4, True, True),
+        ([0.2, 3, 0, 0, 0.2, 3], True, True),
+        ([0.3] * 12, True, True),
+        ([10], True, False),
+        ([10, 0], False, False),
+        ([0.05] * 1000, False, False),
+        ([*[0] * 20, 1] * 10, False, False),
+    ],
+)
+def test_an_overload_is_detected_from_the_delays_of_timers(delays, is_overloaded, lacks_cpu_time):
+    detector, now = OverloadDetector(), 0.0
+    for delay_seconds in delays:
+        detector.start_timer(now)
+        now += TIMER_SECONDS + delay_seconds
+        started_at = detector.find_overload_start(now)
+        detector.end_timer(now)
+    assert (started_at, detector.lacks_cpu_time) == (0.0 if is_overloaded else None, lacks_cpu_time)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a round's deadline passes during an overload")
+async def test_an_overload_gets_no_round_of_running_sites_refused(start_cluster):
+    options = ClusterOptions(replica_modules=["tests.coordinator.request_backlog"])
+    cluster = await start_cluster(site_count=2, last_version=1, options=options)
+    await cluster.wait_for_version(1)
+    (marker := cluster.replicas["replica-1"].paths.root / MARKER_NAME).touch()
+    await apply_settings(cluster, last_version=2, round_seconds=3)
+    recovery = asyncio.get_running_loop().call_later(60, marker.unlink)
+    await cluster.wait_until(lambda: cluster.last_round >= 2, "the end of round 2")
+    recovery.cancel()
+    assert cluster.rounds[2].version is not None
 
 
 async def test_a_body_that_only_trickles_is_not_awaited(monkeypatch):

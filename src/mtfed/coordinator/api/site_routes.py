@@ -99,11 +99,13 @@ class SiteRoutes:
 
     async def _authenticate_site(self, request: web.Request) -> tuple[AuthenticatedSite, bytes]:
         caller, body = await self._read_request(request)
-        public_key = await self._authenticator.authenticate_request(request, caller, body)
-        site = AuthenticatedSite(caller, public_key, request.protocol)
-        self._monitor.check_capabilities(site, BASELINE_CAPABILITIES)
-        if request.path not in _PATHS_OF_ANY_EPOCH:
-            await self._authenticator.check_known_version(caller)
+        # Both checks can wait for the metadata store, while the liveness table lacks the request.
+        with self._monitor.overload_detector.track_request(time.monotonic()):
+            public_key = await self._authenticator.authenticate_request(request, caller, body)
+            site = AuthenticatedSite(caller, public_key, request.protocol)
+            self._monitor.check_capabilities(site, BASELINE_CAPABILITIES)
+            if request.path not in _PATHS_OF_ANY_EPOCH:
+                await self._authenticator.check_known_version(caller)
         return site, body
 
     def _check_access(self, site_id: str) -> None:

@@ -6,16 +6,13 @@ from typing import NoReturn
 
 from mtfed.coordinator.alerts import AlertKind, Alerts
 from mtfed.coordinator.cluster.peers import TIMEOUT_SECONDS, Peers
+from mtfed.coordinator.rounds.overload import TIMER_SECONDS
 from mtfed.coordinator.rounds.site_monitor import SiteMonitor
 from mtfed.protocol.errors import UnavailableError
 from mtfed.storage.blobs import BlobStore
 
 _WRITE_TIMEOUT_SECONDS = 30.0
 _ISOLATION_TIMEOUT_SECONDS = 5.0
-_TIMER_SECONDS = 0.25
-_LATE_TIMER_SECONDS = 0.5
-_LATE_TIMER_COUNT = 4
-"""Consecutive ones, so that a pause or one long call is no overload."""
 
 
 def require_availability(blobs: BlobStore, peers: Peers, monitor: SiteMonitor) -> None:
@@ -37,14 +34,15 @@ def require_availability(blobs: BlobStore, peers: Peers, monitor: SiteMonitor) -
 
 async def monitor_event_loop(monitor: SiteMonitor, alerts: Alerts) -> NoReturn:
     """Record an overload as an outage. A request needs many iterations of the loop, and times out unseen."""
-    late_count, punctual_at = 0, time.monotonic()
+    detector = monitor.overload_detector
     while True:
-        due_at = time.monotonic() + _TIMER_SECONDS
-        await asyncio.sleep(_TIMER_SECONDS)
-        if (now := time.monotonic()) < due_at + _LATE_TIMER_SECONDS:
-            late_count, punctual_at = 0, now
-            if not monitor.get_context().is_recovering:
-                alerts.update_alert(AlertKind.OVERLOAD, None)
-        elif (late_count := late_count + 1) >= _LATE_TIMER_COUNT:
-            monitor.record_outage(punctual_at, now)
+        detector.start_timer(time.monotonic())
+        try:
+            await asyncio.sleep(TIMER_SECONDS)
+            context = monitor.get_context()
+        finally:
+            detector.end_timer(time.monotonic())
+        if detector.lacks_cpu_time:
             alerts.update_alert(AlertKind.OVERLOAD, "this replica lacks the CPU time to answer its sites")
+        elif not context.is_recovering:
+            alerts.update_alert(AlertKind.OVERLOAD, None)

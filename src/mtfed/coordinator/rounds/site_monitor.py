@@ -20,6 +20,7 @@ from mtfed.coordinator.rounds.liveness import (
     ProcessRecord,
     RoundContext,
 )
+from mtfed.coordinator.rounds.overload import OverloadDetector
 from mtfed.protocol.base import Name, Struct, T
 from mtfed.protocol.endpoint import Endpoint
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
@@ -75,6 +76,7 @@ class AuthenticatedSite:
 class SiteMonitor:
     def __init__(self, view: ClusterView, peers: Peers) -> None:
         self.table = LivenessTable(secrets.randbits(32))
+        self.overload_detector = OverloadDetector()
         self._view = view
         self._peers = peers
         self._connections: dict[tuple[str, int], web.RequestHandler] = {}
@@ -104,6 +106,8 @@ class SiteMonitor:
             self.record_outage(view.outage_started_at, view.outage_ended_at)
         else:
             self.record_outage(view.changed_at, now)
+        if (started_at := self.overload_detector.find_overload_start(now)) is not None:
+            self.record_outage(started_at, now)
         return RoundContext(
             now=now,
             round_number=view.round.round_number,
@@ -222,6 +226,7 @@ class SiteMonitor:
             caller = replace(site.caller, failure_reason=DeclineReason.OUTDATED_RELEASE)
             self.table.record_request(caller, Phase.CONNECTING, self.get_context())
             missing = list_missing_capabilities(required=required, announced=caller.capabilities)
+            # `correct_release_refusal` of later releases parses this message.
             raise RequestError(
                 ErrorCode.PROTOCOL_MISMATCH,
                 f"this site's mtfed is too old for the federation (it lacks {', '.join(missing)}). Upgrade "
