@@ -83,7 +83,7 @@ With both, and with the [bias rate under absences](low-mean-risk.md), `natural` 
 
 The same test found an outcome with an AUROC of .83 and a skill of -.14 to -.34, in both releases, with 200 codes and 13 tasks. The encoder memorizes it, and its head fits those embeddings. With 100 codes, a rescaled head would have
 .23 where it has .04. The range cannot tell that fit from a nonlinear signal. Narrowing toward it in every round, the only attempt, took the U-shaped risk above from 160 to 22. With thousands of subjects, a slope from the validation subjects is still worth trying.
-`test_a_strong_outcome_with_100_codes_is_not_overconfident` is the expected failure.
+[A decay of the input layer](strong-outcome-memorized.md) has since fixed it.
 
 **Not fixed.** A sample's chance correlation is the same in every fold, so it still passes for a signal: with 400 subjects, one weak task in ten ended at -.03. The strong tasks above keep a gap to the pooled model,
 which no fixed step factor closed with 200 codes. With 500 labels and 130 positives, the lower end confirms too little, and the moderate head stays at .027. With 1,000 and 1,500 labels it rose from .047 and .062 to .083 and .109.

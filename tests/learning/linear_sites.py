@@ -12,7 +12,7 @@ from mtfed.model.encoders.encoder import load_encoder
 from mtfed.model.evaluation import compute_outputs
 from mtfed.model.migration.planning import plan_migration
 from mtfed.protocol.base import encode, hash_bytes
-from mtfed.protocol.configuration import FederationConfiguration
+from mtfed.protocol.configuration import FederationConfiguration, ModelConfiguration
 from mtfed.protocol.definition import FeatureSpec
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
 from mtfed.protocol.learning import TaskSettings
@@ -53,11 +53,13 @@ def create_rows(subject_count, label_functions, *, seed, rows_per_subject=1):
     )
 
 
-def create_federation(directory, tasks, datasets, policy=None, *, seed=0):
+def create_federation(directory, tasks, datasets, policy=None, *, seed=0, encoder="small"):
     """Return a federation with the default settings, whose sites train on all of `datasets`."""
     path = directory / "features.csv"
     write_features(path, [FeatureSpec(code=f"code-{index}", mean=0, std=1) for index in range(CODE_COUNT)])
-    configuration = FederationConfiguration(name="test", features=path, tasks=tasks, seed=seed)
+    configuration = FederationConfiguration(
+        name="test", features=path, tasks=tasks, seed=seed, model=ModelConfiguration(encoder=encoder)
+    )
     definition, model = create_definition(configuration, federation_id="test", public_key=bytes(32))
     sites = {
         f"site-{index:02}": SiteDataset.split_at(dataset, dataset.row_count)

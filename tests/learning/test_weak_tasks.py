@@ -299,7 +299,6 @@ def test_a_rare_task_is_not_shrunk_for_a_nonlinear_feature_that_another_task_tra
     assert min(state.cross_validation.confirmed_fraction for state in states) > 0.9
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the head fits memorized embeddings")
 def test_a_strong_outcome_with_100_codes_is_not_overconfident(tmp_path, monkeypatch):
     monkeypatch.setattr(linear_sites, "CODE_COUNT", 100)
     labels = {"death": draw_strong_outcome, "level": draw_square}

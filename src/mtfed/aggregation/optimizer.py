@@ -22,6 +22,7 @@ from mtfed.codec.subspace import reduce_layout
 from mtfed.protocol.base import Buffer
 from mtfed.protocol.definition import Layout, Subspace
 from mtfed.protocol.errors import RefusalReason, RoundRefusedError
+from mtfed.protocol.masking import INPUT_TENSOR
 from mtfed.protocol.rounds import RoundPlan
 
 _FIRST_RADIUS = 0.08
@@ -36,6 +37,8 @@ _MINIMUM_WHITENED_FRACTION = 0.01
 """A round whose whitened fraction is lower skips whitening."""
 _DECAY_TO_STEP_RATIO = 1.5
 """The norm that the decay removes from a matrix is at most this multiple of its step's norm."""
+_INPUT_DECAY_TO_STEP_RATIO = 3.0
+"""That multiple for the further decay of `INPUT_TENSOR`."""
 
 
 @dataclass(kw_only=True)
@@ -69,7 +72,7 @@ def create_optimizer(plan: RoundPlan) -> Sequence[Transform]:
         NesterovMomentum(settings.momentum, learning_rate=rate),
         HashedGain(plan.hashed_gain),
         Whitening(settings.whitening_gain, fraction=plan.rate * plan.rate, damping=plan.whitening_damping),
-        WeightDecay(plan.weight_decay),
+        WeightDecay(plan.weight_decay, input_fraction=plan.input_decay),
     ]
 
 
@@ -256,6 +259,8 @@ class WeightDecay(Transform):
     """
 
     fraction: float
+    input_fraction: float = 0.0
+    """`INPUT_TENSOR` then also loses this fraction."""
 
     def transform_step(self, step: EncoderStep, state: Mapping[str, Vector]) -> None:
         for index, (tensor, indexes) in enumerate(step.layout.iterate_slices()):
@@ -263,3 +268,6 @@ class WeightDecay(Transform):
             if tensor.is_quantized and parent is not None and (parent_energy := sum_squares(parent)):
                 relative_step = math.sqrt(sum_squares(step.delta[indexes]) / parent_energy)
                 step.parent_factors[index] *= 1 - min(self.fraction, _DECAY_TO_STEP_RATIO * relative_step)
+                if tensor.name == INPUT_TENSOR:
+                    limit = _INPUT_DECAY_TO_STEP_RATIO * relative_step
+                    step.parent_factors[index] *= 1 - min(self.input_fraction, limit)

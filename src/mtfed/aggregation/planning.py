@@ -22,6 +22,7 @@ from mtfed.aggregation.protection import (
 )
 from mtfed.aggregation.schedule import (
     compute_hashed_gain,
+    compute_input_decay,
     compute_noise_factor,
     compute_rate,
     compute_weight_decay,
@@ -39,6 +40,7 @@ from mtfed.aggregation.weights import (
     compute_task_shares,
     compute_task_weights,
     compute_weight_factors,
+    estimate_distinct_event_count,
     estimate_event_counts,
     limit_task_weights,
     normalize_weights,
@@ -215,9 +217,10 @@ def plan_round(
         )
     quorums = compute_quorums(settings, capped_counts, previous_quorums)
     pooled_tasks, idle_tasks = robust_tasks if code else (), _list_idle_tasks(base, state)
+    uncapped_event_counts = estimate_event_counts(settings.tasks, uncapped_totals, state.squared_errors)
     task_weights, step_factor = limit_task_weights(
         task_weights,
-        estimate_event_counts(settings.tasks, uncapped_totals, state.squared_errors),
+        uncapped_event_counts,
         state,
         tasks=settings.tasks,
         idle_tasks=idle_tasks,
@@ -243,6 +246,15 @@ def plan_round(
         * (weights[site_id] / uncapped_weights[site_id]) ** 2
         for site_id in encoder_counts
     }
+    input_decay = 0.0
+    if definition.encoder in BUILTIN_ENCODERS and not definition.is_pretrained:
+        input_decay = step_factor * compute_input_decay(
+            settings.aggregation,
+            rate,
+            estimate_distinct_event_count(task_weights, uncapped_totals, uncapped_event_counts),
+            code_count=len(definition.features),
+            has_stale_head=_has_stale_head(base),
+        )
     masking = None
     if key_holders is not None:
         masking = MaskingTerms(
@@ -310,6 +322,7 @@ def plan_round(
             event_count,
             peak_rate=cycle.peak_rate if _can_relearn_features(definition, base) else 1,
         ),
+        input_decay=input_decay,
         hashed_gain=compute_hashed_gain(event_count),
         whitening_damping=compute_whitening_damping(event_count),
         untrained_tasks=idle_tasks,
@@ -322,8 +335,11 @@ def plan_round(
 
 def _can_relearn_features(definition: Definition, base: Manifest) -> bool:
     """Return whether training restores all that a weight decay removes from the encoder."""
-    has_stale_head = any(head.is_stale and not head.is_untrained for head in base.heads.values())
-    return not (definition.is_pretrained or has_stale_head)
+    return not (definition.is_pretrained or _has_stale_head(base))
+
+
+def _has_stale_head(base: Manifest) -> bool:
+    return any(head.is_stale and not head.is_untrained for head in base.heads.values())
 
 
 def _list_idle_tasks(base: Manifest, state: LearningState) -> tuple[str, ...]:

@@ -42,6 +42,15 @@ _WHITENING_DAMPING = 0.3
 """The damping at a data factor of 1, relative to the mean eigenvalue."""
 _MAXIMUM_DECAY = 0.27
 """A stronger decay erases the features of a rare task."""
+_INPUT_DECAY_GAIN = 250
+"""Like `_DECAY_GAIN`, for the input matrix's further decay at its full strength."""
+_MAXIMUM_INPUT_DECAY = 0.25
+_MAXIMUM_STALE_INPUT_DECAY = 0.05
+"""Only its anchor restores the features of a stale head."""
+_UNPENALIZED_CODE_COUNT = 40
+"""The ordinary decay suffices for this many codes."""
+_CODES_PER_EVENT_RANGE = (0.02, 0.08)
+"""The input decay rises from 0 to its full strength over this range of the further codes per event."""
 _WARMUP_ROUND_COUNT = 3
 """A cycle whose peak is at most `RESTART_PEAK_RATE` reaches it linearly in this many rounds."""
 _HEAD_RATE_GAINS = {"binary": 1.0, "regression": 1.5}
@@ -299,6 +308,21 @@ def compute_weight_decay(
     """
     decay = _DECAY_GAIN * settings.weight_decay / _compute_data_factor(event_count) ** 2
     return rate * min(decay, _MAXIMUM_DECAY / max(peak_rate, RESTART_PEAK_RATE))
+
+
+def compute_input_decay(
+    settings: AggregationSettings, rate: float, event_count: float, *, code_count: int, has_stale_head: bool
+) -> float:
+    """Return the further fraction of the input matrix that a round at `rate` removes.
+
+    That matrix memorizes subjects in proportion to the codes per event, mostly at a low `rate`.
+    See journal/strong-outcome-memorized.md.
+    """
+    ratio = (code_count - _UNPENALIZED_CODE_COUNT) / event_count
+    onset_ratio, full_ratio = _CODES_PER_EVENT_RANGE
+    strength = min(max((ratio - onset_ratio) / (full_ratio - onset_ratio), 0.0), 1.0)
+    maximum = _MAXIMUM_STALE_INPUT_DECAY if has_stale_head else _MAXIMUM_INPUT_DECAY
+    return min(_INPUT_DECAY_GAIN * settings.weight_decay * strength * rate, maximum)
 
 
 def compute_hashed_gain(event_count: float) -> float:

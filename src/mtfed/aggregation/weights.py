@@ -102,6 +102,20 @@ def estimate_event_counts(
     return {task: count * estimate_event_fraction(task) for task, count in label_counts.items() if count > 0}
 
 
+def estimate_distinct_event_count(
+    task_weights: Mapping[str, float], label_counts: Mapping[str, int], event_counts: Mapping[str, float]
+) -> float:
+    """Return the event count behind the encoder's loss, in which a subject with several tasks counts once.
+
+    `label_counts` enter as a harmonic mean, so that a large task hides no small one with a high weight.
+    """
+    shares = normalize_weights({task: weight * weight for task, weight in task_weights.items()})
+    inverse_count = math.fsum(share / label_counts[task] for task, share in shares.items())
+    if not inverse_count:
+        return math.inf
+    return min(_BALANCED_SQUARED_ERROR / inverse_count, max(event_counts.values()))
+
+
 def compute_row_gain(row_ratio: float) -> float:
     """Return how many single labels a subject is worth who has `row_ratio` correlated rows, such as hours."""
     return math.cbrt(max(row_ratio, 1))

@@ -24,7 +24,7 @@ from mtfed.protocol.learning import LearningState, TrainingDirective
 from mtfed.protocol.masking import BoundExponent, MaskingTerms, NoiseScope, RangeProof, SegmentName
 from mtfed.protocol.settings import BitRate, Settings
 
-PLAN_VERSION: Final = 8
+PLAN_VERSION: Final = 9
 """An unfinished round whose plan has an earlier version is refused."""
 
 
@@ -56,7 +56,7 @@ class UplinkCode(Struct, frozen=True, kw_only=True):
 class RoundPlan(Struct, frozen=True, kw_only=True):
     """Everything that is frozen when a round opens."""
 
-    format_version: Literal[8] = PLAN_VERSION
+    format_version: Literal[9] = PLAN_VERSION
     """It identifies the arithmetic of aggregation."""
     required_capabilities: CapabilityBits = BASELINE_CAPABILITIES
     """A site that lacks one of these is told to upgrade, and the round does not wait for it."""
@@ -84,6 +84,8 @@ class RoundPlan(Struct, frozen=True, kw_only=True):
     """A further factor on the encoder's step, below 1 if a task has too little signal for its weight."""
     weight_decay: Fraction = 0.0
     """The fraction of each of the encoder's matrices that the round removes."""
+    input_decay: Fraction = 0.0
+    """The further fraction that it removes of a built-in encoder's `INPUT_TENSOR`."""
     hashed_gain: Positive = 1.0
     """The factor on the step of each hashed matrix."""
     whitening_damping: NonNegative = 1.0

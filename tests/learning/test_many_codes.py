@@ -1,0 +1,86 @@
+"""With few subjects per code, the encoder does not memorize the labels of a predictable task."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from mtfed.aggregation import schedule
+from mtfed.site.configuration import Policy
+from tests.learning import linear_sites
+from tests.learning.linear_sites import (
+    BINARY,
+    REGRESSION,
+    compute_skill,
+    create_federation,
+    create_rows,
+    define_value,
+    finish_cycle,
+)
+
+pytestmark = pytest.mark.usefixtures("single_threaded_torch")
+
+
+def draw_outcome(values, generator):
+    """Its highest skill is 0.21."""
+    return generator.random(len(values)) < expit(-1 + 0.3 * values[:, :16].sum(1))
+
+
+def draw_value(values, generator):
+    """Its highest R² is 0.5."""
+    return (values[:, 16:32].sum(1) / 4 + generator.normal(size=len(values))) / 2**0.5
+
+
+LABELS = {"death": draw_outcome, "days": draw_value}
+TASKS = {"death": BINARY, "days": REGRESSION}
+
+
+@pytest.fixture(autouse=True)
+def use_many_codes(monkeypatch):
+    monkeypatch.setattr(linear_sites, "CODE_COUNT", 120)
+
+
+def compute_skills(federation):
+    holdout = create_rows(3000, LABELS, seed=1000)
+    return [compute_skill(federation, task, holdout) for task in TASKS]
+
+
+def test_an_outcome_and_a_regression_with_120_codes_generalize(tmp_path):
+    federation = create_federation(tmp_path, TASKS, [create_rows(n, LABELS, seed=n) for n in (2600, 600)])
+    finish_cycle(federation)
+    np.testing.assert_array_less([0.12, 0.39], compute_skills(federation))
+
+
+def test_a_requested_cycle_repairs_a_model_that_has_memorized_its_subjects(tmp_path, monkeypatch):
+    federation = create_federation(tmp_path, TASKS, [create_rows(n, LABELS, seed=n) for n in (2000, 1200)])
+    with monkeypatch.context() as patch:  # Release 0.4.2 had no input decay.
+        patch.setattr(schedule, "_INPUT_DECAY_GAIN", 0, raising=False)
+        finish_cycle(federation)
+    federation.retraining_count += 1
+    finish_cycle(federation)
+    np.testing.assert_array_less([0.12, 0.39], compute_skills(federation))
+
+
+def test_an_outcome_of_few_subjects_generalizes_beside_a_task_of_many(tmp_path):
+    datasets = [create_rows(6000, LABELS | {"days": define_value(40)}, seed=seed) for seed in range(2)]
+    for dataset in datasets:
+        dataset.labels["death"][1300:] = np.nan
+    federation = create_federation(tmp_path, TASKS, datasets)
+    finish_cycle(federation)
+    assert compute_skills(federation)[0] > 0.12
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the input layer has no further decay")
+@pytest.mark.parametrize(
+    ("encoder", "code_count", "subject_count"),
+    [("benchmarks.quality.encoders:MlpEncoder", 120, 1600), ("small", 40, 600)],
+)
+def test_an_outcome_generalizes_with_a_custom_encoder_or_few_codes(
+    tmp_path, monkeypatch, encoder, code_count, subject_count
+):
+    monkeypatch.setattr(linear_sites, "CODE_COUNT", code_count)
+    datasets = [create_rows(subject_count, LABELS, seed=seed) for seed in range(2)]
+    federation = create_federation(
+        tmp_path, TASKS, datasets, Policy(permitted_encoder=encoder), encoder=encoder
+    )
+    finish_cycle(federation)
+    assert compute_skills(federation)[0] > 0.12
