@@ -320,3 +320,12 @@ def test_labels_that_are_partly_in_hours_are_no_long_tail(tmp_path, scaling):
     tasks = {"stay": TaskSettings(type="regression", **scaling)}
     site = load_site_dataset(write_labelled_site(tmp_path, values), features=[UREA], tasks=tasks)
     assert find_misscaled_tasks(site.training, tasks)
+
+
+def test_a_label_that_is_mostly_zero_needs_its_mean_and_std(tmp_path):
+    generator = np.random.default_rng(0)
+    hours = (generator.normal(size=1000) > 1) * generator.exponential(380, 1000)
+    tasks = {"stay": TaskSettings(type="regression")}
+    rows = load_site_dataset(write_labelled_site(tmp_path, hours), features=[UREA], tasks=tasks).training
+    assert "their mean and std" in find_misscaled_tasks(rows, tasks).get("stay", "")
+    assert not find_misscaled_tasks(rows, {"stay": TaskSettings(type="regression", mean=60, std=200)})
