@@ -49,8 +49,9 @@ In 12 directories that 0.4.1 had written without doubled results, no row's event
 
 **Still open.** Five inputs have [two readings](ambiguous-inputs.md): an event and an unrecorded label at 00:00 UTC, a dated label that is stored at both
 midnights, a summer date, and +01:00 in a file with `format_version`. Assuming daylight saving time for dates would leak an hour in Phoenix or Lagos.
+Later fixes cover [the event](stated-offset-made-dates-times.md), [the summer date](dated-label-in-summer.md) and [the offset](edited-offset-of-one-hour.md).
 
-**Tests.** `tests/data/test_stated_offset.py` has the model and the five expected failures. The first reports have
+**Tests.** `tests/data/test_stated_offset.py` has the model and the expected failures. The first reports have
 `test_a_date_column_ends_at_the_stated_offset`, `test_a_timed_label_lacks_the_dates_of_its_day_after_the_offset_is_stated` and
 `test_a_date_from_before_the_stated_offset_is_corrected`. The regressions of the failed attempts have
 `test_a_dated_label_keeps_the_previous_day_after_the_offset_is_stated`,

@@ -996,3 +996,15 @@ def test_a_missed_export_does_not_undo_a_file_of_only_corrected_labels(directory
         labels = "1,2024-01-01 08:00,0\n2,2024-01-02 08:00,0\n"
         append_dated_export(directory, 2000, "2,2024-01-02 07:00,K,4,\n", labels)
     assert read_labels(directory) == [(1, 1)]
+
+
+@pytest.mark.parametrize("time", ["2024-01-01 08:10", "2024-01-01"])
+@pytest.mark.parametrize(("second_code", "expected"), [("NEUT_COUNT", [4, 50]), ("NEUT_PERCENT", [50])])
+def test_a_correction_keeps_the_unit_that_the_mapping_gives_another_code(
+    append_rows, directory, tmp_path, time, second_code, expected
+):
+    lines = f"local_code,unit,code\nNEUT,%,NEUT_PERCENT\nNEUT,K/uL,{second_code}\n"
+    (path := tmp_path / "mapping.csv").write_text(lines)
+    append_rows(f"1,{time},NEUT,5,%\n1,{time},NEUT,4,10^9/L\n", mapping_path=path)
+    append_rows(f"1,{time},NEUT,50,percent\n", dated_results="replace")
+    assert read_values(directory) == [(1, value) for value in expected]

@@ -7,7 +7,7 @@ from typer.testing import CliRunner
 from mtfed.cli.data import app
 from mtfed.data.derivation import combine_summaries, derive_features
 from mtfed.data.schema import read_features
-from mtfed.data.summary import summarize_site
+from mtfed.data.summary import CodeSummary, SiteSummary, summarize_site
 from mtfed.protocol.errors import DataError
 from tests.data.samples import NOW, subtract_hours, write_meds
 
@@ -78,3 +78,19 @@ def test_default_selection_includes_diagnoses_and_drugs(tmp_path):
     }
     assert {code for code in codes if not code.startswith("LAB")} == {"ICD10:I10", "DRUG//HEPARIN"}
     assert len(codes) == 256
+
+
+def test_a_code_that_is_too_rare_for_a_scaling_at_every_site_is_named():
+    codes = {
+        name: CodeSummary(subject_count=count, values=None) for name, count in (("CHOL", 10), ("VENT", 20))
+    }
+    messages = []
+    summaries = dict.fromkeys("ab", SiteSummary(subject_count=130, codes=codes))
+    combine_summaries(summaries, report_warning=messages.append)
+    assert [("CHOL" in message, "VENT" in message) for message in messages] == [(True, False)]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a summary hides the values of few subjects")
+def test_a_measurement_of_15_subjects_at_each_site_has_a_mean(tmp_path):
+    summary = summarize_site(write_meds(tmp_path, [(s, NOW, "CHOL", 150 + s) for s in range(15)]))
+    assert combine_summaries(dict.fromkeys("abc", summary), report_warning=print)[0].mean is not None

@@ -120,6 +120,7 @@ def test_bounds_and_text_results_are_counted_and_never_zero(run_import, tmp_path
     assert get_diagnostic_counts(summary) == {
         "value read as its bound": 5,
         "value is not a number, kept only as text_value": 2,
+        "no value, counted as a measurement; omit the rows that were not measured": 1,
     }
 
 
@@ -584,3 +585,39 @@ def test_a_repeated_column_of_a_wide_file_must_repeat_its_values(run_import):
     with pytest.raises(DataError, match=r"line 2 has '120' and '80' in two columns named 'BP'"):
         run_import("subject_id,time,BP,BP\n1,,120,80\n", is_wide=True)
     run_import("subject_id,time,BP,BP\n1,,120,120\n2,,,130\n", is_wide=True)
+
+
+UNPIVOTED_EVENTS = f"{HEADER}1,,K,4\n1,,HR,NA\n2,,K,NA\n2,,HR,80\n"
+
+
+def test_the_summary_counts_the_rows_without_a_value_of_codes_with_values(run_import):
+    diagnostics = run_import(f"{UNPIVOTED_EVENTS}2,,VENT,NA\n").files[0].diagnostics
+    assert [entry.row_count for name, entry in diagnostics.items() if name.startswith("no value")] == [2]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an unmeasured cell equals a failed test")
+def test_an_unmeasured_cell_of_an_unpivoted_table_is_no_event(run_import, tmp_path):
+    run_import(UNPIVOTED_EVENTS)
+    assert len(read_rows(tmp_path)) == 2
+
+
+@pytest.mark.parametrize(
+    "numbers",
+    [
+        {"3/15": 3, "9 / 15": 9, "14/15": 14},
+        {"0/10": 0, "10/10": 10},
+        {"1/40": None, "1/160": None},
+        {
+            "Positive (A)": 1,
+            "阳性↑": 1,
+            "阳性\uff08+\uff09": 1,
+            "*Detected": 1,
+            "Negative": 0,
+            "A positive": None,
+        },
+    ],
+)
+def test_the_abnormal_results_of_a_scale_or_flag_have_values(run_import, tmp_path, numbers):
+    run_import(HEADER + "".join(f"{index},,X,{cell}\n" for index, cell in enumerate(numbers)))
+    events = MedsReader(tmp_path / "meds").read_events().filter(code="X")
+    assert events["numeric_value"].to_list() == list(numbers.values())

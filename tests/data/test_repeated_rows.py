@@ -98,3 +98,17 @@ def test_a_birth_on_the_epoch_is_skipped_beside_one_in_a_subjects_second_shard(t
     directory = write_meds(tmp_path / "meds", create_table((1, TIME, "Y", 1, None, None)))
     write_parquet(directory / "data/1.parquet", births[:1])
     assert append_table(directory, births[1:]).filter(code="MEDS_BIRTH").equals(births[:1])
+
+
+def test_a_flagged_word_keeps_its_code_in_a_stored_schema(tmp_path):
+    table = create_table((1, TIME, "X", None, "Positive (A)", None), (2, TIME, "X", 0, "Negative", None))
+    features = [FeatureSpec(code="X//POSITIVE (A)"), FeatureSpec(code="X", mean=0, std=1)]
+    expected = load_features(write_meds(tmp_path / "stored", table), features)[0, 0]
+    append_table(directory := tmp_path / "imported", table)
+    assert (
+        expected.any()
+        and (
+            load_features(write_meds(directory, pl.read_parquet(directory / "data")), features)[0, 0]
+            == expected
+        ).all()
+    )

@@ -262,7 +262,6 @@ def test_another_tools_label_at_midnight_in_utc_lacks_the_dates_of_its_local_day
     assert list_known_codes(tmp_path) == [[True, False]]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an offset does not state daylight saving time")
 def test_a_dated_label_in_summer_lacks_the_first_hour_of_its_day(tmp_path):
     append_rows(directory := tmp_path / "meds", [(2, *EVENTS[0][1:]), EVENTS[1]])
     state_offset(directory, -8)
@@ -271,7 +270,6 @@ def test_a_dated_label_in_summer_lacks_the_first_hour_of_its_day(tmp_path):
     assert list_known_codes(directory) == [[False, True]]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it equals the record of London's summer")
 def test_an_offset_of_one_hour_is_stated_by_editing_only_its_number(tmp_path):
     append_rows(directory := tmp_path / "meds", EVENTS)
     path = directory / "metadata/import.json"
@@ -288,7 +286,6 @@ def test_the_start_of_a_day_that_an_earlier_release_stored_twice_is_corrected(tm
     assert MedsReader(directory).read_labels("task_dated", "binary")["label"].to_list() == [1]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it equals a daily result at 08:00")
 def test_a_date_that_was_imported_as_midnight_in_utc_stays_a_date_after_the_offset_is_stated(tmp_path):
     events = [(s, get_midnight(DAYS[1]), "DATED", 50) for s in range(30)]
     append_rows(directory := tmp_path / "meds", [EVENTS[0], *events])

@@ -67,7 +67,7 @@ def assemble_site_dataset(
         names = ", ".join(splits["split"].unique().sort())
         raise DataError(f"no labelled subject is in split {TRAIN_SPLIT!r}; {directory} has {names}")
     rows = rows.filter(_has_subject(subject_ids))
-    alignment = DateAlignment.from_rows(rows, reader.date_offset)
+    alignment = DateAlignment.from_rows(rows, reader.date_zone)
     table, profile, messages = _extract_events(reader, rows, alignment, features, temporary_directory)
     rows = rows.filter(~_has_subject(profile.absent_subject_ids))
     is_validation = _has_subject(validation_ids)
@@ -191,7 +191,7 @@ def _select_split(reader: MedsReader, rows: pl.DataFrame, split: str | None) -> 
 
 
 def _load_scored_rows(reader: MedsReader, rows: pl.DataFrame, features: Sequence[FeatureSpec]) -> Dataset:
-    alignment = DateAlignment.from_rows(rows, reader.date_offset)
+    alignment = DateAlignment.from_rows(rows, reader.date_zone)
     table, _, messages = _extract_events(reader, rows, alignment, features, None)
     for message in messages:
         warnings.warn(message, DataWarning, stacklevel=4)
@@ -242,7 +242,7 @@ def _create_dataset(
 ) -> Dataset:
     subject_ids, prediction_times = (rows[column].to_numpy(writable=True) for column in ROW_KEY)
     features = EventFeatures(table, subject_ids, prediction_times)
-    if alignment.offset:
+    if alignment.zone:
         aligned_rows = alignment.assign_rows(rows)
         features = EventFeatures(table, *(aligned_rows[column].to_numpy(writable=True) for column in ROW_KEY))
     return Dataset(

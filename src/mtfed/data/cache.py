@@ -33,7 +33,7 @@ _ALIGNMENT = 64
 
 
 class _Header(Struct, frozen=True, kw_only=True):
-    format_version: Literal[3] = 3
+    format_version: Literal[4] = 4
     key: Digest
     tasks: tuple[str, ...]
     training_row_count: Count

@@ -11,9 +11,16 @@ from msgspec import UNSET
 
 from mtfed.data.directory import MAPPING_FILE
 from mtfed.data.features import BIRTH_CODE
+from mtfed.data.findings import format_codes
 from mtfed.data.scaling import estimate_scaling, round_scaling
 from mtfed.data.schema import DEFAULT_CODE_COUNT, MAXIMUM_CODE_COUNT
-from mtfed.data.summary import CodeStatistics, SiteSummary, ValueSummary, find_common_unit
+from mtfed.data.summary import (
+    MINIMUM_VALUE_SUBJECT_COUNT,
+    CodeStatistics,
+    SiteSummary,
+    ValueSummary,
+    find_common_unit,
+)
 from mtfed.data.unit_names import is_equal_by_valence, normalize_unit
 from mtfed.data.units import (
     estimate_lower_quartile,
@@ -75,6 +82,17 @@ def combine_summaries(
                 value_counts[code] += entry.values.subject_count
     # The sums leave out the sites with few such subjects, so no minimum prevalence applies to them.
     codes = select_codes(subject_counts, value_counts, 0, code_count)
+    common_codes = {
+        spellings[spelling]
+        for summary in summaries.values()
+        for spelling, entry in summary.codes.items()
+        if entry.subject_count >= MINIMUM_VALUE_SUBJECT_COUNT
+    }
+    if rare_codes := sorted(set(codes) - common_codes - {BIRTH_CODE}):
+        report_warning(
+            f"no site has {format_codes(rare_codes)} in the {MINIMUM_VALUE_SUBJECT_COUNT} subjects that a "
+            "mean needs; give each measurement among them a mean and std, or its values are ignored"
+        )
     return _create_features(
         codes, {code: _pool_values(code, values[code], report_warning) for code in codes if code in values}
     )

@@ -22,7 +22,17 @@ class ZoneRecord(Struct, frozen=True, kw_only=True):
     has_relative_times: bool | msgspec.UnsetType = msgspec.UNSET
     """It is set by an import with `--time-unit`: 00:00 is then an offset of whole days."""
     has_local_offsets: bool | msgspec.UnsetType = msgspec.UNSET
-    """It is set if the local time of every stored event is known, unless the event was written in UTC."""
+    """It is set if the local time of every stored event is known, unless the event was written in UTC.
+    It is false if the import found the offset 0, so that any other offset is a user's."""
+    time_zone: str | msgspec.UnsetType = msgspec.UNSET
+    """The hospital's IANA zone. Only a user sets it."""
+
+    @property
+    def is_stated(self) -> bool:
+        """Whether a user stated the offset, which is then the standard one."""
+        is_edited = self.has_local_offsets is False and self.utc_offset_seconds != 0
+        is_written = self.format_version is msgspec.UNSET or self.time_zone is not msgspec.UNSET
+        return self.utc_offset_seconds is not None and (is_edited or is_written)
 
 
 class LabelColumnRecord(Struct, frozen=True, kw_only=True):

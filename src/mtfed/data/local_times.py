@@ -1,6 +1,7 @@
 """The local time of events that are stored in UTC. It shows which of them have only a date."""
 
-from datetime import timedelta
+import contextlib
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import polars as pl
@@ -10,10 +11,12 @@ from pyarrow import compute
 
 from mtfed.data.directory import IMPORT_FILE
 from mtfed.data.import_records import ZoneRecord, read_record
+from mtfed.protocol.errors import DataError
 
 OFFSET_COLUMN = "utc_offset_seconds"
-"""Not part of MEDS: the offset with which an event was imported, where it is not the directory's."""
+"""Not part of MEDS: the offset with which an event was imported, unless an import recorded it."""
 DAYLIGHT_SAVING_SECONDS = 3600
+_SEASONS = pl.Series([datetime(year, month, 1) for year in range(2000, 2030) for month in (1, 7)])
 _DAYLIGHT_ZONES = {
     -9: "America/Anchorage",
     -8: "America/Los_Angeles",
@@ -46,14 +49,24 @@ def read_date_offset(directory: Path) -> timedelta:
     It is 0 if UTC may be the local time of another season: an import in London's summer records +01:00.
     """
     record = read_zone_record(directory)
-    seconds, is_stated = record.utc_offset_seconds or 0, record.format_version is UNSET
-    return timedelta(seconds=seconds if is_stated or abs(seconds) > DAYLIGHT_SAVING_SECONDS else 0)
+    seconds = record.utc_offset_seconds or 0
+    return timedelta(seconds=seconds if record.is_stated or abs(seconds) > DAYLIGHT_SAVING_SECONDS else 0)
 
 
 def read_daylight_zone(directory: Path) -> str | None:
-    """Return the zone that a hospital with the offset of `directory` has if it changes its clocks."""
-    seconds = read_zone_record(directory).utc_offset_seconds
-    return None if seconds is None else _DAYLIGHT_ZONES.get(seconds / 3600)
+    """Return the stated zone, or else the most common one with daylight saving time at the offset."""
+    record = read_zone_record(directory)
+    seconds, zone = record.utc_offset_seconds, record.time_zone
+    if zone is UNSET:
+        return None if seconds is None else _DAYLIGHT_ZONES.get(seconds / 3600)
+    with contextlib.suppress(pa.ArrowException):
+        offsets = (localize_times(_SEASONS, zone, timedelta()) - _SEASONS).dt.total_seconds()
+        if zone and seconds in offsets.reshape((-1, 2)).arr.min().to_list():
+            return zone
+    raise DataError(
+        f"{directory / IMPORT_FILE}: time_zone {zone!r} must be a name such as 'America/Phoenix' whose "
+        f"standard offset is utc_offset_seconds, {seconds}"
+    )
 
 
 def localize_times(times: pl.Series, zone: str | None, utc_offset: timedelta) -> pl.Series:

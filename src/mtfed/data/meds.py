@@ -30,7 +30,6 @@ from mtfed.data.label_dates import DATE_FLAG_COLUMN, read_date_flags
 from mtfed.data.local_times import (
     OFFSET_COLUMN,
     localize_times,
-    read_date_offset,
     read_daylight_zone,
     read_utc_offset,
     read_zone_record,
@@ -46,6 +45,7 @@ from mtfed.data.result_words import (
     apply_schema_to_words,
     is_read_as_number,
     is_result_word,
+    is_unflagged_word,
     list_unconditional_numbers,
     remove_none_numbers,
     remove_word_quantities,
@@ -60,7 +60,7 @@ from mtfed.data.text_results import (
     list_terminology_fields,
     separate_bounds,
 )
-from mtfed.data.utc_dates import localize_day_end, merge_date_flags, resolve_date_flags
+from mtfed.data.utc_dates import DateZone, localize_day_end, merge_date_flags, resolve_date_flags
 from mtfed.protocol.errors import DataError
 
 TIME_TYPE = pl.Datetime("us")
@@ -80,13 +80,14 @@ EVENT_SCHEMA = pl.Schema(
 )
 ROW_SCHEMA = pl.Schema({"subject_id": pl.Int64(), "prediction_time": TIME_TYPE})
 ROW_IDENTITY = [*ROW_KEY, f"^{DATE_FLAG_COLUMN}$"]
-"""Under a `date_offset`, rows also have that column, because a date differs from 00:00 UTC."""
+"""Under a `date_zone`, rows also have that column, because a date differs from 00:00 UTC."""
 IS_REPEATED_ROW = pl.all_horizontal(pl.col(name).eq_missing(pl.col(name).shift()) for name in ROW_IDENTITY)
 """For a table sorted by `ROW_IDENTITY`. A hash table of 10 million keys needs several times the memory."""
 
 VALUE_COLUMNS = ("numeric_value", "numerical_value")  # Early MEDS tools wrote the second.
 _TIME_RANGE = (datetime(1, 1, 1), datetime(9999, 12, 29))
 """Databases write `infinity` as the largest integer, which no library can print or convert to a zone."""
+_WRITTEN_TIME_COLUMNS = ("local_time", "utc_time")
 _SPLIT_SCHEMA = pl.Schema({"subject_id": pl.Int64, "split": pl.String})
 
 
@@ -180,10 +181,10 @@ class MedsReader:
         for column, codes in self._date_codes.items():
             # A date that a database wrote as 00:00 UTC ends later at a hospital west of Greenwich.
             delay = (pl.col(column) - pl.col("site_time")).clip(lower_bound=pl.duration())
-            delay = delay if column == "local_time" else pl.duration()
+            delay = delay if column in _WRITTEN_TIME_COLUMNS else pl.duration()
             has_only_date = code.is_in(codes)
-            if column == "local_time":
-                has_only_date |= self._select_stray_dates()
+            if column in _WRITTEN_TIME_COLUMNS:
+                has_only_date |= self._select_stray_dates(column)
             has_only_date &= is_midnight(pl.col(column))
             if self.policy.isolates_subjects:
                 has_only_date &= ~is_origin(pl.col(column)) & ~is_offset & ~is_birth("code")
@@ -194,8 +195,9 @@ class MedsReader:
         is_mapped_birth = code.is_in(list_birth_codes(self._survey.codes, mapping)) & ~is_birth("code")
         return pl.when(is_mapped_birth).then(birth_time).otherwise(time)
 
-    def _select_stray_dates(self) -> pl.Expr:
-        keys = self._stray_dates.select(pl.struct(SERIES_KEY)).to_series()
+    def _select_stray_dates(self, column: str) -> pl.Expr:
+        series = self._stray_dates if column == "local_time" else self._utc_dates[1]
+        keys = series.select(pl.struct(SERIES_KEY)).to_series()
         return pl.struct(SERIES_KEY).is_in(keys.implode()) if len(keys) else pl.lit(False)
 
     @functools.cached_property
@@ -274,8 +276,12 @@ class MedsReader:
         return rows.remove(is_placeholder)
 
     @functools.cached_property
+    def date_zone(self) -> DateZone:
+        return DateZone.from_directory(self.directory)
+
+    @property
     def date_offset(self) -> timedelta:
-        return read_date_offset(self.directory)
+        return self.date_zone.offset
 
     def read_events(self) -> pl.DataFrame:
         events = pl.concat([EVENT_SCHEMA.to_frame(), *self.iterate_events()])
@@ -292,16 +298,15 @@ class MedsReader:
                 if null_count := stored[column].null_count():
                     raise DataError(f"{file.path}: column {column} is null in {null_count} rows")
             rows = stored.with_columns(self._convert_times(file, stored["prediction_time"]))
-            if self.date_offset:
-                rows = rows.with_columns(read_date_flags(file, stored))
-                rows = resolve_date_flags(rows, self.date_offset, read_daylight_zone(self.directory))
-            tables.append(rows)
+            tables.append(rows.with_columns(read_date_flags(file, stored)) if self.date_zone else rows)
         rows = pl.concat(tables, how="diagonal_relaxed")
-        return merge_date_flags(rows) if self.date_offset and len(paths) > 1 else rows
+        if self.date_zone and len(paths) > 1:
+            rows = merge_date_flags(rows, self.date_offset)
+        return resolve_date_flags(rows, self.date_zone) if self.date_zone else rows
 
     def mark_timed_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
         """Complete `ROW_IDENTITY` for `rows` whose prediction times are no dates."""
-        return rows.with_columns(pl.lit(False).alias(DATE_FLAG_COLUMN)) if self.date_offset else rows
+        return rows.with_columns(pl.lit(False).alias(DATE_FLAG_COLUMN)) if self.date_zone else rows
 
     def infer_task_type(self, task: str) -> str | None:
         """Return the type that the values of `task` suggest, or None if none is Boolean or numeric."""
@@ -383,10 +388,12 @@ class MedsReader:
             if self.policy.isolates_subjects
             else self._word_numbers
         )
+        # A stored schema may have a flagged word as a code of its own, so only the others are refused.
+        checked_codes = set(events.filter(value.is_null(), is_unflagged_word(text))["code"].unique())
         numbers = {
             code: words[code]
             for code in sorted(words.keys() & codes)
-            if is_read_as_number(code, words[code], mapping, matcher)
+            if is_read_as_number(code, words[code] if code in checked_codes else {}, mapping, matcher)
         }
         number = pl.when(value.is_null()).then(select_word_number(numbers, "code", text))
         return events.with_columns(
@@ -420,6 +427,19 @@ class MedsReader:
         return survey.find_series(lambda: self._iterate_stored_events(has_values=False))
 
     @functools.cached_property
+    def _utc_dates(self) -> tuple[list[str], pl.DataFrame]:
+        """The codes, and `SERIES_KEY` of the further subjects, whose 00:00 in `utc_time` is a date."""
+
+        def iterate_batches() -> Iterator[pl.DataFrame]:
+            for events in self._iterate_stored_events(has_values=False):
+                yield events.with_columns(local_time="utc_time")
+
+        stray_dates, codes = StrayDateSurvey(), self._survey.codes
+        if not self.policy.isolates_subjects:
+            codes = survey_times(map(stray_dates.observe_events, iterate_batches())).date_codes
+        return codes, stray_dates.find_series(iterate_batches)
+
+    @functools.cached_property
     def _has_relative_times(self) -> bool:
         return bool(read_zone_record(self.directory).has_relative_times)
 
@@ -430,13 +450,15 @@ class MedsReader:
     @functools.cached_property
     def _date_codes(self) -> dict[str, list[str]]:
         """For each column of local times, the codes whose 00:00 in that column stands for a date."""
+        has_utc_times = self.date_zone.is_stated and not read_zone_record(self.directory).has_local_offsets
+        utc_codes = {"utc_time": self._utc_dates[0]} if has_utc_times and self.date_offset else {}
         if self.policy.isolates_subjects:
-            return dict.fromkeys(("local_time", "site_time", "daylight_time"), self._survey.codes)
+            return dict.fromkeys(("local_time", "site_time", "daylight_time"), self._survey.codes) | utc_codes
         if (
             self.subject_spans.has_common_offsets() and self._survey.has_only_whole_days
         ):  # Hours 0, 24 and 48 are no dates.
             return {}
-        codes = {"local_time": self._survey.date_codes}
+        codes = {"local_time": self._survey.date_codes} | utc_codes
         has_offset = bool(read_utc_offset(self.directory))
         files = map(self._open_file, layout.list_event_files(self.directory))
         if any(
@@ -461,6 +483,7 @@ class MedsReader:
 
         `local_time` is the time as its source wrote it. Where that is UTC, `site_time` is the hospital's.
         Where only the directory's offset gives that, `daylight_time` adds daylight saving time.
+        `utc_time` is null if the event or its column has another zone than UTC.
         """
         daylight_zone = read_daylight_zone(self.directory)
         has_local_offsets = read_zone_record(self.directory).has_local_offsets
@@ -502,7 +525,10 @@ class MedsReader:
                             .then(localize_times(events["time"], daylight_zone, utc_offset))
                             .otherwise(site_time)
                         )
-                    events = events.select(*columns, site_time=site_time, daylight_time=daylight_time)
+                    utc_time = pl.when(select_local_time(events, zone, timedelta()) == time).then(time)
+                    events = events.select(
+                        *columns, site_time=site_time, daylight_time=daylight_time, utc_time=utc_time
+                    )
                 yield events
 
     def _convert_times(self, file: ParquetReader, times: pl.Series) -> pl.Series:

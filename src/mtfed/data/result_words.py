@@ -26,6 +26,10 @@ _RESULT_WORDS = BOOLEAN_WORDS | {
     **dict.fromkeys(["absent", "none", "无"], 0.0),
 }
 _AMBIGUOUS_WORDS = {"t", "f", "none"}
+_WORD_FLAG = (
+    r"^[↑↓▲▼*!]+\s*|\s*(?:[↑↓▲▼*!]+|[(\[\uff08](?:aa?|h|n|abn|(?:ab)?normal|critical|[-+*!])[)\]\uff09])$"
+)
+"""A laboratory's mark on a word, as in `Positive (A)`."""
 _SEX_CODE = re.compile(r"sex|gender|性别", re.IGNORECASE)
 _MAXIMUM_FLAG_STD = 0.6
 """A flag has at most 0.5, before rounding."""
@@ -46,8 +50,12 @@ def is_result_word(text: pl.Expr) -> pl.Expr:
     return _normalize_word(text).is_in(list(_RESULT_WORDS))
 
 
+def is_unflagged_word(text: pl.Expr) -> pl.Expr:
+    return text.str.strip_chars().str.to_lowercase().is_in(list(_RESULT_WORDS))
+
+
 def _normalize_word(text: pl.Expr) -> pl.Expr:
-    return text.str.strip_chars().str.to_lowercase()
+    return text.str.strip_chars().str.to_lowercase().str.replace_all(_WORD_FLAG, "")
 
 
 class ResultWords:

@@ -22,7 +22,7 @@ from mtfed.data.vocabulary import normalize_spelling, select_spellings
 from mtfed.protocol.base import Count, Finite, NonNegative, PositiveCount, Struct
 from mtfed.protocol.errors import DataError
 
-_MINIMUM_VALUE_SUBJECT_COUNT = 20
+MINIMUM_VALUE_SUBJECT_COUNT = 20
 _COUNT_STEP = 10
 _SMALL_CELL_LIMIT = 10
 _CLIPPED_SUBJECT_COUNT = 3
@@ -41,7 +41,7 @@ class ValueSummary(Struct, frozen=True, kw_only=True):
 class CodeSummary(Struct, frozen=True, kw_only=True):
     subject_count: PositiveCount
     values: ValueSummary | None
-    """None if fewer than `_MINIMUM_VALUE_SUBJECT_COUNT` subjects have a value."""
+    """None if fewer than `MINIMUM_VALUE_SUBJECT_COUNT` subjects have a value."""
 
 
 class SiteSummary(Struct, frozen=True, kw_only=True):
@@ -151,7 +151,7 @@ def _summarize_values(table: pl.DataFrame) -> ValueSummary | None:
     """Compute moments in which each subject has the same weight, and that no subject's extreme affects."""
     value = pl.col("numeric_value")
     table = table.filter(~mark_sentinels(table["numeric_value"].to_numpy()))
-    if (subject_count := table["subject_id"].n_unique()) < _MINIMUM_VALUE_SUBJECT_COUNT:
+    if (subject_count := table["subject_id"].n_unique()) < MINIMUM_VALUE_SUBJECT_COUNT:
         return None
     extremes = table.group_by("subject_id").agg(minimum=value.min(), maximum=value.max())
     lowest = extremes["minimum"].sort()[_CLIPPED_SUBJECT_COUNT]

@@ -89,7 +89,7 @@ def partition_dataset(
             staging_directory, name=directory.resolve().name, seed=seed, features=features, tasks=tasks
         )
         events = pl.concat([EVENT_SCHEMA.to_frame(), *reader.iterate_events()])
-        events, labels = localize_tables(events, labels, reader.date_offset)
+        events, labels = localize_tables(events, labels, reader.date_zone)
         events = events.drop("unit").join(site_indexes, on="subject_id", maintain_order="left")
         site_events = events.partition_by("site_index", as_dict=True)
         for index in (*range(site_count), _TEST_INDEX):

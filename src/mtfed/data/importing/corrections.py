@@ -24,6 +24,7 @@ _RESULT = pl.coalesce(pl.when(_IS_NEW_TEXT).then(_NUMBER), _BOUND_NUMBER, _TEXT_
 _IS_UTC_DATE = is_day_end(pl.col("time"))
 """A value of a DATE column, or a date that was imported before the offset was stated."""
 _TIME_OR_DATE = pl.when(is_day_end(pl.col("local_time"))).then("local_time").otherwise("time")
+_CODE_AND_UNIT = pl.col("code") + "\0" + pl.col("unit").fill_null("")
 RESULT_KEY = [*map(pl.col, ("subject_id", "code", "unit")), _TIME_OR_DATE, _RESULT]
 """It is equal for one cell, whether or not an import has stored both its text and its number."""
 
@@ -50,6 +51,8 @@ def create_event_key(
     is_dated = (is_date(time) & code.is_in(date_codes)) | _IS_UTC_DATE
     date = pl.when(~_IS_UTC_DATE).then(time).otherwise("time").dt.date()
     common_code = code.replace(_select_common_spellings(stored, rows, mapping))
+    if suffixes := _list_unit_suffixes(stored, rows, mapping):
+        common_code += _CODE_AND_UNIT.replace_strict(suffixes, default="")
     if dated_results == "replace" and stored.height:
         is_dated &= ~_select_timed_midnights(stored, rows, set(date_codes) - set(midnight_codes), date)
     has_time_key = ~pl.col("is_birth") | _RESULT.is_not_null()  # A subject has one birth.
@@ -78,12 +81,31 @@ def create_event_key(
         conflicts = new.join(old, [*day_key, "result"], "anti").join(absent, day_key, "semi")
         if conflicts.height:
             path, line_number, name = conflicts.sort("path", "line").select("path", "line", "code").row(0)
+            name = name.partition("\0")[0]
             raise DataError(
                 f"{path}, line {line_number} has a result of {name!r} with only a date, and another one is "
                 "stored for that subject and date. Pass --dated-results replace if an export has all of a "
                 "date's results of a code, or --dated-results add if it has only new ones"
             )
     return key if dated_results == "replace" else [*key, pl.when(is_dated).then(result)]
+
+
+def _list_unit_suffixes(stored: pl.DataFrame, rows: pl.DataFrame, mapping: CodeMapping) -> dict[str, str]:
+    """By `_CODE_AND_UNIT`, distinguish the units that `mapping` gives different codes of the schema."""
+    if not (stored.height and any(unit for _, unit in mapping.rules)):
+        return {}
+    groups: defaultdict[str, dict[str, str]] = defaultdict(dict)
+    for table in (stored, rows):
+        pairs = table.select("code", "unit").drop_nulls("code").unique().with_columns(key=_CODE_AND_UNIT)
+        for code, unit, key in pairs.rows():
+            if rule := mapping.find_rule(code, unit):
+                groups[mapping.get_key(code)][key] = f"\0{normalize_spelling(rule.code or '')}"
+    return {
+        key: suffix
+        for group in groups.values()
+        if len(set(group.values())) > 1
+        for key, suffix in group.items()
+    }
 
 
 def _select_timed_midnights(

@@ -62,6 +62,7 @@ class EventImporter:
         """Where each code first has a result such as `1.5 L`, which is in liters or flagged as low."""
         self._liter_codes: list[str] = []
         self.codes: set[str] = set()
+        self._valued_codes: set[str] = set()
         self.word_codes: set[str] = set()
         """The codes for whose words `write_shards` has stored a number."""
         self.all_word_codes: set[str] = set()
@@ -152,6 +153,8 @@ class EventImporter:
         stored, comparable = self._read_shard(shards, index, rows.select(_COLUMNS).schema, mapping)
         known_events = pl.concat([comparable.select(_LOOKUP_COLUMNS), *secondary_tables])
         has_other_offset = pl.col("local_time") != localize_times(rows["time"], zone, utc_offset)
+        if self._zones.is_stated:  # Without its offset, such a time would count as written in UTC.
+            has_other_offset |= ~pl.col("is_date") & (pl.col("local_time") != pl.col("time"))
         offset = (pl.col("local_time") - pl.col("time")).dt.total_seconds().cast(pl.Int32)
         rows = rows.with_columns(pl.when(has_other_offset).then(offset).alias(OFFSET_COLUMN))
         rows = self._correct_births(_mark_births(rows, mapping), comparable)
@@ -196,6 +199,7 @@ class EventImporter:
         summary.imported_row_count += batch.height
         number = pl.coalesce("number_0", "number_1")
         self._words.observe_results(batch, "name", number, pl.col("value"))
+        self._valued_codes.update(batch.filter(number.is_not_null())["name"].unique())
         results = batch.remove(_MAY_BE_LITERS).select("name", pl.col("unit").fill_null(""), "line", number)
         results = results.drop_nulls()
         for code, unit, line_number, _ in results.unique(
@@ -252,6 +256,9 @@ class EventImporter:
             batch = batch.with_columns(unit=pl.when(is_in_liters).then(pl.lit("L")).otherwise("unit"))
             description = "value is not a number, kept only as text_value"
             record_remark(parser.summary, description, batch.filter(is_text), "value")
+            lacks_value = is_missing("value") & pl.col("name").is_in(list(self._valued_codes))
+            description = "no value, counted as a measurement; omit the rows that were not measured"
+            record_remark(parser.summary, description, batch.filter(lacks_value, number.is_null()), "name")
             batch = parser.add_times(batch, ~is_birth("name")).select(
                 "identifier",
                 "time",

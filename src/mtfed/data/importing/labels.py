@@ -20,7 +20,7 @@ from mtfed.data.importing.shards import ShardSet, convert_stored_rows
 from mtfed.data.importing.truncation import check_cut_corrections
 from mtfed.data.importing.units import stage_label_unit
 from mtfed.data.importing.zones import ZoneTracker
-from mtfed.data.label_dates import DATE_FLAG_COLUMN
+from mtfed.data.label_dates import DATE_FLAG_COLUMN, RECORDED_DATE_FLAG
 from mtfed.data.meds import ROW_KEY, ROW_SCHEMA, TIME_TYPE
 from mtfed.data.placeholders import Placeholders, SubjectSpans
 from mtfed.data.utc_dates import localize_day_end
@@ -209,10 +209,12 @@ def _adopt_stored_times(
 
 
 def _update_date_flags(stored: pl.DataFrame, rows: pl.DataFrame) -> pl.DataFrame:
-    """Give each `stored` label at 00:00 that `rows` repeat the `DATE_FLAG_COLUMN` of its repeat."""
-    flags = rows.filter(is_midnight(pl.col("prediction_time"))).select(*ROW_KEY, DATE_FLAG_COLUMN)
+    """Give each `stored` label that `rows` repeat the `DATE_FLAG_COLUMN` of its repeat."""
+    flags = rows.select(*ROW_KEY, RECORDED_DATE_FLAG, is_repeated=True)
     flags = stored.select(ROW_KEY).cast(ROW_SCHEMA).join(flags, ROW_KEY, "left", maintain_order="left")
-    return stored.with_columns(flags[DATE_FLAG_COLUMN].fill_null(stored[DATE_FLAG_COLUMN]))
+    return stored.with_columns(
+        pl.when(flags["is_repeated"]).then(flags[DATE_FLAG_COLUMN]).otherwise(DATE_FLAG_COLUMN)
+    )
 
 
 def _write_task(

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import polars as pl
 from msgspec import UNSET
-from msgspec.structs import replace
 
 from mtfed.data.directory import IMPORT_FILE
 from mtfed.data.import_records import ZoneRecord, read_record
@@ -31,6 +30,7 @@ class ZoneTracker(TimeZoneCheck):
         has_local_offsets = self._record and self._record.has_local_offsets
         self.date_offset = timedelta() if has_local_offsets else read_date_offset(directory)
         """It is 0 unless an earlier import may have stored a date in UTC instead of at that offset."""
+        self.is_stated = bool(self._record and self._record.is_stated)
         self._has_observed_time = False
         self._offsets_by_day: defaultdict[date, set[int]] = defaultdict(set)
         self._first_offsets: dict[bool, int] = {}
@@ -105,16 +105,19 @@ class ZoneTracker(TimeZoneCheck):
     def write_record(self, staging_directory: Path, *, has_relative_times: bool) -> None:
         seconds = int(self.utc_offset.total_seconds()) if self.has_zone else None
         stored = self._record or ZoneRecord(utc_offset_seconds=None)
+        if not self._has_observed_time or (stored.is_stated and seconds == stored.utc_offset_seconds):
+            return
         # Another tool, or a release up to 0.3.1, may have stored times without their offsets.
         has_local_offsets = stored.has_local_offsets if self._shards.has_times else bool(seconds) or UNSET
+        has_local_offsets = False if seconds == 0 else has_local_offsets
+        has_new_field = has_relative_times or stored.has_relative_times or has_local_offsets is not UNSET
         record = ZoneRecord(
-            format_version=2 if has_relative_times or stored.has_relative_times or has_local_offsets else 1,
+            format_version=2 if has_new_field else 1,
             utc_offset_seconds=seconds,
             has_relative_times=has_relative_times or stored.has_relative_times,
             has_local_offsets=has_local_offsets,
         )
-        # A file that a user wrote must stay without `format_version`.
-        if self._has_observed_time and self._record not in (record, replace(record, format_version=UNSET)):
+        if record != self._record:
             (staging_directory / IMPORT_FILE).write_bytes(format_json(record))
 
 
