@@ -17,7 +17,7 @@ Losses that 0.3.1 stored have no generation, so they can keep the stored quorum 
 | The last round's quorum bounds every loss | Built first. After a site withdrew, a round opened and the site returned, the quorum stayed at 4 with 3 of 7 revoked. An independent test found it, and two ways in which a restore lost the generation |
 | Every dropped task is a withdrawal | Not built. An unmounted label directory, or a registration that predates the task's return, would lower it |
 
-**What remains.** With losses that 0.3.1 stored, a withdrawal that is later undone can leave the quorum one step lower. No site is known to have a task that was never in the federation, so its first quorum follows the sites that have registered it. A site of 0.3.1 gives no reason for `allowed_tasks`, and counts until the next `apply`.
+**What remains.** With losses that 0.3.1 stored, a withdrawal that is later undone can leave the quorum one step lower. No site is known to have a task that was never in the federation, so its first quorum followed the sites that had registered it, [until 0.4.3](first-quorum-of-an-added-task.md). A site of 0.3.1 gives no reason for `allowed_tasks`, and counts until the next `apply`.
 
 A new site raises the quorum while lost sites still count, as it does while they are only absent: 4 of 7 and one more need 6, where 0.3.1 kept 5. Bounding the quorum by its highest value would avoid that, but lets a
 withdrawal before the first round after an `apply` lower it for good (by reasoning). The status therefore advises `apply` after adding a site.

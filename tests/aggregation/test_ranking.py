@@ -312,3 +312,10 @@ def test_a_cycle_that_interrupts_another_keeps_the_alert_of_a_fall(reason, expec
     assert history.add_versions([0.6] * 3)[0] == 11
     best_version, alert = history.add_versions([0.6] * 3, cycle_reason=reason)
     assert best_version == expected_version and "against 0.900 in version 11" in alert
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the reports equal those of a change of labels")
+def test_a_request_during_a_harmful_cycle_keeps_the_best_version():
+    history = RankedHistory()
+    history.add_versions([0.6] * 3)
+    assert history.add_versions([0.6] * 3, cycle_reason="request")[0] == 11

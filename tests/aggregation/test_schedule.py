@@ -522,6 +522,12 @@ def test_a_lasting_rise_of_the_loss_starts_one_cycle(federation):
     assert federation.finish_cycle(loss_factor=1.3) + federation.run_rounds(6, loss_factor=1.3) == []
 
 
+def test_a_lasting_fall_of_the_loss_starts_one_cycle(federation):
+    """Corrected labels lower the loss of a model that was fitted to the wrong ones."""
+    assert federation.run_rounds(6, loss_factor=0.7) == [CycleReason.SHIFT]
+    assert federation.finish_cycle(loss_factor=0.7) + federation.run_rounds(6, loss_factor=0.7) == []
+
+
 def test_a_gradual_rise_of_the_loss_starts_a_cycle_once_it_has_accumulated(federation):
     reasons = [federation.run_rounds(1, loss_factor=1 + 0.005 * index) for index in range(30)]
     assert not any(reasons[:5]) and [CycleReason.SHIFT] in reasons

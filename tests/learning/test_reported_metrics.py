@@ -175,6 +175,35 @@ def test_the_best_version_after_a_change_of_the_labels_is_one_that_was_trained_o
     assert not ranking.list_alerts(["sepsis"])
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no site reports a change during a cycle")
+def test_a_version_from_before_a_change_of_the_labels_during_its_cycle_is_not_the_best(tmp_path):
+    federation, ranking = create_federation(tmp_path, {"value": REGRESSION}, []), VersionRanking()
+
+    def draw_new_labels(values, generator):
+        return 0.7 * (values[:, 1] + generator.normal(size=len(values)))
+
+    for draw_labels in (define_value(0), draw_new_labels):
+        set_sites(federation, {"value": draw_labels})
+        for _ in range(6):
+            ranking.add_version(extract_validation(encode(federation.run_round())))
+    assert ranking.find_best_versions()["value"].version > 6
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an untrained code hardly changes the loss")
+def test_a_code_that_the_sites_first_export_after_a_cycle_starts_another(tmp_path):
+    def draw_labels(values, generator):
+        return generator.logistic(size=len(values)) < values[:, 0] + 2 * values[:, 1]
+
+    federation = create_federation(tmp_path, {"sepsis": BINARY}, [])
+    for index in range(3):
+        rows = create_rows(1600, {"sepsis": draw_labels}, seed=index)
+        rows.features[:, 0] = 0
+        federation.set_dataset(f"site-{index}", SiteDataset.split_at(rows, 800))
+    finish_cycle(federation)
+    set_sites(federation, {"sepsis": draw_labels})
+    assert not all(federation.run_round().learning_state.cycle.has_ended for _ in range(8))
+
+
 def rank_migration(directory, *, new_codes=(), value_factor=1.0, round_count=4):
     """Replace the task's only useful code by `new_codes` after version 20, and scale their values."""
     federation, ranking = create_federation(directory, {"value": REGRESSION}, []), VersionRanking()

@@ -64,7 +64,8 @@ def advance_validations(
             mean_loss = summary.log_loss or (summary.squared_error or 0) / settings.std**2
             loss = mean_loss * summary.subject_count * delivered_fraction / state.delivered_fraction
             error = math.sqrt(loss + max(float(values["loss_change_variance"]), 0))
-            is_shifted = float(values["loss_change"]) > _SHIFT_FRACTION * loss + 2 * error
+            # Corrected labels lower the loss of a model that was fitted to the wrong ones.
+            is_shifted = abs(float(values["loss_change"])) > _SHIFT_FRACTION * loss + 2 * error
             interval = min(2 * state.check_interval, _MAXIMUM_CHECK_INTERVAL)
             states[task] = replace(
                 state,

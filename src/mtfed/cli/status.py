@@ -25,7 +25,7 @@ _CYCLE_REASONS = {
     CycleReason.NEW_TASK: "a task began to train",
     CycleReason.GROWTH: "a task's labels grew",
     CycleReason.RETURN: "a task's sites returned",
-    CycleReason.SHIFT: "a task's validation loss rose",
+    CycleReason.SHIFT: "a task's validation loss changed",
 }
 
 

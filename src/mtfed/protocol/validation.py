@@ -108,7 +108,7 @@ class TaskValidation(Struct, frozen=True, kw_only=True):
     """The base version from which the next check is due. It is 0 until a site's data has changed."""
     check_interval: PositiveCount = 1
     shifted_count: Count = 0
-    """The number of consecutive checks that have found the loss too high."""
+    """The number of consecutive checks that have found the loss far from its baseline."""
 
 
 class VersionValidation(Struct, frozen=True, kw_only=True):
