@@ -138,6 +138,10 @@ class RoundContext:
 class LivenessTable:
     def __init__(self, observer_id: int) -> None:
         self.observer_id = observer_id
+        self.last_seen_at = -math.inf
+        """The time of the newest request of any site."""
+        self.is_complete = False
+        """Whether every site that ran before this replica's start has had time to reconnect."""
         self._sites: dict[str, dict[int, ProcessRecord]] = {}
         self._changed_sites: set[str] = set()
         self._sequences = itertools.count(1)
@@ -301,6 +305,15 @@ class LivenessTable:
             and not any(_has_stayed_online(process, context) for process in self.list_processes([site_id]))
         ]
 
+    def is_silent_since_outage(self, site_id: str, context: RoundContext) -> bool:
+        """Whether the site has not been seen since the outage, and is not known to have left before it."""
+        if not (processes := self.list_processes([site_id])):
+            return not self.is_complete
+        return (
+            max(item.seen_at for item in processes) < context.outage_ended_at
+            and context.outage_started_at < max(item.expires_at for item in processes) <= context.now
+        )
+
     def is_copy(self, caller: Caller, now: float) -> bool:
         """Whether another running process of the site has precedence: the earliest without a failure."""
         running = [item for item in self.list_processes([caller.site_id]) if now < item.expires_at]
@@ -375,6 +388,7 @@ class LivenessTable:
     def _store_process(self, process: ProcessRecord) -> None:
         instances = self._sites.setdefault(process.site_id, {})
         instances[process.instance_id] = process
+        self.last_seen_at = max(self.last_seen_at, process.seen_at)
         if len(instances) > _MAXIMUM_INSTANCE_COUNT:
             del instances[min(instances.values(), key=lambda other: other.expires_at).instance_id]
 

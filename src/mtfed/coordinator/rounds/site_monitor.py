@@ -5,7 +5,7 @@ import importlib.metadata
 import math
 import secrets
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -21,6 +21,7 @@ from mtfed.coordinator.rounds.liveness import (
     RoundContext,
 )
 from mtfed.coordinator.rounds.overload import OverloadDetector
+from mtfed.protocol.admin_api import format_names
 from mtfed.protocol.base import Name, Struct, T
 from mtfed.protocol.endpoint import Endpoint
 from mtfed.protocol.errors import ErrorCode, RequestError, UnavailableError
@@ -37,6 +38,8 @@ _RETRY_SECONDS = 1.0
 _SILENT_PEER_SECONDS = 1.0
 """A peer that has sent nothing for this long may be unable to connect, so it is asked for its table."""
 _SYNCHRONIZATION_LIFETIME_SECONDS = 5.0
+_MAXIMUM_RECONNECTION_SECONDS = 60.0
+"""A site's longest wait for a poll, its longest timeout and its longest backoff."""
 _RELEASE = importlib.metadata.version("mtfed")
 
 
@@ -93,6 +96,8 @@ class SiteMonitor:
         self._synchronized_at = -math.inf
         self._outage = (-math.inf, -math.inf)
         """The start and end of the last period in which this replica could not serve its sites."""
+        self._first_contact_at = -math.inf
+        """If it is after the outage, the time from which sites have reached the cluster again."""
 
     def record_outage(self, started_at: float, ended_at: float) -> None:
         """Periods merge unless the sites had time to reconnect between them."""
@@ -108,6 +113,10 @@ class SiteMonitor:
             self.record_outage(view.changed_at, now)
         if (started_at := self.overload_detector.find_overload_start(now)) is not None:
             self.record_outage(started_at, now)
+        if self._first_contact_at <= self._outage[1]:
+            self._first_contact_at = self.table.last_seen_at
+        has_had_contact = self._outage[1] < self._first_contact_at < now - _MAXIMUM_RECONNECTION_SECONDS
+        self.table.is_complete |= has_had_contact or view.round.round_number == 0
         return RoundContext(
             now=now,
             round_number=view.round.round_number,
@@ -138,7 +147,30 @@ class SiteMonitor:
             self.require_majority()
             self._synchronized_at = time.monotonic()
 
-    def require_known_absence(self, site_ids: Iterable[str]) -> None:
+    def require_known_absence(self, site_ids: Collection[str]) -> None:
+        """Raise `UnavailableError` if a fault of the replicas may explain the silence of one of the sites."""
+        self._require_no_hidden_poll(site_ids)
+        self._require_reconnection_time(site_ids)
+
+    def _require_reconnection_time(self, site_ids: Iterable[str]) -> None:
+        """It counts from the first site's return, because a gateway can notice a recovery at any time."""
+        context = self.get_context()
+        silent_ids = [site_id for site_id in site_ids if self.table.is_silent_since_outage(site_id, context)]
+        remaining_seconds = self._first_contact_at + _MAXIMUM_RECONNECTION_SECONDS - context.now
+        # A gateway that has noticed a short outage checks often, and also notices its end soon.
+        started_at, ended_at = self._outage
+        contact_deadline = ended_at + (ended_at - started_at) + _MAXIMUM_RECONNECTION_SECONDS
+        if silent_ids and self._first_contact_at <= ended_at and context.now < contact_deadline:
+            raise UnavailableError(
+                "no site has reached the cluster since its start or outage; repeat the command once one has"
+            )
+        if silent_ids and remaining_seconds > 0:
+            raise UnavailableError(
+                f"running sites may still be reconnecting: {format_names(silent_ids)}; "
+                f"repeat the command in {math.ceil(remaining_seconds)} s"
+            )
+
+    def _require_no_hidden_poll(self, site_ids: Iterable[str]) -> None:
         """Raise `UnavailableError` if a peer that has just been cut off may hold a poll of a silent site.
 
         That peer refuses new requests within a silence timeout, and the site then needs one to reconnect.
