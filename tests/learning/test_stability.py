@@ -9,6 +9,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from mtfed.aggregation.divergence import list_diverged_tasks
+from mtfed.aggregation.optimizer import NesterovMomentum, create_optimizer
 from mtfed.aggregation.ranges import RangeOverflowError
 from mtfed.data.dataset import SiteDataset
 from mtfed.protocol.learning import CycleReason
@@ -29,9 +30,6 @@ pytestmark = pytest.mark.usefixtures("single_threaded_torch")
 LABELS = {f"value-{index}": define_value(index) for index in range(6)}
 TASKS = dict.fromkeys(LABELS, REGRESSION)
 HOLDOUT = create_rows(3000, LABELS, seed=1000)
-EARLY_DIP = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the heads lag the encoder until its norm is measured"
-)
 
 
 def create_sites(directory, site_count, subject_count, *, seed=0):
@@ -116,11 +114,14 @@ def test_saturated_binary_heads_recover_without_validation_subjects(tmp_path, fi
     assert_outcomes_recover(federation)
 
 
-def measure_upgrade_drop(directory, version, *, seed=0):
+def measure_upgrade_drop(directory, version, *, seed=0, pending_gain=None):
     """Return the largest fall of the lowest R² after an upgrade from release 0.2.0 at `version`."""
     federation = create_sites(directory, 2, 2000, seed=seed)
-    for _ in range(version):
+    for index in range(version):
+        if pending_gain and index == version - 1:
+            federation._optimizer_factory = lambda _: [NesterovMomentum(0, learning_rate=pending_gain)]
         state = federation.run_round().learning_state
+    federation._optimizer_factory = create_optimizer
     state = replace(state, tasks=UNSET, embedding_norm=UNSET, cycle=replace(state.cycle, head_lags=UNSET))
     federation.manifest, federation._optimizer_state = (
         replace(federation.manifest, learning_state=state),
@@ -138,11 +139,14 @@ def test_an_early_upgrade_from_a_release_without_head_states_lowers_no_score(tmp
     assert measure_upgrade_drop(tmp_path, version) < 0.1
 
 
-@EARLY_DIP
 def test_an_early_upgrade_keeps_the_scores_with_any_seed(tmp_path):
     for seed in range(5):
         for version in (2, 6):
             assert measure_upgrade_drop(tmp_path, version, seed=seed) < 0.02
+
+
+def test_an_early_upgrade_keeps_the_scores_although_the_pending_change_has_no_trust_radius(tmp_path):
+    assert measure_upgrade_drop(tmp_path, 3, pending_gain=20) < 0.02
 
 
 @pytest.mark.parametrize("cause", ["upgrade", "request"])

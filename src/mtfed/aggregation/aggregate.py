@@ -20,6 +20,7 @@ from mtfed.aggregation.planning import compute_quorums
 from mtfed.aggregation.schedule import advance_cycle, list_outdated_tasks
 from mtfed.aggregation.shift import advance_validations
 from mtfed.aggregation.sums import ReadPayload, RoundSums, UpdateSum, list_task_sites
+from mtfed.aggregation.upgrade import encode_measurement_step, is_measurement_round
 from mtfed.aggregation.weights import MAXIMUM_LABEL_COUNT, compute_site_weight, normalize_weights
 from mtfed.codec import UNCHANGED_STEP, Model, apply_step, derive_sign_seed, encode_step, hash_model
 from mtfed.protocol.base import Buffer, Digest, encode, hash_bytes
@@ -122,6 +123,9 @@ def aggregate_round(
     step, state, fresh_heads = UNCHANGED_STEP, None, {}
     if plan.code is not None:
         fresh_heads = update_heads(layout, plan, parent, sums.tasks, step_fractions)
+    if is_measurement_round(plan, parent, fresh_heads):
+        step = encode_measurement_step(layout, parent, fresh_heads)
+    elif plan.code is not None:
         encoder_step, state = compute_encoder_step(
             optimizer_factory(plan),
             layout=layout,

@@ -33,6 +33,8 @@ FINE_TUNING_PEAK_RATE = 0.1
 """The peak of a first cycle whose encoder is already trained."""
 MINIMUM_HEAD_RATE = 0.05
 
+_UNMEASURED_PEAK_RATE = 0.5
+"""The highest peak after an upgrade from release 0.2.0 or earlier. At the full rate, its scores oscillate."""
 _DATA_FACTOR_RANGE = (0.4, 1.8)
 _HALF_RATE_AGE_RANGE = (6, 12.5)
 """A cycle lasts 14 to 29 rounds. The heads need the former to converge and to average their noise."""
@@ -94,6 +96,8 @@ def plan_cycle(
     if cycle is None or cycle.head_lags is UNSET or has_upgrade_found_divergence(definition, base):
         # The heads of an earlier release can be biased, or belong to an earlier encoder.
         reason, peak_rate = CycleReason.START, max(peak_rate, FINE_TUNING_PEAK_RATE)
+        if base.learning_state.embedding_norm is UNSET and base.version:
+            peak_rate = min(peak_rate, _UNMEASURED_PEAK_RATE)
     elif reason := _find_restart_reason(
         cycle, base, label_counts, site_counts, returns, retraining_count, can_train_encoder
     ):

@@ -30,6 +30,8 @@ from mtfed.protocol.definition import Layout, Subspace, TensorSpec
 from mtfed.protocol.errors import FormatError, VerificationError
 from mtfed.protocol.manifest import VersionRecord
 
+_HEAD_STEP_PREAMBLE = b"MTFS\x04"
+"""It has one vector for each task, and no pending change."""
 _PREAMBLE = b"MTFS\x03"
 _VERSION_2_PREAMBLE = b"MTFS\x02"
 """It has no subspace, and is never `UNCHANGED_STEP`."""
@@ -95,6 +97,16 @@ def encode_step(
     return b"".join([_PREAMBLE, encode_header(header), *vectors, encode_header(change_header), delta])
 
 
+def encode_head_step(layout: Layout, heads: Mapping[str, Vector]) -> bytes:
+    """Encode a step that keeps the parent's encoder and discards its pending change.
+
+    Each of `heads` replaces both the task's head and its training head.
+    """
+    header = _StepHeader(tasks=tuple(sorted(heads)))
+    vectors = (convert_vector(heads[task], layout.head_size, f"head {task!r}").data for task in header.tasks)
+    return b"".join([_HEAD_STEP_PREAMBLE, encode_header(header), *vectors])
+
+
 def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_count: int = 1) -> Model:
     """Return the version that follows `parent`. A head that is absent from `step` is shared with `parent`.
 
@@ -111,7 +123,10 @@ def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_co
     if step == UNCHANGED_STEP:
         return parent
     reader = Reader(step, "step")
-    if reader.read_preamble(_VERSION_1_PREAMBLE, _VERSION_2_PREAMBLE, _PREAMBLE) == 1:
+    version = reader.read_preamble(_VERSION_1_PREAMBLE, _VERSION_2_PREAMBLE, _PREAMBLE, _HEAD_STEP_PREAMBLE)
+    if version == 4:
+        return _apply_head_step(layout, parent, reader)
+    if version == 1:
         return _apply_version_1_step(layout, parent, reader, thread_count)
     tasks = reader.read_header(_StepHeader).tasks
     heads, training_heads = (reader.read_heads(tasks, layout.head_size) for _ in range(2))
@@ -122,6 +137,18 @@ def apply_step(initial_layout: Layout, parent: Model, step: Buffer, *, thread_co
         heads={**parent.heads, **heads},
         training_heads={**parent.training_heads, **training_heads},
         pending_change=bytes(reader.read_remainder()),
+        specification=parent.specification,
+    )
+
+
+def _apply_head_step(layout: Layout, parent: Model, reader: Reader) -> Model:
+    heads = reader.read_heads(reader.read_header(_StepHeader).tasks, layout.head_size)
+    reader.check_end()
+    parent.training_encoder_cache.clear()
+    return Model(
+        encoder=parent.encoder,
+        heads={**parent.heads, **heads},
+        training_heads={**parent.training_heads, **heads},
         specification=parent.specification,
     )
 
