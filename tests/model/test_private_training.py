@@ -1,9 +1,12 @@
 """Rounds of sites that have a privacy budget. tests/site/test_privacy_budget.py checks the bound itself."""
 
+import itertools
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mtfed.aggregation.evidence import OFFSET_FACTORS
 from mtfed.aggregation.terms import NOISE_SCALE, compute_noise_scale, flatten_terms
 from mtfed.data.dataset import SiteDataset
 from mtfed.model.evaluation import evaluate_model
@@ -83,16 +86,19 @@ def test_a_site_adds_its_share_of_the_noise_under_any_budget(tmp_path, epsilon, 
 
 
 def test_a_budget_leaves_only_a_share_of_noise_in_the_cross_validation_sums(tmp_path):
-    federation = create_federation(tmp_path, [8], subject_count=1000, round_count=8)
+    federation = create_federation(tmp_path, [8] * 6, subject_count=1000, round_count=8)
     plan, sums = federation.open_round(), []
 
     def record_sums(site_id, result):
         sums.extend(flatten_terms(terms["cross_validation"]) for terms in result.tasks.values())
         return result
 
-    for number in range(1, 9):
-        federation.create_payload(replace(plan, round_number=number), "site-0", transform_result=record_sums)
-    assert np.sqrt(np.mean(np.square(sums))) == pytest.approx(NOISE_SCALE, rel=0.25)
+    plan = replace(plan, masking=None, noise_site_counts=dict.fromkeys(TASKS, 1))
+    for number, site_id in itertools.product((1, 2, 3), plan.members):
+        federation.create_payload(replace(plan, round_number=number), site_id, transform_result=record_sums)
+    values = np.reshape(sums, (3, -1, len(OFFSET_FACTORS))) / NOISE_SCALE
+    assert np.sqrt(values.var(0, ddof=1).mean()) == pytest.approx(1, rel=0.25)
+    assert np.sqrt(np.square(values / np.hypot(OFFSET_FACTORS, 1)).mean()) == pytest.approx(1, rel=0.25)
 
 
 def test_a_delta_is_projected_into_a_hashed_subspace(tmp_path):

@@ -25,14 +25,15 @@ from tests.site.test_privacy import list_sent_updates, set_policy
 from tests.site.test_privacy_budget import BUDGET, SPENT_TASKS, run_until_version
 
 
-def list_sent_noises(federation, site):
+def extract_noise(update, site):
     """A matrix of curvatures is symmetric, so it differs from its transpose only by noise."""
-    head_size, noises = site.read_definition().layout.head_size, []
-    for update in list_sent_updates(federation):
-        residues = np.frombuffer(update.segments["sepsis"], "<u8")
-        curvatures = decode_terms(residues, head_size)["head"]["probe_curvatures"]
-        noises.append(curvatures - curvatures.T)
-    return noises
+    residues = np.frombuffer(update.segments["sepsis"], "<u8")
+    curvatures = decode_terms(residues, site.read_definition().layout.head_size)["head"]["probe_curvatures"]
+    return curvatures - curvatures.T
+
+
+def list_sent_noises(federation, site):
+    return [extract_noise(update, site) for update in list_sent_updates(federation)]
 
 
 def count_sent_updates(federation):

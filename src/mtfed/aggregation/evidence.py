@@ -18,6 +18,9 @@ SUBJECT_COUNT_RANGE = (2 * FOLD_COUNT, 4096)
 """A site with fewer subjects of a task sends zeros, and one with more cross-validates a sample."""
 MAXIMUM_CHANGE_COUNT = 10
 """A subject whose label changes this often adds 1 to `change_sum`."""
+OFFSET_FACTORS = (2.0, 1.0, 1.0)
+"""The standard deviation of each sum's constant offset, in units of `NOISE_SCALE`. A subject also moves the
+other folds' predictors, which about doubles its effect on the covariance."""
 
 _PREVIOUS_SUM_WEIGHT = 0.7
 _AVERAGED_NOISE_FACTOR = 0.6
@@ -42,11 +45,14 @@ def update_cross_validation(
         return UNSET
     covariance, variance, changes = (flatten_terms(terms["cross_validation"]) / delivered_fraction).tolist()
     noise_scale, cycle = compute_noise_scale(terms) / delivered_fraction, plan.learning_state.cycle
-    change_count = MAXIMUM_CHANGE_COUNT * min((changes - noise_scale) / sum(validating_counts), 1)
+    covariance_offset, _, change_offset = (factor * noise_scale for factor in OFFSET_FACTORS)
+    change_error = math.sqrt(noise_scale * noise_scale + change_offset * change_offset)
+    change_count = MAXIMUM_CHANGE_COUNT * min((changes - change_error) / sum(validating_counts), 1)
     if (previous := state.cross_validation) and cycle and cycle.base_version < plan.base_version:
         covariance += _PREVIOUS_SUM_WEIGHT * (previous.covariance_sum - covariance)
         variance += _PREVIOUS_SUM_WEIGHT * (previous.variance_sum - variance)
         noise_scale *= _AVERAGED_NOISE_FACTOR
+    noise_variance = noise_scale * noise_scale + covariance_offset * covariance_offset
 
     # Centering takes one degree of freedom from each fold.
     sample_sizes = [min(count, largest) - FOLD_COUNT for count in validating_counts]
@@ -55,7 +61,7 @@ def update_cross_validation(
     # A signed rank has variance 1/3. Two folds predict each other, which doubles the variance of their sum.
     sampling_variance = max(variance, noise_scale) / 3
     correlation = covariance / math.sqrt(sampling_variance * sample_size)
-    error = math.sqrt((2 + noise_scale * noise_scale / sampling_variance) / sample_size)
+    error = math.sqrt((2 + noise_variance / sampling_variance) / sample_size)
     minimum, maximum = (
         _extrapolate_evidence(
             value,

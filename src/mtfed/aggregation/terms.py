@@ -46,7 +46,7 @@ _CHANGE_NAMES = ("changed_site_count", "loss_change", "loss_change_variance")
 """Its values for the scopes other than a report. See `ValidationScope`."""
 _CROSS_VALIDATION_NAMES = ("covariance_sum", "variance_sum", "change_sum")
 """Of the labels' ranks: their covariance with cross-validated scores' ranks, their variance, and how often
-their sign changes over time. Each subject adds at most 1 to each."""
+their sign changes over time. A subject's own term in each is within ±1."""
 
 
 @functools.cache
@@ -83,6 +83,11 @@ def create_terms(head_size: int | None) -> Terms:
 def compute_noise_scale(terms: Terms) -> float:
     """Return the standard deviation of the noise in each value of the `head` field of a task's sum."""
     return NOISE_SCALE * math.sqrt(1 + max(float(terms["excess_noise_variance"]), 0))
+
+
+def compute_squared_error_bound(error_limit: float) -> float:
+    """Return the most that a subject adds to `squared_error_sum`, which is not divided by the error unit."""
+    return max(error_limit * error_limit, SUBJECT_BOUND)
 
 
 def flatten_terms(terms: Terms) -> Doubles:

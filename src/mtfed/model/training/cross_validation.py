@@ -5,17 +5,19 @@ predictor is the features' covariance with the labels in the other folds. It sta
 `mtfed.aggregation.evidence` reads the sums.
 """
 
+import math
 from collections.abc import Callable, Iterator
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from mtfed.aggregation.evidence import FOLD_COUNT, MAXIMUM_CHANGE_COUNT, SUBJECT_COUNT_RANGE
-from mtfed.aggregation.terms import Doubles
+from mtfed.aggregation.evidence import FOLD_COUNT, MAXIMUM_CHANGE_COUNT, OFFSET_FACTORS, SUBJECT_COUNT_RANGE
+from mtfed.aggregation.terms import NOISE_SCALE, Doubles
 from mtfed.data.dataset import Dataset
 from mtfed.model.evaluation import INFERENCE_BATCH_SIZE, RowFeatures
 from mtfed.model.metrics import compute_signed_ranks
+from mtfed.model.noise import draw_normal_vector
 from mtfed.model.training.sampling import Rows, RowSampler
 
 
@@ -28,7 +30,7 @@ def compute_cross_validation_sums(
     minimum_subject_count: int,
     report_progress: Callable[[], None],
 ) -> tuple[float, float, float]:
-    """Return the `cross_validation` terms of `task` without noise. Each subject's part is within ±1."""
+    """Return the `cross_validation` terms of `task` without noise. A subject's own term is within ±1."""
     smallest, largest = SUBJECT_COUNT_RANGE
     fraction = min(largest * sampler.compute_expansion_factor(task) / sampler.subject_counts[task], 1)
     sample = sampler.draw_head_sample({task: 0}, generator, minimum_subject_count, fraction)
@@ -38,7 +40,7 @@ def compute_cross_validation_sums(
     weights = sample.weights[:, 0].astype(np.float64)
     folds = (generator.permutation(len(subjects)) % FOLD_COUNT)[subject_indexes]
     targets = compute_signed_ranks(sampler.dataset.labels[task][sample.rows], weights) / weights.sum()
-    scores = _predict_folds(features, sample.rows, folds, targets, weights, report_progress)
+    scores = _predict_folds(features, sample.rows, subject_indexes, folds, targets, weights, report_progress)
     row_terms = np.zeros((2, len(weights)))
     for fold in range(FOLD_COUNT):
         rows = folds == fold
@@ -47,6 +49,15 @@ def compute_cross_validation_sums(
         row_terms[:, rows] = weights[rows] * deviations * np.stack([ranks, deviations])
     covariance, variance = (np.bincount(subject_indexes, terms).clip(-1, 1).sum() for terms in row_terms)
     return float(covariance), float(variance), _sum_label_changes(sampler.dataset, task)
+
+
+def draw_offsets(key: bytes, site_count: int) -> Doubles:
+    """Return a site's share of the sums' offsets. `key` must not depend on the round.
+
+    The sums are the same in every round, so their mean over the rounds has no other noise.
+    """
+    scales: Doubles = NOISE_SCALE / math.sqrt(site_count) * np.array(OFFSET_FACTORS)
+    return scales * draw_normal_vector(key, len(scales))
 
 
 def _sum_label_changes(dataset: Dataset, task: str) -> float:
@@ -63,6 +74,7 @@ def _sum_label_changes(dataset: Dataset, task: str) -> float:
 def _predict_folds(
     features: RowFeatures,
     rows: Rows,
+    subject_indexes: Rows,
     folds: Rows,
     targets: Doubles,
     weights: Doubles,
@@ -75,6 +87,13 @@ def _predict_folds(
             block = slice(start, start + INFERENCE_BATCH_SIZE)
             yield block, torch.from_numpy(features[rows[block]]).flatten(1)
             report_progress()
+
+    # No subject moves a direction further than the median one, whatever its values and its row count.
+    fractions = torch.from_numpy(weights / weights.sum()).float()
+    center = sum((fractions[block] @ values for block, values in iterate_blocks()), torch.zeros(()))
+    distances = torch.cat([(values - center).norm(dim=1) for _, values in iterate_blocks()]).numpy()
+    influences = np.bincount(subject_indexes, weights * distances)
+    weights = weights / np.maximum(influences / (np.median(influences) or 1), 1)[subject_indexes]
 
     fold_weights = weights * (folds != np.arange(FOLD_COUNT)[:, None])
     means = fold_weights @ targets / fold_weights.sum(1)

@@ -3,6 +3,8 @@
 Every delta and every squared error is a function of the errors, so changing the targets covers all of them.
 """
 
+import math
+
 import numpy as np
 import torch
 from numpy.typing import NDArray
@@ -21,6 +23,7 @@ def clip_errors(
     minimum_subject_count: int,
     *,
     top_codes: bool = False,
+    tail_limit: float = math.inf,
 ) -> Tensor:
     """Scale down the errors of the subjects that would stand out of the weighted sum.
 
@@ -28,6 +31,7 @@ def clip_errors(
     subject has over `1 / minimum_subject_count` of the squared influences, so a large site seldom clips.
     With `top_codes`, the `minimum_subject_count` largest influences also become equal, so an outlier is
     one of many. They keep about their sum. A binary task has no outliers, and does without that.
+    An outlier raises all of them, which no later bound on one subject limits. `tail_limit` is that bound.
     """
     subject_indexes = np.unique(subject_ids, return_inverse=True)[1]
     squares = np.bincount(subject_indexes, (weights * errors.abs()).numpy()) ** 2
@@ -40,19 +44,20 @@ def clip_errors(
     if top_codes and limit and len(squares) > 2 * minimum_subject_count:
         order = np.argsort(-squares, kind="stable")
         influences = np.sqrt(squares[order])
-        tail_mean = _compute_tail_mean(influences, minimum_subject_count)
+        tail_mean = _compute_tail_mean(influences, minimum_subject_count, tail_limit)
         factors[order[:minimum_subject_count]] = tail_mean / influences[:minimum_subject_count]
     return errors * torch.from_numpy(factors[subject_indexes]).float()
 
 
-def _compute_tail_mean(influences: NDArray[np.float64], count: int) -> float:
+def _compute_tail_mean(influences: NDArray[np.float64], count: int, limit: float) -> float:
     """Return the mean of the first `count` of the descending `influences`. Their minimum would be biased.
 
     The later influences show how long the tail is, and an outlier counts only as far as that can reach.
     """
     threshold = influences[count - 1]
     spacing = threshold - influences[min(2 * count, (len(influences) + 1) // 2) - 1]
-    return float(influences[:count].clip(max=threshold + _TAIL_SPACING_COUNT * spacing).mean())
+    limit = min(max(limit, threshold), threshold + _TAIL_SPACING_COUNT * spacing)
+    return float(influences[:count].clip(max=limit).mean())
 
 
 def estimate_selection_bias(

@@ -21,6 +21,7 @@ from mtfed.aggregation.terms import (
     SUBJECT_BOUND,
     Doubles,
     Terms,
+    compute_squared_error_bound,
     create_terms,
     flatten_terms,
 )
@@ -34,6 +35,7 @@ from mtfed.model.evaluation import INFERENCE_BATCH_SIZE, gather_features, stack_
 from mtfed.model.noise import KeyedNoise, derive_key, draw_normal_vector
 from mtfed.model.task_types import create_task_type
 from mtfed.model.training.clipped_gradients import Block, PublicHeads, sanitize_values, sum_gradients
+from mtfed.model.training.cross_validation import draw_offsets
 from mtfed.model.training.current_counts import COUNT_FRACTION, CurrentCounts
 from mtfed.model.training.head_terms import HeadRows, compute_subject_terms
 from mtfed.model.training.joint_bound import estimate_unclipped_terms, get_joint_bound, sum_clipped_terms
@@ -41,7 +43,7 @@ from mtfed.model.training.sampling import Rows
 from mtfed.model.training.trainer import LocalRound
 from mtfed.protocol.base import encode
 from mtfed.protocol.definition import Definition, Subspace
-from mtfed.protocol.learning import TrainingDirective
+from mtfed.protocol.learning import TaskState, TrainingDirective
 
 _HEAD_COST_FRACTION = 0.6
 _HEAD_ROW_COUNT = 8
@@ -276,11 +278,20 @@ class PrivateTrainer:
         terms["excess_noise_variance"] = (stated_scale**2 - share**2) / NOISE_SCALE**2
         noise_ratio = max(factor * noise_scale / stated_scale, 1)
         terms["clipped_sum"] = clipped_sum / (1 if abs(clipped_sum) > threshold else noise_ratio)
-        terms["squared_error_sum"] = squared_error_sum * error_limit**2 / _SQUARED_ERROR_FACTOR
+        # The other sites' errors have a limit that grows with the task's, and so does the share of noise.
+        other_limit = get_units(directive.tasks[name], directive.squared_errors.get(name), TaskState())[0]
+        unit = error_limit**2 / _SQUARED_ERROR_FACTOR
+        ratio = compute_squared_error_bound(other_limit) / SUBJECT_BOUND / unit
+        (draw,) = draw_normal_vector(derive_key(key, "squared error", name), 1)
+        terms["squared_error_sum"] = unit * (
+            squared_error_sum + share * math.sqrt(max(ratio**2 - 1, 0)) * draw
+        )
         flatten_terms(terms["head"])[:] = sums[:-_SCALAR_COUNT]
         # The budget pays for no cross-validation, but the other sites count on this share of its noise.
         noise = flatten_terms(terms["cross_validation"])
         noise[:] = share * draw_normal_vector(derive_key(key, "cross-validation", name), len(noise))
+        site_count = directive.noise_site_counts[name]
+        noise += draw_offsets(derive_key(self._secret_seed, "offset", name, str(site_count)), site_count)
         if name not in inputs.base.heads or state.warmup_round_count:
             # The head follows the training head, whose bias needs a Newton step to reach the mean label.
             error_unit, curvature_unit = get_units(

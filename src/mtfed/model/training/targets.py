@@ -6,6 +6,8 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from mtfed.aggregation.heads import get_units
+from mtfed.aggregation.weights import compute_row_gain
 from mtfed.codec import Model
 from mtfed.data.dataset import Dataset
 from mtfed.model.task_types import create_task_type
@@ -42,7 +44,8 @@ def compute_targets(
         targets, weights = all_targets[rows, index], torch.from_numpy(sample.weights[rows, index])
         weights /= weights.sum()
         task_type, subject_count = create_task_type(directive.tasks[name]), sampler.subject_counts[name]
-        outputs = torch.full_like(targets, task_type.fit_constant(targets, weights, subject_count)[0])
+        bias, label_variance = task_type.fit_constant(targets, weights, subject_count)
+        outputs = torch.full_like(targets, bias)
         if name in base.heads:
             head = torch.tensor(base.heads[name])
             outputs = embeddings[rows] @ head[:-1] + head[-1]
@@ -51,7 +54,17 @@ def compute_targets(
             directive.tasks[name].type == "binary",
             dataset.subject_ids[sample.rows[rows]],
         )
-        errors = clip_errors(targets - means, weights, subject_ids, minimum, top_codes=not is_binary)
+        squared_error = directive.squared_errors.get(name, label_variance)
+        error_unit = get_units(directive.tasks[name], squared_error, directive.get_task_state(name))[0]
+        row_gain = compute_row_gain(directive.get_task_state(name).row_ratio)
+        errors = clip_errors(
+            targets - means,
+            weights,
+            subject_ids,
+            minimum,
+            top_codes=not is_binary,
+            tail_limit=error_unit / row_gain / subject_count,
+        )
         risk_ratio = float((weights @ means) / (weights @ targets))
         if is_binary and math.isfinite(risk_ratio):
             bias = estimate_selection_bias(

@@ -12,7 +12,15 @@ import torch
 from torch import Tensor
 
 from mtfed.aggregation.heads import get_units
-from mtfed.aggregation.terms import NOISE_SCALE, Doubles, Terms, create_terms, flatten_terms
+from mtfed.aggregation.terms import (
+    NOISE_SCALE,
+    SUBJECT_BOUND,
+    Doubles,
+    Terms,
+    compute_squared_error_bound,
+    create_terms,
+    flatten_terms,
+)
 from mtfed.aggregation.updates import TrainingResult
 from mtfed.aggregation.weights import DEFAULT_SQUARED_ERROR
 from mtfed.codec import Model, Vector, compute_training_encoder, get_training_head
@@ -24,7 +32,7 @@ from mtfed.model.evaluation import RowFeatures, gather_features, iterate_embeddi
 from mtfed.model.noise import derive_key, draw_normal_vector
 from mtfed.model.task_types import create_task_type
 from mtfed.model.training.anchors import AnchorLoss
-from mtfed.model.training.cross_validation import compute_cross_validation_sums
+from mtfed.model.training.cross_validation import compute_cross_validation_sums, draw_offsets
 from mtfed.model.training.head_terms import HeadRows, add_head_terms
 from mtfed.model.training.heads import LocalTask, TrainingHeads
 from mtfed.model.training.optimizer import PRECONDITIONER_ROW_COUNT, LocalOptimizer
@@ -51,6 +59,8 @@ _NOISE_ROW_COUNT = 32
 _COVERED_SUBJECT_COUNT = 4096
 """The local steps draw a bounded number of rows, but their training head counts for all of a task's subjects.
 Beyond this many, its noise grows as one subject's influence does."""
+_TOP_CODING_FACTOR = 2
+"""A subject also moves the level of the top-coded errors, which about doubles its effect on their squares."""
 _LARGE_SAMPLE_SIZE = 500
 """Smaller samples free too little memory to be worth the page faults of the next round."""
 
@@ -168,7 +178,7 @@ class LocalTrainer:
             if subspace is None:
                 return result
             for name, terms in tasks.items():
-                terms["cross_validation"] = self._cross_validate_task(name, inputs.report_progress)
+                flatten_terms(terms["cross_validation"])[:] = self._cross_validate_task(inputs, name)
             cache = _EmbeddingCache(encoder, inputs.base, self._features)
             limits = self._row_budget.select_limits(
                 inputs.target_time - time.monotonic(),
@@ -195,10 +205,14 @@ class LocalTrainer:
             if self._minimum_subject_count:
                 step_count = inputs.directive.training.step_count
                 influence = step_count * heads.estimate_influence(index, rows.embeddings)
+                squared_error_bound = compute_squared_error_bound(local_tasks[index].error_limit)
+                if inputs.directive.tasks[name].type == "regression" and self._get_class_minimum(inputs):
+                    squared_error_bound *= _TOP_CODING_FACTOR
                 _add_noise(
                     tasks[name],
                     partial(inputs.derive_noise_key, derive_key(key, name)),
                     training_influence=influence,
+                    squared_error_bound=squared_error_bound,
                     site_count=inputs.directive.noise_site_counts[name],
                     head_factor=rows.expansion_factor,
                     training_factor=max(self._sampler.subject_counts[name] / _COVERED_SUBJECT_COUNT, 1),
@@ -216,21 +230,27 @@ class LocalTrainer:
             largest_noise_rms=noise_rms,
         )
 
-    def _cross_validate_task(
-        self, name: str, report_progress: Callable[[], None]
-    ) -> tuple[float, float, float]:
-        """The sums depend on no model, so they are computed once for a dataset."""
+    def _cross_validate_task(self, inputs: LocalRound, name: str) -> Doubles:
+        """Return the sums with their offsets. They depend on no model, so they are computed only once."""
+        key = derive_key(self._secret_seed, "cross-validation", name)
         if name not in self._cross_validation_sums:
-            key = derive_key(self._secret_seed, "cross-validation", name)
             self._cross_validation_sums[name] = compute_cross_validation_sums(
                 self._sampler,
                 self._features,
                 name,
                 generator=np.random.default_rng(int.from_bytes(key)),
                 minimum_subject_count=self._sample_minimum,
-                report_progress=report_progress,
+                report_progress=inputs.report_progress,
             )
-        return self._cross_validation_sums[name]
+        sums, site_count = (
+            np.array(self._cross_validation_sums[name]),
+            inputs.directive.noise_site_counts[name],
+        )
+        if self._minimum_subject_count:
+            for index, value in enumerate(sums.tolist()):  # New events change only the covariance.
+                offset_key = inputs.derive_noise_key(derive_key(key, "offset"), encode([value, site_count]))
+                sums[index] += draw_offsets(offset_key, site_count)[index]
+        return sums
 
     def _get_class_minimum(self, inputs: LocalRound) -> int:
         return 0 if inputs.is_masked else self._minimum_subject_count
@@ -283,6 +303,7 @@ class LocalTrainer:
         sample = self._sampler.draw_head_sample(row_ratios, generator, self._sample_minimum, fraction)
         embeddings = cache.embed_rows(sample.rows)
         targets = compute_targets(self._sampler, inputs.base, directive, sample, embeddings, minimum)
+        labels = scale_labels(dataset, directive, sample.rows)
         samples = {}
         for index, name in enumerate(directive.loss_weights):
             rows = np.flatnonzero(sample.weights[:, index])
@@ -290,6 +311,7 @@ class LocalTrainer:
                 expansion_factor=self._sampler.compute_expansion_factor(name, fraction),
                 embeddings=embeddings[rows],
                 targets=targets[rows, index],
+                own_targets=(labels if directive.tasks[name].type == "regression" else targets)[rows, index],
                 weights=torch.from_numpy(sample.weights[rows, index]),
                 subject_indexes=np.unique(dataset.subject_ids[sample.rows[rows]], return_inverse=True)[1],
             )
@@ -336,11 +358,17 @@ class LocalTrainer:
         layout, base, directive = self._encoder.layout, inputs.base, inputs.directive
         subject_count = self._sampler.subject_counts[name]
         outputs = rows.embeddings @ task.training_head[:-1] + task.training_head[-1]
-        squared_errors = task.task_type.compute_gradients(outputs, rows.targets).square()
-        squared_errors.clamp_(max=task.error_limit**2)
+        # Top-coding only lowers these errors. Otherwise an outlier would raise those of 10 other subjects.
+        errors = task.task_type.compute_gradients(
+            outputs, torch.stack([rows.targets, rows.get_own_targets()])
+        )
+        squared_errors = errors.square().amin(0).clamp(max=task.error_limit**2)
         terms["subject_count"] = subject_count
         terms["row_count"] = subject_count * self._sampler.get_row_ratio(name)
-        terms["squared_error_sum"] = float(rows.weights @ squared_errors)
+        subject_errors = np.bincount(rows.subject_indexes, (rows.weights * squared_errors).numpy())
+        terms["squared_error_sum"] = subject_errors.clip(
+            max=compute_squared_error_bound(task.error_limit)
+        ).sum()
         add_head_terms(terms, name, base, directive, rows)
         for values in _list_sampled_values(terms):
             values *= rows.expansion_factor
@@ -431,6 +459,7 @@ def _add_noise(
     derive_noise_key: Callable[[bytes], bytes],
     *,
     training_influence: float,
+    squared_error_bound: float,
     site_count: int,
     head_factor: float,
     training_factor: float,
@@ -447,6 +476,7 @@ def _add_noise(
     head_scales, training_scales = np.zeros_like(terms), np.zeros_like(terms)
     for values in _list_sampled_values(head_scales):
         values[:] = NOISE_SCALE * compute_share(head_factor)
+    head_scales["squared_error_sum"] *= squared_error_bound / SUBJECT_BOUND
     flatten_terms(head_scales["cross_validation"])[:] = NOISE_SCALE * compute_share(1)
     training_scales["training_delta"][:-1] = training_influence * compute_share(training_factor)
     terms["excess_noise_variance"] = head_factor**2 - 1
