@@ -1,7 +1,8 @@
 """A site's budget of differential privacy. OpenDP does the accounting.
 
 Every release is a Gaussian mechanism of sensitivity 1. Its *cost* is the inverse of its noise variance, which
-is twice its parameter in zero-concentrated differential privacy. Costs therefore add up.
+is twice its parameter in zero-concentrated differential privacy. Costs therefore add up, also with that of
+`mtfed.site.growth_detector`.
 """
 
 import functools
@@ -12,8 +13,10 @@ from msgspec import Meta
 
 from mtfed.protocol.base import Struct
 
-COUNT_COST_FRACTION = 0.05
+COUNT_COST_FRACTION = 0.075
 """The share of the budget that one release of the subject counts costs."""
+DETECTOR_COST_FRACTION = 1 / 3
+"""The part of that share that pays for the `GrowthDetector` of those counts."""
 
 
 class PrivacyBudget(Struct, frozen=True, kw_only=True):

@@ -20,7 +20,8 @@ from mtfed.protocol.errors import ConfigurationError, MtfedError
 from mtfed.protocol.site_api import BudgetSpending, ClaimRequest, FederationResponse
 from mtfed.site.configuration import Policy
 from mtfed.site.egress_log import contains_field, read_records
-from mtfed.site.privacy_budget import PrivacyBudget, compute_epsilon
+from mtfed.site.growth_detector import GrowthDetector
+from mtfed.site.privacy_budget import DETECTOR_COST_FRACTION, PrivacyBudget, compute_epsilon
 from mtfed.site.records import RequestRecord, ResponseRecord, UpdateRecord
 from mtfed.site.state import SiteState, StateFile, encode_file, read_file, read_recomputable_file
 from mtfed.storage.files import lock_directory, write_atomically
@@ -29,8 +30,6 @@ INCOMPLETE_LEDGER_MESSAGE = (
     "the site may have run from another state directory; copy privacy/ledger.msgpack from there, "
     "or delete that file here to continue from the total that the coordinator has recorded"
 )
-_RECOUNTED_CHANGE_COUNTS = (1, 8, 64, 512)
-"""The values of `label_change_count` at which the tasks below the minimum are counted again."""
 
 
 class BudgetSpentError(MtfedError):
@@ -54,7 +53,9 @@ class LedgerRecord(StateFile, frozen=True, kw_only=True):
     label_fingerprints: dict[str, str] | UnsetType = UNSET
     """Those of each task's label files, at the last load."""
     label_change_count: Count | UnsetType = UNSET
-    """The loads with changed labels of a task below the minimum, since a new task or budget was counted."""
+    """Only release 0.4.2 used it."""
+    growth_detector: GrowthDetector | UnsetType | None = UNSET
+    """None once it has found growth. Format version 3 adds it: earlier counts did not pay for one."""
 
     @property
     def spending(self) -> BudgetSpending:
@@ -167,7 +168,6 @@ class PrivacyLedger:
         self._secret_seed = secret_seed
         self._file = file or LedgerFile()
         self._file.read_record()
-        self._expired_tasks: set[str] = set()
 
     def count_remaining_rounds(self) -> int:
         record, budget = self._file.record, self.budget
@@ -191,53 +191,67 @@ class PrivacyLedger:
 
     def compute_count_error(self) -> float:
         """Return the standard error of the released counts, under the budget that paid for them."""
-        record = self._file.record
-        return math.sqrt(len(record.subject_counts) / (record.counted_budget or self.budget).count_cost)
+        cost = (1 - DETECTOR_COST_FRACTION) * self._get_paid_count_cost()
+        return math.sqrt(len(self._file.record.subject_counts) / cost)
 
     def release_counts(self, subject_counts: Mapping[str, int]) -> dict[str, float]:
-        """Return the counts with noise. Only a new task, a new budget or an expired count is charged."""
+        """Return the counts with noise. Only a new task, a new budget or a detected growth is charged."""
         with self._update_record():
-            known = (
-                self._file.record.subject_counts if self._file.record.counted_budget == self.budget else {}
-            )
-            if subject_counts.keys() - known.keys():
-                self._file.record = replace(self._file.record, label_change_count=UNSET)
-            if tasks := sorted(subject_counts.keys() - (known.keys() - self._expired_tasks)):
-                sensitivity = len(tasks) ** 0.5
-                values = np.array([subject_counts[task] for task in tasks]) / sensitivity
-                noisy_values = sensitivity * self._add_noise(values, self.budget.count_cost)
-                known = known | dict(zip(tasks, noisy_values.tolist(), strict=True))
+            record = self._file.record
+            known = record.subject_counts if record.counted_budget == self.budget else {}
+            is_expired = record.growth_detector is None and self._can_afford_recount()
+            if tasks := sorted(task for task in subject_counts if is_expired or task not in known):
+                scale = math.sqrt(len(tasks) / (1 - DETECTOR_COST_FRACTION))
+                values = np.array([subject_counts[task] for task in tasks]) / scale
+                noisy_values = scale * self._add_noise(values, self.budget.count_cost)
+                known = known | {  # New noise must not take an admitted task below the minimum.
+                    task: max(count, known.get(task, count))
+                    for task, count in zip(tasks, noisy_values.tolist(), strict=True)
+                }
                 self._file.record = replace(
-                    self._file.record, subject_counts=known, counted_budget=self.budget
+                    self._file.record,
+                    format_version=3,
+                    subject_counts=known,
+                    counted_budget=self.budget,
+                    growth_detector=GrowthDetector(spent_cost=self._file.record.spent_cost),
                 )
                 self._file.require_count_claim(self.budget.count_cost)
-        self._expired_tasks = set()
         return {task: known[task] for task in subject_counts}
 
-    def expire_small_counts(self, label_fingerprints: Mapping[str, str], minimum_count: int) -> None:
-        """Make `release_counts` count again if a task below `minimum_count` may have gained labels.
-
-        That depends on when the label files change, and not on their contents.
-        """
+    def expire_outgrown_counts(
+        self, subject_counts: Mapping[str, int], label_fingerprints: Mapping[str, str], minimum_count: int
+    ) -> None:
+        """After a write to label files, make `release_counts` count again if a task has grown."""
         with self._file.update_record():
             record = self._file.record
-            small_tasks = {task for task, count in record.subject_counts.items() if count < minimum_count}
-            previous = dict(label_fingerprints) | (record.label_fingerprints or {})
-            has_changed = any(
-                previous[task] != label_fingerprints[task]
-                for task in small_tasks.intersection(label_fingerprints)
-            )
-            change_count = (record.label_change_count or 0) + has_changed
+            detector, previous = record.growth_detector, record.label_fingerprints or {}
+            changed_counts = [
+                count
+                for task, count in record.subject_counts.items()
+                if task in subject_counts and task in previous and previous[task] != label_fingerprints[task]
+            ]
+            if detector is UNSET and any(count < minimum_count for count in changed_counts):
+                detector = None
+            elif detector and changed_counts:
+                has_grown = detector.detect_growth(
+                    subject_counts,
+                    record.subject_counts,
+                    minimum_count=minimum_count,
+                    cost=DETECTOR_COST_FRACTION * self._get_paid_count_cost(),
+                    secret_seed=self._secret_seed,
+                    label_fingerprints=label_fingerprints,
+                )
+                detector = None if has_grown else replace(detector, test_count=detector.test_count + 1)
             self._file.record = replace(
-                record, label_fingerprints=dict(label_fingerprints), label_change_count=change_count
+                record, label_fingerprints=previous | dict(label_fingerprints), growth_detector=detector
             )
-        required_cost = record.spent_cost + self.budget.count_cost + self.budget.round_cost
-        if (
-            has_changed
-            and change_count in _RECOUNTED_CHANGE_COUNTS
-            and required_cost <= self.budget.total_cost
-        ):
-            self._expired_tasks = small_tasks
+
+    def _can_afford_recount(self) -> bool:
+        required_cost = self._file.record.spent_cost + self.budget.count_cost + self.budget.round_cost
+        return required_cost <= self.budget.total_cost
+
+    def _get_paid_count_cost(self) -> float:
+        return (self._file.record.counted_budget or self.budget).count_cost
 
     def release_sums(self, sums: NDArray[np.float64]) -> NDArray[np.float64]:
         """Charge one round, and add noise to `sums`, to which a subject adds a norm of at most 1."""

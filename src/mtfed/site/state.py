@@ -26,8 +26,8 @@ class EpochNotAcceptedError(ConfigurationError):
 class StateFile(Struct, frozen=True, kw_only=True):
     """The contents of a file that `encode_file` writes and `read_file` verifies."""
 
-    format_version: Literal[1, 2] = 2
-    """Version 2 adds the key `checksum`, the hash of the map without it."""
+    format_version: Literal[1, 2, 3] = 2
+    """Version 2 adds the key `checksum`, the hash of the map without it. Only a ledger has 3."""
 
 
 class Credential(Struct, frozen=True, kw_only=True):
@@ -99,7 +99,7 @@ class PolicyCopy(StateFile, frozen=True, kw_only=True):
 
 
 def encode_file(value: StateFile) -> bytes:
-    fields = decode(encode(replace(value, format_version=2)), dict)
+    fields = decode(encode(replace(value, format_version=3 if value.format_version == 3 else 2)), dict)
     return encode(fields | {"checksum": hash_bytes(encode(fields))})
 
 

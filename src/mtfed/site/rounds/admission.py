@@ -67,7 +67,7 @@ def admit_tasks(policy: Policy, training: Dataset) -> Admission:
         noise_scope=noise_scope if minimum else "none",
         allows_reduced_encoder_noise=policy.allows_reduced_encoder_noise,
     )
-    for task, subject_count in _count_subjects(policy, training).items():
+    for task, subject_count in count_subjects(policy, training).items():
         counts = [len(np.unique(training.subject_ids[rows])) for rows in split_classes(training.labels[task])]
         class_detail = f", of which {min(counts)} are in its smaller class" * (len(counts) > 1)
         explanation = (
@@ -88,7 +88,7 @@ def admit_tasks_privately(policy: Policy, training: Dataset, ledger: PrivacyLedg
 
     A task registers the count of a site without noise whose update is as precise. That is its right weight.
     """
-    admission, subject_counts = Admission({}, {}, noise_scope="budget"), _count_subjects(policy, training)
+    admission, subject_counts = Admission({}, {}, noise_scope="budget"), count_subjects(policy, training)
     try:
         noisy_counts = ledger.release_counts(subject_counts)
     except BudgetSpentError as error:
@@ -112,7 +112,7 @@ def admit_tasks_privately(policy: Policy, training: Dataset, ledger: PrivacyLedg
     return admission
 
 
-def _count_subjects(policy: Policy, training: Dataset) -> dict[str, int]:
+def count_subjects(policy: Policy, training: Dataset) -> dict[str, int]:
     return {
         task: len(np.unique(training.subject_ids[~np.isnan(training.labels[task])]))
         for task in filter(policy.allows_task, sorted(training.labels))

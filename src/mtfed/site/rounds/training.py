@@ -34,7 +34,7 @@ from mtfed.site.privacy_ledger import (
     PrivacyLedger,
     open_ledger,
 )
-from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_privately
+from mtfed.site.rounds.admission import Admission, admit_tasks, admit_tasks_privately, count_subjects
 from mtfed.site.rounds.bounds import bound_result, clip_deltas
 from mtfed.site.state import SiteState
 
@@ -119,7 +119,11 @@ def load_permitted_data(
     ledger_file = ledger_file or LedgerFile(state.ledger_path, is_preview=True)
     ledger = open_ledger(state, configuration.policy.privacy_budget, ledger_file)
     if ledger is not None:
-        ledger.expire_small_counts(label_fingerprints, max(configuration.policy.minimum_subject_count, 1))
+        ledger.expire_outgrown_counts(
+            count_subjects(configuration.policy, dataset.training),
+            label_fingerprints,
+            max(configuration.policy.minimum_subject_count, 1),
+        )
     return apply_policy(
         configuration.policy, dataset, tasks, secret_seed=state.load_secret_seed(), ledger=ledger
     )
