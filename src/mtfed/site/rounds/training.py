@@ -16,7 +16,7 @@ from mtfed.aggregation.updates import TrainingResult, encode_update
 from mtfed.codec import Model
 from mtfed.data.dataset import SiteDataset, compute_fingerprint, load_site_dataset
 from mtfed.data.directory import compute_label_fingerprint
-from mtfed.data.label_scale import find_conflicting_units, find_misscaled_tasks
+from mtfed.data.label_scale import find_conflicting_units, find_misscaled_tasks, find_narrow_tasks
 from mtfed.data.read_policy import ReadPolicy
 from mtfed.data.report_range import find_unreportable_tasks
 from mtfed.masking.envelopes import list_protected_tasks
@@ -133,8 +133,11 @@ def _exclude_misscaled_tasks(data: PermittedData, tasks: Mapping[str, TaskSettin
     """Under a privacy budget only a stated unit excludes a task, since a test of the labels is a release."""
     messages = find_misscaled_tasks(data.dataset.training, tasks)
     if data.ledger is not None:
+        messages = find_narrow_tasks(data.dataset.training, tasks) | messages
         conflicts = find_conflicting_units(data.dataset.training.label_units, tasks)
         warnings = tuple(f"task {task}: {text}" for task, text in messages.items() if task not in conflicts)
+        for warning in warnings:  # No metric of this site can show the effect.
+            _logger.warning("%s", warning)
         messages = conflicts
     else:
         unreportable_tasks = find_unreportable_tasks(data.dataset.training, tasks).items()
